@@ -8,6 +8,6 @@
 
 **Fix.** The change is [conditional](paused-node-undoes-pause-outbox.md) on the map from which the hashes were read.
 
-**Test.** In `one_of_two_concurrent_rotations_is_refused`, both succeeded with the previous release's binary.
+**Test.** In `concurrent_rotations_write_only_accepted_tokens`, both succeeded with one new token accepted with the previous release's binary.
 
 **Cost and limits.** None beyond that fix.

@@ -4,10 +4,12 @@
 
 **How it showed.** From the remaining copy, `rotate-token` and `--finish` both exited 1, and both tokens of the lost copy stayed valid.
 
-**Cause.** No command replaced an unfinished rotation.
+**Cause.** The cluster held at most two tokens, so a second rotation had to refuse or to revoke a confirmed token.
 
-**Fix.** `rotate-token --force` replaces it, and the refusal names that option. The cluster cannot tell a lost copy from a live one, so replacing by default would bring back [a confirmed token that is refused](concurrent-rotations-write-refused-token.md).
+**Fix.** It holds up to 8. A rotation adds its token to those of the unfinished ones, and `--finish` from the copy with the newest revokes all others. So every confirmed token works until a `--finish`.
 
-**Test.** `forced_rotation_revokes_both_tokens_of_a_lost_directory` failed without the fix.
+**Failed attempt.** The first fix only added `--force`, which revokes the other copy's new token at once.
 
-**Cost and limits.** The tester's script passes no option, and still fails.
+**Tests.** `tokens_of_all_started_rotations_work_until_the_newest_is_finished` failed without the fix, and the tester's script passes. `forced_rotation_revokes_both_tokens_of_a_lost_directory` covers the option.
+
+**Cost.** A node of the previous release refuses a request with a third token.

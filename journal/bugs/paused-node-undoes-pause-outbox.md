@@ -10,4 +10,4 @@
 
 **Test.** `late_copy_of_a_command_undoes_no_later_command` replays the recorded requests of three commands. It, `late_copy_of_stop_archive_stops_no_later_archive` and `command_that_changes_no_value_still_voids_earlier_commands` got 200 from the previous release's binary.
 
-**Cost and limits.** Two more reads of the metadata group for each command, a new map record, and a new change in Raft protocol 3. A metadata leader of the previous release gets the change without its condition. A request without the header is ordered by its arrival. `cluster backup` sends none, so that it needs no metadata group, and its late copy can start a stopped archive again.
+**Cost and limits.** Two more reads of the metadata group for each command, a new map record, and a new change in Raft protocol 3. A metadata leader of the previous release gets the change without its condition. A request without the header is ordered by its arrival. Backups and restores have [a fix of their own](late-backup-or-restore-undoes-command.md).

@@ -12,4 +12,4 @@
 
 **Test.** `leader_refuses_a_revoked_token_that_another_node_has_accepted` and `request_whose_body_follows_the_rotation_does_not_reinstate_its_token` both got 200 from the previous release's binary. `new_leader_serves_only_with_the_map_of_its_quorum` covers the election in the consensus simulation; it was run only with the fix.
 
-**Cost and limits.** An admin request takes one more round trip, and an election waits for a map if its winner is behind. The requests that repair a cluster without a quorum still use the node's own map. A barrier before each service request was considered and is not needed, because each already passes through its leader's quorum.
+**Cost and limits.** An admin request takes one more round trip, and an election waits for a map if its winner is behind. The requests that repair a cluster without a quorum have [a fix of their own](cut-off-node-accepts-revoked-admin-token.md). A barrier before each service request was considered and is not needed, because each already passes through its leader's quorum.

@@ -6,8 +6,9 @@
 use homestate_core::{DeviceId, HouseholdId, membership::DeviceRecord};
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateSigningRequestParams, DistinguishedName, DnType, IsCa, Issuer,
-    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PublicKeyData, SubjectPublicKeyInfo,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PublicKeyData, SigningKey, SubjectPublicKeyInfo,
 };
+use ring::signature::{ECDSA_P256_SHA256_ASN1, UnparsedPublicKey};
 use serde::{Deserialize, Serialize};
 use time::OffsetDateTime;
 
@@ -24,6 +25,10 @@ pub const DEVICE_CERTIFICATE_LIFETIME_S: i64 = 90 * 86_400;
 
 const NODE_ISSUER_NAME: &str = "homestate";
 const DEVICE_ISSUER_NAME: &str = "homestate devices";
+/// No certificate starts with it, so the signature of a message is never valid for one.
+const MESSAGE_PREFIX: &[u8] = b"homestate operator\0";
+/// An uncompressed P-256 point, which ends a `SubjectPublicKeyInfo`.
+const PUBLIC_KEY_BYTES: usize = 65;
 
 /// Only the operator holds it. Store it with mode 0600.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,6 +71,11 @@ impl CertificateAuthority {
         &self.certificate_pem
     }
 
+    /// Returns a signature that no node can produce, for [`TrustRoot::verify_message`].
+    pub fn sign_message(&self, message: &[u8]) -> Result<Vec<u8>> {
+        Ok(self.node_key.parse_key_pair()?.sign(&[MESSAGE_PREFIX, message].concat())?)
+    }
+
     /// Generates a node's key and certificate. `host_names` (DNS names or IP addresses, may be
     /// empty) are needed only by HTTPS clients that verify the address they connect to.
     pub fn issue_node_credentials(&self, node_id: u64, host_names: &[String]) -> Result<Credentials> {
@@ -83,6 +93,16 @@ impl CertificateAuthority {
         let certificate =
             self.device_issuer.sign_device_certificate(&private_key.parse_key_pair()?, identity, now_s)?;
         Ok(Credentials { trust_root: self.trust_root().clone(), certificate, private_key })
+    }
+}
+
+impl TrustRoot {
+    /// Whether `signature` is a result of [`CertificateAuthority::sign_message`] for `message`.
+    pub fn verify_message(&self, message: &[u8], signature: &[u8]) -> bool {
+        self.nodes.public_key.last_chunk::<PUBLIC_KEY_BYTES>().is_some_and(|key| {
+            let key = UnparsedPublicKey::new(&ECDSA_P256_SHA256_ASN1, key);
+            key.verify(&[MESSAGE_PREFIX, message].concat(), signature).is_ok()
+        })
     }
 }
 

@@ -45,7 +45,7 @@ pub(crate) struct Anchor {
     #[serde(with = "base64_bytes")]
     subject: Vec<u8>,
     #[serde(with = "base64_bytes")]
-    public_key: Vec<u8>,
+    pub(crate) public_key: Vec<u8>,
 }
 
 impl Anchor {

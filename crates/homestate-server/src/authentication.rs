@@ -2,22 +2,26 @@
 //!
 //! A confirmed rotation is in the map of every leader that can commit. A service request has an effect or a result only
 //! through its leader's quorum, so that leader's map decides. An admin request first confirms the node's map.
+//!
+//! A node without a quorum cannot tell whether its map lacks a rotation. It serves only the requests that diagnose and
+//! repair the cluster, and only with a signature by the operator's authority key, which is never replaced.
 
 use std::sync::Arc;
 
 use axum::{
     body::Body,
     extract::{Request, State},
-    http::{Method, StatusCode, header},
+    http::{HeaderValue, Method, StatusCode, header},
     middleware::Next,
     response::Response,
 };
+use base64::{Engine, prelude::BASE64_STANDARD};
 use futures::StreamExt;
 
 use crate::{
     Node, NodeError, NodeResult,
-    admin::{commit_archive_command, parse_command},
-    credentials::Api,
+    admin::{SIGNATURE_HEADER, build_precondition_failure, build_signed_message, parse_command},
+    credentials::{AUTHORITY_FILE, Api},
     forward,
     http::FromNode,
 };
@@ -62,6 +66,9 @@ impl Credential {
     }
 }
 
+/// On a node with test controls, it ends the partitions that it has injected, so it needs no quorum.
+const TEST_CONTROLS_PATH: &str = "/v1/admin/node/test-controls";
+
 /// Middleware before the body is read. It also ends a change stream when the token is revoked.
 pub(crate) async fn check_token(
     State((node, api)): State<(Arc<Node>, Api)>,
@@ -88,11 +95,25 @@ pub(crate) async fn recheck_token(
 ) -> NodeResult<Response> {
     let credential = Credential::from_request(node.clone(), api, &request)?;
     let path = request.uri().path();
-    if api == Api::Service || is_served_without_quorum(request.method(), path) {
+    if api == Api::Service || path == TEST_CONTROLS_PATH && node.test_controls.is_some() {
         credential.check_with_refresh().await?;
         return Ok(next.run(request).await);
     }
-    if request.method() != Method::GET && path.starts_with("/v1/admin/cluster/") {
+    let is_recovery = is_served_without_quorum(request.method(), path);
+    let nonce = request.headers().get(header::IF_MATCH).filter(|_| is_recovery || is_backup_or_restore_step(path));
+    if let Some(Err(issued)) = nonce.map(|nonce| node.nonces.consume_nonce(path, nonce)) {
+        return Ok(build_precondition_failure(issued));
+    }
+    if is_recovery {
+        if !nonce.is_some_and(|nonce| has_authority_signature(&node, &request, nonce)) {
+            forward::confirm_map(&node).await.map_err(|_| {
+                NodeError::Unavailable(format!(
+                    "this node reaches no leader that confirms the token; without one it serves only commands from a \
+                     cluster directory with {AUTHORITY_FILE}"
+                ))
+            })?;
+        }
+    } else if request.method() != Method::GET && path.starts_with("/v1/admin/cluster/") {
         let map_version = node.read_cluster_map().await?.version;
         let command = parse_command(request.headers(), map_version)?;
         request.extensions_mut().insert(command);
@@ -100,9 +121,7 @@ pub(crate) async fn recheck_token(
         forward::confirm_map(&node).await?;
     }
     credential.check_locally()?;
-    let (parts, body) = request.into_parts();
-    commit_archive_command(&node, &parts).await?;
-    Ok(next.run(Request::from_parts(parts, body)).await)
+    Ok(next.run(request).await)
 }
 
 /// Replaces status 401, which promises that nothing changed, for a request of which an earlier attempt may have run.
@@ -122,4 +141,14 @@ fn is_served_without_quorum(method: &Method, path: &str) -> bool {
         "/node" | "/backups/list" | "/backups/verify" => true,
         path => path.starts_with("/node/"),
     }
+}
+
+fn is_backup_or_restore_step(path: &str) -> bool {
+    ["/v1/admin/backups/", "/v1/admin/restores/", "/v1/admin/shards/"].iter().any(|prefix| path.starts_with(prefix))
+}
+
+fn has_authority_signature(node: &Node, request: &Request, nonce: &HeaderValue) -> bool {
+    let signature = request.headers().get(SIGNATURE_HEADER).and_then(|value| BASE64_STANDARD.decode(value).ok());
+    let (trust, message) = (node.get_device_trust(), build_signed_message(request.uri().path(), nonce));
+    signature.is_some_and(|signature| trust.issuer.trust_root().verify_message(&message, &signature))
 }

@@ -45,6 +45,7 @@ pub struct Node {
     pub(crate) archive: crate::archive::Archive,
     pub(crate) backup_tasks: crate::admin::BackupTasks,
     pub(crate) change_tags: crate::admin::ChangeTags,
+    pub(crate) nonces: crate::admin::Nonces,
     /// Bounds the replica digests that run at once. Each takes a thread and tens of megabytes.
     pub(crate) digest_permits: tokio::sync::Semaphore,
     pub(crate) health: crate::health::HealthState,

@@ -173,6 +173,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
         archive: Default::default(),
         backup_tasks: Default::default(),
         change_tags: Default::default(),
+        nonces: Default::default(),
         digest_permits: tokio::sync::Semaphore::new(worker_count),
         forwarded_routes: Default::default(),
         health: Default::default(),

@@ -8,12 +8,13 @@ use std::{sync::Arc, time::Duration};
 use axum::{
     Json,
     extract::{Path, State},
+    http::HeaderMap,
 };
 use futures::StreamExt;
 use homestate_backup::{BackupError, ReplayOptions, Repository};
 use homestate_consensus::{Clock, ShardId, SystemClock};
 
-use super::backup_types::*;
+use super::{backup_types::*, command::begin_archive_command};
 use crate::{
     Node, NodeError, NodeResult,
     archive::{ArchivePhase, ArchiveSetting, NodeShard, open_repository},
@@ -27,8 +28,12 @@ const LOCATION_COMPARISON_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub async fn start_backup(
     State(node): State<Arc<Node>>,
+    headers: HeaderMap,
     JsonBody(StartBackup { location, full, move_archive }): JsonBody<StartBackup>,
 ) -> NodeResult<Json<BackupPlan>> {
+    if move_archive {
+        begin_archive_command(&node, &headers).await?;
+    }
     let (repository, setting) = (open_repository(&location).await?, node.read_archive_setting().await);
     check_not_restoring(setting.as_ref())?;
     check_legacy_ownership(&node, &repository).await?;
@@ -49,10 +54,11 @@ pub async fn start_backup(
         Some(setting) if is_archive && !repository.is_archive_stopped(setting.id).await? => Some(setting.id),
         Some(_) if !is_archive && !move_archive => None,
         previous => {
+            let command = begin_archive_command(&node, &headers).await?;
             if let Some(previous) = previous {
                 node.prepare_archive_stop(&previous).await?;
             }
-            Some(node.create_archive(location.clone(), ArchivePhase::Starting).await?)
+            Some(node.create_archive(command, location.clone(), ArchivePhase::Starting).await?)
         }
     };
     let shard_count = node.consensus.get_cluster_map().shard_count;
@@ -147,7 +153,9 @@ pub async fn complete_backup(
             node.set_archive_phase(setting, ArchivePhase::Running).await?;
         }
         if let Some(keep_count) = keep_count {
-            repository.prune_backups(cluster, keep_count).await?;
+            // The backups of later commands are not this one's to delete.
+            let later_count = repository.list_backup_ids().await?.iter().filter(|id| **id > plan.backup).count();
+            repository.prune_backups(cluster, keep_count.saturating_add(later_count)).await?;
         }
         Ok(BackupProgress { household_count, missed_shards, ..BackupProgress::default() })
     };
@@ -203,7 +211,8 @@ pub async fn get_archive_status(State(node): State<Arc<Node>>) -> NodeResult<Jso
     Ok(Json(ArchiveStatus { location: setting.map(|setting| setting.location), restoring }))
 }
 
-pub async fn stop_archive(State(node): State<Arc<Node>>) -> NodeResult<Json<ArchiveStopped>> {
+pub async fn stop_archive(State(node): State<Arc<Node>>, headers: HeaderMap) -> NodeResult<Json<ArchiveStopped>> {
+    begin_archive_command(&node, &headers).await?;
     let Some(setting) = node.read_archive_setting().await else { return Ok(Json(ArchiveStopped::default())) };
     check_not_restoring(Some(&setting))?;
     Ok(Json(ArchiveStopped { location: Some(setting.location.clone()), marked: node.stop_archive(setting).await? }))

@@ -88,6 +88,15 @@ impl BackupTasks {
         Ok(result?.downcast().ok().map(Arc::unwrap_or_clone))
     }
 
+    /// Returns once the tasks whose names start with `prefix` have ended.
+    pub async fn cancel_tasks(&self, prefix: &str) {
+        let mut results = Vec::new();
+        results.extend(
+            self.tasks.lock().extract_if(|name, _| name.starts_with(prefix)).map(|(_, task)| task.result.clone()),
+        );
+        futures::future::join_all(results).await;
+    }
+
     fn spawn_task(&self, step: impl Future<Output = TaskResult> + Send + 'static) -> Task {
         let permits = self.permits.clone();
         let handle = tokio::spawn(async move {

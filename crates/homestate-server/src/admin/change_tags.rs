@@ -44,11 +44,19 @@ impl ChangeTags {
         if tags.len() >= MAX_TAG_COUNT {
             tags.clear();
         }
-        let generate_tag = || format!("\"{}\"", rand::random_range(1..=u64::MAX)).try_into().expect("the tag is ASCII");
         let tag = issued.unwrap_or_else(generate_tag);
         tags.insert(household, (term, tag.clone()));
         Err(tag)
     }
+}
+
+pub(super) fn generate_tag() -> HeaderValue {
+    format!("\"{}\"", rand::random_range(1..=u64::MAX)).try_into().expect("the tag is ASCII")
+}
+
+pub(crate) fn build_precondition_failure(tag: HeaderValue) -> Response {
+    let error = "nothing was changed; repeat the request with this response's ETag in If-Match".to_owned();
+    (StatusCode::PRECONDITION_FAILED, [(header::ETAG, tag)], Json(ErrorBody { error })).into_response()
 }
 
 /// Whether a later command or a restore can reverse the request.
@@ -72,8 +80,7 @@ pub(crate) async fn check_change_tag(
     let Path(household): Path<HouseholdId> = request.extract_parts().await.map_err(NodeError::from_invalid_input)?;
     let term = node.require_led_term(household.shard)?;
     if let Err(tag) = node.change_tags.consume_tag(household, term, request.headers().get(header::IF_MATCH)) {
-        let error = "nothing was changed; repeat the request with this response's ETag in If-Match".to_owned();
-        return Ok((StatusCode::PRECONDITION_FAILED, [(header::ETAG, tag)], Json(ErrorBody { error })).into_response());
+        return Ok(build_precondition_failure(tag));
     }
     Ok(next.run(request).await)
 }

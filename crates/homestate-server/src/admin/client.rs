@@ -8,8 +8,10 @@ use std::{
     time::Duration,
 };
 
+use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use homestate_core::{HouseholdId, Role};
+use homestate_net::CertificateAuthority;
 use http_body_util::{BodyExt, Full};
 use hyper::{Method, Request, StatusCode, header};
 use hyper_rustls::HttpsConnector;
@@ -21,7 +23,8 @@ use serde::{Serialize, de::DeserializeOwned};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
-    COMMAND_HEADER, ClusterConfiguration, change_tags::INITIAL_TAG, command::generate_command_header, types::*,
+    COMMAND_HEADER, ClusterConfiguration, SIGNATURE_HEADER, build_signed_message, change_tags::INITIAL_TAG,
+    command::generate_command_header, types::*,
 };
 use crate::{NodeId, test_controls::TestControls};
 
@@ -64,6 +67,8 @@ pub struct AdminClient {
     scheme: &'static str,
     nodes: Arc<[(NodeId, String)]>,
     authorization: Arc<str>,
+    /// Signs the requests that a node without a quorum serves.
+    authority: Option<Arc<CertificateAuthority>>,
     /// The node that answered last. Requests for the whole cluster start there.
     preferred_index: Arc<AtomicUsize>,
     retry_timeout: Duration,
@@ -87,6 +92,7 @@ impl AdminClient {
             preferred_index: Arc::new(AtomicUsize::new(rand::random_range(0..nodes.len()))),
             nodes: nodes.into(),
             authorization: format!("Bearer {admin_token}").into(),
+            authority: None,
             retry_timeout: Duration::from_secs(20),
             command: None,
         })
@@ -97,6 +103,15 @@ impl AdminClient {
         Self { retry_timeout, ..self }
     }
 
+    pub(crate) fn with_authority(self, authority: Option<CertificateAuthority>) -> Self {
+        Self { authority: authority.map(Arc::new), ..self }
+    }
+
+    /// If not, a node that reaches no leader answers none of this client's requests.
+    pub fn has_authority(&self) -> bool {
+        self.authority.is_some()
+    }
+
     pub(crate) fn with_token(&self, admin_token: &str) -> Self {
         Self { authorization: format!("Bearer {admin_token}").into(), ..self.clone() }
     }
@@ -104,7 +119,12 @@ impl AdminClient {
     /// Returns a client for one change of the cluster. No copy of its request takes effect after a command that has
     /// changed the same setting since `configuration`.
     pub fn with_command(&self, configuration: &ClusterConfiguration) -> Self {
-        Self { command: configuration.map_version.map(generate_command_header), ..self.clone() }
+        self.with_command_at(configuration.map_version)
+    }
+
+    /// As [`Self::with_command`], since `map_version`. A node of the previous release reports none.
+    pub fn with_command_at(&self, map_version: Option<u64>) -> Self {
+        Self { command: map_version.map(generate_command_header), ..self.clone() }
     }
 
     /// As [`Self::with_command`], with the current configuration.
@@ -291,15 +311,19 @@ impl AdminClient {
             .body(Full::new(body))
             .map_err(build_document_error)?;
         let exchange = async {
-            let mut tag = Some(INITIAL_TAG).filter(|_| [Method::PUT, Method::DELETE].contains(request.method()));
+            let mut tag = INITIAL_TAG;
             loop {
                 let mut request = request.clone();
-                request.headers_mut().extend(tag.map(|tag| (header::IF_MATCH, tag)));
+                if let Some(authority) = self.authority.as_ref().filter(|_| tag != INITIAL_TAG) {
+                    let signature = authority.sign_message(&build_signed_message(path, &tag))?;
+                    request.headers_mut().insert(SIGNATURE_HEADER, BASE64_STANDARD.encode(signature).try_into()?);
+                }
+                request.headers_mut().insert(header::IF_MATCH, tag);
                 let (mut head, body) = self.client.request(request).await?.into_parts();
                 let body = body.collect().await?.to_bytes();
-                tag = head.headers.remove(header::ETAG).filter(|_| head.status == StatusCode::PRECONDITION_FAILED);
-                if tag.is_none() {
-                    return anyhow::Ok((head.status, body));
+                match head.headers.remove(header::ETAG).filter(|_| head.status == StatusCode::PRECONDITION_FAILED) {
+                    Some(issued) => tag = issued,
+                    None => return anyhow::Ok((head.status, body)),
                 }
             }
         };

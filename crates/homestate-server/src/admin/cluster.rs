@@ -35,6 +35,7 @@ pub async fn get_cluster_status(State(node): State<Arc<Node>>) -> NodeResult<Jso
         status.nodes.iter().any(|node| node.leader_count > 0 && map.has_different_settings(node.id));
     Ok(Json(ClusterStatus {
         healthy: status.healthy && !has_blocked_webhooks && !restoring && status.restoring_shards.is_empty(),
+        map_version: status.nodes.iter().map(|node| node.map_version).max(),
         nodes: status.nodes.into_iter().map(summarize).collect(),
         leaders_settled: status.leaders_settled,
         shard_count: status.shard_count,

@@ -22,7 +22,7 @@ use crate::{
     launcher::check_addresses,
 };
 
-const MAX_TOKEN_COUNT: usize = 2;
+pub(crate) const MAX_TOKEN_COUNT: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct ClusterConfiguration {
@@ -71,7 +71,7 @@ pub struct WebhookTargets {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct AcceptedTokens {
-    /// One SHA-256 hash, or during a rotation the old and the new one.
+    /// One SHA-256 hash, or during a rotation the old one and then the new ones; at most 8.
     pub hashes: Vec<TokenHash>,
 }
 

@@ -71,6 +71,7 @@ pub async fn delete_household(
     Path(household): Path<HouseholdId>,
 ) -> NodeResult<Json<Done>> {
     let term = node.require_led_term(household.shard)?;
+    super::restore::cancel_household_restores(&node, household).await;
     node.consensus.read_barrier(household.shard, term).await?;
     let is_partial = node.storage.has_partial_restore(household) && node.check_serving(household.shard).is_ok();
     let mut is_unknown = false;

@@ -11,6 +11,7 @@ mod configuration;
 mod external_ids;
 mod households;
 mod life_cycle;
+mod nonces;
 mod quota;
 mod restore;
 mod routes;
@@ -25,9 +26,11 @@ pub use hyper::Method;
 use self::routes::{Binary, Routes};
 pub(crate) use self::{
     backup_tasks::BackupTasks,
-    change_tags::{ChangeTags, check_change_tag},
-    command::{commit_archive_command, parse_command},
+    change_tags::{ChangeTags, build_precondition_failure, check_change_tag},
+    command::parse_command,
+    configuration::MAX_TOKEN_COUNT,
     external_ids::{EXTERNAL_ID_COPY_COUNT, replicate_external_ids},
+    nonces::{Nonces, SIGNATURE_HEADER, build_signed_message},
 };
 pub use self::{
     backup_types::*,

@@ -6,6 +6,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use axum::{
     Json,
     extract::{Path, State},
+    http::HeaderMap,
 };
 use base64::{Engine, engine::general_purpose::STANDARD};
 use futures::{StreamExt, TryStreamExt};
@@ -23,6 +24,7 @@ use super::{
     Done,
     backup::{is_archive_location, require_archive},
     backup_types::*,
+    command::begin_archive_command,
     external_ids::EXTERNAL_ID_CONCURRENCY,
 };
 use crate::{
@@ -40,6 +42,7 @@ const EXPORT_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 /// Gives the cluster the backup's shards and, for a whole restore, the location and the settings that it lacks.
 pub async fn start_restore(
     State(node): State<Arc<Node>>,
+    headers: HeaderMap,
     JsonBody(StartRestore { location, backup, household, allow_gaps, take_over }): JsonBody<StartRestore>,
 ) -> NodeResult<Json<BackupPlan>> {
     let repository = open_repository(&location).await?;
@@ -68,10 +71,11 @@ pub async fn start_restore(
         }
         _ if owner == Some(cluster) => None,
         previous => {
+            let command = begin_archive_command(&node, &headers).await?;
             if let Some(previous) = previous {
                 node.stop_archive(previous).await?;
             }
-            Some(node.create_archive(location.clone(), ArchivePhase::Restoring).await?)
+            Some(node.create_archive(command, location.clone(), ArchivePhase::Restoring).await?)
         }
     };
     let map = node.consensus.get_cluster_map();
@@ -127,7 +131,7 @@ pub async fn restore_shard(
     Path(shard): Path<ShardId>,
     JsonBody(plan): JsonBody<BackupPlan>,
 ) -> NodeResult<Json<BackupProgress>> {
-    let (name, task_node) = (format!("restore {shard} {plan:?}"), node.clone());
+    let (name, task_node) = (format!("{} {shard} {plan:?}", format_restore_prefix(plan.household)), node.clone());
     let task = async move {
         let (node, repository) = (task_node, open_repository(&plan.location).await?);
         if let Some(household) = plan.household.filter(|household| household.shard == shard) {
@@ -155,6 +159,16 @@ pub async fn restore_shard(
         Ok(report.into())
     };
     node.backup_tasks.poll_progress(name, task).await
+}
+
+fn format_restore_prefix(household: Option<HouseholdId>) -> String {
+    format!("restore {household:?}")
+}
+
+/// At the household's leader: ends the restores of `household` that are running or on their way.
+pub(super) async fn cancel_household_restores(node: &Node, household: HouseholdId) {
+    node.nonces.void_nonces(&format!("/v1/admin/shards/{}/restore", household.shard));
+    node.backup_tasks.cancel_tasks(&format_restore_prefix(Some(household))).await;
 }
 
 /// Starts the archive of a restored shard, and only then lets it serve.

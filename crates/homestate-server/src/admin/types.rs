@@ -34,6 +34,9 @@ pub struct ClusterStatus {
     pub restoring_shards: Vec<u32>,
     /// A restore of the whole cluster has started and not finished.
     pub restoring: bool,
+    /// The highest version of the cluster map on a node that is up.
+    #[serde(default)]
+    pub map_version: Option<u64>,
 }
 
 impl ClusterStatus {

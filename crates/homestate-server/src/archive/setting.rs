@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use homestate_backup::{BackupError, ClusterId, Repository};
-use homestate_consensus::{Clock, ClusterChange, SystemClock};
+use homestate_consensus::{Clock, ClusterChange, CommandId, SystemClock};
 use homestate_core::system::{self, SystemValue};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -16,6 +16,9 @@ const DIRECTIVE_RECORD: &str = BACKED_UP_RECORDS[0];
 const OUTBOX_PAUSED_RECORD: &str = BACKED_UP_RECORDS[1];
 const CLUSTER_ID_RECORD: &str = "cluster_id";
 const ARCHIVE_RECORD: &str = "archive";
+/// It has no value. It is the subject of the commands that start, stop or move the archive.
+const ARCHIVE_COMMAND_RECORD: &str = "archive_command";
+const MAX_UPDATE_ATTEMPT_COUNT: usize = 8;
 /// Followed by the id of a stopped archive whose location has no record of the stop yet.
 const UNMARKED_RECORD_PREFIX: &str = "unmarked_archive/";
 const LOCATIONS_RECORD: &str = "backup_locations";
@@ -142,15 +145,59 @@ impl Node {
         self.get_archive_setting()
     }
 
+    /// Replaces the current setting with the result of `update`, atomically, and returns that. With `command`, it fails
+    /// if another command has started, stopped or moved the archive since.
+    pub(crate) async fn update_archive_setting(
+        &self,
+        command: Option<CommandId>,
+        update: impl Fn(Option<ArchiveSetting>) -> NodeResult<Option<ArchiveSetting>>,
+    ) -> NodeResult<Option<ArchiveSetting>> {
+        let build_change = |command, key: &str, value| {
+            ClusterChange::Command(command, ClusterChange::SetRecord { key: key.to_owned(), value }.into())
+        };
+        let mut attempt_count = 0;
+        loop {
+            let read =
+                command.map_or(ClusterChange::Read, |command| build_change(command, ARCHIVE_COMMAND_RECORD, None));
+            let map = self.consensus.change_cluster(read).await?;
+            let setting =
+                update(map.records.get(ARCHIVE_RECORD).map(|value| system::decode_value(value)).transpose()?)?;
+            let value = setting.as_ref().map(system::encode_value).transpose()?.map(Vec::from);
+            let condition = CommandId { id: rand::random(), map_version: map.version };
+            attempt_count += 1;
+            match self.change_cluster(build_change(condition, ARCHIVE_RECORD, value)).await {
+                Err(NodeError::Conflict(_)) if attempt_count < MAX_UPDATE_ATTEMPT_COUNT => {}
+                result => return result.map(|()| setting),
+            }
+        }
+    }
+
+    /// Fails if the archive of `setting` was replaced, or if `phase` would resume it after its stop.
     pub(crate) async fn set_archive_phase(&self, setting: ArchiveSetting, phase: ArchivePhase) -> NodeResult<()> {
-        self.set_setting(ARCHIVE_RECORD, &ArchiveSetting { phase, ..setting }).await
+        let is_changeable = |current: &ArchiveSetting| {
+            current.id == setting.id && (current.phase != ArchivePhase::Stopped || phase == ArchivePhase::Stopped)
+        };
+        let update = |current: Option<ArchiveSetting>| match current.filter(is_changeable) {
+            Some(current) => Ok(Some(ArchiveSetting { phase, ..current })),
+            None => Err(NodeError::Conflict("the archive was stopped or moved; start again".to_owned())),
+        };
+        self.update_archive_setting(None, update).await.map(drop)
     }
 
     /// Replaces the archive, if any, with one at `location`, and returns its id.
-    pub(crate) async fn create_archive(&self, location: String, phase: ArchivePhase) -> NodeResult<u64> {
-        let id = SystemClock.get_wall_time_ms().max(self.get_archive_setting().map_or(0, |previous| previous.id + 1));
+    pub(crate) async fn create_archive(
+        &self,
+        command: CommandId,
+        location: String,
+        phase: ArchivePhase,
+    ) -> NodeResult<u64> {
+        let update = |previous: Option<ArchiveSetting>| {
+            let id = SystemClock.get_wall_time_ms().max(previous.map_or(0, |previous| previous.id + 1));
+            Ok(Some(ArchiveSetting { id, location: location.clone(), phase }))
+        };
+        let id = self.update_archive_setting(Some(command), update).await?.expect("`update` returns a setting").id;
         tracing::info!(id, location, "starting an archive");
-        self.set_setting(ARCHIVE_RECORD, &ArchiveSetting { id, location, phase }).await.map(|()| id)
+        Ok(id)
     }
 
     /// Returns the archive in which a recovered shard continues. The cluster map may be that of a survivor that missed a

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! cluster.toml              the node list
-//! admin.token, ca.pem       with cluster.toml, all that `--cluster` needs
+//! admin.token, ca.pem       with cluster.toml, all that `--cluster` needs while a shard has a leader
 //! service.token, authority.json
 //! nodes/<id>/node.toml      with credentials/, all that a node needs; copy the directory to its host
 //! nodes/<id>/credentials/
@@ -240,7 +240,9 @@ impl ClusterDirectory {
         let root_path = self.manifest.options.http_tls.then(|| self.path.join(credentials::ROOT_CERTIFICATE_FILE));
         let root_pem = root_path.map(|path| files::read_text(&path)).transpose()?;
         let nodes = self.get_nodes().iter().map(|node| (node.id, node.http_address.clone())).collect();
-        Ok(AdminClient::new(nodes, &token, root_pem.as_deref())?)
+        // A cluster with a leader needs no authority, so an unreadable file fails no command.
+        let authority = self.read_authority().ok().flatten();
+        Ok(AdminClient::new(nodes, &token, root_pem.as_deref())?.with_authority(authority))
     }
 
     fn build_config(&self, node: &NodeAddresses) -> Config {

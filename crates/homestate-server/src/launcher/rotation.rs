@@ -6,7 +6,10 @@ use homestate_net::CertificateAuthority;
 
 use super::ClusterDirectory;
 use crate::{
-    admin::{AcceptedTokens, AdminClient, AdminError, ClusterConfiguration, Done, Method, NewDeviceIssuer, RevokeNode},
+    admin::{
+        AcceptedTokens, AdminClient, AdminError, ClusterConfiguration, Done, MAX_TOKEN_COUNT, Method, NewDeviceIssuer,
+        RevokeNode,
+    },
     credentials::{self, AUTHORITY_FILE, Api, DEVICE_ISSUER_FILE, NodeSecrets, TokenHash},
     files,
 };
@@ -15,23 +18,27 @@ use crate::{
 type Confirmation = Result<()>;
 
 impl ClusterDirectory {
-    /// Makes the cluster accept a new token beside the current one, and writes it to the token's file. Until
-    /// [`Self::finish_token_rotation`], another call changes nothing. With `force`, it revokes the new token of a
-    /// rotation that another copy of the directory has started.
+    /// Makes the cluster accept a new token beside the current ones, and writes it to the token's file. Until
+    /// [`Self::finish_token_rotation`], another call changes nothing, unless another copy of the directory has started
+    /// a rotation since. With `force`, it revokes the new tokens of the other copies.
     pub async fn start_token_rotation(&self, api: Api, force: bool) -> Result<()> {
         let mut operation = self.begin_operation(api.get_token_file())?;
-        let (client, accepted, current) = self.begin_token_command(api).await?;
-        let current_hash = TokenHash::compute(current.as_bytes());
-        if accepted[0] != current_hash {
-            return self.set_accepted_tokens(&client, api, &accepted).await?.and(operation.finish());
+        let (client, mut hashes, current) = self.begin_token_command(api).await?;
+        let (current_hash, oldest_hash) = (TokenHash::compute(current.as_bytes()), hashes[0].clone());
+        let is_started = hashes.len() > 1 && hashes.last() == Some(&current_hash);
+        hashes.retain(|hash| !force || [&oldest_hash, &current_hash].contains(&hash));
+        if is_started {
+            return self.set_accepted_tokens(&client, api, &hashes).await?.and(operation.finish());
         }
         let token = operation.get_or_generate_successor(&current, || Ok(credentials::generate_token()))?;
-        let hashes = [current_hash, TokenHash::compute(token.as_bytes())];
+        let new_hash = TokenHash::compute(token.as_bytes());
+        hashes.retain(|hash| *hash != new_hash);
+        hashes.push(new_hash);
         ensure!(
-            force || accepted.len() == 1 || accepted == hashes,
-            "another copy of the cluster directory has started a rotation; use its {}, or if that copy is lost, revoke \
-             its new token with --force",
-            api.get_token_file()
+            hashes.len() <= MAX_TOKEN_COUNT,
+            "copies of the cluster directory have started {} rotations; finish the last one, or revoke their new tokens \
+             with --force",
+            MAX_TOKEN_COUNT - 1
         );
         let confirmation = self.set_accepted_tokens(&client, api, &hashes).await?;
         if api == Api::Admin {
@@ -46,7 +53,10 @@ impl ClusterDirectory {
         let (file, operation) = (api.get_token_file(), self.begin_operation(api.get_token_file())?);
         let (client, accepted, current) = self.begin_token_command(api).await?;
         let current_hash = TokenHash::compute(current.as_bytes());
-        ensure!(accepted.last() == Some(&current_hash), "{file} still holds the old token; start the rotation again");
+        ensure!(
+            accepted.last() == Some(&current_hash),
+            "{file} does not hold the newest token; start the rotation again"
+        );
         self.set_accepted_tokens(&client, api, &[current_hash]).await?.and(operation.finish())
     }
 

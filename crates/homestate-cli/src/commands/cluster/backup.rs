@@ -6,7 +6,7 @@ use anyhow::{Result, bail, ensure};
 use futures::StreamExt;
 use homestate_server::admin::{
     AdminClient, AdminError, ArchiveStatus, ArchiveStopped, BackupList, BackupLocation, BackupPlan, BackupProgress,
-    CompleteBackup, Method, StartBackup, VerifyShard,
+    ClusterStatus, CompleteBackup, Method, StartBackup, VerifyShard,
 };
 use serde_json::json;
 
@@ -61,9 +61,12 @@ pub struct VerifyArgs {
 
 pub async fn back_up_cluster(args: BackupArgs, move_archive: bool) -> Result<Output> {
     let client = args.target.cluster.build_client()?;
-    check_shared_location(&client, &args.target.location).await?;
+    let status = client.get_cluster_status().await?;
+    // A backup needs no metadata group. If no node has answered, version 0 precedes every command.
+    let map_version = if status.nodes.iter().any(|node| node.up) { status.map_version } else { Some(0) };
+    check_shared_location(&client, status, &args.target.location).await?;
     let request = StartBackup { location: args.target.location, full: args.full, move_archive };
-    let start_client = if move_archive { client.begin_command().await? } else { client.clone() };
+    let start_client = if move_archive { client.begin_command().await? } else { client.with_command_at(map_version) };
     let plan: BackupPlan = start_client.call(Method::POST, "/v1/admin/backups/start", &request).await?;
     // A shard that is already stalled gets one attempt.
     let stalled_shards = client.get_cluster_status().await?.stalled_shards;
@@ -104,8 +107,8 @@ pub async fn back_up_cluster(args: BackupArgs, move_archive: bool) -> Result<Out
 }
 
 /// Fails if only some nodes see the backups at `location`. One of the others would start a second repository.
-async fn check_shared_location(client: &AdminClient, location: &str) -> Result<()> {
-    let (request, status) = (BackupLocation { location: location.to_owned() }, client.get_cluster_status().await?);
+async fn check_shared_location(client: &AdminClient, status: ClusterStatus, location: &str) -> Result<()> {
+    let request = BackupLocation { location: location.to_owned() };
     let client = client.with_members(&status);
     let count_shards = async |node| {
         let call = client.call_node::<BackupList>(node, Method::POST, "/v1/admin/backups/list", &request);

@@ -25,7 +25,7 @@ pub struct RotateTokenArgs {
     /// Refuse the old token. Run it once every client has the new one
     #[arg(long)]
     finish: bool,
-    /// Replace a rotation that a lost copy of the cluster directory has started, and revoke its new token
+    /// Revoke at once the new tokens of the rotations that other copies of the cluster directory have started
     #[arg(long, conflicts_with = "finish")]
     force: bool,
 }

@@ -74,7 +74,8 @@ pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
     directory.prepare_restore(args.household.is_none()).await?;
     let RestoreArgs { backup, household, allow_gaps, take_over, .. } = args;
     let request = StartRestore { location, backup, household, allow_gaps, take_over };
-    let plan: BackupPlan = client.call(Method::POST, "/v1/admin/restores/start", &request).await?;
+    let plan: BackupPlan =
+        client.begin_command().await?.call(Method::POST, "/v1/admin/restores/start", &request).await?;
     if let Some(household) = args.household {
         ensure!(household.shard < plan.shard_count, "the backup location has no household {household}");
     }

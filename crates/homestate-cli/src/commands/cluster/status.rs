@@ -11,7 +11,6 @@ use crate::output::Output;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A shard that has no leader for less than this may be in an election.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(2);
-const NO_NODE_ERROR: &str = "no node of the cluster answers";
 const MAX_LISTED_SHARDS: usize = 32;
 
 #[derive(clap::Args)]
@@ -62,7 +61,7 @@ pub async fn show_status(cluster: ClusterArgs) -> Result<Output> {
         }));
     }
     let mut output = Output::new(&status, lines.join("\n"));
-    let no_node_error = (!has_answer(&status)).then(|| NO_NODE_ERROR.to_owned());
+    let no_node_error = (!has_answer(&status)).then(|| describe_missing_answer(&client));
     let cause = no_node_error.or_else(|| format_shards("stalled", &status.stalled_shards));
     if let Some(cause) = cause.or_else(|| describe_restore(&status)) {
         eprintln!("error: {cause}");
@@ -77,6 +76,11 @@ fn describe_restore(status: &ClusterStatus) -> Option<String> {
     }
     let shards = format_shards("being restored", &status.restoring_shards)?;
     Some(format!("{shards}; if that was interrupted, run `cluster restore --stalled-shards` again"))
+}
+
+fn describe_missing_answer(client: &AdminClient) -> String {
+    let hint = "; a node that reaches no leader answers only a cluster directory with authority.json";
+    format!("no node of the cluster answers{}", if client.has_authority() { "" } else { hint })
 }
 
 fn has_answer(status: &ClusterStatus) -> bool {
@@ -111,7 +115,7 @@ pub async fn wait_for_status(
     let deadline = Instant::now() + Duration::from_secs(timeout_s.into());
     loop {
         let status = client.get_cluster_status().await?;
-        match if has_answer(&status) { find_obstacle(&status)? } else { Some(NO_NODE_ERROR.to_owned()) } {
+        match if has_answer(&status) { find_obstacle(&status)? } else { Some(describe_missing_answer(client)) } {
             None => return Ok(status),
             Some(obstacle) if Instant::now() >= deadline => bail!(obstacle),
             Some(_) => tokio::time::sleep(POLL_INTERVAL).await,

@@ -2,16 +2,16 @@
 
 use homestate_server::{
     admin::{COMMAND_HEADER, METADATA_SHARD, Method},
+    credentials::TokenHash,
     test_controls::TestControls,
 };
 use serde_json::json;
 use tokio::{
-    io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader},
-    net::{TcpListener, TcpStream},
-    sync::mpsc,
+    io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader},
+    net::TcpStream,
 };
 
-use super::*;
+use super::{proxy::Proxy, *};
 
 pub async fn start_nodes(node_count: usize, shard_count: u32) -> Cluster {
     let nodes = ClusterOptions::for_loopback(node_count, None).unwrap().nodes;
@@ -66,34 +66,12 @@ pub async fn send_until_available<S: AsyncRead + AsyncWrite + Unpin>(
     response.unwrap()
 }
 
-/// Runs a command through proxies, and returns the last request that it sent.
+/// Runs a command, and returns the last PUT or DELETE request that it sent.
 async fn record_last_request(cluster: &Cluster, arguments: &str) -> String {
-    let (directory, (sender, mut chunks)) = (copy_operator_files(cluster), mpsc::unbounded_channel());
-    let manifest_path = directory.path().join("cluster.toml");
-    let mut manifest = std::fs::read_to_string(&manifest_path).unwrap();
-    for node in cluster.processes.get_directory().get_nodes() {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (address, sender) = (node.http_address.clone(), sender.clone());
-        manifest = manifest.replace(&format!("\"{address}\""), &format!("\"{}\"", listener.local_addr().unwrap()));
-        tokio::spawn(async move {
-            loop {
-                let (mut client_input, mut client_output) = listener.accept().await.unwrap().0.into_split();
-                let (mut node_input, mut node_output) = TcpStream::connect(&address).await.unwrap().into_split();
-                tokio::spawn(async move { tokio::io::copy(&mut node_input, &mut client_output).await });
-                let (sender, mut buffer) = (sender.clone(), [0; 4096]);
-                tokio::spawn(async move {
-                    while let Ok(length @ 1..) = client_input.read(&mut buffer).await {
-                        sender.send(String::from_utf8_lossy(&buffer[..length]).into_owned()).unwrap();
-                        node_output.write_all(&buffer[..length]).await.unwrap();
-                    }
-                });
-            }
-        });
-    }
-    std::fs::write(manifest_path, manifest).unwrap();
-    expect_success(arguments, directory.path()).await;
-    let mut text: String = std::iter::from_fn(|| chunks.try_recv().ok()).collect();
-    text.split_off(text.rfind("PUT /").max(text.rfind("DELETE /")).unwrap())
+    let mut proxy = Proxy::start(cluster, |_| false).await;
+    expect_success(arguments, proxy.get_path()).await;
+    let is_change = |request: &String| request.starts_with("PUT /") || request.starts_with("DELETE /");
+    proxy.list_requests().into_iter().map(|request| request.text).rfind(is_change).unwrap()
 }
 
 #[tokio::test]
@@ -188,7 +166,7 @@ async fn concurrent_revocations_leave_every_shard_its_quorum() {
 }
 
 #[tokio::test]
-async fn one_of_two_concurrent_rotations_is_refused() {
+async fn concurrent_rotations_write_only_accepted_tokens() {
     let cluster = Cluster::start().await;
     // A slow commit makes both commands read the tokens before either has changed them.
     for node in 1..=3 {
@@ -201,7 +179,12 @@ async fn one_of_two_concurrent_rotations_is_refused() {
     let directories = [copy_operator_files(&cluster), copy_operator_files(&cluster)];
     let commands = directories.iter().map(|directory| run_command("cluster rotate-token service", directory.path()));
     let results = futures::future::join_all(commands).await;
-    assert_eq!(results.iter().filter(|(exit_code, _)| *exit_code == 0).count(), 1, "{results:?}");
+    let success_count = results.iter().filter(|(exit_code, _)| *exit_code == 0).count();
+    let accepted = cluster.admin.get_configuration().await.unwrap().service_tokens;
+    assert!(success_count > 0 && accepted.len() == 1 + success_count, "{results:?}, {accepted:?}");
+    for directory in directories {
+        assert!(accepted.contains(&TokenHash::compute(read_token(directory.path(), "service").as_bytes())));
+    }
 }
 
 #[tokio::test]

@@ -3,7 +3,10 @@
 use base64::{Engine, prelude::BASE64_STANDARD};
 use homestate::{Device, DeviceId, Options, Role, action::MemoryGuard};
 use homestate_net::{Connector, Identity, Invite, Protocol, TlsStream, connect_tcp};
-use homestate_server::credentials::{ClusterSecrets, TokenHash};
+use homestate_server::{
+    admin::{AdminError, Method},
+    credentials::{ClusterSecrets, TokenHash},
+};
 use serde_json::json;
 use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt},
@@ -216,15 +219,82 @@ async fn forced_rotation_revokes_both_tokens_of_a_lost_directory() {
     let mut cluster = Cluster::start().await;
     let (lost_directory, old_token) = (copy_operator_files(&cluster), read_token(cluster.get_path(), "admin"));
     expect_success("cluster rotate-token admin", lost_directory.path()).await;
-    expect_refusal("cluster rotate-token admin", cluster.get_path(), "--force").await;
     expect_success("cluster rotate-token admin --force", cluster.get_path()).await;
+    assert_eq!(get_token_status(&cluster, &read_token(lost_directory.path(), "admin")).await, 401);
     expect_success("cluster rotate-token admin --finish", cluster.get_path()).await;
     reload_directory(&mut cluster);
     let [lost_token, new_token] = [lost_directory.path(), cluster.get_path()].map(|path| read_token(path, "admin"));
     for (token, expected) in [(old_token, 401), (lost_token, 401), (new_token, 200)] {
-        let request = format_request("GET /v1/admin/cluster/configuration", &token, "");
-        assert_eq!(send_until_available(async || connect_http(&cluster, 1).await, &request).await.0, expected);
+        assert_eq!(get_token_status(&cluster, &token).await, expected);
     }
+}
+
+async fn get_token_status(cluster: &Cluster, admin_token: &str) -> u16 {
+    let request = format_request("GET /v1/admin/cluster/configuration", admin_token, "");
+    send_until_available(async || connect_http(cluster, 1).await, &request).await.0
+}
+
+#[tokio::test]
+async fn tokens_of_all_started_rotations_work_until_the_newest_is_finished() {
+    let cluster = Cluster::start().await;
+    let copies = [(); 9].map(|()| copy_operator_files(&cluster));
+    let (started, refused) = (&copies[..7], &copies[7]);
+    for copy in started {
+        expect_success("cluster rotate-token admin", copy.path()).await;
+    }
+    expect_refusal("cluster rotate-token admin", refused.path(), "--force").await;
+    expect_refusal("cluster rotate-token admin --finish", copies[0].path(), "newest token").await;
+    for copy in &copies {
+        assert_eq!(get_token_status(&cluster, &read_token(copy.path(), "admin")).await, 200);
+    }
+    rotate_token(copies[6].path(), "admin").await;
+    for (index, copy) in copies.iter().enumerate() {
+        let expected = if index == 6 { 200 } else { 401 };
+        assert_eq!(get_token_status(&cluster, &read_token(copy.path(), "admin")).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn node_that_missed_a_rotation_serves_no_request_with_the_old_admin_token() {
+    let (cluster, location) = (Cluster::start().await, backups::Location::create());
+    let (old_copy, old_token) = (copy_operator_files(&cluster), read_token(cluster.get_path(), "admin"));
+    let foreign_authority = serde_json::to_vec(&ClusterSecrets::generate().unwrap().authority).unwrap();
+    std::fs::write(old_copy.path().join("authority.json"), foreign_authority).unwrap();
+    partition_nodes(&cluster, &[3]).await;
+    wait_for_leaders(&cluster).await;
+    rotate_token(cluster.get_path(), "admin").await;
+
+    let old_client = ClusterDirectory::open(old_copy.path()).unwrap().build_admin_client().unwrap();
+    let requests = [
+        (Method::GET, "/cluster", Value::Null),
+        (Method::GET, "/archive", Value::Null),
+        (Method::GET, "/node", Value::Null),
+        (Method::POST, "/node/confirm-disk", Value::Null),
+        (Method::POST, "/node/confirm-clock", json!({ "time_ms": 1 })),
+        (Method::POST, "/node/recreate-group", json!({ "shard": 0 })),
+        (Method::POST, "/node/replicas/0-00000000000000aa", json!({})),
+        (Method::POST, "/backups/list", json!({ "location": location.path })),
+        (Method::POST, "/backups/verify", json!({})),
+    ];
+    let check_refusal = async |(method, path, body): (Method, &str, Value)| {
+        let path = format!("/v1/admin{path}");
+        let request = format_request(&format!("{method} {path}"), &old_token, &body.to_string());
+        assert_eq!(send_request(connect_http(&cluster, 3).await, &request).await.0, 503, "{path}");
+        let result = old_client.call_node::<Value>(3, method, &path, &body).await;
+        assert!(matches!(result, Err(AdminError::Refused { status: 503, .. })), "{path}: {result:?}");
+    };
+    futures::future::join_all(requests.map(check_refusal)).await;
+}
+
+#[tokio::test]
+async fn node_without_a_quorum_reports_its_status_only_to_a_directory_with_the_authority() {
+    let mut cluster = Cluster::start().await;
+    let copy = copy_operator_files(&cluster);
+    [1, 2].into_iter().for_each(|node| cluster.processes.kill_node(node).unwrap());
+    let is_node_3_up = async || run_command("cluster status", copy.path()).await.1["nodes"][2]["up"] == true;
+    wait_until("node 3 reports its status", is_node_3_up).await;
+    std::fs::remove_file(copy.path().join("authority.json")).unwrap();
+    expect_refusal("cluster confirm-disk --node 3", copy.path(), "authority.json").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -216,3 +216,38 @@ impl homestate::action::EffectHandler for ForeignHandler {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{pin::pin, sync::mpsc};
+
+    use futures::FutureExt;
+    use homestate::action::EffectHandler as _;
+    use parking_lot::Mutex;
+
+    use super::*;
+
+    /// Returns the outcome that its channel delivers.
+    struct BlockedHandler(Mutex<mpsc::Receiver<Outcome>>);
+
+    impl EffectHandler for BlockedHandler {
+        fn run_effect(&self, _effect: Effect) -> EffectResult {
+            EffectResult { outcome: self.0.lock().recv().unwrap(), charged: None, result_json: None }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn foreign_handler_that_runs_for_a_year_keeps_its_outcome() {
+        let (sender, receiver) = mpsc::channel();
+        let handler = ForeignHandler(Arc::new(BlockedHandler(receiver.into())));
+        let effect = json!({ "request_id": "call-1", "device": "0000000000000001", "kind": "call" });
+        let effect = serde_json::from_str(&effect.to_string()).unwrap();
+        let mut execution = pin!(tokio::time::timeout(handler.get_timeout(), handler.run_effect(effect)));
+        assert!(execution.as_mut().now_or_never().is_none());
+
+        tokio::time::advance(Duration::from_secs(365 * 24 * 3600)).await;
+        assert!(execution.as_mut().now_or_never().is_none());
+        sender.send(Outcome::Failed).unwrap();
+        assert_eq!(execution.await.unwrap().outcome, Outcome::Failed);
+    }
+}

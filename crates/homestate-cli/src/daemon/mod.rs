@@ -10,7 +10,7 @@ mod transfer;
 use std::{
     net::{SocketAddr, ToSocketAddrs},
     path::Path,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -20,6 +20,7 @@ use serde_json::json;
 use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
+    time::Instant,
 };
 
 pub use self::{
@@ -183,4 +184,30 @@ fn describe_endpoint(Endpoint { http_address, listen_address, .. }: &Endpoint, d
         &json!({ "http_address": http_address, "listen_address": listen_address, "token_file": token_file }),
         text,
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn daemon_opens_the_store_once_a_killed_daemons_lock_is_released() {
+        let directory = tempfile::tempdir().unwrap();
+        let expected_error = LocalBackend::open(directory.path()).err().unwrap().to_string();
+        let endpoint =
+            Endpoint { pid: 1, http_address: ([127, 0, 0, 1], 1).into(), listen_address: None, token: "token".into() };
+        let publication = endpoint.publish(directory.path()).unwrap();
+
+        let error = open_backend(directory.path()).await.err().unwrap();
+        assert!(error.to_string().starts_with("a daemon already runs"), "{error}");
+
+        let mut opening = pin!(open_backend(directory.path()));
+        assert!(opening.as_mut().now_or_never().is_none());
+        drop(publication);
+        assert_eq!(opening.await.err().unwrap().to_string(), expected_error);
+    }
 }

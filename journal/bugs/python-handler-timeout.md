@@ -8,6 +8,6 @@
 
 **Fix.** A foreign handler has no timeout.
 
-**Test.** Only the tester's script, which takes 5 minutes.
+**Test.** `foreign_handler_that_runs_for_a_year_keeps_its_outcome` fails with a timeout of 300 s.
 
 **Cost.** A handler that never returns blocks `close`.

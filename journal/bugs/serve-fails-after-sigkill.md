@@ -8,6 +8,6 @@
 
 **Fix.** `serve` retries for the 2 s that it waits for the store.
 
-**Test.** Only the tester's script, which delays the exec with strace. A Rust test would have to release the lock within 2 s.
+**Test.** `daemon_opens_the_store_once_a_killed_daemons_lock_is_released` fails without the retry. The tester's script delayed the exec with strace.
 
 **Cost.** A second `serve` beside a running daemon fails after 2 s.

@@ -100,6 +100,8 @@ pub struct Exchange {
     /// The actions' revision after the last step, and when the requested sync began.
     action_revision: Option<u64>,
     sync_revision: Option<u64>,
+    /// The store's download count, if this step has raised it.
+    download_count: Option<u64>,
 }
 
 impl Exchange {
@@ -138,6 +140,7 @@ impl Exchange {
             sync_ping_count: 0,
             action_revision: None,
             sync_revision: None,
+            download_count: None,
         }
     }
 
@@ -253,6 +256,8 @@ impl Exchange {
             store.commits.publish_count();
         }
         let result = result.and_then(|()| self.apply_messages(store, incoming, &mut following_messages, &mut step));
+        let guarded = self.download_count.take().map_or(Ok(()), |count| store.guard_download_count(count));
+        let result = result.and(guarded);
         step.handled_commit_count = store.commits.get_count();
         if let Counterpart::Cloud(Some(actions)) = &mut self.counterpart {
             step.action_changes = actions.unhandled_changes.take();
@@ -292,15 +297,20 @@ impl Exchange {
             if !std::mem::replace(&mut self.is_restored, true) {
                 partial_messages::restore_session(transaction, counterpart, &mut self.session, now_ms)?;
             }
+            let (position, acknowledged) =
+                (transaction.get_received_position(), transaction.get_acknowledged_versions().clone());
             // The messages before a bad one are kept. The store refuses to commit half of one.
             result = self.receive_messages(transaction, incoming, following_messages, step, &mut events);
             partial_messages::store_progress(transaction, counterpart, &mut self.session, now_ms)?;
-            Ok(transaction.get_received_position())
+            let has_download = self.is_cloud()
+                && (position != transaction.get_received_position()
+                    || !acknowledged.contains_all(transaction.get_acknowledged_versions()));
+            Ok((transaction.get_received_position(), if has_download { transaction.count_download()? } else { None }))
         });
-        step.position = match committed {
-            Ok(position) => position,
+        match committed {
+            Ok((position, count)) => (step.position, self.download_count) = (position, self.download_count.max(count)),
             Err(error) => return result.and(Err(error)),
-        };
+        }
         let is_repair_due = events.iter().any(|event| matches!(event, sync::Event::Synchronized))
             || (self.is_synchronized && (store.is_repairing() || self.repair_knowledge.is_some()));
         if is_repair_due && store.finish_repair(self.is_cloud(), &mut self.repair_knowledge)? {

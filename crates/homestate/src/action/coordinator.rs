@@ -51,6 +51,8 @@ pub(crate) struct ActionRuntime {
     pub(super) last_retried_change: tokio::sync::Mutex<Option<(tokio::time::Instant, u64)>>,
     /// Once set, a step sees no handler, and so starts no effect.
     are_effects_stopped: AtomicBool,
+    /// How often the store had been rebuilt when it was last compared with its guard.
+    compared_rebuild_count: Mutex<Option<u64>>,
 }
 
 pub(super) struct Coordinator {
@@ -131,7 +133,13 @@ impl ActionRuntime {
             effect_runner: Once::new(),
             last_retried_change: Default::default(),
             are_effects_stopped: AtomicBool::new(false),
+            compared_rebuild_count: Mutex::new(None),
         }
+    }
+
+    /// It does not take the coordinator's lock, so a transaction may call it.
+    pub(super) fn is_guard_compared(&self, store: &Store) -> bool {
+        *self.compared_rebuild_count.lock() == Some(store.get_rebuild_count())
     }
 
     /// Only a step that already holds the lock may still start an effect.
@@ -186,9 +194,17 @@ impl Coordinator {
             }
             Ok(State { holder, entries, watches: Watches::load(transaction)? })
         })?;
+        *store.actions.compared_rebuild_count.lock() = Some(rebuild_count);
         state.holder.write_guard(store, guard)?;
         self.state = Some(state);
         Ok(())
+    }
+
+    /// Mirrors a committed `count` in the guard. Without a state, the next load does.
+    pub fn guard_download_count(&mut self, store: &Store, count: u64) -> Result<()> {
+        let Some(State { holder, .. }) = &mut self.state else { return Ok(()) };
+        holder.download_count.raise_count(count);
+        holder.write_guard(store, &*store.actions.guard)
     }
 
     /// Runs `run` on the unfinished actions, as one step.

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     RollbackGuard,
     clock_history::ClockHistory,
+    download_count::DownloadCount,
     entry::count_held_actions,
     guard::{Candidates, GuardLocation, Search},
     report,
@@ -64,6 +65,7 @@ struct ReplacedHolder {
 pub(super) struct Holder {
     pub document: HolderDocument,
     pub clock_history: ClockHistory,
+    pub download_count: DownloadCount,
     /// The document as the store has it. The clock fields are saved only now and then.
     saved: Option<HolderDocument>,
     location: GuardLocation,
@@ -111,8 +113,20 @@ impl Holder {
             guarded.commits.extend(document.last_commit.filter(|last| guarded.commits.back() != Some(last)));
         }
         let clock_history = ClockHistory::load(transaction)?;
-        let mut holder =
-            Self { document, clock_history, saved, location, guarded, replaced, is_restored, is_guard_due };
+        let download_count = location.with_guard(configured, |guard| {
+            DownloadCount::load(transaction, guard, document.id, salvaged_sequence.is_some())
+        })?;
+        let mut holder = Self {
+            document,
+            clock_history,
+            download_count,
+            saved,
+            location,
+            guarded,
+            replaced,
+            is_restored,
+            is_guard_due,
+        };
         holder.save(transaction)?;
         Ok(holder)
     }
@@ -201,6 +215,7 @@ impl Holder {
             let (holder, directory) = (self.document.id, store.get_directory());
             self.location.with_guard(configured, |guard| guard.store_state(holder, directory, &self.guarded))?;
         }
+        self.location.with_guard(configured, |guard| self.download_count.write_guard(store, guard, self.document.id));
         Ok(())
     }
 

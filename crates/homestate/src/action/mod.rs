@@ -32,6 +32,7 @@
 mod clock_history;
 mod contested;
 mod coordinator;
+mod download_count;
 mod entry;
 mod guard;
 mod handler;

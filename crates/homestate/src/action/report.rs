@@ -42,6 +42,10 @@ pub(super) fn record_salvage(transaction: &StoreTransaction<'_>, has_lost_data: 
     transaction.write_document(DATA_LOSS_DOCUMENT, &has_lost_data)
 }
 
+pub(super) fn record_data_loss(transaction: &StoreTransaction<'_>) -> Result<()> {
+    transaction.write_document(DATA_LOSS_DOCUMENT, &true)
+}
+
 /// Call it when the store has the cloud's log. That replaces what the store has lost, unless a restore hold awaits it.
 pub(super) fn update_data_loss(
     transaction: &mut StoreTransaction<'_>,
@@ -53,7 +57,7 @@ pub(super) fn update_data_loss(
     let is_incomplete =
         recorded.unwrap_or(is_restored) && restore::record_incomplete_report(transaction, device, holder)?;
     match (recorded, is_incomplete) {
-        (None, true) => transaction.write_document(DATA_LOSS_DOCUMENT, &true),
+        (None, true) => record_data_loss(transaction),
         (Some(_), false) => transaction.delete_document(DATA_LOSS_DOCUMENT),
         _ => Ok(()),
     }

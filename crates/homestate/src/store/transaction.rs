@@ -105,6 +105,11 @@ impl<'a> StoreTransaction<'a> {
         self.record_acknowledgement(seen);
     }
 
+    /// Returns the pending writes that the cloud has acknowledged.
+    pub(crate) fn get_acknowledged_versions(&self) -> &VersionVector {
+        &self.state.acknowledged
+    }
+
     /// Returns the end of the visible or staged log.
     pub fn get_received_position(&self) -> Position {
         self.state.staged.map_or(self.state.head, |staged| staged.through).position

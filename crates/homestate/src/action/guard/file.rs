@@ -11,7 +11,7 @@ use homestate_core::escrow::{GuardState, HolderId};
 
 use super::{
     RollbackGuard, check_sequence,
-    slots::{Contents, Slot, read_contents, write_slot},
+    slots::{Contents, Slot, read_contents, read_download_count, write_download_count, write_slot},
 };
 
 /// One small file per holder. It records its store's path, so that a copy on the same machine is
@@ -140,13 +140,25 @@ impl RollbackGuard for FileGuard {
             write_state(file, slot.as_ref(), directory, state.clone())
         })
     }
+
+    fn load_download_count(&self, holder: HolderId, _directory: Option<&Path>) -> io::Result<u64> {
+        let result = self.access_file(holder, false, |file, _| read_download_count(file));
+        result.or_else(|error| accept_missing_file(error).map(|_| 0))
+    }
+
+    fn store_download_count(&self, holder: HolderId, _directory: Option<&Path>, count: u64) -> io::Result<()> {
+        self.access_file(holder, false, |file, _| write_download_count(file, count).and_then(|()| file.sync_data()))
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use std::os::unix::fs::FileExt;
 
-    use super::{super::slots::COPY_OFFSETS, *};
+    use super::{
+        super::slots::{COPY_OFFSETS, DOWNLOAD_COUNT_OFFSETS},
+        *,
+    };
 
     const HOLDER: HolderId = HolderId(7);
 
@@ -175,6 +187,23 @@ mod tests {
         assert_eq!(guard.load_state(HOLDER, None).unwrap_err().kind(), io::ErrorKind::InvalidData);
         assert_eq!(guard.inspect_state(HOLDER).unwrap(), Some(build_state(1)));
         guard.store_state(HOLDER, None, &build_state(2)).unwrap();
+        assert_eq!(guard.load_state(HOLDER, None).unwrap(), Some(build_state(2)));
+    }
+
+    #[test]
+    fn download_count_survives_one_damaged_copy_and_leaves_the_state_alone() {
+        let directory = tempfile::tempdir().unwrap();
+        let guard = FileGuard::new(directory.path());
+        guard.store_state(HOLDER, None, &build_state(1)).unwrap();
+        assert_eq!(guard.load_download_count(HOLDER, None).unwrap(), 0);
+        guard.store_download_count(HOLDER, None, 9).unwrap();
+        guard.store_state(HOLDER, None, &build_state(2)).unwrap();
+        let file = File::options().write(true).open(directory.path().join(HOLDER.to_string())).unwrap();
+        for offset in DOWNLOAD_COUNT_OFFSETS {
+            assert_eq!(guard.load_download_count(HOLDER, None).unwrap(), 9);
+            file.write_all_at(&[0xff], offset).unwrap();
+        }
+        assert_eq!(guard.load_download_count(HOLDER, None).unwrap_err().kind(), io::ErrorKind::InvalidData);
         assert_eq!(guard.load_state(HOLDER, None).unwrap(), Some(build_state(2)));
     }
 

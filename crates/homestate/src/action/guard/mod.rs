@@ -45,6 +45,17 @@ pub trait RollbackGuard: Debug + Send + Sync {
 
     /// Stores `state` durably. Fails unless its sequence exceeds the stored one.
     fn store_state(&self, holder: HolderId, directory: Option<&Path>, state: &GuardState) -> io::Result<()>;
+
+    /// Returns the last count that [`Self::store_download_count`] has stored, or 0. Errors are as in [`Self::load_state`].
+    fn load_download_count(&self, holder: HolderId, directory: Option<&Path>) -> io::Result<u64> {
+        Ok(self.load_state(HolderId(!holder.0), directory)?.map_or(0, |state| state.sequence))
+    }
+
+    /// Durably stores how often the cloud has delivered or acknowledged writes. By default `count` is the sequence of a
+    /// second holder.
+    fn store_download_count(&self, holder: HolderId, directory: Option<&Path>, count: u64) -> io::Result<()> {
+        self.store_state(HolderId(!holder.0), directory, &GuardState { sequence: count, ..GuardState::default() })
+    }
 }
 
 fn check_sequence(stored: Option<&GuardState>, state: &GuardState) -> io::Result<()> {

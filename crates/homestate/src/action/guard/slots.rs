@@ -3,6 +3,7 @@
 //! It has two slots that are overwritten in turn, so that an update is one disk sync and a torn write
 //! leaves the previous state. Each slot is stored twice, so that one damaged block loses nothing.
 //! Release 0.1.0 wrote only the first copies. The space between the copies is a hole.
+//! Two copies of the download count follow, which earlier releases neither read nor write.
 
 use std::{fs::File, io, os::unix::fs::FileExt};
 
@@ -16,6 +17,9 @@ const STRIDE: u64 = MAX_SLOT_BYTES as u64;
 pub(super) const COPY_OFFSETS: [[u64; 2]; 2] = [[0, 2 * STRIDE], [STRIDE, 3 * STRIDE]];
 /// The length and the CRC-32 of the rest: a format version byte and a [`Slot`].
 const HEADER_BYTES: usize = 8;
+pub(super) const DOWNLOAD_COUNT_OFFSETS: [u64; 2] = [4 * STRIDE, 4 * STRIDE + 4096];
+/// The count and its CRC-32.
+const DOWNLOAD_COUNT_BYTES: usize = 12;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Slot {
@@ -76,4 +80,28 @@ pub(super) fn write_slot(file: &File, slot: &Slot) -> io::Result<()> {
     }
     let bytes = [&(body.len() as u32).to_le_bytes()[..], &crc32fast::hash(&body).to_le_bytes(), &body].concat();
     COPY_OFFSETS[(slot.generation % 2) as usize].iter().try_for_each(|&offset| file.write_all_at(&bytes, offset))
+}
+
+fn encode_download_count(count: u64) -> Vec<u8> {
+    [&count.to_le_bytes()[..], &crc32fast::hash(&count.to_le_bytes()).to_le_bytes()].concat()
+}
+
+/// Returns 0 if no count was written. Fails with [`io::ErrorKind::InvalidData`] if no copy is readable and intact.
+pub(super) fn read_download_count(file: &File) -> io::Result<u64> {
+    let (mut newest, mut is_written) = (None, false);
+    for offset in DOWNLOAD_COUNT_OFFSETS {
+        let result = read_bytes(file, DOWNLOAD_COUNT_BYTES, offset);
+        is_written |= result.is_err();
+        let Ok(Some(bytes)) = result else { continue };
+        let count = u64::from_le_bytes(std::array::from_fn(|index| bytes[index]));
+        newest = newest.max((bytes == encode_download_count(count)).then_some(count));
+        is_written |= bytes != [0; DOWNLOAD_COUNT_BYTES];
+    }
+    let build_error = || io::Error::new(io::ErrorKind::InvalidData, "the download count is damaged");
+    newest.or((!is_written).then_some(0)).ok_or_else(build_error)
+}
+
+/// The caller syncs the file.
+pub(super) fn write_download_count(file: &File, count: u64) -> io::Result<()> {
+    DOWNLOAD_COUNT_OFFSETS.iter().try_for_each(|&offset| file.write_all_at(&encode_download_count(count), offset))
 }

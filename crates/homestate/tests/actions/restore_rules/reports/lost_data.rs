@@ -75,3 +75,59 @@ fn store_whose_repair_reports_a_loss_stays_awaited() {
     assert!(!world.get_store(PHONE).get_losses().unwrap().is_empty());
     assert_eq!(restore::list_incomplete_reports(&mut world.log).unwrap(), [get_device_id(PHONE)]);
 }
+
+#[test]
+fn store_whose_rollback_undid_only_a_confirmed_put_stays_awaited() {
+    // The store has lost its own put, another device's, or its own of which it had only the acknowledgement.
+    for (writer, has_download) in [(PHONE, true), (LAPTOP, true), (PHONE, false)] {
+        let mut world = ArchivedWorld::create();
+        let backup = world.take_backup(PHONE);
+        let version = world.get_store(writer).put("rule", "no red-eye flights").unwrap();
+        if has_download {
+            [writer, PHONE].into_iter().for_each(|index| world.sync(index));
+        } else {
+            world.open_link(PHONE);
+            for _ in 0..3 {
+                let mut replies = world.take_cloud_messages(PHONE);
+                replies.retain(|message| matches!(message, Message::Welcome(_) | Message::Seen(_)));
+                world.step_device(PHONE, replies);
+            }
+        }
+        assert!(world.get_store(PHONE).is_confirmed(version).unwrap());
+        world.restore();
+        world.reopen_device(PHONE, Some(&backup));
+        world.restart_device(PHONE);
+        (0..2).for_each(|_| world.sync_all());
+        assert_eq!(restore::list_incomplete_reports(&mut world.log).unwrap(), [get_device_id(PHONE)]);
+    }
+}
+
+#[test]
+fn store_whose_rollback_undid_nothing_from_the_cloud_ends_the_hold() {
+    let mut world = ArchivedWorld::create();
+    world.get_store(PHONE).put("rule", "confirmed").unwrap();
+    world.sync(PHONE);
+    let backup = world.take_backup(PHONE);
+    world.sync(PHONE);
+    world.get_store(PHONE).put("note", "never sent").unwrap();
+    world.restore();
+    world.reopen_device(PHONE, Some(&backup));
+    world.sync_all();
+    assert!(world.list_awaited().is_empty() && !world.log.get_item("rule").unwrap().is_absent());
+}
+
+#[test]
+fn second_rollback_to_one_backup_is_noticed_after_a_sync_has_made_up_for_the_first() {
+    for has_second_rollback in [false, true] {
+        let mut world = ArchivedWorld::create();
+        let backup = world.take_backup(PHONE);
+        world.get_store(PHONE).put("rule", "confirmed").unwrap();
+        world.sync(PHONE);
+        world.reopen_device(PHONE, Some(&backup));
+        world.sync(PHONE);
+        world.restore();
+        world.reopen_device(PHONE, has_second_rollback.then_some(&backup));
+        world.sync_all();
+        assert_eq!(world.list_awaited(), Vec::from_iter(has_second_rollback.then_some(PHONE)));
+    }
+}

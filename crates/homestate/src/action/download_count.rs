@@ -1,0 +1,77 @@
+//! Counts the steps in which the cloud has delivered or acknowledged writes, and mirrors that count in the rollback guard.
+//!
+//! A store whose count is behind its guard's has lost such writes, and after a cloud restore it may have had their only
+//! copy. That says nothing about its actions or shares, so it stops none of them.
+
+use std::io::ErrorKind;
+
+use homestate_core::escrow::HolderId;
+
+use super::{RollbackGuard, report};
+use crate::{Result, Store, StoreTransaction};
+
+const DOCUMENT_NAME: &str = "download_count";
+
+pub(super) struct DownloadCount {
+    stored_count: u64,
+    guarded_count: u64,
+}
+
+impl DownloadCount {
+    /// Compares the two counts, and records a loss. The repair of a salvaged store may have lost only the count.
+    pub fn load(
+        transaction: &StoreTransaction<'_>,
+        guard: &dyn RollbackGuard,
+        holder: HolderId,
+        is_salvaged: bool,
+    ) -> Result<Self> {
+        let saved_count: Option<u64> = transaction.read_document(DOCUMENT_NAME)?;
+        let stored_count = saved_count.unwrap_or(0);
+        let guarded_count = match guard.load_download_count(holder, transaction.get_store().get_directory()) {
+            Err(error) if error.kind() == ErrorKind::InvalidData => None,
+            result => Some(result?),
+        };
+        if guarded_count.is_none_or(|count| count > stored_count) {
+            if saved_count.is_some() || !is_salvaged {
+                report::record_data_loss(transaction)?;
+            }
+            // No earlier backup has this count.
+            let stored_count = guarded_count.unwrap_or(stored_count) + 1;
+            transaction.write_document(DOCUMENT_NAME, &stored_count)?;
+            return Ok(Self { stored_count, guarded_count: 0 });
+        }
+        Ok(Self { stored_count, guarded_count: guarded_count.unwrap_or(0) })
+    }
+
+    pub fn raise_count(&mut self, stored_count: u64) {
+        self.stored_count = self.stored_count.max(stored_count);
+    }
+
+    /// Sync does not depend on the guard, so a failure leaves the write to the next step.
+    pub fn write_guard(&mut self, store: &Store, guard: &dyn RollbackGuard, holder: HolderId) {
+        if self.guarded_count < self.stored_count {
+            match guard.store_download_count(holder, store.get_directory(), self.stored_count) {
+                Ok(()) => self.guarded_count = self.stored_count,
+                Err(error) => tracing::debug!(%error, "the rollback guard lacks the download count"),
+            }
+        }
+    }
+}
+
+impl StoreTransaction<'_> {
+    /// Counts one step, and returns the count for [`Store::guard_download_count`]. A store that was not compared with its
+    /// guard counts nothing, because it could overtake the guard.
+    pub(crate) fn count_download(&self) -> Result<Option<u64>> {
+        if !self.get_store().actions.is_guard_compared(self.get_store()) {
+            return Ok(None);
+        }
+        let count = self.read_document(DOCUMENT_NAME)?.unwrap_or(0u64) + 1;
+        self.write_document(DOCUMENT_NAME, &count).map(|()| Some(count))
+    }
+}
+
+impl Store {
+    pub(crate) fn guard_download_count(&self, count: u64) -> Result<()> {
+        self.actions.lock().guard_download_count(self, count)
+    }
+}

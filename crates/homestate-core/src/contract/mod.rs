@@ -265,7 +265,7 @@ pub fn handle_event(context: &mut Context<'_>, event: Event) -> Result<()> {
             }
             // A device uploads the outbox only after a restore.
             if keys.iter().any(|key| key == OUTBOX_KEY) {
-                outbox::abandon_effects(context, None)?;
+                outbox::abandon_uploaded_effects(context)?;
             }
             if keys.iter().any(|key| key.starts_with(restore::REPORTED_WRITES_PREFIX)) {
                 restore::apply_reported_writes(context)?;

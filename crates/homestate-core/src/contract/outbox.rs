@@ -15,7 +15,9 @@ use super::{
     outcome::{credit_action, record_not_run, record_outcome},
     restore::build_removal_cause,
 };
-use crate::{DeviceId, Result, authority, request::Context, restore, system, token::ReadSet, view::ItemView};
+use crate::{
+    Cursor, DeviceId, EpochId, Result, authority, request::Context, restore, system, token::ReadSet, view::ItemView,
+};
 
 pub const OUTBOX_KEY: &str = "\0outbox";
 const EFFECT_PREFIX: &str = "\0effect/";
@@ -270,6 +272,21 @@ fn remove_effect(context: &mut Context<'_>, id: &ActionId) -> Result<()> {
         system::delete_value(context.transaction, &id.build_key(EFFECT_PREFIX))?;
     }
     credit_action(context, id)
+}
+
+/// Ends the effects that an uploaded version of the outbox lists as `unknown`. Those of this log alone stay pending.
+pub(super) fn abandon_uploaded_effects(context: &mut Context<'_>) -> Result<()> {
+    let mut uploaded = Outbox::new();
+    for live in context.transaction.get_item(OUTBOX_KEY)?.versions {
+        // The authority's own write has the epoch of its position as its actor.
+        let cursor = Cursor { epoch: EpochId(live.version.actor.0), position: live.position.unwrap_or_default() };
+        if let Some(value) = &live.value
+            && !context.transaction.contains_cursor(cursor)?
+        {
+            uploaded.extend(system::decode_value::<Outbox>(value)?);
+        }
+    }
+    uploaded.keys().try_for_each(|id| abandon_effect(context, id).map(drop))
 }
 
 /// Cancels the unstarted effects of a removed device. With no device it follows a restore, which

@@ -115,3 +115,22 @@ fn second_commit_stays_charged_if_the_refunded_first_is_reported_during_a_hold()
     world.sync(LAPTOP);
     assert_eq!((world.list_awaited(), world.get_budget().spent), (Vec::new(), 300));
 }
+
+#[test]
+fn late_report_ends_only_the_webhooks_of_the_lost_log() {
+    let mut world = ArchivedWorld::create();
+    let submit_webhook = |world: &mut ArchivedWorld, request_id| {
+        let action = Action { executor: Executor::Cloud, ..Action::new(request_id, "book") };
+        world.send_request(contract::Request::SubmitAction(action)).unwrap();
+    };
+    ["lost", "repeated"].into_iter().for_each(|request_id| submit_webhook(&mut world, request_id));
+    world.sync(PHONE);
+    restore_and_override(&mut world);
+    ["repeated", "new"].into_iter().for_each(|request_id| submit_webhook(&mut world, request_id));
+    world.activate(PHONE);
+    let outcomes = ["lost", "repeated", "new"].map(|request_id| world.get_status(PHONE, request_id).outcome);
+    assert_eq!(outcomes, [Some(Outcome::Unknown), Some(Outcome::Unknown), None]);
+    let id = ActionId::new("new", DeviceId::CLOUD);
+    let response = world.send_request(contract::Request::StartAttempt { id, dispatcher: 1, retry_window_ms: None });
+    assert!(matches!(response, Ok(Response::Contract(contract::Response::Effect(EffectState::Started(_))))));
+}

@@ -12,15 +12,15 @@ use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
-    is_reupload_running,
     markers::{Candidate, CopiedVersions, append_with_markers},
     overlay::Overlay,
 };
 use crate::{
     DeviceId, Error, Position, Principal, Result,
     batch::{Batch, Operation, WriteHeader},
-    contract::{self, ActionId, Policy, repetition::Repetitions},
+    contract::{self, ActionId, ActionRecord, Policy, repetition::Repetitions},
     delegation::{Delegation, DelegationScope},
+    knowledge::VersionVector,
     membership,
     sync::get_seen,
     system::is_system_key,
@@ -33,6 +33,8 @@ pub(super) struct MarkerRules {
     pub removed_devices: Vec<DeviceId>,
     /// Loaded by the first upload, and cleared when the policy changes.
     pub policy: OnceCell<Policy>,
+    /// In a reupload, the writes to which the lost log gave a position.
+    pub positioned_versions: VersionVector,
 }
 
 /// Checks the writes of one batch against the policy's `writers`, of which their device may have had an older copy.
@@ -97,12 +99,11 @@ pub(super) fn ingest_batch(
         writers.delegation = scope.visit_write(&header);
         if is_system_key(header.key) {
             repetitions.add_write(overlay, &header, value)?;
-            // A reupload also brings back the reports that preceded the removal.
             if rules.removed_devices.contains(&header.device)
                 && let Some(id) = ActionId::parse_key(header.key)
-                && !is_reupload_running(overlay)?
             {
-                previous_records.extend(contract::get_record(overlay, &id)?.map(|record| (id, record)));
+                let record = ignore_invalid_record(contract::get_record(overlay, &id))?;
+                previous_records.extend(record.map(|record| (id, record)));
             }
             system_keys.push(header.key.to_owned());
             system_values.push((header.version, Bytes::copy_from_slice(value)));
@@ -117,25 +118,42 @@ pub(super) fn ingest_batch(
         }
         Ok::<_, Error>(())
     })?;
-    let repeating_batch = (!repetitions.is_empty() && !is_reupload_running(overlay)?).then(|| batch.clone());
+    let repeated_writes = repetitions.list_writes(overlay, &batch, &rules.positioned_versions)?;
     if !append_with_markers(overlay, batch, &candidates, copied_versions)? {
         return Ok(None);
     }
     overlay.system_values.extend(system_values);
-    if let Some(batch) = repeating_batch {
+    if !repeated_writes.is_empty() {
         let marked_versions: FxHashSet<_> = candidates.iter().map(|candidate| candidate.version).collect();
-        for (key, version) in repetitions.list_redundant_writes(overlay, &batch)? {
-            // A repetition that has a marker, or that the round has no room for, stays as a conflict.
-            if overlay.has_room() && !marked_versions.contains(&version) {
-                overlay.run_transaction(DeviceId::CLOUD, |overlay| overlay.retire(&key, version))?;
+        // A repetition that has a marker, or that the round has no room for, stays as a conflict.
+        for write in repeated_writes.iter().filter(|write| !marked_versions.contains(&write.version)) {
+            if overlay.has_room()
+                && let Some(version) = write.find_redundant_version(overlay)?
+            {
+                overlay.run_transaction(DeviceId::CLOUD, |overlay| overlay.retire(&write.key, version))?;
             }
         }
     }
     for (id, record) in previous_records {
-        overlay
-            .run_transaction(DeviceId::CLOUD, |overlay| record.revert_reports(overlay, &id, &rules.removed_devices))?;
+        revert_reports(overlay, &id, record, &rules.removed_devices)?;
     }
     system_keys.sort_unstable();
     system_keys.dedup();
     Ok(Some(system_keys))
+}
+
+/// Undoes what the reports of `removed_devices` have changed since `previous_record`.
+pub(super) fn revert_reports(
+    overlay: &mut Overlay<'_>,
+    id: &ActionId,
+    previous_record: ActionRecord,
+    removed_devices: &[DeviceId],
+) -> Result<()> {
+    let revert = |overlay: &mut Overlay<'_>| previous_record.revert_reports(overlay, id, removed_devices);
+    ignore_invalid_record(overlay.run_transaction(DeviceId::CLOUD, revert))
+}
+
+/// In a reupload, any failure but that of the storage would repeat in each round and block the household.
+fn ignore_invalid_record<T: Default>(result: Result<T>) -> Result<T> {
+    result.or_else(|error| if matches!(error, Error::Storage(_)) { Err(error) } else { Ok(T::default()) })
 }

@@ -110,6 +110,7 @@ impl Household {
             activations: None,
             pending_grant_position: escrow::find_pending_grant(view, 0)?,
             marker_rules: MarkerRules {
+                positioned_versions: Default::default(),
                 purge_horizon: system::get_purge_horizon(view)?,
                 removed_devices: membership::list_removed_devices(view)?,
                 policy: Default::default(),

@@ -7,6 +7,7 @@ use super::get_confirmation_limit;
 use crate::{
     Position, Result,
     batch::{Operation, WriteHeader},
+    contract::ACTION_PREFIX,
     log::LogSource,
     record::Record,
     system::is_system_key,
@@ -20,7 +21,7 @@ pub fn list_retained_positions(log: &mut dyn LogSource) -> Result<RoaringTreemap
     let mut positions = log.get_live_positions()?;
     let Some(start_position) = get_confirmation_limit(log)? else { return Ok(positions) };
     let (mut writes, mut superseded) = (Vec::new(), FxHashSet::default());
-    visit_user_writes(log, start_position, Position::MAX, |position, header| {
+    visit_revertible_writes(log, start_position, Position::MAX, |position, header| {
         writes.push((position, header.version, header.operation, header.supersedes));
     })?;
     for (position, version, operation, supersedes) in writes.into_iter().rev() {
@@ -30,15 +31,15 @@ pub fn list_retained_positions(log: &mut dyn LogSource) -> Result<RoaringTreemap
         }
     }
     if !superseded.is_empty() {
-        visit_user_writes(log, 0, start_position, |position, header| {
+        visit_revertible_writes(log, 0, start_position, |position, header| {
             positions.extend(superseded.contains(&header.version).then_some(position));
         })?;
     }
     Ok(positions)
 }
 
-/// Visits the writes in `(after, through]`.
-fn visit_user_writes(
+/// Visits the writes of user items and of action records in `(after, through]`.
+fn visit_revertible_writes(
     log: &mut dyn LogSource,
     mut after: Position,
     through: Position,
@@ -47,7 +48,8 @@ fn visit_user_writes(
     while after < through {
         let records = log.read_records(after, READ_BYTES)?;
         for (position, entry) in records.iter().flat_map(Record::iter_entries) {
-            if position > after && position <= through && !is_system_key(entry.header.key) {
+            let key = entry.header.key;
+            if position > after && position <= through && (!is_system_key(key) || key.starts_with(ACTION_PREFIX)) {
                 visit(position, entry.header);
             }
         }

@@ -17,6 +17,7 @@ mod random;
 mod recalls;
 mod rechecks;
 mod removals;
+mod repeated_puts;
 mod reports;
 mod restore_rules;
 mod restores;

@@ -26,7 +26,7 @@ fn count_items(world: &World, prefix: &str) -> usize {
 }
 
 #[track_caller]
-fn summarize_records(world: &mut World) {
+pub fn summarize_records(world: &mut World) {
     pass_days(world, 110);
     assert_eq!([ACTION_PREFIX, "\0idempotency/", "\0receipt/"].map(|prefix| count_items(world, prefix)), [0; 3]);
 }
@@ -216,15 +216,16 @@ fn summaries_take_under_30_bytes_an_action() {
     (0..ACTION_COUNT).for_each(|number| assert_committed(&world.get_status(PHONE, &format!("{number:036}"))));
 }
 
-#[test]
-fn write_that_a_restore_made_the_service_repeat_is_kept_once_if_its_receipt_is_a_summary() {
+fn send_write(world: &mut World) -> homestate::core::Result<Response> {
+    let write = PreparedWrite { key: "note".into(), value: Some("value".into()), basis: Default::default() };
+    world.send_as_operator(Request::WriteOnce(WriteId::new("once".into(), &()).unwrap(), vec![write]))
+}
+
+/// Returns a held household that has lost the write of [`send_write`], and that write's response.
+fn lose_summarized_write() -> (World, Response) {
     let mut world = World::create();
-    let send_write = |world: &mut World| {
-        let write = PreparedWrite { key: "note".into(), value: Some("value".into()), basis: Default::default() };
-        world.send_as_operator(Request::WriteOnce(WriteId::new("once".into(), &()).unwrap(), vec![write])).unwrap()
-    };
     let backup = world.log.clone();
-    send_write(&mut world);
+    let original = send_write(&mut world).unwrap();
     world.sync(WATCH);
     summarize_records(&mut world);
     world.sync(LAPTOP);
@@ -233,15 +234,34 @@ fn write_that_a_restore_made_the_service_repeat_is_kept_once_if_its_receipt_is_a
     summarize_records(&mut world);
     world.sync(PHONE);
     world.restore_snapshot(backup);
-    world.send_as_operator(Request::Restore(homestate::core::restore::Request::OverrideHold)).unwrap();
-    let repeated = send_write(&mut world);
+    (world, original)
+}
+
+#[track_caller]
+fn assert_write_is_kept_once(world: &mut World, expected: Response) {
     for index in [LAPTOP, PHONE, WATCH, LAPTOP] {
         world.sync(index);
         let versions = world.get_store(index).get("note").unwrap().item.get_version_ids();
-        assert_eq!(Response::Written(versions), repeated);
+        assert_eq!(Response::Written(versions), expected);
     }
-    summarize_records(&mut world);
-    assert_eq!(send_write(&mut world), repeated);
+    assert_eq!(homestate::core::restore::get_awaited_devices(&mut world.log).unwrap(), None);
+    summarize_records(world);
+    assert_eq!(send_write(world).unwrap(), expected);
+}
+
+#[test]
+fn write_that_a_restore_made_the_service_repeat_is_kept_once_if_its_receipt_is_a_summary() {
+    let (mut world, original) = lose_summarized_write();
+    assert!(matches!(send_write(&mut world), Err(homestate::core::Error::Unavailable(_))));
+    assert_write_is_kept_once(&mut world, original);
+}
+
+#[test]
+fn write_that_the_service_repeats_after_an_override_is_kept_once_if_its_receipt_is_a_summary() {
+    let (mut world, _) = lose_summarized_write();
+    world.send_as_operator(Request::Restore(homestate::core::restore::Request::OverrideHold)).unwrap();
+    let repeated = send_write(&mut world).unwrap();
+    assert_write_is_kept_once(&mut world, repeated);
 }
 
 #[test]

@@ -14,7 +14,7 @@ use crate::{
 /// The writes that a rewound device has seen, and those of them that had a position.
 pub(super) struct AcceptedWrites {
     seen: VersionVector,
-    positioned: VersionVector,
+    pub positioned: VersionVector,
     restore_time_ms: i64,
 }
 
@@ -40,7 +40,7 @@ impl AcceptedWrites {
     pub fn build_rules(&self, overlay: &mut Overlay<'_>, purge_horizon: Position) -> Result<MarkerRules> {
         let (stored, removed_devices) = self.find_unseen_rules(overlay)?;
         let policy = stored.map(|stored| stored.policy).unwrap_or_default().into();
-        Ok(MarkerRules { purge_horizon, removed_devices, policy })
+        Ok(MarkerRules { purge_horizon, removed_devices, policy, positioned_versions: self.positioned.clone() })
     }
 
     /// Returns the rules for such writes. Their log has applied each policy and removal that the device has seen, and

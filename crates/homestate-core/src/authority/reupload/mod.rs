@@ -13,6 +13,7 @@
 mod accepted;
 mod duplicates;
 mod recheck;
+mod removed_reports;
 mod repair;
 pub(super) mod upload;
 
@@ -147,7 +148,9 @@ impl Evaluator<'_> {
                 }
             }
             let removed_devices = membership::list_removed_devices(&mut self.overlay)?;
-            let rules = ingest::MarkerRules { purge_horizon, removed_devices, ..Default::default() };
+            let positioned_versions = accepted.positioned.clone();
+            let rules =
+                ingest::MarkerRules { purge_horizon, removed_devices, positioned_versions, ..Default::default() };
             if !self.append_uploaded_writes(&reupload.principal, &rules, batch)? {
                 break;
             }

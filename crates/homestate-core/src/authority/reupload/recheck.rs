@@ -11,12 +11,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Repair, Reupload, accepted::AcceptedWrites, repair::STEP_BYTES, upload};
+use super::{Repair, Reupload, accepted::AcceptedWrites, removed_reports::RemovedReports, repair::STEP_BYTES, upload};
 use crate::{
     Cursor, DeviceId, EpochId, Error, Position, Principal, Result, Role, Version,
     authority::overlay::Overlay,
     batch::{Entry, Operation, WriteHeader},
-    contract::{POLICY_KEY, StoredPolicy},
+    contract::{ACTION_PREFIX, POLICY_KEY, StoredPolicy},
     delegation::{Delegation, DelegationScope},
     item::LiveVersion,
     membership,
@@ -62,6 +62,7 @@ pub(super) struct Recheck {
     replaced_versions: FxHashSet<Version>,
     /// The versions of `keys` that an allowed put or delete supersedes.
     excluded_versions: FxHashSet<Version>,
+    reports: RemovedReports,
 }
 
 impl Recheck {
@@ -99,12 +100,16 @@ impl Recheck {
             keys: BTreeSet::new(),
             replaced_versions: FxHashSet::default(),
             excluded_versions: FxHashSet::default(),
+            reports: RemovedReports::default(),
         }))
     }
 
     /// Fills an empty round after the scan of `repair`, and returns whether it was the last.
     pub fn run_step(&mut self, overlay: &mut Overlay<'_>, repair: &Repair) -> Result<bool> {
-        let Some(pass) = self.pass else { return self.flag_remaining_puts(overlay) };
+        let Some(pass) = self.pass else {
+            return Ok(self.flag_remaining_puts(overlay)?
+                && self.reports.run_step(overlay, &self.removed_devices, MAX_STEP_ITEMS)?);
+        };
         let records = match pass {
             Pass::CopyUploadedValues { batch_index } => {
                 let batch = upload::read_batch(overlay, self.reupload.principal.device, batch_index)?;
@@ -115,9 +120,15 @@ impl Recheck {
         };
         let mut last_position = records.last().map_or(self.end_position, |record| record.positions.get_last());
         match pass {
-            Pass::FindForbiddenWrites => self.find_forbidden_writes(overlay, repair, &records)?,
+            Pass::FindForbiddenWrites => {
+                self.find_forbidden_writes(overlay, repair, &records)?;
+                self.find_removed_reports(repair, &records)?;
+            }
             Pass::ExcludeSupersededValues => self.exclude_superseded_values(&records),
-            _ => last_position = self.copy_values(overlay, repair, &records)?.unwrap_or(last_position),
+            _ => {
+                self.collect_replaced_records(&records)?;
+                last_position = self.copy_values(overlay, repair, &records)?.unwrap_or(last_position);
+            }
         }
         self.scanned_position = last_position;
         if last_position >= self.end_position {
@@ -125,14 +136,41 @@ impl Recheck {
             let select_batch =
                 |batch_index| (batch_index < self.batch_count).then_some(Pass::CopyUploadedValues { batch_index });
             self.pass = match pass {
-                _ if self.keys.is_empty() => None,
+                _ if self.keys.is_empty() && self.reports.is_empty() => None,
                 Pass::FindForbiddenWrites => Some(Pass::ExcludeSupersededValues),
                 Pass::ExcludeSupersededValues => Some(Pass::CopyValues),
                 Pass::CopyValues => select_batch(0),
                 Pass::CopyUploadedValues { batch_index } => select_batch(batch_index + 1),
             };
         }
-        Ok(self.pass.is_none() && self.keys.is_empty())
+        Ok(self.pass.is_none() && self.keys.is_empty() && self.reports.is_empty())
+    }
+
+    /// Ingestion has checked the reports against the removals that the uploader has not seen.
+    fn find_removed_reports(&mut self, repair: &Repair, records: &[Record]) -> Result<()> {
+        let is_selected = |position, Entry { header, .. }: &Entry<'_>| {
+            self.is_reported
+                && position > self.scanned_position
+                && header.operation == Operation::Put
+                && header.key.starts_with(ACTION_PREFIX)
+                && self.removed_devices.contains(&header.device)
+                && !repair.was_positioned_on_device(header.version)
+        };
+        visit_values(records, is_selected, |_, header, value| {
+            self.reports.add_write(header, value);
+            Ok(())
+        })
+    }
+
+    fn collect_replaced_records(&mut self, records: &[Record]) -> Result<()> {
+        let mut values = Vec::new();
+        let is_selected = |_, entry: &Entry<'_>| self.reports.is_replaced(entry.header.version);
+        visit_values(records, is_selected, |_, header, value| {
+            values.push((header.key.to_owned(), value.to_vec()));
+            Ok(())
+        })?;
+        values.iter().for_each(|(key, value)| self.reports.add_replaced_value(key, value));
+        Ok(())
     }
 
     fn find_forbidden_writes(&mut self, overlay: &mut Overlay<'_>, repair: &Repair, records: &[Record]) -> Result<()> {
@@ -229,7 +267,7 @@ impl Recheck {
                 && !self.excluded_versions.contains(&header.version)
                 && (self.replaced_versions.contains(&header.version) || (self.batch_count > 0 && is_live_on_device()))
         };
-        visit_values(records, is_selected, |position, key, value| {
+        visit_values(records, is_selected, |position, &WriteHeader { key, .. }, value| {
             if !overlay.has_room() || item_count == MAX_STEP_ITEMS {
                 stop_position.get_or_insert(position - 1);
                 return Ok(());
@@ -276,16 +314,16 @@ fn read_policies(records: &[Record]) -> Result<BTreeMap<Position, StoredPolicy>>
     Ok(policies)
 }
 
-/// Calls `visit` with the key and the value of each selected write. It decompresses only the records that have one.
+/// Calls `visit` with the header and the value of each selected write. It decompresses only the records that have one.
 fn visit_values(
     records: &[Record],
     is_selected: impl Fn(Position, &Entry<'_>) -> bool,
-    mut visit: impl FnMut(Position, &str, &[u8]) -> Result<()>,
+    mut visit: impl FnMut(Position, &WriteHeader<'_>, &[u8]) -> Result<()>,
 ) -> Result<()> {
     let has_selection = |record: &&Record| record.iter_entries().any(|(position, entry)| is_selected(position, &entry));
     records.iter().filter(has_selection).try_for_each(|record| {
         record.visit_selected_writes::<Error>(&is_selected, |position, entry, value| {
-            visit(position, entry.header.key, value)
+            visit(position, &entry.header, value)
         })
     })
 }

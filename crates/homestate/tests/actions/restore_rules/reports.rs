@@ -3,6 +3,7 @@
 mod contested;
 mod lost_data;
 mod lost_policy;
+mod removed_devices;
 mod requests;
 
 use super::*;
@@ -169,6 +170,27 @@ fn send_note(world: &mut ArchivedWorld) -> core::Result<Response> {
 pub(super) fn put_note(world: &mut ArchivedWorld) -> Vec<Version> {
     let Ok(Response::Written(versions)) = send_note(world) else { panic!("the put failed") };
     versions
+}
+
+#[test]
+fn put_that_the_service_repeats_during_the_hold_is_stored_once() {
+    for is_overwritten in [false, true] {
+        let mut world = ArchivedWorld::create();
+        world.put_from_cloud("note", "archived");
+        world.advance_archive();
+        let versions = put_note(&mut world);
+        world.sync(PHONE);
+        let overwrite = is_overwritten.then(|| vec![world.get_store(PHONE).put("note", "later").unwrap()]);
+        world.sync(PHONE);
+        world.restore();
+        assert!(matches!(send_note(&mut world), Err(core::Error::Unavailable(_))));
+        world.sync_all();
+        assert!(world.list_awaited().is_empty());
+        assert_eq!(put_note(&mut world), versions);
+        let expected = overwrite.unwrap_or(versions);
+        assert_eq!(world.log.get_item("note").unwrap().get_version_ids(), expected);
+        assert_eq!(world.get_store(PHONE).get("note").unwrap().item.get_version_ids(), expected);
+    }
 }
 
 #[test]

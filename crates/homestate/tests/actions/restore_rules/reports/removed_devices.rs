@@ -1,0 +1,68 @@
+//! A removed device's outcome report applies only if it preceded the removal, whichever store uploads it first.
+
+use super::*;
+
+/// The watch submits a booking of 800 whose outcome is `unknown`. The archive has it if `is_archived`.
+fn create_unknown_booking(is_archived: bool) -> ArchivedWorld {
+    let mut world = ArchivedWorld::new(World::create_with_shares([0; 3]));
+    world.effect_outcome = Some(Outcome::Unknown);
+    world.submit_and_sync(WATCH, Action { executor: Executor::Device, ..build_booking("trip", 800) });
+    (0..2).for_each(|_| world.sync_all());
+    if is_archived {
+        world.advance_archive();
+    }
+    world
+}
+
+#[track_caller]
+fn assert_booking(world: &mut ArchivedWorld, outcome: Outcome, spent: u64, case: impl std::fmt::Debug) {
+    [PHONE, WATCH].into_iter().for_each(|index| world.sync(index));
+    assert!(world.list_awaited().is_empty(), "{case:?}");
+    let outcomes = [PHONE, WATCH].map(|index| world.get_status(index, "trip").outcome);
+    assert_eq!((outcomes, world.get_budget().spent), ([Some(outcome); 2], spent), "{case:?}");
+}
+
+#[test]
+fn report_after_an_archived_removal_is_not_applied_by_a_reupload() {
+    let mut world = create_unknown_booking(true);
+    world.start_call(build_removal(LAPTOP));
+    world.advance_archive();
+    world.get_store(LAPTOP).report_outcome("trip", Outcome::Failed.into()).unwrap();
+    world.sync_peers(LAPTOP, WATCH);
+    world.put_from_cloud("note", "lost");
+    world.sync(PHONE);
+    world.sync_peers(WATCH, PHONE);
+    world.restore();
+    [PHONE, WATCH].into_iter().for_each(|index| world.sync(index));
+    assert_booking(&mut world, Outcome::Unknown, 800, ());
+}
+
+#[test]
+fn report_after_a_lost_removal_is_not_applied_in_any_order_of_the_reports() {
+    let orders = [&[PHONE, WATCH][..], &[WATCH, PHONE], &[LAPTOP, PHONE, WATCH], &[LAPTOP, WATCH, PHONE]];
+    for (is_archived, order) in orders.into_iter().flat_map(|order| [(true, order), (false, order)]) {
+        let mut world = create_unknown_booking(is_archived);
+        world.start_call(build_removal(LAPTOP));
+        world.sync(PHONE);
+        world.get_store(LAPTOP).report_outcome("trip", Outcome::Failed.into()).unwrap();
+        world.sync_peers(LAPTOP, WATCH);
+        world.restore();
+        order.iter().for_each(|index| world.sync(*index));
+        assert_booking(&mut world, Outcome::Unknown, 800, (is_archived, order));
+    }
+}
+
+#[test]
+fn report_before_a_lost_removal_stays_applied_in_any_order_of_the_reports() {
+    for order in [[PHONE, WATCH, LAPTOP], [WATCH, PHONE, LAPTOP], [LAPTOP, WATCH, PHONE]] {
+        let mut world = create_unknown_booking(true);
+        world.get_store(LAPTOP).report_outcome("trip", Outcome::Failed.into()).unwrap();
+        world.sync_peers(LAPTOP, WATCH);
+        world.sync(LAPTOP);
+        world.start_call(build_removal(LAPTOP));
+        world.sync(PHONE);
+        world.restore();
+        order.into_iter().for_each(|index| world.sync(index));
+        assert_booking(&mut world, Outcome::Failed, 0, order);
+    }
+}

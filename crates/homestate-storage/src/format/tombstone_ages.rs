@@ -16,7 +16,7 @@ const MAX_STEP_S: u64 = 30 * DAY_S;
 pub struct TombstoneAges {
     /// The node's wall clock at the last indexing.
     wall_time_s: Option<u64>,
-    /// The sum of the steps between indexings.
+    /// The sum of the steps between indexings. A step back counts too, so that a wrong clock's return undoes its step.
     elapsed_s: u64,
     /// The end of the log at some values of `elapsed_s`, oldest first.
     marks: Vec<(u64, Position)>,
@@ -27,10 +27,11 @@ pub struct TombstoneAges {
 impl TombstoneAges {
     /// Records that the log ends at `head`, and forgets what is not needed for ages up to `max_age`.
     pub fn record_head(&mut self, head: Position, wall_time_s: u64, max_age: Duration) {
-        let step_s =
-            self.wall_time_s.replace(wall_time_s).map_or(0, |previous_s| wall_time_s.saturating_sub(previous_s));
-        self.elapsed_s += step_s.min(MAX_STEP_S);
-        if self.marks.last().is_none_or(|(marked_s, _)| self.elapsed_s - marked_s >= MARK_INTERVAL_S) {
+        let previous_s = self.wall_time_s.replace(wall_time_s).unwrap_or(wall_time_s);
+        let step_s = wall_time_s.abs_diff(previous_s).min(MAX_STEP_S);
+        self.elapsed_s =
+            if wall_time_s >= previous_s { self.elapsed_s + step_s } else { self.elapsed_s.saturating_sub(step_s) };
+        if self.marks.last().is_none_or(|(marked_s, _)| self.elapsed_s >= marked_s + MARK_INTERVAL_S) {
             self.marks.push((self.elapsed_s, head));
         }
         self.marks.drain(..self.count_marks(max_age).saturating_sub(1));
@@ -42,6 +43,26 @@ impl TombstoneAges {
     }
 
     fn count_marks(&self, min_age: Duration) -> usize {
-        self.marks.partition_point(|(marked_s, _)| self.elapsed_s - marked_s >= min_age.as_secs())
+        self.marks.partition_point(|(marked_s, _)| self.elapsed_s.saturating_sub(*marked_s) >= min_age.as_secs())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn wall_clock_that_steps_and_returns_ages_no_tombstone() {
+        let (min_age, max_age) = (Duration::from_secs(90 * DAY_S), Duration::from_secs(400 * DAY_S));
+        for wrong_day in [0, 20_365] {
+            let mut ages = TombstoneAges::default();
+            for head in 1..=40 {
+                let day = if head % 2 == 0 { wrong_day } else { 20_000 };
+                ages.record_head(head, day * DAY_S, max_age);
+                assert_eq!(ages.find_position(min_age), 0, "wrong_day: {wrong_day}, head: {head}");
+            }
+            (1..=7).for_each(|step| ages.record_head(40, (20_000 + 25 * step) * DAY_S, max_age));
+            assert_eq!(ages.find_position(min_age), 40, "wrong_day: {wrong_day}");
+        }
     }
 }

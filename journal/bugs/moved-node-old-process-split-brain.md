@@ -12,4 +12,4 @@ Refusing at the time of the command was rejected: `reissue-node` without `--host
 
 **Test.** `former_host_of_a_moved_node_exits_and_changes_nothing`, on real processes, timed out without the fix. In the consensus simulation, `former_host_stops_also_after_its_peers_have_restarted` covers the time before and after the map has the generation.
 
-**Cost and limits.** A new file, `credentials/generation.json`. Moving back needs another reissue. A move under the previous release is covered only after another `reissue-node`. Until the metadata group has committed the generation, a peer that restarts forgets it.
+**Cost and limits.** A new file, `credentials/generation.json`. Moving back needs another reissue. A move under the previous release is covered only after another `reissue-node`.

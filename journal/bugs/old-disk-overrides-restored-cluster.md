@@ -16,4 +16,4 @@ Two designs were rejected without being built. Starting a new cluster's terms fr
 
 **Cost and limits.** Raft protocol 3, negotiated with 2; packets keep their size, and the WAL and the map keep their encodings. A node cannot return to the previous release once it has the id. A disk copy from before both the upgrade and the first backup is refused, where it would have been caught up.
 
-Not covered: a member that was down throughout the upgrade and returns with another history's disk that has no cluster id and a lower map version; a disk copied before a cluster's first map was committed; and nodes that still run the previous release, which check nothing. An empty disk that hears a superseded node first adopts its map, and is then refused too.
+Not covered: a disk copied before a cluster's first map was committed, and nodes that still run the previous release, which check nothing. Later fixes cover [a member that missed the upgrade](unmarked-disk-after-missed-upgrade.md) and [an empty disk](empty-disk-adopts-superseded-map.md).

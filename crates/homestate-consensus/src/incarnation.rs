@@ -7,6 +7,9 @@
 //! A map of Raft protocol 2 has no lineage, and a disk with such a map is *unmarked*. The metadata leader adds one,
 //! with the list of the members. Each leaves the list once it has stored that map, and is then refused with an
 //! unmarked disk.
+//!
+//! A cluster that was restored under protocol 2 has a cluster id, which identifies its disks. A disk without that id
+//! may be the lost cluster's, so it is refused from the upgrade on.
 
 use std::collections::BTreeSet;
 
@@ -70,6 +73,10 @@ impl Lineage {
         self.incarnations.last().map_or(0, |incarnation| incarnation.first_term)
     }
 
+    pub fn refuse_unmarked_disks(&mut self) {
+        self.max_unmarked_version = 0;
+    }
+
     pub fn compare_disk(&self, node: NodeId, disk: DiskIdentity) -> DiskRelation {
         use DiskRelation::{Compatible, Foreign, MapNeeded};
         let Some(first) = self.incarnations.first() else {
@@ -98,6 +105,10 @@ impl Lineage {
 impl ClusterMap {
     pub(crate) fn has_lineage(&self) -> bool {
         self.records.contains_key(LINEAGE_RECORD)
+    }
+
+    pub(crate) fn has_cluster_id(&self) -> bool {
+        self.records.contains_key(CLUSTER_ID_RECORD)
     }
 
     pub(crate) fn get_lineage(&self) -> Lineage {
@@ -143,6 +154,8 @@ impl ClusterMap {
         let mut lineage = self.get_lineage();
         if lineage.incarnations.is_empty() {
             lineage.incarnations.push(Incarnation { id, first_term: 0, shard_count: self.shard_count });
+        } else {
+            lineage.refuse_unmarked_disks();
         }
         self.write_record(LINEAGE_RECORD, &lineage);
         // A recreation under Raft protocol 2 may have left a lost node with a higher version.

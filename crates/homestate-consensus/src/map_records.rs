@@ -17,6 +17,8 @@ const AGREEMENT_RECORD: &str = "settings_agreement";
 /// The digest of each node that differs from the agreement.
 const DISAGREEMENTS_RECORD: &str = "settings_disagreements";
 const GENERATIONS_RECORD: &str = "node_generations";
+/// Only in the copy that a node stores in its WAL.
+const HEARD_GENERATIONS_RECORD: &str = "heard_generations";
 const GROUP_COUNTERS_RECORD: &str = "group_counters";
 
 /// 0 stands for the default settings, with which a cluster starts.
@@ -73,6 +75,17 @@ impl ClusterMap {
         let mut generations = self.list_node_generations();
         generations.entry(node).and_modify(|known| *known = generation.max(*known)).or_insert(generation);
         self.write_record(GENERATIONS_RECORD, &generations);
+    }
+
+    /// The generations that the node which stored this map had heard, and that were not committed.
+    pub(crate) fn list_heard_generations(&self) -> BTreeMap<NodeId, u64> {
+        self.read_record(HEARD_GENERATIONS_RECORD)
+    }
+
+    pub(crate) fn copy_with_heard_generations(&self, generations: &BTreeMap<NodeId, u64>) -> Self {
+        let mut map = self.clone();
+        map.write_record(HEARD_GENERATIONS_RECORD, generations);
+        map
     }
 
     /// The highest term and the highest membership version that any group has reported.

@@ -1,8 +1,8 @@
 //! Decides whose packets count, from a peer's [incarnation](crate::incarnation) and its generation.
 //!
 //! Each reissue of a node's credentials raises its *generation*. Of two processes with one node id, only that with the
-//! higher one counts. A replica votes only after the other voters have heard it, so they refuse its predecessor before
-//! the map has the generation.
+//! higher one counts. A replica votes only after the other voters have stored its generation, so they refuse its
+//! predecessor before the map has it.
 
 use std::collections::BTreeMap;
 
@@ -29,22 +29,35 @@ pub(crate) struct PeerFilter {
     pub lineage: Lineage,
     /// The highest of each node, from the map and from its packets. 0 has no key.
     generations: BTreeMap<NodeId, u64>,
+    /// This node started with a cluster id and no lineage. If it gets the id later, its peers may only lag.
+    requires_cluster_id: bool,
 }
 
 impl PeerFilter {
     pub fn new(generation: u64, map: &ClusterMap) -> Self {
-        let mut filter = Self { generation, ..Self::default() };
+        let (generations, requires_cluster_id) =
+            (map.list_heard_generations(), map.has_cluster_id() && !map.has_lineage());
+        let mut filter = Self { generation, generations, requires_cluster_id, ..Self::default() };
         filter.set_map(map);
         filter
     }
 
     pub fn set_map(&mut self, map: &ClusterMap) {
         (self.disk, self.lineage) = (map.get_disk_identity(), map.get_lineage());
+        if self.requires_cluster_id && !map.has_lineage() {
+            self.lineage.refuse_unmarked_disks();
+        }
         map.list_node_generations().into_iter().for_each(|(node, generation)| self.raise_generation(node, generation));
     }
 
     pub fn get_generation(&self, node: NodeId) -> u64 {
         self.generations.get(&node).copied().unwrap_or(0)
+    }
+
+    pub fn list_uncommitted_generations(&self, map: &ClusterMap) -> BTreeMap<NodeId, u64> {
+        let (mut generations, committed) = (self.generations.clone(), map.list_node_generations());
+        generations.retain(|node, generation| committed.get(node) < Some(generation));
+        generations
     }
 
     fn raise_generation(&mut self, node: NodeId, generation: u64) {

@@ -122,7 +122,7 @@ impl Shared {
     }
 
     pub fn may_cluster_time_be_behind(&self) -> bool {
-        self.cluster_clock.lock().0.may_be_behind()
+        self.cluster_clock.lock().0.may_be_behind(self.get_monotonic_ms())
     }
 
     pub fn get_used_time_ms(&self) -> Option<u64> {

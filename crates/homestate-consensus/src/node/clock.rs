@@ -6,8 +6,10 @@
 //!
 //! After a stop of all nodes only the wall clocks know the downtime, and a step cannot be undone. So the time steps to
 //! the earliest clock among a majority of all members, which a minority of wrong clocks cannot put ahead. If that is
-//! short of the median, a further step needs every member. The downtime has ended once the clocks of half of all
-//! members agree with the time, because those include a right one.
+//! short of the median, a node that has not heard the limiting clock needs every member for a further step. The
+//! downtime has ended once the clocks of half of all members agree with the time, because those include a right one.
+//!
+//! A gap in a node's monotonic clock may be a suspension or a jump of that clock, so the node treats it as a restart.
 
 use super::{Header, Time};
 
@@ -20,6 +22,21 @@ const MAX_LAG_MS: i64 = 86_400_000;
 const SLOW_RATE_PERCENT: u64 = 90;
 /// A node that writes nothing else stores its time at this interval.
 const STORE_INTERVAL_MS: u64 = 3_600_000;
+/// The longest interval between two observations of the monotonic clock that counts as elapsed time.
+const MAX_GAP_MS: u64 = 300_000;
+/// Limits how often an observation changes the clock, since each change is published.
+const OBSERVATION_INTERVAL_MS: u64 = 10_000;
+/// For this long after a downtime has ended, a forward step of every clock may be their first synchronization.
+const SYNCHRONIZATION_PERIOD_MS: u64 = 600_000;
+
+/// The wall clocks of the members that are not revoked, minus the monotonic clock.
+#[derive(Default)]
+pub(super) struct MemberClocks {
+    /// `None` for a member that has not been heard.
+    pub offsets_ms: Vec<Option<i64>>,
+    /// The members that have not been heard, and that the cluster or the operator has given up.
+    pub lost_count: usize,
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 enum Source {
@@ -50,11 +67,46 @@ pub struct ClusterClock {
     has_partial_step: bool,
     /// How far a member's clock or the median is ahead, while that may be a downtime that the time lacks.
     possible_lag_ms: Option<i64>,
+    /// A clock has agreed with the time during this downtime. Its last offset limits each step until it is corrected.
+    has_heard_limiting_clock: bool,
+    /// The end of the [`SYNCHRONIZATION_PERIOD_MS`], on the monotonic clock.
+    synchronization_end_ms: u64,
+    /// The monotonic clock at the last recorded observation, and at the end of the last gap.
+    observed_ms: u64,
+    resumed_ms: u64,
 }
 
 impl ClusterClock {
+    /// Continues from `stored_time_ms`, which is `None` on an empty disk.
+    pub(super) fn new(stored_time_ms: Option<u64>, monotonic_ms: u64) -> Self {
+        let mut clock = Self { observed_ms: monotonic_ms, ..Self::default() };
+        stored_time_ms.into_iter().for_each(|time_ms| clock.raise_time(time_ms, false, monotonic_ms));
+        clock
+    }
+
+    /// Returns true after a gap since `previous_ms`, which leaves the time where it was then.
+    pub(super) fn observe_monotonic_clock(&mut self, previous_ms: u64, monotonic_ms: u64) -> bool {
+        let has_gap = self.has_gap(monotonic_ms);
+        if has_gap {
+            *self = Self { resumed_ms: monotonic_ms, ..Self::new(self.get_time_ms(previous_ms), monotonic_ms) };
+        } else if monotonic_ms >= self.observed_ms + OBSERVATION_INTERVAL_MS {
+            self.observed_ms = monotonic_ms;
+        }
+        has_gap
+    }
+
+    fn has_gap(&self, monotonic_ms: u64) -> bool {
+        monotonic_ms > self.observed_ms + MAX_GAP_MS
+    }
+
+    /// Whether the sender had heard nothing from this node since its last gap, so that its clock readings may be old.
+    pub(super) fn precedes_gap(&self, echo_ms: Option<u64>) -> bool {
+        echo_ms.is_some_and(|echo_ms| echo_ms < self.resumed_ms)
+    }
+
     /// Unix milliseconds, or `None` until a leader has set the time.
     pub fn get_time_ms(&self, monotonic_ms: u64) -> Option<u64> {
+        let monotonic_ms = monotonic_ms.min(self.observed_ms + MAX_GAP_MS);
         let (floor_ms, since_ms) = self.floor_ms;
         let slow_ms = floor_ms + monotonic_ms.saturating_sub(since_ms) * SLOW_RATE_PERCENT / 100;
         (self.source != Source::None).then(|| slow_ms.max(monotonic_ms.saturating_add_signed(self.offset_ms)))
@@ -65,8 +117,16 @@ impl ClusterClock {
     }
 
     /// Whether the time may lack a downtime, so that it cannot show that something has not expired.
-    pub fn may_be_behind(&self) -> bool {
-        self.possible_lag_ms.is_some()
+    pub fn may_be_behind(&self, monotonic_ms: u64) -> bool {
+        self.is_downtime_open() || self.possible_lag_ms.is_some() || self.has_gap(monotonic_ms)
+    }
+
+    fn is_downtime_open(&self) -> bool {
+        self.source == Source::Stored || self.has_partial_step
+    }
+
+    pub(super) fn is_downtime_recent(&self, monotonic_ms: u64) -> bool {
+        monotonic_ms < self.synchronization_end_ms
     }
 
     pub(super) fn has_followed_median(&self) -> bool {
@@ -79,22 +139,28 @@ impl ClusterClock {
 
     /// Whether the end of a downtime waits for the clocks of further members.
     pub(super) fn needs_member_clocks(&self) -> bool {
-        self.may_be_behind() || self.has_partial_step
+        self.has_partial_step || self.source == Source::Stored && self.error_ms.is_some()
     }
 
     /// Adopts the time of a peer. It also learns from the peer whether the downtime has ended.
     pub(super) fn receive_time(&mut self, time_ms: u64, header: &Header, monotonic_ms: u64) {
-        self.has_partial_step |= self.source != Source::Median && header.extension.has_partial_clock_step;
+        let was_downtime_open = self.is_downtime_open();
+        self.has_partial_step |=
+            self.source != Source::Median && header.has_followed_median && header.extension.has_partial_clock_step;
         self.has_partial_step &= !header.has_followed_median || header.extension.has_partial_clock_step;
         self.raise_time(time_ms, header.has_followed_median, monotonic_ms);
+        if was_downtime_open && !self.is_downtime_open() && header.extension.is_downtime_recent {
+            self.synchronization_end_ms = monotonic_ms + SYNCHRONIZATION_PERIOD_MS;
+        }
     }
 
-    /// `member_offsets_ms` has `None` for each member that has not been heard. A clock that is far behind counts as that.
+    /// A clock that is behind the time is wrong whatever the downtime was, so it counts as not heard.
     fn step_to_earliest_clock(&mut self, member_offsets_ms: &[Option<i64>], monotonic_ms: u64) {
         let get_step_ms = |offset_ms: i64| offset_ms.saturating_sub(self.highest_offset_ms);
-        let plausible = member_offsets_ms.iter().flatten().filter(|offset_ms| get_step_ms(**offset_ms) >= -MAX_LAG_MS);
+        let plausible = member_offsets_ms.iter().flatten().filter(|offset_ms| get_step_ms(**offset_ms) >= -MAX_STEP_MS);
         let member_count = member_offsets_ms.len();
-        let required_count = if self.has_partial_step { member_count } else { member_count / 2 + 1 };
+        let may_miss_limiting_clock = self.has_partial_step && !self.has_heard_limiting_clock;
+        let required_count = if may_miss_limiting_clock { member_count } else { member_count / 2 + 1 };
         if plausible.clone().count() >= required_count
             && let Some(&earliest_ms) = plausible.min().filter(|offset_ms| get_step_ms(**offset_ms) <= MAX_DOWNTIME_MS)
         {
@@ -134,7 +200,7 @@ impl ClusterClock {
     pub(super) fn follow_median(
         &mut self,
         peer_offsets_ms: impl Iterator<Item = i64>,
-        list_member_offsets: impl FnOnce() -> Vec<Option<i64>>,
+        list_member_clocks: impl FnOnce() -> MemberClocks,
         is_leader: bool,
         time: Time,
     ) {
@@ -146,10 +212,10 @@ impl ClusterClock {
         // An even count yields the lower middle value, so that half of the clocks cannot move the time forward.
         let middle_index = (offsets_ms.len() - 1) / 2;
         let median_ms = *offsets_ms.select_nth_unstable(middle_index).1;
-        let may_follow_downtime = self.source == Source::Stored || self.has_partial_step;
-        let member_offsets_ms = if may_follow_downtime { list_member_offsets() } else { Vec::new() };
+        let may_follow_downtime = self.is_downtime_open();
+        let members = if may_follow_downtime { list_member_clocks() } else { MemberClocks::default() };
         if may_follow_downtime && median_ms.saturating_sub(self.highest_offset_ms) > MAX_STEP_MS {
-            self.step_to_earliest_clock(&member_offsets_ms, time.monotonic_ms);
+            self.step_to_earliest_clock(&members.offsets_ms, time.monotonic_ms);
         }
         let step_ms = median_ms.saturating_sub(self.highest_offset_ms);
         let is_plausible = self.source == Source::None || (-MAX_LAG_MS..=MAX_STEP_MS).contains(&step_ms);
@@ -171,22 +237,35 @@ impl ClusterClock {
         }
         self.possible_lag_ms = None;
         if may_follow_downtime {
-            self.check_downtime_end(&member_offsets_ms);
+            self.check_downtime_end(&members, time.monotonic_ms);
+        } else if self.is_downtime_recent(time.monotonic_ms) {
+            let lag_ms = offsets_ms.iter().map(|offset_ms| offset_ms.saturating_sub(self.highest_offset_ms)).min();
+            self.possible_lag_ms = lag_ms.filter(|lag_ms| is_possible_downtime(*lag_ms) && !self.is_time_confirmed());
+            if self.possible_lag_ms.is_some() {
+                self.synchronization_end_ms = time.monotonic_ms + SYNCHRONIZATION_PERIOD_MS;
+            }
         }
     }
 
-    /// Ends the downtime if half of `member_offsets_ms` or the operator agree with the time, or sets `possible_lag_ms`.
-    fn check_downtime_end(&mut self, member_offsets_ms: &[Option<i64>]) {
+    /// Whether the operator has confirmed a time that is not ahead of this one.
+    fn is_time_confirmed(&self) -> bool {
+        self.confirmed_offset_ms.is_some_and(|confirmed_ms| confirmed_ms.saturating_sub(self.offset_ms) <= MAX_STEP_MS)
+    }
+
+    /// Ends the downtime if half of `members` or the operator agree with the time, or sets `possible_lag_ms`.
+    fn check_downtime_end(&mut self, members: &MemberClocks, monotonic_ms: u64) {
         let highest_ms = self.highest_offset_ms;
-        let steps_ms = member_offsets_ms.iter().flatten().map(|offset_ms| offset_ms.saturating_sub(highest_ms));
-        let agreeing_count = steps_ms.clone().filter(|step_ms| (-MAX_LAG_MS..=MAX_STEP_MS).contains(step_ms)).count();
-        let is_confirmed =
-            self.confirmed_offset_ms.is_some_and(|confirmed| confirmed.abs_diff(self.offset_ms) <= MAX_STEP_MS as u64);
-        if is_confirmed || agreeing_count * 2 >= member_offsets_ms.len().max(1) {
-            self.has_partial_step = false;
+        let steps_ms = members.offsets_ms.iter().flatten().map(|offset_ms| offset_ms.saturating_sub(highest_ms));
+        let agreeing_count = steps_ms.clone().filter(|step_ms| (-MAX_STEP_MS..=MAX_STEP_MS).contains(step_ms)).count();
+        let lag_ms = steps_ms.filter(|step_ms| is_possible_downtime(*step_ms)).min();
+        let lag_ms = lag_ms.or(self.error_ms.filter(|error_ms| *error_ms > 0));
+        let member_count = members.offsets_ms.len() - if lag_ms.is_none() { members.lost_count } else { 0 };
+        if self.is_time_confirmed() || agreeing_count * 2 >= member_count.max(1) {
+            (self.source, self.has_partial_step) = (Source::Median, false);
+            self.synchronization_end_ms = monotonic_ms + SYNCHRONIZATION_PERIOD_MS;
         } else {
-            let lag_ms = steps_ms.filter(|step_ms| (MAX_STEP_MS + 1..=MAX_DOWNTIME_MS).contains(step_ms)).min();
-            self.possible_lag_ms = lag_ms.or(self.error_ms.filter(|error_ms| *error_ms > 0));
+            self.possible_lag_ms = lag_ms;
+            self.has_heard_limiting_clock |= agreeing_count > 0;
         }
     }
 
@@ -197,4 +276,8 @@ impl ClusterClock {
         self.stored_ms = time_ms;
         Some(time_ms)
     }
+}
+
+fn is_possible_downtime(step_ms: i64) -> bool {
+    (MAX_STEP_MS + 1..=MAX_DOWNTIME_MS).contains(&step_ms)
 }

@@ -9,11 +9,11 @@ use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
 
 use super::{
     ClusterClock, Header, HeaderExtension, Lane, LogReader, Message, Output, Packet, Reply, RequestId, Time,
-    WalOperation, admission::BulkBudget, fencing::ForeignPeer, peers::Peers,
+    WalOperation, admission::BulkBudget, clock::MemberClocks, fencing::ForeignPeer, peers::Peers,
 };
 use crate::{
-    ClusterMap, Leader, METADATA_SHARD, NodeId, Options, Result, ShardId, StateMachineHealth, peer_filter::PeerFilter,
-    placement::Placement,
+    ClusterMap, Leader, METADATA_SHARD, NodeId, NodeState, Options, Result, ShardId, StateMachineHealth,
+    peer_filter::PeerFilter, placement::Placement,
 };
 
 /// The sync latency is the minimum of this many writes, so that only sustained slowness counts.
@@ -107,6 +107,8 @@ pub(super) struct Context {
     /// The state machine's value at the last tick, less the entries that were accepted since.
     pub usable_disk_bytes: u64,
     pub is_resigning: bool,
+    /// The operator has recreated a group on this node in this boot, and so given up the nodes that are absent.
+    pub has_recreated_group: bool,
     /// A part is still damaged after its repair was refused for lack of disk space.
     pub has_refused_repair: bool,
     /// The known ready leader of each shard.
@@ -134,8 +136,14 @@ impl Context {
     pub fn follow_median_clock(&mut self, is_leader: bool) {
         self.peers.clock_offsets_ms.insert(self.node, self.time.wall_ms as i64 - self.time.monotonic_ms as i64);
         let offsets_ms = self.peers.table.values().filter_map(|peer| peer.clock_offset_ms);
-        let list_member_offsets = || self.peers.list_member_clocks(&self.map).into_values().collect();
-        self.clock.follow_median(offsets_ms, list_member_offsets, is_leader, self.time);
+        let list_member_clocks = || {
+            let clocks = self.peers.list_member_clocks(&self.map);
+            let is_lost =
+                |node: NodeId| self.has_recreated_group || self.map.get_node_state(node) == Some(NodeState::Down);
+            let lost_count = clocks.iter().filter(|(node, offset_ms)| offset_ms.is_none() && is_lost(**node)).count();
+            MemberClocks { offsets_ms: clocks.into_values().collect(), lost_count }
+        };
+        self.clock.follow_median(offsets_ms, list_member_clocks, is_leader, self.time);
     }
 
     /// Queries the members whose clocks the end of a downtime needs. The metadata leader queries all, and any other
@@ -147,10 +155,16 @@ impl Context {
         let mut nodes: Vec<_> = self.peers.list_member_clocks(&self.map).into_keys().collect();
         nodes.retain(|node| *node != self.node && !self.peers.table.contains_key(node));
         if self.leaders.get(&METADATA_SHARD).is_none_or(|leader| leader.node != self.node) {
-            nodes.retain(|node| !self.clock.has_followed_median() && !self.peers.clock_offsets_ms.contains_key(node));
+            nodes.retain(|node| !self.peers.clock_offsets_ms.contains_key(node));
             nodes = nodes.choose(&mut self.random).copied().into_iter().collect();
         }
         nodes.into_iter().for_each(|node| self.send(node, Message::Query { shard: METADATA_SHARD, nonce: 1 }));
+    }
+
+    /// Returns the sequence number of the write, which also stores the generations that `map` lacks.
+    pub fn store_map(&mut self, map: &ClusterMap) -> u64 {
+        let stored = map.copy_with_heard_generations(&self.filter.list_uncommitted_generations(map));
+        self.wal.push_operation(WalOperation::SetMap(Arc::new(stored)))
     }
 
     /// Never 0.
@@ -245,6 +259,7 @@ impl Context {
                 knows_leader: !self.leaders.is_empty(),
                 has_partial_clock_step: self.clock.has_partial_step(),
                 is_disk_full: self.health.is_disk_full,
+                is_downtime_recent: self.clock.is_downtime_recent(now_ms),
                 ..self.filter.build_extension(to)
             };
             let header = self.peers.address_header(to, Header { extension, ..header });

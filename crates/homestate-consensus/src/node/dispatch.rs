@@ -1,7 +1,8 @@
 //! Routes packets and requests to the module that handles them.
 
 use super::{
-    Message, Node, Packet, RaftMessage, RaftMessageKind, Reply, Request, RequestId, context::Context, replica::Replica,
+    Header, Message, Node, Packet, RaftMessage, RaftMessageKind, Reply, Request, RequestId, context::Context,
+    replica::Replica,
 };
 use crate::{Error, NodeId, Result, ShardId, peer_filter::PeerClass};
 
@@ -21,6 +22,9 @@ impl Node {
             PeerClass::MapNeeded => return self.exchange_maps(from, &header, messages),
             PeerClass::Foreign | PeerClass::Superseded => return,
         }
+        if !self.verify_protocol_2_disk(from, &header, &messages) {
+            return;
+        }
         let known_boot_id = self.context.peers.get_header(from).boot_id;
         let has_restarted = known_boot_id != header.boot_id && known_boot_id != 0;
         if has_restarted {
@@ -28,15 +32,25 @@ impl Node {
             self.process_pending_work();
         }
         let reachability = self.context.peers.record_packet(from, header, self.context.boot_id, self.context.time);
-        if let Some(time_ms) = header.cluster_time_ms.filter(|time_ms| *time_ms <= MAX_TIME_MS) {
-            self.context.clock.receive_time(time_ms, &header, self.context.get_now_ms());
-        }
+        self.receive_clocks(from, header);
         if known_boot_id != header.boot_id || reachability.is_some() {
             self.handle_peer_change(from, has_restarted);
         }
         self.observe_map_version(from, header.map_version);
         for message in messages {
             self.receive_message(from, message, header.recipient_boot_id == self.context.boot_id);
+        }
+    }
+
+    fn receive_clocks(&mut self, from: NodeId, mut header: Header) {
+        let (now_ms, context) = (self.context.get_now_ms(), &mut self.context);
+        if header.recipient_boot_id == context.boot_id && context.clock.precedes_gap(header.echo_ms) {
+            header.has_followed_median = false;
+        } else {
+            context.peers.record_clock(from, header.wall_time_ms, now_ms);
+        }
+        if let Some(time_ms) = header.cluster_time_ms.filter(|time_ms| *time_ms <= MAX_TIME_MS) {
+            context.clock.receive_time(time_ms, &header, now_ms);
         }
     }
 
@@ -123,6 +137,7 @@ impl Node {
             Request::GetClusterStatus => self.start_collection(request_id),
             Request::RecreateGroup { shard, first_entry } => {
                 let result = self.recreate_group(shard, first_entry);
+                self.context.has_recreated_group |= result.is_ok();
                 self.context.reply(request_id, result.map(|()| Reply::Done));
             }
             Request::ConfirmDisk => {

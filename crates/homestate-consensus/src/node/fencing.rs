@@ -3,8 +3,14 @@
 //! Two incarnations refuse each other, and neither disk shows which is the later one. Safety needs only the refusal.
 //! A node that knows no leader, beside a foreign member that does, also stops and leaves its data as it is.
 
+use std::collections::BTreeMap;
+
 use super::{Header, HeaderExtension, Lane, Message, Node, Output};
-use crate::{Error, NodeId, Result, incarnation::DiskIdentity, peer_filter::PeerClass};
+use crate::{
+    Error, NodeId, Result,
+    incarnation::{DiskIdentity, DiskRelation},
+    peer_filter::PeerClass,
+};
 
 /// A foreign peer is forgotten after this many peer timeouts of silence, and stops this node after as many in which it
 /// was heard.
@@ -15,6 +21,21 @@ pub(super) struct ForeignPeer {
     last_heard_ms: u64,
 }
 
+#[derive(Default)]
+pub(super) struct Fencing {
+    /// By node: the write that stores the generation which was last heard from it.
+    generation_write_sequences: BTreeMap<NodeId, u64>,
+    /// By peer of Raft protocol 2: the boot whose disk is not foreign, and the time of the next map request.
+    verified_boot_ids: BTreeMap<NodeId, u64>,
+    next_map_requests_ms: BTreeMap<NodeId, u64>,
+}
+
+impl Fencing {
+    pub fn get_generation_write_sequence(&self, node: NodeId) -> u64 {
+        self.generation_write_sequences.get(&node).copied().unwrap_or(0)
+    }
+}
+
 impl Node {
     /// The transport of `from` has refused this node's connection, or this node's transport one of `from`.
     pub fn handle_refusal(&mut self, from: NodeId, extension: &HeaderExtension) {
@@ -22,15 +43,53 @@ impl Node {
     }
 
     pub(super) fn check_peer(&mut self, from: NodeId, extension: &HeaderExtension) -> PeerClass {
+        let known_generation = self.context.filter.get_generation(from);
         let class = self.context.filter.classify_peer(from, extension);
+        // An empty disk stores the generation with its first map.
+        if self.context.filter.get_generation(from) > known_generation && self.context.map.version > 0 {
+            let map = self.context.map.clone();
+            self.fencing.generation_write_sequences.insert(from, self.context.store_map(&map));
+        }
         // Only the node with the longer lineage can tell that the other's is no part of it.
         if class == PeerClass::Foreign || class == PeerClass::MapNeeded && extension.is_recipient_foreign {
             self.record_foreign_peer(from, extension.knows_leader);
         } else if class != PeerClass::Superseded {
-            self.context.foreign_peers.remove(&from);
+            if extension.disk != DiskIdentity::Unknown {
+                self.context.foreign_peers.remove(&from);
+            }
             self.check_own_generation(extension.recipient_generation);
         }
         class
+    }
+
+    /// Returns whether the packet counts. A peer of Raft protocol 2 sends no disk identity, so its map is requested
+    /// once in each of its boots.
+    pub(super) fn verify_protocol_2_disk(&mut self, from: NodeId, header: &Header, messages: &[Message]) -> bool {
+        let (now_ms, context, fencing) = (self.context.get_now_ms(), &mut self.context, &mut self.fencing);
+        if header.extension.disk != DiskIdentity::Unknown
+            || fencing.verified_boot_ids.get(&from) == Some(&header.boot_id)
+        {
+            return true;
+        }
+        let relation = match messages.iter().find(|message| matches!(message, Message::Map(_))) {
+            _ if header.map_version == 0 || !context.map.has_cluster_id() => Some(DiskRelation::Compatible),
+            Some(Message::Map(map)) => Some(context.filter.lineage.compare_disk(from, map.get_disk_identity())),
+            _ => None,
+        };
+        match relation {
+            Some(DiskRelation::Compatible | DiskRelation::MapNeeded) => {
+                fencing.verified_boot_ids.insert(from, header.boot_id);
+                context.foreign_peers.remove(&from);
+                return true;
+            }
+            Some(DiskRelation::Foreign) => self.record_foreign_peer(from, false),
+            None if fencing.next_map_requests_ms.get(&from).is_none_or(|due_ms| now_ms >= *due_ms) => {
+                fencing.next_map_requests_ms.insert(from, now_ms + context.options.tick_interval_ms);
+                context.send(from, Message::MapRequest);
+            }
+            None => {}
+        }
+        false
     }
 
     pub(super) fn check_own_generation(&mut self, highest_generation: u64) {
@@ -81,10 +140,13 @@ impl Node {
         })
     }
 
-    /// An empty disk adopts any map, so it gets none from a node that may be superseded.
+    /// An empty disk adopts any map, so it gets none from a node that may be superseded: one that knows no leader, and
+    /// has heard a foreign member or has not heard all its peers.
     pub(super) fn receive_map_request(&mut self, from: NodeId) {
         let is_empty = self.context.peers.get_header(from).extension.disk == DiskIdentity::Empty;
-        if !is_empty || !self.context.leaders.is_empty() || self.check_no_foreign_member().is_ok() {
+        let mut peers = self.context.peers.table.values().filter(|peer| peer.is_monitored());
+        let is_unopposed = self.check_no_foreign_member().is_ok() && peers.all(|peer| peer.header.boot_id != 0);
+        if !is_empty || !self.context.leaders.is_empty() || is_unopposed {
             self.context.send(from, Message::Map(self.context.map.clone()));
         }
     }

@@ -191,6 +191,7 @@ impl Node {
         });
         // A new replica says that it exists only once that is durable.
         let write_sequence = replica.filter(|replica| replica.get_term() == 0).map_or(0, |new| new.last_write_sequence);
+        let write_sequence = write_sequence.max(self.fencing.get_generation_write_sequence(to));
         let is_new = self.context.map.new_shards.contains_key(&shard);
         let reply = Message::QueryReply { shard, nonce, is_new, state: state.map(Box::new) };
         self.context.send_after_write(write_sequence, to, reply);

@@ -71,6 +71,8 @@ pub struct HeaderExtension {
     pub has_partial_clock_step: bool,
     /// The sender drops the entries and snapshots of data shards.
     pub is_disk_full: bool,
+    /// A stop of all nodes has ended so recently that their clocks may not be synchronized yet.
+    pub is_downtime_recent: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

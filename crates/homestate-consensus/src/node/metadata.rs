@@ -9,7 +9,7 @@ use std::{
     sync::Arc,
 };
 
-use super::{Message, Node, Output, Reply, RequestId, WalOperation, durable::encode_payload};
+use super::{Message, Node, Output, Reply, RequestId, durable::encode_payload};
 use crate::{ClusterChange, ClusterMap, DiskIdentity, Error, METADATA_SHARD, NodeId, NodeState, Priority, Result};
 
 const CHANGE_TIMEOUT_MS: u64 = 10_000;
@@ -83,7 +83,7 @@ impl Node {
         let unready =
             self.replicas.values().filter(|replica| replica.leadership.is_some() && !replica.is_ready_leader());
         self.dirty_shards.extend(unready.map(|replica| replica.shard));
-        self.metadata.map_write_sequence = context.wal.push_operation(WalOperation::SetMap(map.clone()));
+        self.metadata.map_write_sequence = context.store_map(&map);
         self.metadata.queried_peers.clear();
         context.filter.set_map(&map);
         context.outputs.push(Output::MapChanged(map.clone()));

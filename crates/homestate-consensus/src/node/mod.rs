@@ -88,6 +88,7 @@ pub struct Node {
     writing_shards: ShardSet,
     snapshots: snapshot::Snapshots,
     repairs: repair::Repairs,
+    fencing: fencing::Fencing,
     metadata: metadata::Metadata,
     lookups: BTreeMap<ShardId, routing::Lookup>,
     /// When each node's replacement as a leader was last passed on.
@@ -105,11 +106,10 @@ impl Node {
     /// Only the non-blocking getters of `state_machine` are called, here and in [`tick`](Self::tick).
     pub fn new(config: NodeConfig, stored: StoredState, state_machine: &dyn StateMachine, time: Time) -> Result<Self> {
         let mut random = SmallRng::seed_from_u64(config.seed);
-        let map = stored.map.unwrap_or(config.initial_map);
-        let mut clock = ClusterClock::default();
-        stored.time_ms.into_iter().for_each(|time_ms| clock.raise_time(time_ms, false, time.monotonic_ms));
+        let stored_map = stored.map.unwrap_or(config.initial_map);
+        let map = Arc::new(stored_map.copy_with_heard_generations(&BTreeMap::new()));
         let context = Context {
-            clock,
+            clock: ClusterClock::new(stored.time_ms, time.monotonic_ms),
             node: config.node,
             boot_id: random.random::<u64>() | 1,
             time,
@@ -117,7 +117,7 @@ impl Node {
             log_reader: config.log_reader,
             placement: Default::default(),
             peers: Peers::new(config.options.peer_timeout_ms),
-            filter: PeerFilter::new(config.generation, &map),
+            filter: PeerFilter::new(config.generation, &stored_map),
             foreign_peers: BTreeMap::new(),
             options: config.options,
             wal: Default::default(),
@@ -126,6 +126,7 @@ impl Node {
             disk_allowance_bytes: None,
             usable_disk_bytes: state_machine.get_usable_disk_bytes(),
             is_resigning: false,
+            has_recreated_group: false,
             has_refused_repair: false,
             leaders: BTreeMap::new(),
             applied_bytes: 0,
@@ -153,6 +154,7 @@ impl Node {
             writing_shards: ShardSet::default(),
             snapshots: Default::default(),
             repairs: Default::default(),
+            fencing: Default::default(),
             metadata: Default::default(),
             lookups: BTreeMap::new(),
             replacements_ms: BTreeMap::new(),
@@ -177,7 +179,10 @@ impl Node {
     }
 
     pub fn set_time(&mut self, time: Time) {
-        self.context.time = time;
+        let previous_ms = std::mem::replace(&mut self.context.time, time).monotonic_ms;
+        if self.context.clock.observe_monotonic_clock(previous_ms, time.monotonic_ms) {
+            self.context.peers.clear_clock_offsets();
+        }
     }
 
     /// The driver has computed `time_ms` from a [`ClusterClock`], which may have been outdated. Call it before the

@@ -126,17 +126,28 @@ impl Peers {
         let echo_ms = header.echo_ms.filter(|_| header.recipient_boot_id == boot_id);
         peer.round_trip.record_packet(header.sent_ms, echo_ms, time.monotonic_ms);
         (peer.header, peer.silence_ms, peer.is_unreachable) = (header, 0, !header.is_receiving);
-        let offset_ms = (header.wall_time_ms as i64).wrapping_sub(time.monotonic_ms as i64);
-        if peer.clock_offset_ms.is_none_or(|known| known.abs_diff(offset_ms) > CLOCK_TOLERANCE_MS) {
-            peer.clock_offset_ms = Some(offset_ms);
-            self.clock_offsets_ms.insert(node, offset_ms);
-        }
         match (was_reachable, header.is_receiving) {
             (true, false) => tracing::warn!(peer = node, cause = "it receives nothing from this node", "lost a peer"),
             (false, true) => tracing::info!(peer = node, "a peer is reachable again"),
             _ => {}
         }
         (was_reachable != header.is_receiving).then_some(header.is_receiving)
+    }
+
+    /// Call it after [`Self::record_packet`].
+    pub fn record_clock(&mut self, node: NodeId, wall_time_ms: u64, monotonic_ms: u64) {
+        let offset_ms = (wall_time_ms as i64).wrapping_sub(monotonic_ms as i64);
+        if let Some(peer) = self.table.get_mut(&node)
+            && peer.clock_offset_ms.is_none_or(|known| known.abs_diff(offset_ms) > CLOCK_TOLERANCE_MS)
+        {
+            peer.clock_offset_ms = Some(offset_ms);
+            self.clock_offsets_ms.insert(node, offset_ms);
+        }
+    }
+
+    pub fn clear_clock_offsets(&mut self) {
+        self.table.values_mut().for_each(|peer| peer.clock_offset_ms = None);
+        self.clock_offsets_ms.clear();
     }
 
     /// Returns whether the peer became unreachable.

@@ -54,7 +54,11 @@ impl World {
     }
 
     pub fn get_cluster_time_ms(&self, node: NodeId) -> Option<u64> {
-        self.get_running(node)?.clock.get_time_ms(self.now_ms)
+        self.get_running(node)?.clock.get_time_ms(self.get_time(node).monotonic_ms)
+    }
+
+    pub fn may_cluster_time_be_behind(&self, node: NodeId) -> bool {
+        self.get_running(node).is_none_or(|process| process.clock.may_be_behind(self.get_time(node).monotonic_ms))
     }
 
     /// Steps every wall clock forward, and confirms the step on each running node.

@@ -7,7 +7,7 @@ use rand::Rng as _;
 
 use super::{
     World,
-    world::{Event, Process},
+    world::{Event, Machine, Process},
 };
 use crate::{
     NodeId, ShardId, StateMachine, StateMachineError,
@@ -66,7 +66,7 @@ impl Disk {
 }
 
 impl World {
-    /// Does nothing if the node is running. A failure is left in [`super::Machine::start_error`].
+    /// Does nothing if the node is running. A failure is left in [`Machine::start_error`].
     pub fn start_node(&mut self, node: NodeId) {
         if self.get_machine(node).process.is_some() {
             return;
@@ -87,8 +87,8 @@ impl World {
         let state_machine = (self.setup.open_state_machine)(disk)?;
         let (mut wal, stored) = Wal::open(&disk.file_system.get_location("/wal"), self.setup.wal_segment_bytes)?;
         wal.set_spare_bytes(boot_number % 4 * self.setup.wal_segment_bytes);
-        let (options, initial_map) = (self.options.clone(), self.initial_map.clone());
-        let generation = self.machines[&node].generation;
+        let Machine { generation, ref initial_map, .. } = self.machines[&node];
+        let (options, initial_map) = (self.options.clone(), initial_map.as_ref().unwrap_or(&self.initial_map).clone());
         let config =
             NodeConfig { node, generation, seed: boot_number, options, initial_map, log_reader: wal.get_reader() };
         Ok(Process {

@@ -50,10 +50,16 @@ pub struct Machine {
     pub clock_offset_ms: u64,
     /// Added to the wall clock too.
     pub clock_error_ms: i64,
+    /// Added to the monotonic clock.
+    pub monotonic_offset_ms: u64,
     /// The disk is from another history, so the checker ignores what the node replays from it. It must never lead.
     pub has_foreign_disk: bool,
     /// That of the credentials with which the node starts.
     pub generation: u64,
+    /// Replaces the cluster's initial map, as the map of an empty disk.
+    pub initial_map: Option<Arc<ClusterMap>>,
+    /// The node's packets have only the fields and messages of Raft protocol 2.
+    pub sends_protocol_2: bool,
     /// Why the last start failed, or why the node has stopped by itself.
     pub start_error: Option<String>,
     pub sent_packet_count: u64,
@@ -157,7 +163,8 @@ impl World {
     pub(super) fn get_time(&self, node: NodeId) -> Time {
         let machine = &self.machines[&node];
         let wall_ms = self.setup.wall_origin_ms + self.now_ms + machine.clock_offset_ms;
-        Time { monotonic_ms: self.now_ms, wall_ms: wall_ms.saturating_add_signed(machine.clock_error_ms) }
+        let monotonic_ms = self.now_ms + machine.monotonic_offset_ms;
+        Time { monotonic_ms, wall_ms: wall_ms.saturating_add_signed(machine.clock_error_ms) }
     }
 
     pub(super) fn schedule(&mut self, delay_ms: u64, node: NodeId, boot_number: Option<u64>, event: Event) {
@@ -307,6 +314,10 @@ impl World {
     }
 
     fn send_packet(&mut self, from: NodeId, to: NodeId, lane: Lane, mut packet: Packet) {
+        if self.machines[&from].sends_protocol_2 {
+            packet.header.extension = HeaderExtension::default();
+            packet.messages.retain(|message| message.get_protocol_version() == 2);
+        }
         self.checker.check_packet(&packet);
         let length = postcard::experimental::serialized_size(&packet).unwrap() as u64;
         (self.now_ms, from, to, length).hash(&mut self.trace);

@@ -6,7 +6,8 @@ use homestate_consensus::{
     simulation::{World, build_node_info},
 };
 
-const DAY_MS: i64 = 86_400_000;
+const HOUR_MS: i64 = 3_600_000;
+const DAY_MS: i64 = 24 * HOUR_MS;
 const YEAR_MS: i64 = 365 * DAY_MS;
 const ORIGIN_MS: i64 = 57 * YEAR_MS;
 
@@ -224,4 +225,132 @@ fn step_of_every_clock_after_a_completed_restart_needs_confirmation() {
         world.run_for(2_000);
         assert_time(&mut world, 0, true);
     }
+}
+
+#[track_caller]
+fn assert_waiting(world: &mut World, is_expected: bool) {
+    world.run_for(500);
+    assert_eq!(world.may_cluster_time_be_behind(world.get_leader(0).node), is_expected);
+}
+
+#[test]
+fn downtime_ends_beside_a_dead_node_once_a_slow_clock_is_corrected() {
+    for (node_count, slow_ms) in [(5, 0), (6, 0), (6, DAY_MS), (60, DAY_MS)] {
+        let (mut world, voters) = create_stopped_world(node_count);
+        let mut nodes = world.list_nodes();
+        set_clocks(&mut world, &nodes, 3 * DAY_MS);
+        set_clocks(&mut world, &voters[..1], slow_ms);
+        nodes.remove(nodes.iter().position(|node| !voters.contains(node)).unwrap());
+        start_nodes(&mut world, &voters);
+        start_nodes(&mut world, &nodes);
+        assert_waiting(&mut world, true);
+        set_clocks(&mut world, &voters, 3 * DAY_MS);
+        world.run_for(2_000);
+        assert_time(&mut world, 3 * DAY_MS, false);
+        assert_waiting(&mut world, false);
+    }
+}
+
+#[test]
+fn clock_that_is_behind_the_stored_time_does_not_delay_the_end_of_a_downtime() {
+    let (mut world, nodes) = create_stopped_world(3);
+    set_clocks(&mut world, &nodes, 2 * HOUR_MS);
+    set_clocks(&mut world, &nodes[..1], -HOUR_MS);
+    start_nodes(&mut world, &nodes);
+    assert_time(&mut world, 2 * HOUR_MS, false);
+    assert_waiting(&mut world, false);
+}
+
+#[test]
+fn time_may_be_behind_while_every_clock_precedes_the_stored_time() {
+    for error_ms in [-ORIGIN_MS, -HOUR_MS] {
+        let (mut world, nodes) = create_stopped_world(3);
+        set_clocks(&mut world, &nodes, error_ms);
+        start_nodes(&mut world, &nodes);
+        assert_waiting(&mut world, true);
+        set_clocks(&mut world, &nodes, 3 * DAY_MS);
+        assert_time(&mut world, 3 * DAY_MS, false);
+        assert_waiting(&mut world, false);
+    }
+}
+
+#[test]
+fn time_may_be_behind_while_only_a_minority_has_started_with_clocks_that_stood_still() {
+    let (mut world, voters) = create_stopped_world(7);
+    let nodes = world.list_nodes();
+    set_clocks(&mut world, &nodes, 3 * DAY_MS);
+    set_clocks(&mut world, &voters, 0);
+    start_nodes(&mut world, &voters);
+    assert_waiting(&mut world, true);
+    set_clocks(&mut world, &voters, 3 * DAY_MS);
+    start_nodes(&mut world, &nodes);
+    assert_time(&mut world, 3 * DAY_MS, false);
+    assert_waiting(&mut world, false);
+}
+
+#[test]
+fn time_may_be_behind_if_every_clock_steps_ahead_soon_after_a_downtime() {
+    for (delay_ms, stepped_count, is_waiting) in [(10_000, 3, true), (10_000, 2, false), (700_000, 3, false)] {
+        let (mut world, nodes) = create_stopped_world(3);
+        start_nodes(&mut world, &nodes);
+        world.run_for(delay_ms);
+        set_clocks(&mut world, &nodes[..stepped_count], 3 * DAY_MS);
+        world.run_for(if is_waiting { 700_000 } else { 0 });
+        assert_waiting(&mut world, is_waiting);
+        let time_ms = (ORIGIN_MS + 3 * DAY_MS) as u64 + world.now_ms;
+        world.call(1, Request::ConfirmTime { time_ms }).unwrap();
+        assert_time(&mut world, 3 * DAY_MS, false);
+        assert_waiting(&mut world, false);
+    }
+}
+
+#[test]
+fn confirmation_ends_a_downtime_after_which_the_time_is_ahead_of_every_clock() {
+    let (mut world, nodes) = create_stopped_world(3);
+    set_clocks(&mut world, &nodes, -3 * DAY_MS);
+    start_nodes(&mut world, &nodes);
+    assert_waiting(&mut world, true);
+    let time_ms = (ORIGIN_MS - 3 * DAY_MS) as u64 + world.now_ms;
+    nodes.iter().for_each(|node| _ = world.call(*node, Request::ConfirmTime { time_ms }).unwrap());
+    assert_waiting(&mut world, false);
+}
+
+#[test]
+fn downtime_does_not_wait_for_the_clocks_of_nodes_that_a_recreation_gave_up() {
+    let (mut world, _) = create_stopped_world(3);
+    world.start_node(1);
+    world.run_for(1_000);
+    let surviving_count = world.get_replica(1, 0).unwrap().last_index as usize;
+    world.checker.logs.get_mut(&0).unwrap().truncate(surviving_count);
+    world.call(1, Request::RecreateGroup { shard: 0, first_entry: "recreated".into() }).unwrap();
+    world.run_for(2_000);
+    assert_waiting(&mut world, false);
+}
+
+#[test]
+fn jump_of_one_monotonic_clock_does_not_move_the_time() {
+    for (index, wall_step_ms) in [(0, 0), (0, 20 * DAY_MS), (1, 20 * DAY_MS)] {
+        let (mut world, nodes) = start_world();
+        world.get_machine(nodes[index]).monotonic_offset_ms = 20 * DAY_MS as u64;
+        set_clocks(&mut world, &nodes[index..=index], wall_step_ms);
+        assert!(world.may_cluster_time_be_behind(nodes[index]));
+        world.run_for(2_000);
+        world.commit_entry(0, 8);
+        assert_time(&mut world, 0, false);
+        assert!(nodes.iter().all(|node| !world.may_cluster_time_be_behind(*node)));
+    }
+}
+
+#[test]
+fn time_follows_a_suspension_of_every_node() {
+    let (mut world, nodes) = start_world();
+    world.network.max_extra_delay_ms = 150;
+    world.run_for(1_000);
+    nodes.iter().for_each(|node| world.get_machine(*node).monotonic_offset_ms = 3 * DAY_MS as u64);
+    set_clocks(&mut world, &nodes, 3 * DAY_MS);
+    world.run_for(1_000);
+    world.network.max_extra_delay_ms = 0;
+    world.wait_until_settled();
+    assert_time(&mut world, 3 * DAY_MS, false);
+    assert_waiting(&mut world, false);
 }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use homestate_consensus::{
     ClusterChange, ClusterMap, METADATA_SHARD, NodeId, Options, ShardId,
-    node::Request,
+    node::{Reply, Request},
     simulation::{Disk, World, build_node_info},
 };
 
@@ -189,4 +189,82 @@ fn upgraded_cluster_admits_an_unmarked_disk_only_until_its_node_has_had_the_line
     world.wait_until_settled();
     run_with_foreign_disk(&mut world, 3, &Disk::default());
     assert_stopped(&world, 3, "another incarnation");
+}
+
+/// Returns a map of Raft protocol 2.
+fn build_unmarked_map(version: u64, cluster_id: Option<u8>) -> ClusterMap {
+    let mut map = ClusterMap { version, ..ClusterMap::new((1..=3).map(build_node_info).collect(), 1, 3).unwrap() };
+    map.records.extend(cluster_id.map(|id| ("cluster_id".to_owned(), vec![id])));
+    map
+}
+
+fn get_map_version(world: &mut World, node: NodeId) -> Option<u64> {
+    world.build_reports().iter().find(|report| report.node == node).map(|report| report.map_version)
+}
+
+#[test]
+fn member_that_missed_the_upgrade_is_refused_without_the_cluster_id() {
+    for (sends_protocol_2, cluster_id) in [(false, None), (true, None), (true, Some(2)), (true, Some(1))] {
+        let mut world = World::new(1, build_unmarked_map(5, Some(1)), Options::default());
+        // The metadata leader would report its own disk as marked.
+        let node = world.map.get_layout().get_targets(METADATA_SHARD)[2];
+        world.get_machine(node).sends_protocol_2 = true;
+        world.run_for(5_000);
+        world.wait_until_settled();
+        let machine = world.get_machine(node);
+        let is_foreign = cluster_id != Some(1);
+        (machine.sends_protocol_2, machine.has_foreign_disk) = (sends_protocol_2, is_foreign);
+        machine.initial_map = Some(build_unmarked_map(3, cluster_id).into());
+        world.restart_with_disk(node, &Disk::default());
+        world.run_for(1_500);
+        world.commit_entry(0, 8);
+        let is_accepted = world.call(node % 3 + 1, Request::GetClusterStatus).is_ok_and(|reply| match reply {
+            Reply::ClusterStatus(status) => status.nodes[node as usize - 1].up,
+            _ => false,
+        });
+        assert_eq!(is_accepted, !is_foreign, "sends_protocol_2: {sends_protocol_2}, cluster_id: {cluster_id:?}");
+    }
+}
+
+#[test]
+fn disk_without_the_cluster_id_is_refused_before_the_lineage_is_stored() {
+    let mut world = World::new(1, build_unmarked_map(5, Some(1)), Options::default());
+    let machine = world.get_machine(3);
+    (machine.initial_map, machine.has_foreign_disk) = (Some(build_unmarked_map(3, None).into()), true);
+    world.restart_with_disk(3, &Disk::default());
+    world.run_for(5_000);
+    assert_eq!(get_map_version(&mut world, 3), Some(3));
+}
+
+#[test]
+fn empty_disk_takes_no_map_from_a_superseded_node_that_it_hears_first() {
+    let mut world = World::start(1, 3, 1, Options::default());
+    age_cluster(&mut world);
+    let disk = world.machines[&3].disk.copy_durable_state();
+    world.replace_cluster();
+    world.commit_entry(0, 8);
+    world.isolate_node(1);
+    world.get_machine(3).has_foreign_disk = true;
+    world.restart_with_disk(3, &disk);
+    world.restart_with_disk(2, &Disk::default());
+    world.run_for(5_000);
+    assert_eq!(get_map_version(&mut world, 2), Some(0));
+}
+
+#[test]
+fn peers_remember_a_generation_that_is_not_committed_across_their_restart() {
+    let mut world = World::start(1, 3, 1, Options::default());
+    let disk = world.machines[&1].disk.copy_durable_state();
+    world.get_machine(1).generation = 1;
+    world.restart_with_disk(1, &disk);
+    world.run_for(200);
+    (1..=3).for_each(|node| world.cut_power(node));
+    assert!(world.map.list_node_generations().is_empty());
+    // The packets in flight are lost.
+    world.run_for(1_000);
+    world.get_machine(1).generation = 0;
+    world.restart_with_disk(1, &disk);
+    (2..=3).for_each(|node| world.start_node(node));
+    world.run_for(1_000);
+    assert_stopped(&world, 1, "reissued credentials");
 }

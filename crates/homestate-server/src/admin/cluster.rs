@@ -46,6 +46,7 @@ pub async fn get_cluster_status(State(node): State<Arc<Node>>) -> NodeResult<Jso
         degraded_shards: status.degraded_shards,
         restoring_shards: status.restoring_shards,
         restoring,
+        waiting_for_clocks: node.consensus.may_cluster_time_be_behind(),
     }))
 }
 

@@ -34,6 +34,10 @@ pub struct ClusterStatus {
     pub restoring_shards: Vec<u32>,
     /// A restore of the whole cluster has started and not finished.
     pub restoring: bool,
+    /// After a stop of all nodes, gated actions, webhooks, grants and invites wait for enough clocks to agree. It does
+    /// not affect `healthy`.
+    #[serde(default)]
+    pub waiting_for_clocks: bool,
     /// The highest version of the cluster map on a node that is up.
     #[serde(default)]
     pub map_version: Option<u64>,

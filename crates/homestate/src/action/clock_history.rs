@@ -13,6 +13,8 @@ const DOCUMENT_NAME: &str = "clock_history";
 const MAX_BOOT_COUNT: usize = 16;
 /// A reading of this age is replaced by the next one that a reply delivers.
 const REPLACEMENT_AGE_MS: u64 = 15 * 60 * 1000;
+/// Cluster time loses at most one part in this many while it falls back to the servers' clocks.
+const MAX_SLOWDOWN_DIVISOR: u64 = 10;
 /// At this age a session asks for a new reading.
 const MAX_READING_AGE_MS: u64 = 6 * 3600 * 1000;
 
@@ -34,6 +36,15 @@ impl Reading {
         };
         let margin_ms = elapsed_ms.unsigned_abs() / MAX_DRIFT_DIVISOR + CLOCK_MARGIN_MS;
         self.cloud_ms.saturating_add(elapsed_ms).saturating_add_unsigned(margin_ms)
+    }
+
+    /// Whether the monotonic clock proves that `later`, of the same boot, lacks time that the authority may still add.
+    fn proves_lag(&self, later: &Self) -> bool {
+        let Some(elapsed_ms) = later.requested_at.boot_time.get_elapsed_ms(self.requested_at.boot_time) else {
+            return false;
+        };
+        let advance_ms = later.cloud_ms.saturating_sub(self.cloud_ms).saturating_add_unsigned(CLOCK_MARGIN_MS);
+        advance_ms < (elapsed_ms - elapsed_ms / MAX_SLOWDOWN_DIVISOR).cast_signed()
     }
 }
 
@@ -59,7 +70,7 @@ impl ClockHistory {
         self.get_age_ms(now) >= MAX_READING_AGE_MS
     }
 
-    /// Stores the reading of a request that was queued at `sent_at`, unless a recent one agrees with it.
+    /// Stores the reading of a request that was queued at `sent_at`, unless a recent one agrees with it or it lags.
     pub fn add_reading(
         &mut self,
         transaction: &StoreTransaction<'_>,
@@ -74,11 +85,13 @@ impl ClockHistory {
             known.convert_time(requested_at).abs_diff(cloud_ms) <= 2 * CLOCK_MARGIN_MS + delay_ms
                 && get_wall_offset_ms(known.requested_at).abs_diff(get_wall_offset_ms(now)) <= CLOCK_MARGIN_MS
         });
-        if is_in_agreement && self.get_age_ms(sent_at) < REPLACEMENT_AGE_MS {
+        let reading = Reading { cloud_ms, requested_at };
+        let is_lagging = self.find_reading(sent_at).is_some_and(|known| known.proves_lag(&reading));
+        if is_lagging || is_in_agreement && self.get_age_ms(sent_at) < REPLACEMENT_AGE_MS {
             return Ok(());
         }
         self.0.retain(|known| known.requested_at.boot_time.boot_id != sent_at.boot_id);
-        self.0.push(Reading { cloud_ms, requested_at });
+        self.0.push(reading);
         self.0.drain(..self.0.len().saturating_sub(MAX_BOOT_COUNT));
         transaction.write_document(DOCUMENT_NAME, self)
     }

@@ -138,3 +138,18 @@ fn clock_reading_does_not_count_against_the_lifetime_of_a_permit() {
     }
     assert!(world.run_effects(PHONE));
 }
+
+#[test]
+fn reading_of_a_lagging_cloud_time_does_not_expire_an_action_after_a_reboot() {
+    let mut world = World::create();
+    world.sync(PHONE);
+    world.advance_time(7 * DAY_MS);
+    world.now_ms -= 7 * DAY_MS;
+    world.sync(PHONE);
+    world.disconnect(PHONE);
+    world.now_ms += 7 * DAY_MS;
+    world.submit(PHONE, build_action(3600));
+    world.reboot_device(PHONE);
+    world.sync(PHONE);
+    assert_committed(&world.get_status(PHONE, "taxi"));
+}

@@ -61,20 +61,25 @@ pub async fn confirm_disk(NodeArgs { cluster, node }: NodeArgs) -> Result<Output
 pub async fn confirm_clock(cluster: ClusterArgs) -> Result<Output> {
     let (client, status) = locate_nodes(&cluster).await?;
     let errors_ms: Vec<_> = status.nodes.iter().filter_map(|node| node.clock_error_ms).collect();
+    let is_needed = status.waiting_for_clocks || !errors_ms.is_empty();
     ensure!(
-        errors_ms.iter().all(|error_ms| *error_ms > 0),
+        status.waiting_for_clocks || errors_ms.iter().all(|error_ms| *error_ms > 0),
         "the clocks are behind cluster time, which never moves back"
     );
-    for node in status.nodes.iter().filter(|node| node.up && !errors_ms.is_empty()) {
+    for node in status.nodes.iter().filter(|node| node.up && is_needed) {
         let body = ConfirmClock { time_ms: SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64 };
         client.call_node::<Done>(node.id, Method::POST, "/v1/admin/node/confirm-clock", &body).await?;
     }
     let find_error = |status: &ClusterStatus| {
-        let node = status.nodes.iter().find(|node| node.clock_error_ms.is_some());
-        Ok(node.map(|node| format!("the clocks around node {} are more than 10 minutes from this machine's", node.id)))
+        let node = status.nodes.iter().find(|node| node.clock_error_ms > Some(0));
+        let cause =
+            node.map(|node| format!("the clocks around node {} are more than 10 minutes from this machine's", node.id));
+        Ok(cause.or(status.waiting_for_clocks.then(|| "this machine's clock is ahead of the nodes' clocks".to_owned())))
     };
     wait_for_status(&client, CLOCK_TIMEOUT_S, find_error).await.context("cluster time has not changed")?;
-    Ok(Output::new(&json!({ "stepped": !errors_ms.is_empty() }), "Cluster time follows the nodes' clocks."))
+    let has_stepped = errors_ms.iter().any(|error_ms| *error_ms > 0);
+    let text = if has_stepped { "Cluster time follows the nodes' clocks." } else { "Cluster time is not behind." };
+    Ok(Output::new(&json!({ "stepped": has_stepped }), text))
 }
 
 pub async fn rotate_token(RotateTokenArgs { cluster, api, finish, force }: RotateTokenArgs) -> Result<Output> {

@@ -25,12 +25,13 @@ pub struct SafeToStopArgs {
 pub async fn show_status(cluster: ClusterArgs) -> Result<Output> {
     let (client, deadline) = (cluster.build_client()?, Instant::now() + ELECTION_TIMEOUT);
     let mut status = client.get_cluster_status().await?;
-    while !status.stalled_shards.is_empty() && Instant::now() < deadline {
+    while (!status.stalled_shards.is_empty() || status.waiting_for_clocks) && Instant::now() < deadline {
         tokio::time::sleep(POLL_INTERVAL).await;
         status = client.get_cluster_status().await?;
     }
+    let is_healthy = status.healthy && !status.waiting_for_clocks;
     let mut lines = vec![
-        format!("{}, {} shards", if status.healthy { "healthy" } else { "NOT HEALTHY" }, status.shard_count),
+        format!("{}, {} shards", if is_healthy { "healthy" } else { "NOT HEALTHY" }, status.shard_count),
         format!("{:>5}  {:<12} {:<9} {:>7} {:>8}  safe to stop", "node", "zone", "state", "leaders", "replicas"),
     ];
     for node in &status.nodes {
@@ -47,6 +48,7 @@ pub async fn show_status(cluster: ClusterArgs) -> Result<Output> {
     lines.extend(format_shards("stalled (no leader)", &status.stalled_shards));
     lines.extend(format_shards("degraded", &status.degraded_shards));
     lines.extend(describe_restore(&status));
+    lines.extend(describe_clock_wait(&status));
     let leader_zones = Some(&status.leader_zones).filter(|zones| !zones.is_empty());
     lines.extend(leader_zones.map(|zones| format!("preferred for leaders: {}", zones.join(", "))));
     lines.extend(status.escrow_revoked.then(|| "escrow is revoked fleet-wide".to_owned()));
@@ -63,7 +65,7 @@ pub async fn show_status(cluster: ClusterArgs) -> Result<Output> {
     let mut output = Output::new(&status, lines.join("\n"));
     let no_node_error = (!has_answer(&status)).then(|| describe_missing_answer(&client));
     let cause = no_node_error.or_else(|| format_shards("stalled", &status.stalled_shards));
-    if let Some(cause) = cause.or_else(|| describe_restore(&status)) {
+    if let Some(cause) = cause.or_else(|| describe_restore(&status)).or_else(|| describe_clock_wait(&status)) {
         eprintln!("error: {cause}");
         output.exit_code = 1;
     }
@@ -81,6 +83,14 @@ fn describe_restore(status: &ClusterStatus) -> Option<String> {
 fn describe_missing_answer(client: &AdminClient) -> String {
     let hint = "; a node that reaches no leader answers only a cluster directory with authority.json";
     format!("no node of the cluster answers{}", if client.has_authority() { "" } else { hint })
+}
+
+fn describe_clock_wait(status: &ClusterStatus) -> Option<String> {
+    status.waiting_for_clocks.then(|| {
+        "gated actions, webhooks and invites wait until enough clocks agree on the downtime; start the other nodes, \
+         correct the clocks, or run `cluster confirm-clock`"
+            .to_owned()
+    })
 }
 
 fn has_answer(status: &ClusterStatus) -> bool {

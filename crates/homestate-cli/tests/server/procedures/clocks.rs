@@ -233,3 +233,17 @@ async fn escrow_spends_and_new_invites_do_not_use_a_cluster_time_that_is_behind(
     assert_eq!(get_budget().spent, 50);
     wait_until("the share is refilled", async || device.sync().await.is_ok() && get_budget().local_share > 0).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn status_fails_while_the_gate_waits_for_clocks_that_precede_the_stored_time() {
+    let mut cluster = Cluster::start().await;
+    let controls = TestControls { clock_offset_ms: -YEAR_MS, ..Default::default() };
+    (1..=3).for_each(|node| cluster.processes.kill_node(node).unwrap());
+    (1..=3).for_each(|node| cluster.processes.get_directory().write_test_controls(node, &controls).unwrap());
+    (1..=3).for_each(|node| cluster.processes.start_node(node).unwrap());
+    cluster.processes.wait_until_healthy().await.unwrap();
+    assert!(cluster.admin.get_cluster_status().await.unwrap().waiting_for_clocks);
+    assert_eq!(run_command("cluster status", cluster.get_path()).await.0, 1);
+    expect_success("cluster confirm-clock", cluster.get_path()).await;
+    expect_success("cluster status", cluster.get_path()).await;
+}

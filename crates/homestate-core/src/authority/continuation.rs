@@ -4,6 +4,7 @@
 //! |---|---|
 //! | The writes of the commits that a restore lost | The devices' reports |
 //! | Marking the cloud service's actions that a round contests | A private item with their request ids |
+//! | The charges that arrived while the time may have been behind | A system item, and the action records |
 //!
 //! Such a step stops only in a full round, and each later round begins with its rest. So the authority evaluates no
 //! message and no held action in between, and a new leader continues.
@@ -11,7 +12,7 @@
 use std::collections::BTreeSet;
 
 use super::{Household, overlay::Overlay, round::Evaluator};
-use crate::{DeviceId, Principal, Result, Role, contract, system, view::ItemView};
+use crate::{DeviceId, Principal, Result, Role, contract, escrow, system, view::ItemView};
 
 const CONTESTED_KEY: &str = "\0contested";
 /// Even a full round marks this many actions. The record of one has about 20 KiB at most.
@@ -22,14 +23,18 @@ struct ContestedIds(BTreeSet<String>);
 
 impl system::SystemValue for ContestedIds {}
 
-pub(super) fn has_unfinished_step(overlay: &mut Overlay<'_>) -> Result<bool> {
-    Ok(!overlay.get_item(CONTESTED_KEY)?.is_absent() || contract::has_due_reported_writes(overlay)?)
+pub(super) fn has_unfinished_step(overlay: &mut Overlay<'_>, may_time_be_behind: bool) -> Result<bool> {
+    Ok(!overlay.get_item(CONTESTED_KEY)?.is_absent()
+        || contract::has_due_reported_writes(overlay)?
+        || (!may_time_be_behind && escrow::get_deferral(overlay)?.is_some()))
 }
 
 impl Household {
     /// Call it after the round's last step.
     pub(super) fn record_unfinished_step(&mut self, overlay: &mut Overlay<'_>) -> Result<()> {
-        self.has_unfinished_step = !overlay.has_room() && has_unfinished_step(overlay)?;
+        // The rounds of a reupload continue no step.
+        let may_have_step = self.has_unfinished_step || !overlay.has_room();
+        self.has_unfinished_step = may_have_step && has_unfinished_step(overlay, self.may_time_be_behind)?;
         Ok(())
     }
 }
@@ -40,6 +45,7 @@ impl Evaluator<'_> {
             return Ok(());
         }
         self.run_step(&Principal::for_cloud(Role::Owner), contract::apply_reported_writes)?;
+        self.run_step(&Principal::for_cloud(Role::Owner), contract::apply_deferred_charges)?;
         self.mark_contested_actions()?;
         self.contest_actions(BTreeSet::new())
     }

@@ -1,6 +1,6 @@
 //! Postpones every decision that depends on the time while it may lack the duration of a stop of all nodes.
 
-use super::{Authority, round::Evaluator};
+use super::{Authority, round::Evaluator, session::Session};
 use crate::{
     Error, Result, contract, membership,
     request::{Request, Response},
@@ -10,18 +10,21 @@ use crate::{
 pub(super) const TIME_POLL_INTERVAL_MS: i64 = 1000;
 
 impl Authority {
-    /// While `may_be_behind` is set, no action commits, no effect starts, no share is granted and no invite is
-    /// created or redeemed.
+    /// While `may_be_behind` is set, no action commits, no effect starts, no ledger is charged, no share is granted
+    /// and no invite is created or redeemed.
     pub fn set_time_may_be_behind(&mut self, may_be_behind: bool) {
-        // The ledgers absorb the counters that arrived meanwhile.
-        self.is_evaluation_requested |= self.may_time_be_behind && !may_be_behind;
+        if self.may_time_be_behind && !may_be_behind {
+            self.is_evaluation_requested = true;
+            self.household.iter_mut().for_each(|household| household.has_unfinished_step = true);
+        }
         self.may_time_be_behind = may_be_behind;
     }
 }
 
 impl Evaluator<'_> {
     /// Fails with an error that every client repeats if `request` depends on a time that may be behind.
-    pub fn check_time_dependency(&self, request: &Request) -> Result<()> {
+    /// A cancellation applies first, so that the action cannot commit before its repetition.
+    pub fn check_time_dependency(&mut self, session: &Session, id: u64, request: &Request) -> Result<()> {
         use contract::Request::{CancelSubmission, CheckEffect, FindSubmission, StartAttempt, Submit, SubmitAction};
         let depends_on_time = matches!(
             request,
@@ -31,6 +34,9 @@ impl Evaluator<'_> {
                 | Request::Membership(membership::Request::Enroll { .. } | membership::Request::CreateInvite { .. })
         );
         if depends_on_time && self.household.may_time_be_behind {
+            if let Request::Contract(cancellation @ CancelSubmission { .. }) = request {
+                self.evaluate_contract_request(session, id, cancellation.clone())?;
+            }
             return Err(Error::LeaderChanged(
                 "after a stop of all nodes, expiry cannot be checked until enough of their clocks agree".to_owned(),
             ));

@@ -213,10 +213,10 @@ impl Evaluator<'_> {
 }
 
 impl super::Authority {
-    /// Reports whether a period, a recall or an action has ended by `now_ms` without the log showing it.
+    /// Reports whether a period, a recall or an action has ended by `now_ms` without the log showing it, or a charge is deferred.
     pub fn has_overdue_deadline(view: &mut dyn ItemView, now_ms: i64) -> Result<bool> {
         let mut deadlines_ms =
             contract::get_next_deadline_ms(view)?.into_iter().chain(HoldIndex::load(view)?.get_deadline_ms());
-        Ok(deadlines_ms.any(|deadline_ms| deadline_ms <= now_ms))
+        Ok(deadlines_ms.any(|deadline_ms| deadline_ms <= now_ms) || escrow::get_deferral(view)?.is_some())
     }
 }

@@ -118,7 +118,7 @@ impl Household {
             repair_horizon: system::get_repair_horizon(view)?,
             is_reupload_running: is_reupload_running(view)?,
             copied_versions: Default::default(),
-            has_unfinished_step: continuation::has_unfinished_step(view)?,
+            has_unfinished_step: continuation::has_unfinished_step(view, false)?,
             deadline_ms: contract::get_next_deadline_ms(view)?,
             watches: Default::default(),
             aging: Aging::default(),

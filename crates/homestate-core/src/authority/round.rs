@@ -282,7 +282,7 @@ impl<'a> Evaluator<'a> {
 
     /// Returns `None` if a later round answers the request.
     fn evaluate_request(&mut self, session: &mut Session, id: u64, request: Request) -> Result<Option<Response>> {
-        self.check_time_dependency(&request)?;
+        self.check_time_dependency(session, id, &request)?;
         if let Request::Contract(contract::Request::Submit { submission, .. }) = &request
             && contract::has_outdated_executor(&mut self.overlay, session.principal.device, submission)?
             && session.begin_policy_refresh(submission.content_hash)

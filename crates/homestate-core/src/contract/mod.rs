@@ -53,7 +53,7 @@ pub(crate) use self::{
     hold::HoldIndex,
     policy::StoredPolicy,
     record::find_charges,
-    restore::{apply_reported_writes, has_due_reported_writes},
+    restore::{apply_deferred_charges, apply_reported_writes, has_due_reported_writes},
     resume::{Answer, DeferredRequest, postpone_action, resume_action},
     summary::SummaryPass,
     sync_wait::get_version_1_restore_hold,

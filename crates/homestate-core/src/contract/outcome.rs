@@ -248,7 +248,9 @@ pub(super) fn credit_summarized_actions(context: &mut Context<'_>) -> Result<()>
 fn apply_credit(context: &mut Context<'_>, record: &ActionRecord) -> Result<Option<Transition>> {
     let Some(commit) = record.get_commit() else { return Ok(None) };
     let (Some(due), Some(charge)) = (commit.find_due_credit(), &commit.charge) else { return Ok(None) };
-    if crate::restore::get_awaited_devices(context.transaction)?.is_some() {
+    if crate::restore::get_awaited_devices(context.transaction)?.is_some()
+        || escrow::defer_if_time_lags(context, escrow::Deferral::Charges)?
+    {
         return Ok(None);
     }
     let credit = i128::from(due) - i128::from(charge.credited);

@@ -55,6 +55,29 @@ pub(super) fn merge_reports(context: &mut Context<'_>) -> Result<()> {
     credit_summarized_actions(context)
 }
 
+/// Charges what arrived while the time may have been behind. What the transaction has no room for stays due.
+pub(crate) fn apply_deferred_charges(context: &mut Context<'_>) -> Result<()> {
+    let Some(deferral) = escrow::get_deferral(context.transaction)?.filter(|_| !context.may_time_be_behind) else {
+        return Ok(());
+    };
+    // The end of a restore hold takes the same steps.
+    if restore::get_awaited_devices(context.transaction)?.is_none() {
+        match deferral {
+            escrow::Deferral::Charges => escrow::reconcile_ledgers(context, None)?,
+            escrow::Deferral::Rebuild => escrow::rebuild_ledgers(context)?,
+        }
+        update_sync_waits(context, |_, _| Ok(()))?;
+        for (id, _) in find_records(context.transaction, |_, commit| commit.find_due_credit().is_some())? {
+            credit_action(context, &id)?;
+            if !context.transaction.has_room() {
+                return Ok(());
+            }
+        }
+        credit_summarized_actions(context)?;
+    }
+    escrow::delete_deferral(context)
+}
+
 fn has_lost_writes(transaction: &mut dyn Transaction, commit: &Commit) -> Result<bool> {
     commit.writes.map_or(Ok(false), |(last, _)| Ok(transaction.get_highest_sequence(last.actor)? < last.sequence))
 }

@@ -217,10 +217,12 @@ pub(super) fn update_sync_waits(
     let mut waits = original.clone();
     change(context, &mut waits)?;
     let is_held = restore::get_awaited_devices(context.transaction)?.is_some();
+    let has_write_off = waits.open.iter().any(|wait| matches!(wait.subject, Subject::WriteOff { .. }));
+    let is_write_off_deferred = has_write_off && escrow::defer_if_time_lags(context, escrow::Deferral::Charges)?;
     let is_complete = |wait: &mut SyncWait| match &wait.subject {
         _ if is_held => false,
         Subject::Action(action) => context.now_ms >= action.expires_at_ms,
-        Subject::WriteOff { .. } => wait.devices.is_empty(),
+        Subject::WriteOff { .. } => wait.devices.is_empty() && !is_write_off_deferred,
         Subject::Restore | Subject::LostWrites => true,
     };
     let completed: Vec<SyncWait> = waits.open.extract_if(.., is_complete).collect();

@@ -8,6 +8,7 @@ use super::{
     BudgetDefinition, Funding, HolderId, Ledger, Period,
     account::{Account, close_accounts, find_account, reopen_accounts},
     archive::{PendingGrant, advance_grants},
+    deferral::{Deferral, defer_if_time_lags},
     holders::{Holders, clamp_amount},
     ledger::{
         Reservation, StoredLedger, build_budget_key, build_unknown_budget_error, get_stored_ledger, list_stored_ledgers,
@@ -72,7 +73,7 @@ fn update_ledger<T>(
     ledger.reservations.retain(|reservation| context.now_ms < reservation.deadline_ms + RESERVATION_RETENTION_MS);
     reopen_accounts(context.transaction, &mut ledger, &holders, stored.is_forked)?;
     // While the time may be behind, the period may have ended: it is neither charged for spends nor granted from.
-    if !context.may_time_be_behind || stored.is_forked {
+    if !defer_if_time_lags(context, if stored.is_forked { Deferral::Rebuild } else { Deferral::Charges })? {
         ledger.absorb_counters(&holders);
     }
     ledger.absorb_demand(&holders, context.now_ms);

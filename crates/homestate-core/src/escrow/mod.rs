@@ -5,6 +5,7 @@
 //! | `\0budget/<name>` | authority | [`Ledger`]: the period's charges and each holder's cumulative grant |
 //! | `\0holder/<holder id>` | that holder | [`HolderCounters`]: cumulative spends, releases and transfers, and its spends per history |
 //! | `\0closed/<name>\x01<holder id>` | authority | the [`Account`] of a former holder that had money and has none left |
+//! | `\0deferral` | authority | what awaits the end of a time that may be behind |
 //! | `\0directive` | authority | the last fleet-wide [`Directive`] |
 //!
 //! A holder's share is what it was granted or received, minus what it spent, released or
@@ -16,6 +17,7 @@ mod account;
 mod archive;
 mod authority;
 mod budget;
+mod deferral;
 mod guard;
 mod history;
 mod holder;
@@ -47,6 +49,7 @@ pub(crate) use self::{
         write_off_share,
     },
     budget::{validate_amount, validate_budget_name},
+    deferral::{Deferral, defer_if_time_lags, delete_deferral, get_deferral},
     holder::spend_share,
 };
 

@@ -4,6 +4,7 @@ mod cancellation;
 mod cloud_restore;
 mod contested;
 mod contracts;
+mod downtime;
 mod effects;
 mod escrow;
 mod expiry;

@@ -231,6 +231,11 @@ impl World {
         (self.log, self.authority) = (backup, Authority::new(EpochId(self.last_id)));
     }
 
+    /// Starts a new authority on the same log.
+    pub fn change_leader(&mut self) {
+        self.restore_cloud(self.log.clone());
+    }
+
     /// Restores a backup that has no archive, in the next generation.
     pub fn restore_snapshot(&mut self, mut backup: MemoryLog) {
         self.last_id += 1;

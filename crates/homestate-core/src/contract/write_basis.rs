@@ -10,7 +10,7 @@ use crate::{
     DeviceId, Error, Result,
     item::{Basis, PreparedWrite},
     limits,
-    token::{ReadPoint, ReadToken, Selector},
+    token::{ReadPoint, ReadToken, Selector, translate_lost_cursor},
     view::ItemView,
 };
 
@@ -50,7 +50,8 @@ pub(super) fn resolve_listed_writes(view: &mut dyn ItemView, submission: &Submis
     let mut listings = Vec::new();
     for (knowledge, reads) in submission.reads.groups.iter().filter(|_| !writes.is_empty()) {
         let prefix_reads = reads.iter().filter(|read| matches!(read.selector, Selector::Prefix(_))).cloned();
-        let build_point = || ReadPoint::new(view.get_household(), knowledge.clone());
+        let translated = translate_lost_cursor(view, knowledge)?;
+        let build_point = || ReadPoint::new(view.get_household(), translated.as_ref().unwrap_or(knowledge).clone());
         listings.extend(prefix_reads.map(|read| ReadToken { read, point: build_point() }));
     }
     for write in &mut writes {

@@ -1,5 +1,6 @@
 //! Read tokens: what a `get` or `list` saw, and what a write that names it supersedes.
 
+mod lost_log;
 mod point;
 mod read_set;
 mod text;
@@ -8,7 +9,9 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub(crate) use self::lost_log::translate_lost_cursor;
 pub use self::{
+    lost_log::LostLog,
     point::{JournalRange, Origin, ReadPoint},
     read_set::{ReadSet, has_seen},
 };

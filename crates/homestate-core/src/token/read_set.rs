@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{MAX_CHANGED_KEYS, Read, ReadToken, Selector, SelectorSet};
+use super::{MAX_CHANGED_KEYS, Read, ReadToken, Selector, SelectorSet, translate_lost_cursor};
 use crate::{
     Knowledge, Result, Version,
     item::Item,
@@ -68,6 +68,9 @@ impl ReadSet {
         }
         let (purge_horizon, current) = (get_purge_horizon(view)?, view.get_knowledge()?);
         for (knowledge, reads) in &self.groups {
+            let has_prefix = reads.iter().any(|read| matches!(read.selector, Selector::Prefix(_)));
+            let translated = if has_prefix { translate_lost_cursor(view, knowledge)? } else { None };
+            let knowledge = translated.as_ref().unwrap_or(knowledge);
             let is_scannable = knowledge.cursor.position >= purge_horizon && has_seen(view, knowledge)?;
             let changed_keys = if is_scannable && *knowledge != current {
                 find_unseen_changes(view, knowledge, reads, ignored)?
@@ -87,6 +90,7 @@ impl ReadSet {
                             .cloned(),
                     ),
                     Selector::Key { key, versions, is_absent } => {
+                        let is_scannable = is_scannable && translated.is_none();
                         if is_scannable && !changed_keys.contains(key) {
                             continue;
                         }

@@ -6,6 +6,7 @@ use homestate_core::{
     Cursor, Position, Version,
     knowledge::VersionVector,
     log::{ActorEntry, LogSource},
+    token::LostLog,
     wire::{ReuploadActor, decode_positions, encode_positions},
 };
 use roaring::RoaringTreemap;
@@ -33,6 +34,7 @@ impl StoreTransaction<'_> {
             return Ok(());
         }
         self.end_local_transaction()?;
+        let lost_log = self.describe_lost_log(fork)?;
         let fork = self.find_rewind_position(fork)?;
         let live_positions = self.get_live_positions()?;
         let id_offset = pending::get_first_id(self.connection)? - head as i64 - 1;
@@ -89,7 +91,30 @@ impl StoreTransaction<'_> {
                 }
             }
         })?;
-        self.reapply_pending_writes()
+        self.reapply_pending_writes()?;
+        if let Some(lost_log) = lost_log {
+            let device = self.get_store().get_principal().device;
+            lost_log.store(self, device)?;
+            self.end_local_transaction()?;
+        }
+        Ok(())
+    }
+
+    /// Returns `None` during a repair, whose log may lack live writes.
+    fn describe_lost_log(&mut self, fork: Position) -> Result<Option<LostLog>> {
+        if self.get_store().is_repairing() {
+            return Ok(None);
+        }
+        let mut lost_log = LostLog::new(self.get_epochs()?, fork, self.state.head.position);
+        self.scan_headers(
+            fork,
+            &self.state.unpositioned,
+            |_| true,
+            |header, position| {
+                position.into_iter().for_each(|position| lost_log.add_write(position, header.version));
+            },
+        )?;
+        Ok(Some(lost_log))
     }
 
     /// Reports whether the store was rewound, and has yet to download the restored log.

@@ -3,6 +3,7 @@
 mod contested;
 mod lost_data;
 mod lost_policy;
+mod lost_reads;
 mod removed_devices;
 mod requests;
 

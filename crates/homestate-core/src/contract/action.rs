@@ -160,9 +160,16 @@ impl Action {
         {
             *knowledge = view.get_knowledge()?;
         }
+        let version_1_hash = self.find_version_1_hash(|| {
+            let id = super::ActionId::new(&self.request_id, device);
+            Ok(match super::get_record_or_hold(view, &id)? {
+                Some(record) => Some(record.content_hash),
+                None => super::SyncWaits::load(view)?.find_action(&id).map(|action| action.content_hash),
+            })
+        })?;
         let submission = Submission {
             request_id: self.request_id.clone(),
-            content_hash: hash_action(self)?,
+            content_hash: version_1_hash.map_or_else(|| hash_action(self), Ok)?,
             kind: self.kind.clone(),
             consistency: self.consistency,
             reads,

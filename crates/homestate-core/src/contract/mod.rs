@@ -150,6 +150,9 @@ fn answer_request(context: &mut Context<'_>, request: Request) -> Result<Respons
             return resume::cancel_action(context, &request_id, None)?.into_status(&ActionId::new(&request_id, device));
         }
         Request::GetStatus { request_id } => {
+            if let Some(status) = sync_wait::find_version_1_status(context, &ActionId::new(&request_id, device))? {
+                return Ok(Response::Status(Box::new(status)));
+            }
             let (id, _) = resolve_action(context.transaction, &request_id, device)?;
             resume::expire_action(context, &id)?;
             return credit_and_respond(context, &id);

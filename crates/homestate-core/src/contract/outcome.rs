@@ -15,7 +15,7 @@ use super::{
     permit::skip_stopped_effect,
     record::{apply_submitted_writes, find_records, replace_contradicting_versions},
     summary::{ActionHash, find_summarized_commits, store_summary, update_summary},
-    version_1::hash_report,
+    version_1::{hash_report, parse_byte_arrays},
     write_basis::prepare_writes,
     write_record,
 };
@@ -103,6 +103,8 @@ pub fn report_outcome(
 pub struct PreparedReport {
     result: EffectResult,
     report_hash: ContentHash,
+    /// Present if version 1 parsed the writes differently.
+    version_1_hash: Option<ContentHash>,
     writes: Vec<PreparedWrite>,
     /// Identifies the log to which the read positions of `writes` belong.
     cursor: Cursor,
@@ -114,6 +116,9 @@ impl Report {
         Ok(PreparedReport {
             result: EffectResult { outcome: self.outcome, charged: self.charged, result: self.result.clone() },
             report_hash: hash_report(self)?,
+            version_1_hash: parse_byte_arrays(&self.writes)
+                .map(|writes| hash_report(&Self { writes, ..self.clone() }))
+                .transpose()?,
             writes: prepare_writes(view, device, &self.writes, &[])?,
             cursor: view.get_knowledge()?.cursor,
         })
@@ -129,10 +134,16 @@ impl PreparedReport {
         id: &ActionId,
         mut record: ActionRecord,
     ) -> Result<ActionRecord> {
-        let Self { result, report_hash, writes, cursor } = self;
+        let Self { result, report_hash, version_1_hash, writes, cursor } = self;
         check_settlement_permission(principal, id)?;
         let known_hash = record.get_commit().and_then(|commit| commit.report_hash);
-        if known_hash.is_some_and(|known| is_same_content(&known, &report_hash)) {
+        let is_known = |hash| known_hash.is_some_and(|known| is_same_content(&known, &hash));
+        if is_known(report_hash) {
+            return Ok(record);
+        }
+        if let Some(hash) = version_1_hash
+            && (is_known(hash) || WriteId::for_report(id, hash).find_versions(transaction, id.device)?.is_some())
+        {
             return Ok(record);
         }
         let needs_receipt = !writes.is_empty() || result.result.is_some();

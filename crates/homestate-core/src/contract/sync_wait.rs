@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ActionId, ActionRecord, Cause, ContentHash, Policy, Reason,
+    ActionId, ActionRecord, ActionState, ActionStatus, Cause, ContentHash, Policy, Reason,
     checks::build_expiry_cause,
     get_policy, get_record_or_hold,
     hold::{Condition, HoldIndex},
@@ -286,6 +286,25 @@ pub(super) fn refuse_waiting_action(context: &mut Context<'_>, action: WaitingAc
         refuse_action(context, &action.id, record, cause)?;
     }
     Ok(())
+}
+
+/// Returns the status of an action that version 1 left with only its wait, unless that has expired and is now refused.
+pub(super) fn find_version_1_status(context: &mut Context<'_>, id: &ActionId) -> Result<Option<ActionStatus>> {
+    let waits = SyncWaits::load(context.transaction)?;
+    let Some(action) = waits.find_action(id) else { return Ok(None) };
+    if get_record_or_hold(context.transaction, id)?.is_some() {
+        return Ok(None);
+    }
+    if context.now_ms >= action.expires_at_ms && restore::get_awaited_devices(context.transaction)?.is_none() {
+        return update_sync_waits(context, |_, _| Ok(())).map(|()| None);
+    }
+    let own_waits = waits.open.iter().filter(|wait| wait.get_action() == Some(&action));
+    let devices: BTreeSet<_> = own_waits.flat_map(|wait| wait.devices.iter().copied()).collect();
+    let cause = match devices.is_empty() {
+        true => Cause::new(Reason::NeedsGate, "an earlier release received the action; submit it again"),
+        false => describe_wait(Reason::FreshFrom, &devices),
+    };
+    Ok(Some(ActionStatus::new(&id.request_id, id.device, &action.kind, ActionState::Held).with_cause(cause)))
 }
 
 /// Returns the devices that are not removed and that `filter` accepts.

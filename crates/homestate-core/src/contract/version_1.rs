@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use serde::Deserialize;
 
 use super::{
-    Action, ActionRecord, Cause, Charge, Commit, Consistency, ContentHash, Decision, Executor, JsonText, KindPolicy,
-    Outcome, Policy, Process, Report, Spend, Writers, action::compute_hash, content_hash::refine_hash,
+    Action, ActionRecord, ActionWrite, Cause, Charge, Commit, Consistency, ContentHash, Decision, Executor, JsonText,
+    KindPolicy, Outcome, Policy, Process, Report, Spend, Writers, action::compute_hash, content_hash::refine_hash,
+    is_same_content,
 };
 use crate::{Position, Result, Role, Version, escrow::Funding};
 
@@ -40,6 +41,31 @@ pub(super) fn hash_action(action: &Action) -> Result<ContentHash> {
 pub(super) fn hash_report(Report { outcome, charged, result, writes }: &Report) -> Result<ContentHash> {
     let rounded_result = result.as_ref().map(JsonText::normalize).transpose()?;
     refine_hash(compute_hash(&(outcome, charged, rounded_result, writes))?, result.as_ref())
+}
+
+/// Returns `writes` as version 1 parsed them, if that differs: it took a JSON array of bytes for the value itself.
+pub(super) fn parse_byte_arrays(writes: &[ActionWrite]) -> Option<Vec<ActionWrite>> {
+    let parse_array = |write: &ActionWrite| {
+        serde_json::from_slice::<Vec<u8>>(write.value.as_deref().filter(|value| value.starts_with(b"["))?).ok()
+    };
+    let convert = |write: &ActionWrite| ActionWrite {
+        key: write.key.clone(),
+        value: parse_array(write).map(Into::into).or_else(|| write.value.clone()),
+    };
+    writes.iter().any(|write| parse_array(write).is_some()).then(|| writes.iter().map(convert).collect())
+}
+
+impl Action {
+    /// Returns the hash that version 1 gave this action, if it differs from today's and is the one that `find_known_hash`
+    /// returns for the request id.
+    pub fn find_version_1_hash(
+        &self,
+        find_known_hash: impl FnOnce() -> Result<Option<ContentHash>>,
+    ) -> Result<Option<ContentHash>> {
+        let Some(writes) = parse_byte_arrays(&self.writes) else { return Ok(None) };
+        let Some(known_hash) = find_known_hash()? else { return Ok(None) };
+        Ok(Some(hash_action(&Self { writes, ..self.clone() })?).filter(|hash| is_same_content(hash, &known_hash)))
+    }
 }
 
 #[derive(Deserialize)]

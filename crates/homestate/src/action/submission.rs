@@ -145,7 +145,9 @@ fn evaluate_action(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) 
         id.check_content(&record.content_hash, &submission.content_hash)?;
     }
     if let Some(entry) = find_entry(entries, &action.request_id).map(|index| &entries[index]) {
-        id.check_content(&entry.submission.content_hash, &submission.content_hash)?;
+        let known_hash = entry.submission.content_hash;
+        let version_1_hash = action.find_version_1_hash(|| Ok(Some(known_hash)))?;
+        id.check_content(&known_hash, &version_1_hash.unwrap_or(submission.content_hash))?;
         return Ok(Evaluation::Known(entry.get_status(step.transaction)?.into()));
     }
     if let Some(record) = record {

@@ -24,5 +24,6 @@ mod restore_rules;
 mod restores;
 mod slow_links;
 mod summaries;
+mod version_1_retries;
 mod world;
 mod write_bases;

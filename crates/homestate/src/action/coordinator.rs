@@ -15,6 +15,7 @@ use homestate_core::{
     Principal,
     contract::{ActionStatus, Effect, EffectResult, Executor, LocalContext, Outcome, Process, Submission},
     membership,
+    view::ItemView,
 };
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, broadcast, watch};
@@ -217,6 +218,7 @@ impl Coordinator {
         let mut state = self.state.take().expect("loaded above");
         let (value, output) = store.write_without_maintenance(|transaction| {
             let mut step = self.begin_step(store, transaction, &mut state.holder, &mut state.watches);
+            step.rewind_audited_position()?;
             let value = run(&mut step, &mut state.entries)?;
             Ok((value, step.output))
         })?;
@@ -338,6 +340,18 @@ impl<'a> Step<'a, '_> {
             (true, false) => self.transaction.delete_document(document_name),
             _ => Ok(()),
         }
+    }
+
+    /// A position above a rewind's fork belongs to the lost log, so the next audit starts at the fork.
+    fn rewind_audited_position(&mut self) -> Result<()> {
+        if self.transaction.is_reuploading() {
+            let position = Some(self.transaction.get_knowledge()?.cursor.position);
+            if self.holder.document.audited_position > position {
+                self.holder.document.audited_position = position;
+                self.holder.save(self.transaction)?;
+            }
+        }
+        Ok(())
     }
 
     /// Writes the start record. The effect is released after the guard has counted it.

@@ -131,3 +131,21 @@ fn second_rollback_to_one_backup_is_noticed_after_a_sync_has_made_up_for_the_fir
         assert_eq!(world.list_awaited(), Vec::from_iter(has_second_rollback.then_some(PHONE)));
     }
 }
+
+#[test]
+fn effect_that_a_rollback_made_the_store_forget_is_unknown_in_a_shorter_log() {
+    let mut world = ArchivedWorld::create();
+    for index in 0..60 {
+        world.get_store(LAPTOP).put("note", index.to_string()).unwrap();
+        world.sync_all();
+    }
+    assert_committed(&world.submit(PHONE, Action::new("saves the audited position", "timer")));
+    let backup = world.take_backup(PHONE);
+    world.effect_outcome = None;
+    assert_committed(&world.submit(PHONE, Action { executor: Executor::Device, ..Action::new("alarm", "timer") }));
+    world.sync_peers(PHONE, LAPTOP);
+    world.restore();
+    world.reopen_device(PHONE, Some(&backup));
+    (0..2).for_each(|_| world.sync_all());
+    assert_eq!(world.get_status(LAPTOP, "alarm").outcome, Some(Outcome::Unknown));
+}

@@ -157,6 +157,11 @@ impl RestoreState {
         devices
     }
 
+    /// Includes the devices that an override has waived.
+    pub fn list_unreported_devices(&self) -> Vec<DeviceId> {
+        self.missing_reports.keys().map(|store| store.device).collect()
+    }
+
     pub fn is_overridden(&self, store: StoreId) -> bool {
         self.missing_reports.get(&store) == Some(&MissingReport::Overridden)
     }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Cursor, DeviceId, Knowledge, Position, Result, Version,
     knowledge::{EpochHistory, VersionVector},
-    system,
+    restore, system,
     view::{ItemView, Transaction},
 };
 
@@ -83,6 +83,14 @@ impl LostLog {
             true => system::write_value(transaction, &format!("{LOST_LOG_PREFIX}{device}"), self),
             false => Ok(()),
         }
+    }
+
+    /// Returns the devices that may yet upload a write whose `read_position` is of a lost log.
+    pub fn list_unreported_devices(view: &mut dyn ItemView) -> Result<Vec<DeviceId>> {
+        let (mut devices, incomplete) =
+            (restore::get_state(view)?.list_unreported_devices(), restore::list_incomplete_reports(view)?);
+        devices.retain(|device| !incomplete.contains(device));
+        Ok(devices)
     }
 
     fn translate(&self, knowledge: &Knowledge) -> Option<Knowledge> {

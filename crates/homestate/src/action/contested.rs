@@ -10,10 +10,11 @@ use homestate_core::{
     batch::WriteHeader,
     contract::{ACTION_PREFIX, ActionId, ActionRecord, Submission},
     knowledge::VersionVector,
-    token::{Read, Selector},
+    token::{LostLog, Read, Selector},
     view::ItemView,
 };
 use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
 
 use super::{
     entry::LocalTime,
@@ -22,6 +23,7 @@ use super::{
 use crate::{Result, StoreTransaction};
 
 const CHECKED_POSITION_DOCUMENT: &str = "action/checked-position";
+const MOVED_COMMITS_DOCUMENT: &str = "action/moved-commits";
 /// Bounds the writes that the next process checks again.
 const MAX_UNSAVED_WRITES: u64 = 16_384;
 
@@ -37,6 +39,22 @@ pub(super) struct Watches {
     received_position: Position,
     /// The gated commits that were received since the last check. This device's own writes so far had not seen them.
     new_gated_watches: Vec<Watch>,
+}
+
+/// Where the gated commits that the last rewind moved are visible. A `read_position` does not say which log it belongs to,
+/// but only a device that had yet to report can still upload one of the lost log.
+#[derive(Default, Serialize, Deserialize)]
+struct MovedCommits {
+    unreported_devices: Vec<DeviceId>,
+    /// By request id, the commit's position for those devices, and for all others.
+    positions: BTreeMap<String, (Position, Position)>,
+}
+
+impl MovedCommits {
+    fn find_position(&self, watch: &Watch, author: DeviceId) -> Option<Position> {
+        let &(lost_position, restored_position) = self.positions.get(&watch.request_id)?;
+        Some(if self.unreported_devices.contains(&author) { lost_position } else { restored_position })
+    }
 }
 
 /// A received write that may fall under a watched read.
@@ -145,6 +163,8 @@ impl Watches {
         transaction.scan_headers(fork, &knowledge.unpositioned, is_record, |header, position| {
             record_positions.entry(header.key.to_owned()).or_insert(position.unwrap_or(Position::MAX));
         })?;
+        let unreported_devices = LostLog::list_unreported_devices(transaction)?;
+        let mut moved = MovedCommits { unreported_devices, positions: BTreeMap::new() };
         for (id, watch) in list_watches(transaction)?.into_iter().filter(|(_, watch)| watch.position >= fork) {
             let record_position =
                 record_positions.get(&ActionId::new(&watch.request_id, device).build_key(ACTION_PREFIX));
@@ -158,10 +178,19 @@ impl Watches {
             if watch.is_gated && !watch.is_expired(now) && changes.iter().any(is_contested_by) {
                 self.index.remove_watch(transaction, id, &watch)?;
                 contested.push(watch.request_id);
-            } else if watch.position > max_position {
-                set_watch_position(transaction, id, watch, max_position)?;
+                continue;
+            }
+            let mut position = watch.position.min(max_position);
+            if watch.is_gated {
+                let restored_position = record_position.map_or(Position::MAX, |record| *record).min(max_position + 2);
+                moved.positions.insert(watch.request_id.clone(), (position + 1, restored_position));
+                position = position.max(restored_position - 1);
+            }
+            if position != watch.position {
+                set_watch_position(transaction, id, watch, position)?;
             }
         }
+        transaction.write_document(MOVED_COMMITS_DOCUMENT, &moved)?;
         Ok(contested)
     }
 
@@ -188,11 +217,15 @@ impl Watches {
             })?;
         }
         let mut contested = Vec::new();
+        if candidates.is_empty() {
+            return Ok(contested);
+        }
+        let moved: MovedCommits = transaction.read_document(MOVED_COMMITS_DOCUMENT)?.unwrap_or_default();
         for (id, groups) in candidates {
             let Some(watch) = read_watch(transaction, id)? else { continue };
             if watch.is_expired(now) {
                 self.index.remove_watch(transaction, id, &watch)?;
-            } else if is_contested(transaction, &watch, groups.into_iter().flatten().copied())? {
+            } else if is_contested(transaction, &watch, &moved, groups.into_iter().flatten().copied())? {
                 self.index.remove_watch(transaction, id, &watch)?;
                 contested.push(watch.request_id);
             }
@@ -312,6 +345,7 @@ fn has_concurrent_own_write(
 fn is_contested<'a>(
     transaction: &mut StoreTransaction<'_>,
     watch: &Watch,
+    moved: &MovedCommits,
     changes: impl Iterator<Item = &'a Change>,
 ) -> Result<bool> {
     let device = transaction.get_store().get_principal().device;
@@ -325,7 +359,7 @@ fn is_contested<'a>(
             commit_position = commit_position.min(position.unwrap_or(Position::MAX));
         })?;
     }
-    Ok(changes
-        .filter(|change| change.get_sort_position() > watch.position)
-        .any(|change| change.contests(device, watch, commit_position)))
+    Ok(changes.filter(|change| change.get_sort_position() > watch.position).any(|change| {
+        change.contests(device, watch, moved.find_position(watch, change.header.device).unwrap_or(commit_position))
+    }))
 }

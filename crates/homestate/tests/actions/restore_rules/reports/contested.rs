@@ -56,3 +56,30 @@ fn write_after_the_report_of_a_commit_does_not_contest() {
     world.get_store(PHONE).put("rule/seat", "window").unwrap();
     assert_eq!(list_contested_flags(&mut world), [false; 2]);
 }
+
+#[test]
+fn write_whose_author_read_the_restored_log_before_the_report_of_a_commit_contests() {
+    for is_concurrent in [true, false] {
+        let mut world = commit_actions();
+        world.restore();
+        (0..100).for_each(|index| world.put_from_cloud(&format!("note/{index}"), "text"));
+        [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+        if !is_concurrent {
+            world.sync(PHONE);
+        }
+        world.get_store(PHONE).get("rule/seat").unwrap();
+        world.get_store(PHONE).put("rule/seat", "window").unwrap();
+        assert_eq!(list_contested_flags(&mut world), [is_concurrent; 2]);
+    }
+}
+
+#[test]
+fn write_whose_author_saw_the_commit_in_the_lost_log_does_not_contest_in_a_longer_one() {
+    let mut world = commit_actions();
+    world.sync(PHONE);
+    world.get_store(PHONE).put("rule/seat", "window").unwrap();
+    world.restore();
+    (0..100).for_each(|index| world.put_from_cloud(&format!("note/{index}"), "text"));
+    world.sync(LAPTOP);
+    assert_eq!(list_contested_flags(&mut world), [false; 2]);
+}

@@ -23,6 +23,7 @@ pub mod quota;
 pub mod record;
 pub mod request;
 pub mod restore;
+pub mod retention;
 mod schema;
 pub mod shared_bytes;
 pub mod sync;

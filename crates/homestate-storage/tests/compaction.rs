@@ -102,23 +102,52 @@ fn deleted_values_leave_the_files_after_the_erase_interval() {
     }
 }
 
-#[test]
-fn superseded_values_stay_until_a_restore_hold_ends() {
-    let fixture = Fixture::new(StorageOptions { erase_interval: Duration::ZERO, ..build_tiny_options() });
-    let (device, value) = (DeviceId(1), generate_bytes(1000, 32));
+fn begin_restore_hold(fixture: &Fixture) {
+    let device = DeviceId(1);
     let (name, member, key_hash) = ("phone".to_owned(), "kim".to_owned(), [0; 32]);
     let record =
         DeviceRecord { device, name, member, role: Role::Owner, key_hash, enrolled_at_ms: 0, removed_at_ms: None };
-    let enrollment = Write::put(format!("\0device/{device}"), system::encode_value(&record).unwrap());
-    fixture.write_batch([enrollment, Write::put("rule", value.clone())]);
+    fixture.write_batch([Write::put(format!("\0device/{device}"), system::encode_value(&record).unwrap())]);
     let household = fixture.get_household();
     let append =
         begin_generation(&mut household.lock().unwrap(), Generation(1), RestoreSource::Snapshot, EpochId(1), 0);
     fixture.apply_append(HOUSEHOLD, append.unwrap().unwrap());
+}
+
+#[test]
+fn superseded_values_stay_until_a_restore_hold_ends() {
+    let fixture = Fixture::new(StorageOptions { erase_interval: Duration::ZERO, ..build_tiny_options() });
+    let value = generate_bytes(1000, 32);
+    fixture.write_batch([Write::put("rule", value.clone())]);
+    begin_restore_hold(&fixture);
     fixture.write_batch([Write::delete("rule")]);
     assert!(fixture.contains_bytes(&value));
     fixture.write_batch([Write::delete(RESTORE_KEY)]);
     assert!(!fixture.contains_bytes(&value));
+}
+
+#[test]
+fn restore_hold_erases_what_was_deleted_before_it_and_keeps_what_its_writes_replace() {
+    let fixture = Fixture::new(build_manual_options());
+    let [deleted, replaced, intermediate] = [1, 2, 3].map(|seed| generate_bytes(seed, 32));
+    fixture.write_batch([Write::put("secret", deleted.clone()), Write::put("rule", replaced.clone())]);
+    fixture.write_batch([Write::delete("secret")]);
+    begin_restore_hold(&fixture);
+    fixture.write_batch([Write::put("rule", intermediate.clone())]);
+    fixture.write_batch([Write::delete("rule")]);
+    let list_stored =
+        |fixture: &Fixture| [&deleted, &replaced, &intermediate].map(|value| fixture.contains_bytes(value));
+    assert_eq!(list_stored(&fixture), [true; 3]);
+    let Fixture { directory, storage } = fixture;
+    drop(storage);
+    let options = StorageOptions { erase_interval: Duration::ZERO, ..build_manual_options() };
+    let fixture = Fixture { storage: Storage::open(directory.path(), options).unwrap(), directory };
+    for _ in 0..2 {
+        fixture.write_batch([Write::put("other", "value")]);
+        assert_eq!(list_stored(&fixture), [false, true, true]);
+    }
+    fixture.write_batch([Write::delete(RESTORE_KEY)]);
+    assert_eq!(list_stored(&fixture), [false; 3]);
 }
 
 #[test]

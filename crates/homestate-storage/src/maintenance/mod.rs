@@ -8,6 +8,7 @@ mod compaction;
 mod deferral;
 mod indexing;
 mod policy;
+mod retention;
 mod steps;
 mod tombstones;
 
@@ -16,7 +17,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use homestate_core::restore;
 
 pub use self::policy::{is_indexing_due, is_indexing_postponable};
-use self::steps::CompactionPlan;
+use self::{retention::Retention, steps::CompactionPlan};
 use crate::{
     Result, StorageError,
     background::get_unix_time_s,
@@ -112,16 +113,19 @@ impl Node {
                 .install_manifest(household, &manifest, &new_files.collect::<Vec<_>>(), log.tail.len())
                 .map(|()| None);
         }
-        // A policy that a store has yet to report may forbid a write of the hold, and bring back what it superseded.
-        let is_held = restore::is_hold_item(&cache.get_item(restore::RESTORE_KEY)?);
+        let restore_item = cache.get_item(restore::RESTORE_KEY)?;
         let manifest = indexing::index_tail(&mut cache, log, &self.options, job)?;
-        let ranges = match is_held {
-            true => Vec::new(),
-            false => {
-                policy::select_segments(&manifest, &self.options, job == Job::Erase, self.compute_max_range_bytes()?)
-            }
-        };
-        self.start_compaction(household, manifest, ranges, cache.files, job, log.tail.len())
+        let max_range_bytes = self.compute_max_range_bytes()?;
+        let select_segments =
+            |manifest: &Manifest| policy::select_segments(manifest, &self.options, job == Job::Erase, max_range_bytes);
+        let (mut ranges, mut retention) = (select_segments(&manifest), Retention::default());
+        if !ranges.is_empty() && restore::is_hold_item(&restore_item) {
+            retention =
+                Retention::load(&mut LogCache::load(self.get_household_directory(household), log)?, &restore_item)?;
+            ranges = select_segments(&retention.count_as_live(&manifest));
+        }
+        let plan = CompactionPlan::new(job, manifest, cache.files, ranges, &retention)?;
+        self.start_compaction(household, plan, log.tail.len())
     }
 
     fn install_manifest(

@@ -5,12 +5,12 @@ use std::{ops::Range, sync::Arc};
 use parking_lot::MutexGuard;
 use roaring::RoaringTreemap;
 
-use super::{Job, compaction::compact_segments, policy::get_live_file_bytes};
+use super::{Job, compaction::compact_segments, policy::get_live_file_bytes, retention::Retention};
 use crate::{
     Result, StorageError,
     format::{
         file::{FileExtent, FileSet},
-        manifest::Manifest,
+        manifest::{Manifest, Segment},
     },
     household::Household,
     index::read_live_positions,
@@ -24,7 +24,9 @@ pub(super) struct CompactionPlan {
     job: Job,
     manifest: Manifest,
     files: FileSet,
+    /// In both, the writes that a restore hold retains count as live.
     live_positions: RoaringTreemap,
+    planned_segments: Vec<Segment>,
     /// The last range goes first, so that the indexes of the others stay valid.
     ranges: Vec<Range<usize>>,
     /// About a range that was too large for the free space.
@@ -40,15 +42,10 @@ impl Node {
     pub(super) fn start_compaction(
         &self,
         household: &Household,
-        manifest: Manifest,
-        ranges: Vec<Range<usize>>,
-        mut files: FileSet,
-        job: Job,
+        mut plan: CompactionPlan,
         indexed_tail_count: usize,
     ) -> Result<Option<CompactionPlan>> {
-        let live_positions = read_live_positions(&mut files, if ranges.is_empty() { &[] } else { &manifest.runs })?;
-        let mut new_files: Vec<_> = manifest.runs.last().map(|run| run.file).into_iter().collect();
-        let mut plan = CompactionPlan { job, manifest, files, live_positions, ranges, skip_error: None };
+        let mut new_files: Vec<_> = plan.manifest.runs.last().map(|run| run.file).into_iter().collect();
         new_files.extend(self.compact_ranges(&mut plan)?);
         self.install_manifest(household, &plan.manifest, &new_files, indexed_tail_count)?;
         Ok((!plan.ranges.is_empty() || plan.skip_error.is_some()).then_some(plan))
@@ -113,9 +110,13 @@ impl Node {
                 plan.skip_error = Some(StorageError::NoSpace { required_bytes, usable_bytes: free_bytes / 2 });
                 continue;
             }
-            let CompactionPlan { job, manifest, files, live_positions, .. } = plan;
-            let segments = &manifest.segments[range.clone()];
-            let compaction = compact_segments(files, segments, live_positions, &self.options, job.get_compression())?;
+            let CompactionPlan { job, manifest, files, live_positions, planned_segments, .. } = plan;
+            let segments = &planned_segments[range.clone()];
+            let mut compaction =
+                compact_segments(files, segments, live_positions, &self.options, job.get_compression())?;
+            if let Some(segment) = &mut compaction.segment {
+                segment.live_bytes = manifest.segments[range.clone()].iter().map(|input| input.live_bytes).sum();
+            }
             let file = compaction.segment.as_ref().map(|segment| segment.file);
             output_bytes += file.map_or(0, |file| file.length);
             new_files.extend(file);
@@ -127,7 +128,20 @@ impl Node {
 }
 
 impl CompactionPlan {
+    pub fn new(
+        job: Job,
+        manifest: Manifest,
+        mut files: FileSet,
+        ranges: Vec<Range<usize>>,
+        retention: &Retention,
+    ) -> Result<Self> {
+        let mut live_positions = read_live_positions(&mut files, if ranges.is_empty() { &[] } else { &manifest.runs })?;
+        retention.add_positions(&mut live_positions);
+        let planned_segments = if ranges.is_empty() { Vec::new() } else { retention.count_as_live(&manifest).segments };
+        Ok(Self { job, manifest, files, live_positions, planned_segments, ranges, skip_error: None })
+    }
+
     fn estimate_bytes(&self, range: &Range<usize>) -> u64 {
-        self.manifest.segments[range.clone()].iter().map(get_live_file_bytes).sum::<f64>() as u64
+        self.planned_segments[range.clone()].iter().map(get_live_file_bytes).sum::<f64>() as u64
     }
 }

@@ -4,6 +4,7 @@ use homestate_core::{
     ActorId, Cursor, Position,
     knowledge::EpochHistory,
     log::{ActorEntry, LiveWrite},
+    record::Record,
 };
 use homestate_fs::Location;
 use rustc_hash::FxHashMap;
@@ -243,6 +244,19 @@ impl LogCache {
             }
         }
         Ok(())
+    }
+
+    /// Returns the records after `after`, up to the first that reaches `max_bytes`.
+    pub fn read_records(&mut self, after: Position, max_bytes: usize) -> Result<Vec<Record>> {
+        // A live push is one record.
+        let (mut records, mut byte_count) = (Vec::with_capacity(1), 0);
+        self.visit_records(after, Columns::All, |record, files| {
+            let record = record.load_record(files)?;
+            byte_count += record.batch.get_encoded_bytes();
+            records.push(record);
+            Ok(byte_count < max_bytes)
+        })?;
+        Ok(records)
     }
 
     /// Returns the index of the first tail record that has a position greater than `after`.

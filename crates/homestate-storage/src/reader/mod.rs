@@ -245,18 +245,8 @@ impl LogSource for HouseholdReader<'_> {
     }
 
     fn read_records(&mut self, after: Position, max_bytes: usize) -> homestate_core::Result<Vec<Record>> {
-        // A live push is one record.
-        let (mut records, mut byte_count) = (Vec::with_capacity(1), 0);
         let max_bytes = max_bytes.min(self.handle.node.options.max_read_bytes);
-        self.read(|log| {
-            log.visit_records(after, Columns::All, |record, files| {
-                let record = record.load_record(files)?;
-                byte_count += record.batch.get_encoded_bytes();
-                records.push(record);
-                Ok(byte_count < max_bytes)
-            })
-        })?;
-        Ok(records)
+        self.read(|log| log.read_records(after, max_bytes))
     }
 
     fn get_live_positions(&mut self) -> homestate_core::Result<RoaringTreemap> {

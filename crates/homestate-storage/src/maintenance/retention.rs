@@ -1,0 +1,46 @@
+//! The superseded writes that a compaction keeps during a restore hold, because a report may bring their values back.
+
+use homestate_core::{
+    item::Item,
+    retention::{RetainedWrite, list_retained_writes},
+};
+use roaring::RoaringTreemap;
+
+use crate::{
+    Result,
+    format::manifest::{Manifest, get_write_bytes},
+    reader::LogCache,
+};
+
+/// It is empty outside a hold.
+#[derive(Default)]
+pub(super) struct Retention {
+    writes: Vec<RetainedWrite>,
+}
+
+impl Retention {
+    /// Scans the log of `cache`, whose hold `restore_item` shows.
+    pub fn load(cache: &mut LogCache, restore_item: &Item) -> Result<Self> {
+        let live_positions = cache.resolve_tail(|_, _, _| {})?;
+        let read_records = |after, max_bytes| {
+            cache.trim_transient();
+            cache.read_records(after, max_bytes)
+        };
+        Ok(Self { writes: list_retained_writes(restore_item, &live_positions, read_records)? })
+    }
+
+    pub fn add_positions(&self, positions: &mut RoaringTreemap) {
+        positions.extend(self.writes.iter().map(|write| write.position));
+    }
+
+    /// Returns `manifest` as it would be if the retained writes were live.
+    pub fn count_as_live(&self, manifest: &Manifest) -> Manifest {
+        let mut counted = manifest.clone();
+        for write in &self.writes {
+            if let Some(segment) = counted.segments.get_mut(manifest.find_segment(write.position)) {
+                segment.live_bytes += get_write_bytes(write.key_bytes, write.value_bytes);
+            }
+        }
+        counted
+    }
+}

@@ -46,7 +46,7 @@ fn change_in_the_lost_log_or_in_the_restored_one_is_stale() {
         world.get_store(PHONE).put(key, "changed").unwrap();
         if is_lost {
             [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
-            [PHONE, LAPTOP].into_iter().for_each(|index| _ = world.get_store(index).compact().unwrap());
+            [PHONE, LAPTOP].into_iter().for_each(|index| world.get_store(index).compact().unwrap());
         }
         world.restore();
         world.sync_all();

@@ -82,7 +82,7 @@ pub enum ClusterChange {
     MarkStarted(Vec<ShardId>),
     /// Makes every node refuse this one, and drains it if enough other nodes are active.
     RevokeNode(NodeId),
-    /// Sent by a node whose configured addresses differ from the map's. Only the addresses change.
+    /// Sent by a node whose configured addresses, zone or weight have changed. Its state stays.
     MoveNode(NodeInfo),
     /// Sent by a node with the digest of its settings that must be equal on all nodes.
     ReportSettings(NodeId, SettingsDigest),
@@ -214,7 +214,7 @@ impl ClusterMap {
             }
             ClusterChange::MoveNode(ref moved) => {
                 if let Some(NodeRecord { info, .. }) = self.nodes.get_mut(&moved.id) {
-                    *info = NodeInfo { zone: info.zone.clone(), weight: info.weight, ..moved.clone() };
+                    *info = NodeInfo { weight: moved.weight.max(1), ..moved.clone() };
                 }
             }
             ClusterChange::ReportSettings(node, digest) => self.report_settings(node, digest),

@@ -29,6 +29,8 @@ pub struct StateMachineHealth {
     pub damaged_parts: BTreeSet<(ShardId, u64)>,
     /// Shards that apply entries and serve no client until their restore ends. They are only reported.
     pub restoring_shards: Vec<ShardId>,
+    /// The node still serves, and is about to stop. Its report counts none of its replicas as a ready voter.
+    pub is_stopping: bool,
 }
 
 impl StateMachineHealth {

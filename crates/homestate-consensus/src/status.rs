@@ -11,6 +11,7 @@ use crate::{ClusterMap, METADATA_SHARD, NodeId, NodeState, ShardId};
 pub enum ReplicaRole {
     Leader,
     Follower,
+    /// Also a follower on a node that is about to stop.
     Learner,
     /// Started, and waiting for enough other voters to rule out an old disk.
     Recovering,

@@ -1,5 +1,5 @@
-//! What a node tells the cluster about its own configuration: its addresses, the settings that must agree, and
-//! the nodes with which the cluster started.
+//! What a node tells the cluster about its own configuration: its addresses, zone and weight, the settings that must
+//! agree, and the nodes with which the cluster started.
 
 use std::{
     collections::BTreeMap,
@@ -10,13 +10,16 @@ use std::{
 use anyhow::Result;
 use homestate_consensus::{ClusterChange, ClusterMap, NodeInfo, SettingsDigest};
 use ring::digest::{SHA256, digest};
+use tokio::task::block_in_place;
 
-use crate::{Node, config::WebhookConfig, files, outbox::Outbox};
+use crate::{Node, config::WebhookConfig, credentials::read_json, files, outbox::Outbox};
 
 const SECRET_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// No other node knows where a moved node is until it has reached one of them.
 const MOVE_TIMEOUT: Duration = Duration::from_secs(30);
+/// In the data directory: the zone and weight that the configuration had when the node last announced or accepted it.
+const PLACEMENT_FILE: &str = "placement.json";
 
 /// Covers what decides where an effect goes, whether the target accepts it, and whether it may be sent again.
 /// File paths and timeouts may differ between nodes.
@@ -43,9 +46,7 @@ pub(crate) async fn refresh_settings_digest(node: Arc<Node>) {
         tokio::time::sleep(SECRET_POLL_INTERVAL).await;
         let (webhooks, previous) = (&node.config.webhooks, *node.settings_digest.borrow());
         let is_valid_change = |digest: &SettingsDigest| *digest != previous && Outbox::new(webhooks).is_ok();
-        if let Some(digest) =
-            tokio::task::block_in_place(|| compute_settings_digest(webhooks).ok().filter(is_valid_change))
-        {
+        if let Some(digest) = block_in_place(|| compute_settings_digest(webhooks).ok().filter(is_valid_change)) {
             node.settings_digest.send_replace(digest);
         }
     }
@@ -71,22 +72,45 @@ pub(crate) async fn report_settings(node: Arc<Node>) {
     }
 }
 
-/// Puts the configured addresses into the map, if they have changed. It does so once in each process, so that two
-/// processes with one id cannot alternate.
+/// Puts the configured addresses into the map if they differ, and the zone and weight if they were edited. It does so
+/// once in each process, so that two processes with one id cannot alternate.
 pub(crate) async fn announce_addresses(node: Arc<Node>) {
     let (mut maps, configured) = (node.consensus.watch_cluster_map(), node.config.node.to_node_info());
     let deadline = Instant::now() + MOVE_TIMEOUT;
+    let (path, placement) =
+        (node.config.data_directory.join(PLACEMENT_FILE), (configured.zone.clone(), configured.weight));
+    let save_placement = || {
+        let result = block_in_place(|| files::write_private_file(&path, serde_json::to_vec(&placement)?));
+        result.unwrap_or_else(|error| tracing::warn!(%error, "cannot record the node's zone and weight"));
+    };
+    let previous_placement =
+        block_in_place(|| read_json::<(String, u32)>(&path)).inspect_err(|_| save_placement()).ok();
+    let is_edited = previous_placement.as_ref().is_some_and(|previous| *previous != placement);
     let list_addresses = |info: &NodeInfo| [&info.address, &info.http_address, &info.peer_address].map(String::clone);
-    let is_outdated = |info: &NodeInfo| list_addresses(info) != list_addresses(&configured);
-    while maps.wait_for(|map| map.get_node(configured.id).is_some_and(is_outdated)).await.is_ok() {
-        match node.consensus.change_cluster(ClusterChange::MoveNode(configured.clone())).await {
-            Ok(_) => return tracing::info!(address = configured.address, "the cluster has this node's new addresses"),
-            Err(error) => tracing::warn!(%error, "cannot announce this node's new addresses"),
+    let has_moved = |info: &NodeInfo| list_addresses(info) != list_addresses(&configured);
+    let find_outdated =
+        |map: &ClusterMap| map.get_node(configured.id).filter(|info| is_edited || has_moved(info)).cloned();
+    while let Ok(Some(current)) = maps.wait_for(|map| find_outdated(map).is_some()).await.map(|map| find_outdated(&map))
+    {
+        let mut announced = configured.clone();
+        // The admin API may have changed the values that were not edited.
+        if previous_placement.is_some() && !is_edited {
+            (announced.zone, announced.weight) = (current.zone.clone(), current.weight);
+        }
+        match node.consensus.change_cluster(ClusterChange::MoveNode(announced.clone())).await {
+            Ok(map) => {
+                // A metadata leader of the previous release changes only the addresses.
+                if is_edited && map.get_node(announced.id) == Some(&announced) {
+                    save_placement();
+                }
+                return tracing::info!(?announced, "the cluster has this node's new addresses, zone or weight");
+            }
+            Err(error) => tracing::warn!(%error, "cannot announce this node's new addresses, zone or weight"),
         }
         let status = node.consensus.get_cluster_status().await;
         let is_alone =
             status.is_ok_and(|status| status.nodes.iter().all(|other| other.id == configured.id || !other.up));
-        if is_alone && Instant::now() >= deadline {
+        if is_alone && has_moved(&current) && Instant::now() >= deadline {
             tracing::error!("this node has new addresses and reaches no other node; move one node at a time");
             return node.consensus.stop().await;
         }

@@ -25,7 +25,7 @@ const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Default)]
 pub(crate) struct HealthState {
-    is_stopping: AtomicBool,
+    pub is_stopping: Arc<AtomicBool>,
     last_check_time: Mutex<Option<Instant>>,
 }
 

@@ -155,9 +155,13 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
         faults: test_controls.as_ref().map(|controls| controls.get_faults()).unwrap_or_default(),
         executor: executor.clone(),
     };
-    let disk_reserve = Arc::<DiskReserve>::default();
-    let state_machine =
-        Arc::new(StorageStateMachine { storage: storage.clone(), backlog_bytes, disk_reserve: disk_reserve.clone() });
+    let (disk_reserve, health) = (Arc::<DiskReserve>::default(), health::HealthState::default());
+    let state_machine = Arc::new(StorageStateMachine {
+        storage: storage.clone(),
+        backlog_bytes,
+        disk_reserve: disk_reserve.clone(),
+        is_stopping: health.is_stopping.clone(),
+    });
 
     let proxy_connector = Connector::for_node(&credentials, Protocol::Proxy)?;
     let consensus = Consensus::start(consensus_config, state_machine)?;
@@ -176,7 +180,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
         nonces: Default::default(),
         digest_permits: tokio::sync::Semaphore::new(worker_count),
         forwarded_routes: Default::default(),
-        health: Default::default(),
+        health,
         metrics: Metrics::new(),
         outbox,
         config,

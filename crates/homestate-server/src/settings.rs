@@ -28,7 +28,8 @@ impl Node {
     pub(crate) async fn set_escrow_revoked(&self, command: CommandId, is_escrow_revoked: bool) -> NodeResult<()> {
         // The clock keeps generations growing in a cluster that was restored from a backup.
         let previous = self.get_directive().unwrap_or_default();
-        let generation = SystemClock.get_wall_time_ms().max(previous.generation + 1);
+        let clock = self.test_controls.as_deref().map_or(&SystemClock as &dyn Clock, |controls| controls);
+        let generation = clock.get_wall_time_ms().max(previous.generation + 1);
         self.enforce_setting(command, DIRECTIVE_RECORD, &Directive { generation, is_escrow_revoked }).await
     }
 

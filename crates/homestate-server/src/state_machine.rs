@@ -1,6 +1,13 @@
 //! The replicated log's entries, and their application to storage.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 
 use bytes::Bytes;
 use homestate_consensus::{
@@ -51,6 +58,8 @@ pub struct StorageStateMachine {
     /// Above this many unwritten bytes, bulk entries wait, so that `apply` never has to.
     pub backlog_bytes: usize,
     pub disk_reserve: Arc<DiskReserve>,
+    /// Set from SIGTERM on.
+    pub is_stopping: Arc<AtomicBool>,
 }
 
 impl StateMachine for StorageStateMachine {
@@ -83,6 +92,7 @@ impl StateMachine for StorageStateMachine {
         restoring_shards.retain(|shard| self.storage.get_shard_status(*shard).phase != ShardPhase::Serving);
         StateMachineHealth {
             restoring_shards,
+            is_stopping: self.is_stopping.load(Ordering::Relaxed),
             is_backlogged: self.storage.get_buffered_bytes() > self.backlog_bytes,
             is_disk_full: self.storage.is_write_failing(),
             corrupt_shards: Vec::new(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use homestate::{Device, Options, action::MemoryGuard};
 use homestate_core::Role;
 use homestate_server::{
-    admin::{CreateHousehold, InitialBudget},
+    admin::{CreateHousehold, Done, EscrowSetting, InitialBudget, Method},
     test_controls::TestControls,
 };
 
@@ -119,4 +119,45 @@ async fn simultaneous_changes_of_one_device_do_not_overtake_each_other_repeatedl
     // A request has about 40 bytes.
     let byte_count = cluster.read_metric(leader, "session_received_bytes_total").await;
     assert!(byte_count < 400 * CHANGE_COUNT, "{byte_count} bytes");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn revocation_through_a_node_with_a_slow_clock_and_an_old_map_recalls_the_shares() {
+    let cluster = Cluster::start().await;
+    let device = join_device(&cluster, "phone").await;
+    let wait_for_share = async |expected: u64| {
+        wait_until("the share has changed", async || device.sync().await.is_ok() && get_share(&device) == expected)
+            .await;
+    };
+    let slow_clock = TestControls { clock_offset_ms: -300_000, ..Default::default() };
+    cluster
+        .admin
+        .set_test_controls(3, &TestControls { blocked_peers: vec![1, 2], ..slow_clock.clone() })
+        .await
+        .unwrap();
+    for (command, share) in [("cluster revoke-escrow", 0), ("cluster resume-escrow", ESCROW)] {
+        wait_until("the command succeeds", async || cluster.run_command(command).await.0 == 0).await;
+        wait_for_share(share).await;
+    }
+    let client = cluster.admin.with_nodes(vec![(3, cluster.get_node(3).http_address.clone())]);
+    let revocation = client.call::<Done>(Method::PUT, "/v1/admin/cluster/escrow", &EscrowSetting { revoked: true });
+    let heal_partition = async {
+        // The request is meant to arrive first. The result is the same if it does not.
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        cluster.admin.set_test_controls(3, &slow_clock).await.unwrap();
+    };
+    tokio::join!(revocation, heal_partition).0.unwrap();
+    wait_for_share(0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn operator_gives_a_household_whose_last_owner_was_removed_a_new_one() {
+    let cluster = Cluster::start().await;
+    let owner = join_device(&cluster, "lost").await;
+    let household = owner.get_household_id();
+    let removal = format!("household remove-device --household {household} --device {}", owner.get_device_id());
+    assert_eq!(cluster.run_command(&removal).await.0, 0);
+    let successor = crate::effects::join_device(&cluster.admin, household, &cluster.get_path().join("new")).await;
+    successor.set_budget_limit("travel", 100, "EUR", homestate::action::PeriodLength::Week).await.unwrap();
+    assert_eq!(cluster.inspect_household(household).await.budgets.len(), 2);
 }

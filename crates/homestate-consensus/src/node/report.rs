@@ -34,12 +34,13 @@ impl Replica {
             () if self.is_damaged => ReplicaRole::Damaged,
             () if !self.recovery.is_complete => ReplicaRole::Recovering,
             () if is_leader => ReplicaRole::Leader,
-            () if self.membership.voters.contains(&self.id) => ReplicaRole::Follower,
+            () if self.membership.voters.contains(&self.id) && !context.health.is_stopping => ReplicaRole::Follower,
             () => ReplicaRole::Learner,
         };
         let list_nodes = |members: &[ReplicaId]| members.iter().map(|member| member.get_node()).collect();
         let targets = context.get_targets(self.shard);
         let ready = self.membership.voters.iter().filter(|voter| is_leader && self.can_member_append(**voter, context));
+        let ready = ready.filter(|voter| **voter != self.id || !context.health.is_stopping);
         ReplicaStatus {
             shard: self.shard,
             role,

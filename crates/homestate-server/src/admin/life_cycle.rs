@@ -59,6 +59,8 @@ impl Node {
                 {
                     self.release_external_id(&external_id, household).await?;
                 }
+                // Only a concurrent request can have adopted `candidate`, and the household was deleted after that.
+                Err(NodeError::Core(Error::NotFound(_))) if household == candidate => return Ok(household),
                 result => return result.map(|_| household),
             }
         }

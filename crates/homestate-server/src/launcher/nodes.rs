@@ -1,7 +1,7 @@
 //! Changes the node list of a running cluster and writes the nodes' directories. The cluster decides which ids and
 //! addresses are in use: this directory may be an old or partial copy.
 
-use std::path::Path;
+use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use homestate_consensus::{Clock, SystemClock};
@@ -14,6 +14,9 @@ use crate::{
     credentials::{self, Api, ClusterSecrets},
     files,
 };
+
+/// The cluster that a successor replaces is usually gone.
+const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl ClusterDirectory {
     /// Replaces the manifest's node list with the cluster's.
@@ -89,6 +92,20 @@ impl ClusterDirectory {
         let listed = self.manifest.options.nodes.iter_mut().find(|member| member.id == id);
         *listed.expect("the list was just refreshed") = node.clone();
         self.save_manifest().map(|()| node)
+    }
+
+    /// Learns the ids that other copies of this directory have used, if the cluster still answers. It writes nothing.
+    pub async fn query_used_node_ids(&mut self) {
+        let Ok(client) = self.build_admin_client() else { return };
+        let query = |node: &NodeAddresses| {
+            let (client, id) = (&client, node.id);
+            Box::pin(async move { client.call_node(id, Method::GET, "/v1/admin/cluster/configuration", &()).await })
+        };
+        let first_reply = futures::future::select_ok(self.get_nodes().iter().map(query));
+        let configuration: Option<ClusterConfiguration> =
+            tokio::time::timeout(PREDECESSOR_TIMEOUT, first_reply).await.ok().and_then(|reply| Some(reply.ok()?.0));
+        let highest_node_id = configuration.map_or(0, |configuration| configuration.get_highest_node_id());
+        self.manifest.highest_node_id = self.manifest.highest_node_id.max(highest_node_id);
     }
 
     /// Creates the directory of an empty cluster on `options.nodes`, for a restore. It has this cluster's authority

@@ -43,6 +43,7 @@ pub fn build_setup(options: &StorageOptions, wall_origin_ms: u64) -> Setup {
     let open_state_machine = Arc::new(move |disk: &Disk| {
         let options = StorageOptions { file_system: Arc::new(disk.file_system.clone()), ..options.clone() };
         Ok(Arc::new(StorageStateMachine {
+            is_stopping: Arc::default(),
             storage: Storage::open("/storage", options)?,
             backlog_bytes: usize::MAX,
             disk_reserve: Arc::default(),

@@ -131,7 +131,7 @@ pub fn run_command(command: Command) -> Result<Output> {
     run_async(async {
         match command {
             Command::Up(args) => up::run_cluster(args).await,
-            Command::Init(args) => nodes::init_cluster(args),
+            Command::Init(args) => nodes::init_cluster(args).await,
             Command::Status(cluster) => status::show_status(cluster).await,
             Command::SafeToStop(args) => status::check_safe_to_stop(args).await,
             Command::AddNode(args) => nodes::add_node(args).await,

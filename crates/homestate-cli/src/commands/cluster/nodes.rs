@@ -91,7 +91,7 @@ pub struct RevokeArgs {
     force: bool,
 }
 
-pub fn init_cluster(args: InitArgs) -> Result<Output> {
+pub async fn init_cluster(args: InitArgs) -> Result<Output> {
     let nodes = (1..).zip(&args.nodes).map(|(id, text)| parse_node(id, text)).collect::<Result<Vec<_>>>()?;
     let predecessor = args.from.as_deref().map(ClusterDirectory::open).transpose()?;
     let mut options = match &predecessor {
@@ -115,7 +115,10 @@ pub fn init_cluster(args: InitArgs) -> Result<Output> {
     });
     let directory = match (existing, predecessor) {
         (Some(existing), _) => existing,
-        (None, Some(predecessor)) => predecessor.create_successor(&args.dir, options)?,
+        (None, Some(mut predecessor)) => {
+            predecessor.query_used_node_ids().await;
+            predecessor.create_successor(&args.dir, options)?
+        }
         (None, None) => ClusterDirectory::create(&args.dir, options)?,
     };
     let (nodes, lines): (Vec<_>, Vec<_>) =

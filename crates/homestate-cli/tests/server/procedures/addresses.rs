@@ -1,7 +1,8 @@
 //! Creating a cluster on other addresses, and moving a node.
 
 use homestate_server::{
-    config::Config,
+    admin::Method,
+    config::{Config, NodeAddresses},
     launcher::{LocalCluster, parse_node_addresses},
 };
 
@@ -144,4 +145,42 @@ fn cluster_directory_of_the_first_release_gets_a_successor() {
     let cluster = Config::load(&directory.join("nodes/4/node.toml")).unwrap().cluster;
     assert_eq!((cluster.initial_shard_count, cluster.revoked_nodes), (24, vec![1, 2, 3]));
     assert_eq!(std::fs::read(directory.join("ca.pem")).unwrap(), std::fs::read(root.path().join("ca.pem")).unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn successor_of_an_outdated_directory_reuses_no_id_of_the_running_cluster() {
+    let (cluster, root) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let outdated_copy = copy_operator_files(&cluster);
+    expect_success("cluster add-node", cluster.get_path()).await;
+    let (hosts, options) = (["localhost"; 3].map(choose_host), ["--from", outdated_copy.path().to_str().unwrap()]);
+    // The query has a timeout, which a loaded machine may exceed.
+    wait_until("the successor refuses node 4", async || {
+        let directory = tempfile::tempdir_in(root.path()).unwrap();
+        (0..2).for_each(|_| assert_eq!(init_cluster(directory.path(), &hosts, &options).0, 0));
+        let config = Config::load(&directory.path().join("nodes/5/node.toml")).unwrap();
+        config.cluster.revoked_nodes == [1, 2, 3, 4]
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn edited_zone_and_weight_apply_at_the_next_start_and_unedited_ones_undo_no_change() {
+    let mut cluster = Cluster::start().await;
+    let path = cluster.processes.get_directory().get_config_path(2);
+    let edited = NodeAddresses { zone: "zone-9".to_owned(), weight: 2, ..cluster.get_node(2).clone() };
+    let get_node = async |cluster: &Cluster| cluster.admin.get_configuration().await.unwrap().nodes.remove(1);
+    let placement_path = cluster.processes.get_directory().get_data_directory(2).join("placement.json");
+    let is_recorded = |zone: &str| std::fs::read_to_string(&placement_path).is_ok_and(|text| text.contains(zone));
+    wait_until("the node has recorded its zone", async || is_recorded("zone-2")).await;
+    cluster.processes.kill_node(2).unwrap();
+    Config { node: edited.clone(), ..Config::load(&path).unwrap() }.save(&path).unwrap();
+    cluster.processes.start_node(2).unwrap();
+    wait_until("the map has the zone", async || get_node(&cluster).await == edited && is_recorded("zone-9")).await;
+
+    let updated = NodeAddresses { weight: 3, ..edited };
+    cluster.admin.call::<Value>(Method::POST, "/v1/admin/cluster/nodes", &updated).await.unwrap();
+    cluster.processes.kill_node(2).unwrap();
+    cluster.processes.start_node(2).unwrap();
+    cluster.processes.wait_until_healthy().await.unwrap();
+    assert_eq!(get_node(&cluster).await, updated);
 }

@@ -156,3 +156,17 @@ async fn restored_household_takes_its_external_id_from_a_deleted_one() {
     expect_success(&format!("cluster restore --household {second}"), cluster.get_path()).await;
     assert_eq!(create_customer(&cluster, &external_id).await, second);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn creation_whose_household_another_request_creates_and_deletes_is_not_404() {
+    let cluster = Cluster::start().await;
+    let creation = CreateHousehold { name: "home".into(), external_id: Some("customer".into()), ..Default::default() };
+    let create_and_delete = async |node: NodeId| {
+        let client = cluster.admin.with_nodes(vec![(node, cluster.get_node(node).http_address.clone())]);
+        for _ in 0..20 {
+            let path = format!("/v1/admin/households/{}", client.create_household(&creation).await.unwrap());
+            client.call::<Value>(Method::DELETE, &path, &()).await.unwrap();
+        }
+    };
+    futures::future::join_all([1, 2, 3].repeat(4).into_iter().map(&create_and_delete)).await;
+}

@@ -1,6 +1,9 @@
 //! Adding, removing, replacing and restarting nodes, and adding shards.
 
-use homestate_server::admin::{AdminError, Done, Method};
+use homestate_server::{
+    admin::{AdminError, Done, Method},
+    config::Config,
+};
 
 use super::{load::Load, *};
 
@@ -141,4 +144,27 @@ async fn lost_zone_needs_no_command_and_a_restart_meanwhile_needs_confirm_disk()
     [3, 6].into_iter().for_each(|node| cluster.processes.start_node(node).unwrap());
     cluster.processes.wait_until_healthy().await.unwrap();
     load.finish(&cluster.admin).await;
+}
+
+#[tokio::test]
+async fn no_node_is_safe_to_stop_during_the_shutdown_delay_of_another_voter() {
+    let mut cluster = Cluster::start_with(|options| options.shard_count = Some(1)).await;
+    let household = cluster.create_household().await;
+    for node in 1..=3 {
+        let path = cluster.processes.get_directory().get_config_path(node);
+        Config { shutdown_delay_ms: Some(3_600_000), ..Config::load(&path).unwrap() }.save(&path).unwrap();
+    }
+    for is_leader in [true, false] {
+        (1..=3).for_each(|node| cluster.processes.kill_node(node).unwrap());
+        (1..=3).for_each(|node| cluster.processes.start_node(node).unwrap());
+        cluster.processes.wait_until_healthy().await.unwrap();
+        let (leader, follower) = cluster.find_leader_and_follower(household).await;
+        let stopping_node = if is_leader { leader } else { follower };
+        cluster.processes.signal_node(stopping_node, libc::SIGTERM).unwrap();
+        wait_until("only the stopping node is safe to stop", async || {
+            let status = cluster.admin.get_cluster_status().await.unwrap();
+            status.nodes.iter().all(|node| node.up && node.safe_to_stop == (node.id == stopping_node))
+        })
+        .await;
+    }
 }

@@ -49,6 +49,7 @@ pub struct ReplicaStatus {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeReport {
     pub node: NodeId,
+    /// Of the node's durable map.
     pub map_version: u64,
     /// The median wall clock minus cluster time, while that does not follow it.
     pub clock_error_ms: Option<i64>,
@@ -67,8 +68,10 @@ pub struct NodeStatus {
     pub replica_count: usize,
     /// As in [`NodeReport`].
     pub clock_error_ms: Option<i64>,
-    /// The version of the node's map, or 0 if it is down.
+    /// The version of the node's durable map, or 0 if it is down.
     pub map_version: u64,
+    /// As in [`NodeReport`].
+    pub sync_latency_ms: u64,
     /// Every group of which the node may be a voter is known to keep a ready quorum without it.
     pub safe_to_stop: bool,
     /// The groups that list the node as a member, or that have no leader to say otherwise.
@@ -192,6 +195,7 @@ impl ClusterStatus {
                 leader_count: data_replicas().filter(|replica| replica.role == ReplicaRole::Leader).count(),
                 replica_count: data_replicas().count(),
                 map_version: report.map_or(0, |report| report.map_version),
+                sync_latency_ms: report.map_or(0, |report| report.sync_latency_ms),
                 safe_to_stop: !may_be_in_leaderless_group
                     && groups.iter().all(|leader| keeps_quorum(leader, Some(id)) && keeps_previous_quorum(leader, id)),
                 dependent_group_count: groups.len() + leaderless_count,

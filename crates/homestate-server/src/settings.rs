@@ -15,6 +15,8 @@ pub(crate) const BACKED_UP_RECORDS: [&str; 2] = [DIRECTIVE_RECORD, OUTBOX_PAUSED
 const MAP_READ_TIMEOUT: Duration = Duration::from_secs(4);
 const PROPAGATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// A node whose syncs take this long is awaited only as part of a quorum, so that it fails no command.
+const SLOW_SYNC_MS: u64 = 500;
 /// A changed directive reaches one active household per two worker threads in this time. With its
 /// devices' releases a household costs about 1.5 ms of CPU, so this uses about a third of the node.
 const PUSH_INTERVAL: Duration = Duration::from_millis(2);
@@ -70,7 +72,7 @@ impl Node {
         Ok(result.map_err(|_| NodeError::from_unavailable("timed out waiting for the metadata group"))??)
     }
 
-    /// Returns when `change` is committed and every node that is up has it.
+    /// Returns when `change` is committed and every node that is up and has a working disk has stored it.
     pub(crate) async fn change_cluster(&self, change: ClusterChange) -> NodeResult<()> {
         self.commit_change(change, false).await
     }
@@ -81,7 +83,8 @@ impl Node {
         let deadline = tokio::time::Instant::now() + PROPAGATION_TIMEOUT;
         loop {
             let status = self.consensus.get_cluster_status().await?;
-            let is_behind = |node: &&NodeStatus| node.up && node.map_version < version;
+            let is_behind =
+                |node: &&NodeStatus| node.up && node.map_version < version && node.sync_latency_ms < SLOW_SYNC_MS;
             let nodes: Vec<_> = status.nodes.iter().filter(is_behind).map(|node| node.id).collect();
             let is_unconfirmed = |shard: &u32| needs_every_shard && status.min_map_versions[*shard as usize] < version;
             let shards: Vec<_> = (0..status.shard_count).filter(is_unconfirmed).collect();

@@ -155,7 +155,7 @@ async fn operator_gives_a_household_whose_last_owner_was_removed_a_new_one() {
     let cluster = Cluster::start().await;
     let owner = join_device(&cluster, "lost").await;
     let household = owner.get_household_id();
-    let removal = format!("household remove-device --household {household} --device {}", owner.get_device_id());
+    let removal = format!("household remove-device --household {household} {}", owner.get_device_id());
     assert_eq!(cluster.run_command(&removal).await.0, 0);
     let successor = crate::effects::join_device(&cluster.admin, household, &cluster.get_path().join("new")).await;
     successor.set_budget_limit("travel", 100, "EUR", homestate::action::PeriodLength::Week).await.unwrap();

@@ -40,6 +40,8 @@ pub(super) struct Metadata {
     queried_peers: BTreeSet<NodeId>,
     /// The write that holds the map.
     map_write_sequence: u64,
+    /// Of an earlier map, which is durable while that write is not.
+    stored_map_version: u64,
 }
 
 impl Metadata {
@@ -68,11 +70,18 @@ impl Node {
         }
     }
 
+    /// Returns a map version that this node keeps through a power loss.
+    pub(super) fn get_durable_map_version(&self) -> u64 {
+        let is_durable = self.metadata.map_write_sequence <= self.context.wal.durable_sequence;
+        if is_durable { self.context.map.version } else { self.metadata.stored_map_version }
+    }
+
     pub(super) fn adopt_map(&mut self, map: Arc<ClusterMap>) {
-        let context = &mut self.context;
-        if !map.is_successor_of(&context.map, context.node) {
+        if !map.is_successor_of(&self.context.map, self.context.node) {
             return;
         }
+        self.metadata.stored_map_version = self.get_durable_map_version().min(map.version);
+        let context = &mut self.context;
         if map.nodes != context.map.nodes || !map.has_same_layout(&context.map) {
             context.placement.clear();
             self.active_shards.extend(self.replicas.keys().copied());

@@ -67,10 +67,10 @@ impl Replica {
 
 impl Node {
     pub fn build_report(&mut self) -> NodeReport {
-        let context = &mut self.context;
+        let (map_version, context) = (self.get_durable_map_version(), &mut self.context);
         NodeReport {
             node: context.node,
-            map_version: context.map.version,
+            map_version,
             clock_error_ms: context.clock.get_error_ms(),
             sync_latency_ms: context.wal.get_latency_ms(context.get_now_ms()),
             replicas: self.replicas.values().map(|replica| replica.build_status(context)).collect(),

@@ -112,3 +112,19 @@ fn new_leader_serves_only_with_the_map_of_its_quorum() {
     world.network.delayed.clear();
     world.wait_until("the node leads", 5, |world| world.list_leaders(shard).iter().any(|leader| leader.node == node));
 }
+
+#[test]
+fn map_counts_for_a_shard_only_once_its_quorum_keeps_it_through_a_power_loss() {
+    let mut world = World::start(1, 6, 24, Options::default());
+    let metadata_nodes = list_holders(&mut world, METADATA_SHARD);
+    let find_others = |shard| Some((shard, &list_holders(&mut world, shard) - &metadata_nodes));
+    let (shard, others) = (0..24).filter_map(find_others).find(|(_, others)| others.len() >= 2).unwrap();
+    others.iter().for_each(|node| world.get_machine(*node).sync_delay_ms = 3_000);
+    let change = ClusterChange::SetRecord { key: "paused".to_owned(), value: Some(vec![1]) };
+    world.call(*metadata_nodes.first().unwrap(), Request::ChangeCluster(change)).unwrap();
+    let version = world.map.version;
+    world.run_for(1_000);
+    assert!(world.get_status().min_map_versions[shard as usize] < version);
+    world.run_for(10_000);
+    assert!(world.get_status().min_map_versions[shard as usize] >= version);
+}

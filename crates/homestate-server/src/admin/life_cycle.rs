@@ -86,8 +86,9 @@ pub async fn delete_household(
             && !is_partial
             && matches!(record, Err(NodeError::Core(Error::NotFound(_))))
             && !node.storage.is_deleted(household);
-        let record =
-            record.or_else(|error| if is_damaged || is_partial || is_unknown { Ok(None) } else { Err(error) })?;
+        // A concurrent request may have deleted it since the check.
+        let has_no_record = is_damaged || is_partial || is_unknown || node.storage.is_deleted(household);
+        let record = record.or_else(|error| if has_no_record { Ok(None) } else { Err(error) })?;
         // A task of its own closes the sessions even if the client disconnects meanwhile.
         let (entry, node) = (Entry::DeleteHousehold { household }.encode(), node.clone());
         let deletion = tokio::spawn(async move {

@@ -247,3 +247,11 @@ async fn late_copy_of_stop_archive_stops_no_later_archive() {
     assert_eq!(send_until_available(async || connect_http(&cluster, 1).await, &request).await.0, 409);
     assert!(expect_success("cluster show-archive", cluster.get_path()).await["location"].is_string());
 }
+
+#[tokio::test]
+async fn command_succeeds_beside_a_node_whose_disk_hangs() {
+    let cluster = Cluster::start().await;
+    let controls = TestControls { sync_delay_ms: 3_600_000, ..Default::default() };
+    cluster.admin.set_test_controls(3, &controls).await.unwrap();
+    wait_until("the command succeeds", async || cluster.run_command("cluster pause-outbox").await.0 == 0).await;
+}

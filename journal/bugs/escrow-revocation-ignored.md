@@ -8,6 +8,6 @@
 
 **Fix.** The node reads the metadata group's map first, and the change is [conditional](paused-node-undoes-pause-outbox.md) on it. So each generation exceeds the last.
 
-**Test.** The reproduction script, which needs `faketime`, passes. No Rust test has the slow clock; `late_copy_of_a_command_undoes_no_later_command` covers the condition.
+**Test.** `revocation_through_a_node_with_a_slow_clock_and_an_old_map_recalls_the_shares` failed with that read and the condition removed.
 
 **Cost and limits.** None beyond that fix.

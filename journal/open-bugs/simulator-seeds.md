@@ -23,10 +23,6 @@ Nothing in the traces points to a regression.
 fd4c218.** The operator must override the hold, and no data is lost. The traces match 101075. The likely cause is that
 `Holder::load` resets the holder's sequence at the first repair, and finds the guard ahead at the second.
 
-**An action expires up to 1.6 s early (930003939, 930007381, 930011594, 930045376).** The symptom is that of
-[a lagging clock reading](../bugs/lagging-clock-reading-expires-action.md), which is new since fd4c218. The cause was not
-confirmed for these seeds. The trace of 930003939 has no `device.restart` in its first 9 s, so its cause may differ.
-
 ## Errors of the simulator and the checker
 
 The changes below were experiments, and are not in the repository.
@@ -55,4 +51,4 @@ and its repair reported an incomplete loss and uploaded the older put. After an 
 | 930056318, 930084083 | A lost action commits again over newer values |
 | 930060570, 930080759 | The replaced cluster is still running. They pass with the experiment |
 | 930084846 | It resembles 100263: only the replaced cluster's log has the action's write, and the report is incomplete |
-| 930054897, 930061734, 930071163 | Not traced. The first expires early, and the others list a store as incomplete |
+| 930061734, 930071163 | Not traced. They list a store as incomplete |

@@ -259,3 +259,23 @@ async fn invite_works_once_and_an_expired_certificate_renews_until_the_device_is
     assert_eq!(client.wait_for_close().await, Some(CloseReason::DeviceRemoved));
     assert!(matches!(renew(address, &renewed).await, Err(Refusal::Rejected(_))));
 }
+
+#[tokio::test]
+async fn leadership_leaves_a_node_whose_device_port_is_unreachable() {
+    let mut cluster = Cluster::start_with(|options| options.shard_count = Some(1)).await;
+    let household = cluster.create_household().await;
+    let (leader, follower) = cluster.find_leader_and_follower(household).await;
+    // The node announces an address on which it does not listen.
+    let address = cluster.get_node(leader).device_address.clone();
+    let path = cluster.processes.get_directory().get_config_path(leader);
+    let config = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, config.replace(&address, &address.replace("127.0.0.1", "127.0.0.2"))).unwrap();
+    cluster.processes.kill_node(leader).unwrap();
+    cluster.processes.start_node(leader).unwrap();
+    cluster.processes.wait_until_healthy().await.unwrap();
+    let token = std::fs::read_to_string(cluster.get_path().join("admin.token")).unwrap();
+    let path = format!("/v1/admin/households/{household}");
+    let is_served = async || cluster.send_http_get(follower, &path, Some(token.trim())).await.0 == 200;
+    wait_until("the follower serves the household", is_served).await;
+    assert_ne!(cluster.inspect_household(household).await.leader, leader);
+}

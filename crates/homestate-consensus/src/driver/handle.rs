@@ -138,6 +138,11 @@ impl Consensus {
         self.submit_request(Request::ConfirmTime { time_ms }).await.map(drop)
     }
 
+    /// Reports whether this node cannot connect to the `address` of `node`, which hands over its leaderships meanwhile.
+    pub async fn report_port(&self, node: NodeId, is_closed: bool) -> Result<()> {
+        self.submit_request(Request::ReportPort { node, is_closed }).await.map(drop)
+    }
+
     pub fn get_cluster_map(&self) -> Arc<ClusterMap> {
         self.shared.map.borrow().clone()
     }

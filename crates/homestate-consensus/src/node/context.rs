@@ -184,6 +184,7 @@ impl Context {
     pub fn accepts_leadership(&self) -> bool {
         !self.is_resigning
             && !self.has_refused_repair
+            && !self.peers.is_own_port_closed
             && !self.health.is_disk_full
             && !self.map.has_different_settings(self.node)
     }
@@ -259,6 +260,7 @@ impl Context {
                 knows_leader: !self.leaders.is_empty(),
                 has_partial_clock_step: self.clock.has_partial_step(),
                 is_disk_full: self.health.is_disk_full,
+                is_recipient_port_closed: self.peers.closed_port_nodes.contains(&to),
                 is_downtime_recent: self.clock.is_downtime_recent(now_ms),
                 ..self.filter.build_extension(to)
             };

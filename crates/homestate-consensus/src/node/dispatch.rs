@@ -150,6 +150,11 @@ impl Node {
                 self.update_clock();
                 self.context.reply(request_id, Ok(Reply::Done));
             }
+            Request::ReportPort { node, is_closed } => {
+                let nodes = &mut self.context.peers.closed_port_nodes;
+                _ = if is_closed { nodes.insert(node) } else { nodes.remove(&node) };
+                self.context.reply(request_id, Ok(Reply::Done));
+            }
             Request::Resign => {
                 self.context.is_resigning = true;
                 self.active_shards.extend(self.replicas.keys().copied());

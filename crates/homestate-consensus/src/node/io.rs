@@ -51,6 +51,10 @@ pub enum Request {
     ConfirmTime {
         time_ms: u64,
     },
+    ReportPort {
+        node: NodeId,
+        is_closed: bool,
+    },
     /// Hands over every leadership and accepts no new one. The reply comes when none is left, or after a timeout.
     Resign,
 }

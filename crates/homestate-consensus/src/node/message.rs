@@ -73,6 +73,8 @@ pub struct HeaderExtension {
     pub is_disk_full: bool,
     /// A stop of all nodes has ended so recently that their clocks may not be synchronized yet.
     pub is_downtime_recent: bool,
+    /// The sender cannot connect to the address on which the recipient serves clients.
+    pub is_recipient_port_closed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -229,7 +229,8 @@ impl Node {
             self.context.request_clock_samples();
         }
         self.context.outputs.extend(self.context.peers.list_stuck_peers(now_ms).into_iter().map(Output::Reconnect));
-        for (node, _) in self.context.peers.table.iter().filter(|(_, peer)| peer.is_monitored()) {
+        let monitored = self.context.peers.table.iter().filter(|(_, peer)| peer.is_monitored());
+        for node in monitored.map(|(node, _)| node).chain(&self.context.peers.closed_port_nodes) {
             self.context.outbox.entry((*node, Lane::Live)).or_default();
         }
     }
@@ -246,8 +247,9 @@ impl Node {
         }
         let is_slow = self.context.wal.get_latency_ms(self.context.get_now_ms()) > self.context.options.slow_sync_ms;
         let peers = &self.context.peers;
-        let has_bad_network =
-            peers.round_trip_ms > Some(self.context.options.slow_round_trip_ms) || peers.lost_peer_bits != 0;
+        let has_bad_network = peers.round_trip_ms > Some(self.context.options.slow_round_trip_ms)
+            || peers.lost_peer_bits != 0
+            || peers.is_own_port_closed;
         if is_slow || has_bad_network || health.is_disk_full || self.context.has_refused_repair {
             self.active_shards.extend(self.replicas.keys().copied());
         }

@@ -49,6 +49,10 @@ pub(super) struct Peers {
     pub table: BTreeMap<NodeId, Peer>,
     /// The last [`Peer::clock_offset_ms`] of every node that was heard in this boot, and this node's own.
     pub clock_offsets_ms: BTreeMap<NodeId, i64>,
+    /// The nodes to whose client port this node cannot connect.
+    pub closed_port_nodes: BTreeSet<NodeId>,
+    /// A peer that is heard cannot connect to this node's client port, as of the last tick.
+    pub is_own_port_closed: bool,
     timeout_ms: u64,
     /// As in [`Header`], at the last tick.
     pub round_trip_ms: Option<u64>,
@@ -61,6 +65,8 @@ impl Peers {
         Self {
             table: BTreeMap::new(),
             clock_offsets_ms: BTreeMap::new(),
+            closed_port_nodes: BTreeSet::new(),
+            is_own_port_closed: false,
             timeout_ms,
             round_trip_ms: None,
             lost_peer_bits: 0,
@@ -189,6 +195,8 @@ impl Peers {
         self.recent_round_trips_ms[0] = self.round_trip_ms.unwrap_or(0);
         let lost = monitored().filter(|(_, peer)| peer.silence_ms >= LOST_TIMEOUT_COUNT * self.timeout_ms);
         self.lost_peer_bits = lost.fold(0, |bits, (node, _)| bits | get_peer_bit(*node));
+        let mut heard = self.table.values().filter(|peer| peer.silence_ms < self.timeout_ms);
+        self.is_own_port_closed = heard.any(|peer| peer.header.extension.is_recipient_port_closed);
     }
 
     /// Returns the peers whose connections should be replaced now.

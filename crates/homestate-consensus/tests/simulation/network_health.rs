@@ -100,3 +100,13 @@ fn preferred_zone_keeps_the_leaders_until_its_added_node_has_replicas() {
     world.start_node(4);
     world.wait_until_settled();
 }
+
+#[test]
+fn node_whose_client_port_is_closed_leads_nothing_until_that_ends() {
+    let mut world = World::start(1, 6, SHARD_COUNT, Options::default());
+    for is_closed in [true, false] {
+        world.call(2, Request::ReportPort { node: 1, is_closed }).unwrap();
+        world.run_for(10_000);
+        assert_eq!(list_leaders(&world).iter().all(|(node, _)| *node != 1), is_closed);
+    }
+}

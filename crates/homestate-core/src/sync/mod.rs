@@ -22,6 +22,7 @@ pub(crate) use self::log_sender::LogSender;
 pub use self::{
     pinned_ends::PinnedEnds,
     session::{Event, Progress, Session, SessionKind, Statistics},
+    submission_age::SubmissionBound,
     takeovers::Takeovers,
 };
 use crate::{Error, Result, Version, batch::Batch, knowledge::VersionVector, view::ItemView};

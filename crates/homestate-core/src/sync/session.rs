@@ -13,7 +13,7 @@ use super::{
     manifest::{ManifestContext, ManifestSender, PeerManifest},
     packing::{is_link_slow, unpack_message},
     resumption::{Part, RemotePartial},
-    submission_age::SubmissionAges,
+    submission_age::{SubmissionAges, SubmissionBound},
     uploader::{Upload, Uploader},
 };
 use crate::{
@@ -227,16 +227,16 @@ impl Session {
 
     /// As [`Self::send_request`], for a [`contract::Request::Submit`] whose age ends at `uptime_ms`. With `clock_reader`
     /// it first reads the authority's clock in the name of that holder, and no later delay extends its expiry.
-    /// `not_after_ms` then bounds its time of submission by that clock.
+    /// `bound` then bounds its time of submission by that clock.
     pub fn send_submission(
         &mut self,
         request: Request,
         uptime_ms: u64,
         clock_reader: Option<HolderId>,
-        not_after_ms: Option<i64>,
+        bound: Option<SubmissionBound>,
     ) -> u64 {
         let id = self.send_request(request);
-        self.submission_ages.add_submission(id, uptime_ms, clock_reader, not_after_ms);
+        self.submission_ages.add_submission(id, uptime_ms, clock_reader, bound);
         id
     }
 

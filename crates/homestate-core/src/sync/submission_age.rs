@@ -34,7 +34,7 @@ pub(super) struct SubmissionAges {
     /// By the id of each unanswered submission.
     queue_times: BTreeMap<u64, QueueTime>,
     /// Upper bounds of the times of submission by the authority's clock, where the age may be too low.
-    latest_times_ms: BTreeMap<u64, i64>,
+    latest_times_ms: BTreeMap<u64, SubmissionBound>,
     /// The last request that `Hello` announced.
     last_announced_id: u64,
     hello_uptime_ms: u64,
@@ -49,9 +49,9 @@ impl SubmissionAges {
         id: u64,
         uptime_ms: u64,
         clock_reader: Option<HolderId>,
-        not_after_ms: Option<i64>,
+        bound: Option<SubmissionBound>,
     ) {
-        self.latest_times_ms.extend(not_after_ms.map(|time_ms| (id, time_ms)));
+        self.latest_times_ms.extend(bound.map(|bound| (id, bound)));
         self.queue_times.insert(id, QueueTime::Local { uptime_ms, clock_reader });
     }
 
@@ -91,7 +91,8 @@ impl SubmissionAges {
         if round_trip_ms > previous_ms.saturating_mul(2).max(ACCEPTED_ROUND_TRIP_MS) {
             return;
         }
-        for time in self.queue_times.values_mut() {
+        // The authority's clock may have stepped between this reading and a later submission.
+        for (_, time) in self.queue_times.range_mut(..id) {
             let QueueTime::Local { uptime_ms, clock_reader: Some(_) } = *time else { continue };
             *time = match result {
                 Ok(Response::Contract(contract::Response::Done { now_ms: cloud_ms, .. })) => QueueTime::Cloud {
@@ -115,11 +116,32 @@ impl SubmissionAges {
             }
             // With an unbounded age, the gate takes `not_before_ms` for the time of submission.
             QueueTime::Cloud { time_ms, .. } => {
-                let latest_ms = self.latest_times_ms.get(&id).copied().unwrap_or(i64::MAX);
-                let not_before_ms =
-                    attempt.not_before_ms.max(Some(time_ms.saturating_sub(attempt.age_ms).min(latest_ms)));
+                let estimate_ms = time_ms.saturating_sub(attempt.age_ms);
+                let bound = self.latest_times_ms.get(&id);
+                let submitted_ms = bound.map_or(estimate_ms, |bound| bound.limit_estimate(estimate_ms));
+                let not_before_ms = attempt.not_before_ms.max(Some(submitted_ms));
                 Attempt { age_ms: i64::MAX, not_before_ms, ..*attempt }
             }
         };
+    }
+}
+
+/// Bounds the time of a submission of an earlier boot by the authority's clock.
+#[derive(Clone, Copy, Debug)]
+pub struct SubmissionBound {
+    pub not_after_ms: i64,
+    /// The first and last time that an earlier reading gives, if that is later. An estimate between them shows that
+    /// the reading behind `not_after_ms` lagged.
+    pub earlier_reading_range_ms: Option<(i64, i64)>,
+}
+
+impl SubmissionBound {
+    fn limit_estimate(&self, estimate_ms: i64) -> i64 {
+        let is_confirmed = |(first_ms, last_ms)| (first_ms..=last_ms).contains(&estimate_ms);
+        if self.earlier_reading_range_ms.is_some_and(is_confirmed) {
+            estimate_ms
+        } else {
+            estimate_ms.min(self.not_after_ms)
+        }
     }
 }

@@ -31,7 +31,10 @@ use hyper_util::{
     rt::{TokioExecutor, TokioIo, TokioTimer},
 };
 
-use super::{LeaderSearch, Preamble, body::ForwardedBody, connect_to_node, wait_for_leader_change};
+use super::{
+    CONNECT_TIMEOUT, LeaderSearch, Preamble, body::ForwardedBody, connect_to_node, port_probe::PortProbes,
+    wait_for_leader_change,
+};
 use crate::{
     Node, NodeError, NodeResult, authentication::check_repeated_response, connection::Stream, http::FromNode,
     service_api::LargeAction,
@@ -44,13 +47,16 @@ const MAX_IDLE_CONNECTIONS_PER_NODE: usize = 256;
 type Submission = (HouseholdId, Principal, request::Request);
 
 /// A pool of HTTP connections to other nodes.
-pub(crate) struct HttpForwarder(Client<NodeConnector, Body>);
+pub(crate) struct HttpForwarder {
+    client: Client<NodeConnector, Body>,
+    pub(super) port_probes: PortProbes,
+}
 
 impl HttpForwarder {
     pub fn new(connector: Connector) -> Self {
         let mut builder = Client::builder(TokioExecutor::new());
         builder.pool_timer(TokioTimer::new()).pool_max_idle_per_host(MAX_IDLE_CONNECTIONS_PER_NODE);
-        Self(builder.build(NodeConnector(connector)))
+        Self { client: builder.build(NodeConnector(connector)), port_probes: PortProbes::default() }
     }
 }
 
@@ -173,9 +179,17 @@ pub(super) async fn send_request(
     let mut request = Request::new(Body::from(body));
     (*request.method_mut(), *request.headers_mut()) = (parts.method.clone(), parts.headers.clone());
     *request.uri_mut() = format!("http://{address}{path}").parse().map_err(NodeError::from_invalid_input)?;
+    let HttpForwarder { client, port_probes } = &node.http_forwarder;
+    // A pooled connection to a port that drops packets fails only after a minute.
+    let probe_late = async {
+        tokio::time::sleep(CONNECT_TIMEOUT).await;
+        port_probes.start_probe(node, leader.node);
+        std::future::pending().await
+    };
     let result = tokio::select! {
         biased;
-        result = node.http_forwarder.0.request(request) => result,
+        result = client.request(request) => result,
+        result = probe_late => result,
         () = wait_for_leader_change(node, household.shard, leader) => {
             return Err(NodeError::from_unavailable("the household's leader has changed"));
         }
@@ -186,7 +200,10 @@ pub(super) async fn send_request(
             let leaders = node.consensus.watch_leader(household.shard);
             Ok(Some(response.map(|body| Body::new(ForwardedBody::new(body, leaders, leader)))))
         }
-        Err(error) if error.is_connect() => Ok(None),
+        Err(error) if error.is_connect() => {
+            port_probes.start_probe(node, leader.node);
+            Ok(None)
+        }
         Err(error) => Err(NodeError::Unavailable(format!("the connection to node {} failed: {error}", leader.node))),
     }
 }

@@ -7,6 +7,7 @@ mod body;
 mod http;
 mod map_version;
 mod multiplex;
+mod port_probe;
 mod session;
 
 use std::{sync::Arc, time::Duration};

@@ -55,6 +55,7 @@ pub(crate) async fn route_session(node: Arc<Node>, identity: DeviceIdentity, mut
                 node.executor.spawn(relay_session(node.clone(), shard, leader, connection, upstream)).detach();
                 return;
             }
+            node.http_forwarder.port_probes.start_probe(&node, leader.node);
         }
     }
     connection.close(Some(CloseReason::Unavailable)).await;

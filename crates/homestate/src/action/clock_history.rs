@@ -1,6 +1,7 @@
 //! Readings of the authority's clock in this device's last boots. They date an action that was submitted in an earlier
 //! boot, whatever the wall clock has done since the submission.
 
+use homestate_core::sync::SubmissionBound;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -27,6 +28,11 @@ struct Reading {
 impl Reading {
     /// Returns an upper bound of the authority's clock at `time`. In another boot it depends on the wall clock.
     fn convert_time(&self, time: LocalTime) -> i64 {
+        self.compute_range_ms(time).1
+    }
+
+    /// Returns the first and the last value of the authority's clock at `time`, if it has advanced with this device's.
+    fn compute_range_ms(&self, time: LocalTime) -> (i64, i64) {
         let (start, end) = (self.requested_at.boot_time, time.boot_time);
         let elapsed_ms = match start.boot_id == end.boot_id {
             true => end.uptime_ms.wrapping_sub(start.uptime_ms).cast_signed(),
@@ -35,7 +41,8 @@ impl Reading {
             }
         };
         let margin_ms = elapsed_ms.unsigned_abs() / MAX_DRIFT_DIVISOR + CLOCK_MARGIN_MS;
-        self.cloud_ms.saturating_add(elapsed_ms).saturating_add_unsigned(margin_ms)
+        let time_ms = self.cloud_ms.saturating_add(elapsed_ms);
+        (time_ms.saturating_sub_unsigned(margin_ms), time_ms.saturating_add_unsigned(margin_ms))
     }
 
     /// Whether the monotonic clock proves that `later`, of the same boot, lacks time that the authority may still add.
@@ -97,9 +104,13 @@ impl ClockHistory {
     }
 
     /// Returns an upper bound of the authority's clock at a submission: from the reading of its boot, or else the last before it.
-    pub fn get_submission_time_ms(&self, progress: &Progress) -> Option<i64> {
+    pub fn get_submission_bound(&self, progress: &Progress) -> Option<SubmissionBound> {
         let find_earlier = || self.0.iter().rfind(|reading| Some(reading.cloud_ms) <= progress.not_before_ms);
         let reading = self.find_reading(progress.submitted_at.boot_time).or_else(find_earlier)?;
-        Some(reading.convert_time(progress.submitted_at))
+        let not_after_ms = reading.convert_time(progress.submitted_at);
+        let earlier = self.0.iter().take_while(|earlier| !std::ptr::eq(*earlier, reading));
+        let ranges_ms = earlier.map(|earlier| earlier.compute_range_ms(progress.submitted_at));
+        let earlier_reading_range_ms = ranges_ms.filter(|(first_ms, _)| *first_ms > not_after_ms).last();
+        Some(SubmissionBound { not_after_ms, earlier_reading_range_ms })
     }
 }

@@ -153,3 +153,36 @@ fn reading_of_a_lagging_cloud_time_does_not_expire_an_action_after_a_reboot() {
     world.sync(PHONE);
     assert_committed(&world.get_status(PHONE, "taxi"));
 }
+
+#[test]
+fn only_reading_of_a_boot_does_not_date_an_action_if_the_readings_around_it_agree() {
+    let mut world = World::create();
+    world.sync(PHONE);
+    world.advance_time(7 * DAY_MS);
+    world.now_ms -= 7 * DAY_MS;
+    world.reboot_device(PHONE);
+    world.sync(PHONE);
+    world.now_ms += 7 * DAY_MS;
+    world.submit(PHONE, build_action(3600));
+    world.submit(PHONE, Action { request_id: "train".into(), ..build_action(60) });
+    world.advance_time(120_000);
+    world.reboot_device(PHONE);
+    world.sync(PHONE);
+    assert_committed(&world.get_status(PHONE, "taxi"));
+    assert_refused(&world.get_status(PHONE, "train"), Reason::Expired);
+}
+
+#[test]
+fn reading_from_before_a_submission_does_not_date_it() {
+    let mut world = World::create();
+    world.connect(PHONE);
+    world.get_store(PHONE).submit_action(Action { request_id: "train".into(), ..build_action(60) }).unwrap();
+    world.step_device(PHONE, Vec::new());
+    let reading = world.take_cloud_messages(PHONE);
+    world.now_ms += DAY_MS;
+    world.get_store(PHONE).submit_action(build_action(60)).unwrap();
+    world.step_device(PHONE, Vec::new());
+    world.step_device(PHONE, reading);
+    world.deliver_messages();
+    assert_committed(&world.get_status(PHONE, "taxi"));
+}

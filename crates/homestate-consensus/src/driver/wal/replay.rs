@@ -1,11 +1,12 @@
 //! Opening a WAL directory.
 //!
 //! A damaged frame at the end is a torn write, and ends the log; if it had been synced after all, that is an old
-//! disk, which recovery handles. Damage anywhere else makes the whole WAL unusable.
+//! disk, which recovery handles. Damage anywhere else makes the whole WAL unusable. A sector that cannot be read
+//! is damage like any other.
 
 use std::{collections::VecDeque, io, time::Duration};
 
-use homestate_fs::{File, Location, OpenMode};
+use homestate_fs::{File, Location, OpenMode, is_medium_error};
 
 use super::{
     Segment,
@@ -19,6 +20,9 @@ const FORMAT_FILE: &str = "format";
 const FORMAT: &str = "homestate-wal 2\n";
 /// It lacks only a kind of record, so its files are valid in the current format.
 const FORMAT_1: &str = "homestate-wal 1\n";
+const SECTOR_BYTES: usize = 4096;
+/// The delay before each pass over the sectors that could not be read.
+const READ_DELAYS_MS: [u64; 4] = [0, 100, 400, 1_500];
 const QUARANTINE_DIRECTORY: &str = "corrupt";
 const QUARANTINE_LIFETIME: Duration = Duration::from_secs(6 * 3600);
 
@@ -53,15 +57,62 @@ pub(super) fn list_files(directory: &Location) -> io::Result<Vec<FileId>> {
     Ok(paths.iter().filter_map(|path| path.file_name()?.to_str()?.strip_suffix(".wal")?.parse().ok()).collect())
 }
 
+/// Fills `data` by `read_at`, with zeros for each sector that stays unreadable. Fails if that is all of several sectors,
+/// since the whole volume may be unavailable.
+pub(super) fn read_sectors(data: &mut [u8], read_at: impl Fn(&mut [u8], u64) -> io::Result<()>) -> io::Result<()> {
+    let mut unread: Vec<_> = data.chunks_mut(SECTOR_BYTES).zip((0..).step_by(SECTOR_BYTES)).collect();
+    let (sector_count, mut last_error) = (unread.len(), None);
+    for delay_ms in READ_DELAYS_MS {
+        std::thread::sleep(Duration::from_millis(if unread.is_empty() { 0 } else { delay_ms }));
+        for (sector, offset) in std::mem::take(&mut unread) {
+            match read_at(sector, offset) {
+                Err(error) if is_medium_error(&error) => {
+                    sector.fill(0);
+                    unread.push((sector, offset));
+                    last_error = Some(error);
+                }
+                result => result?,
+            }
+        }
+    }
+    match last_error.filter(|_| !unread.is_empty()) {
+        Some(error) if unread.len() == sector_count && sector_count > 1 => return Err(error),
+        Some(error) => tracing::error!(%error, sector_count = unread.len(), "a WAL file has unreadable sectors"),
+        None => {}
+    }
+    Ok(())
+}
+
+fn read_segment(path: &Location) -> io::Result<Vec<u8>> {
+    match path.read_file() {
+        Err(error) if is_medium_error(&error) => {
+            let file = path.open_file(OpenMode::Read)?;
+            let mut data = vec![0; file.get_length()? as usize];
+            read_sectors(&mut data, |sector, offset| file.read_exact_at(sector, offset)).map(|()| data)
+        }
+        result => result,
+    }
+}
+
 fn read_first_header(path: &Location) -> io::Result<Option<FrameHeader>> {
+    let data = match read_first_frame(path) {
+        Err(error) if is_medium_error(&error) => read_segment(path)?,
+        result => result?,
+    };
+    Ok(frame::decode_frame(&data).map(|(header, _)| header))
+}
+
+/// Returns no bytes if the file does not start with a frame's header.
+fn read_first_frame(path: &Location) -> io::Result<Vec<u8>> {
     let file = path.open_file(OpenMode::Read)?;
     let file_length = file.get_length()? as usize;
     let mut data = vec![0; HEADER_BYTES.min(file_length)];
     file.read_exact_at(&mut data, 0)?;
-    let Some(length) = frame::peek_frame_length(&data).filter(|length| *length <= file_length) else { return Ok(None) };
+    let Some(length) = frame::peek_frame_length(&data).filter(|length| *length <= file_length) else {
+        return Ok(Vec::new());
+    };
     data.resize(length, 0);
-    file.read_exact_at(&mut data, 0)?;
-    Ok(frame::decode_frame(&data).map(|(header, _)| header))
+    file.read_exact_at(&mut data, 0).map(|()| data)
 }
 
 /// The intact frames of the segment that starts with `first`, each with the offset of its body.
@@ -94,7 +145,7 @@ pub(super) fn replay_files(directory: &Location, files: &[FileId]) -> io::Result
     }
     segments.sort_by_key(|(_, first)| first.number);
     let Some(&(newest_file, newest)) = segments.last() else { return Ok(Some(Replayed::default())) };
-    let data = get_file_path(directory, newest_file).read_file()?;
+    let data = read_segment(&get_file_path(directory, newest_file))?;
     let oldest_number = iter_frames(&data, newest).last().map_or(newest, |(header, _, _)| header).oldest_number;
     segments.retain(|(_, first)| first.number >= oldest_number);
 
@@ -105,7 +156,7 @@ pub(super) fn replay_files(directory: &Location, files: &[FileId]) -> io::Result
         }
         let end_number = segments.get(segment_index + 1).map_or(u64::MAX, |(_, next)| next.number);
         let path = get_file_path(directory, file);
-        let (data, mut last_frame) = (path.read_file()?, 0..0);
+        let (data, mut last_frame) = (read_segment(&path)?, 0..0);
         for (_, offset, body) in iter_frames(&data, first).take_while(|(header, _, _)| header.number < end_number) {
             if replayed.index.apply_frame(file, offset as u64, body).is_none() {
                 return Ok(None);

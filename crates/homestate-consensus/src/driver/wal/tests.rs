@@ -303,3 +303,29 @@ fn frame_whose_sync_failed_is_durable_once_the_next_process_has_replayed_it() {
     });
     assert_eq!(counts, [Some(3)].into());
 }
+
+#[test]
+fn read_errors_that_end_lose_no_entry_and_an_unreadable_file_is_an_error() {
+    for failure_count in [1, 2, 5, u32::MAX] {
+        let file_system = MemoryFileSystem::default();
+        let directory = file_system.get_location("/wal");
+        let (mut wal, _) = Wal::open(&directory, SEGMENT_BYTES).unwrap();
+        (1..=2).for_each(|index| write_entry(&mut wal, index).unwrap());
+        drop(wal);
+        file_system.fail_reads(&replay::get_file_path(&directory, 0), failure_count).unwrap();
+        let entry_count =
+            Wal::open(&directory, SEGMENT_BYTES).ok().map(|(_, stored)| stored.replicas[&0].entries.len());
+        assert_eq!(entry_count, (failure_count != u32::MAX).then_some(2), "failure_count: {failure_count}");
+    }
+}
+
+#[test]
+fn unreadable_sector_reads_as_zeros() {
+    let mut data = vec![9; 10_000];
+    let read = |sector: &mut [u8], offset| {
+        sector.fill(1);
+        if offset == 4096 { Err(io::Error::from_raw_os_error(libc::EIO)) } else { Ok(()) }
+    };
+    replay::read_sectors(&mut data, read).unwrap();
+    assert_eq!(data, [vec![1; 4096], vec![0; 4096], vec![1; 1808]].concat());
+}

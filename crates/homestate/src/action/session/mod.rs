@@ -57,7 +57,7 @@ struct SentRequest {
     /// For a submission that expires soon: the holder whose [`contract::Request::Settle`] reads the authority's clock.
     clock_reader: Option<HolderId>,
     /// For a submission of an earlier boot: an upper bound of its time by that clock.
-    not_after_ms: Option<i64>,
+    time_bound: Option<core::sync::SubmissionBound>,
     /// [`Entry::revision`].
     revision: u64,
     sent_at: BootTime,
@@ -75,7 +75,7 @@ impl SentRequest {
             is_live: true,
             lacks_handler: false,
             clock_reader: None,
-            not_after_ms: None,
+            time_bound: None,
             revision: u64::MAX,
             sent_at,
             byte_count: 0,
@@ -267,7 +267,7 @@ impl ActionSession {
         coordinator.revision += requests.len() as u64;
         for (request, sent) in requests {
             let id = if matches!(request, request::Request::Contract(contract::Request::Submit { .. })) {
-                session.send_submission(request, sent.sent_at.uptime_ms, sent.clock_reader, sent.not_after_ms)
+                session.send_submission(request, sent.sent_at.uptime_ms, sent.clock_reader, sent.time_bound)
             } else {
                 session.send_request(request)
             };

@@ -133,10 +133,10 @@ impl ActionSession {
                     lacks_handler,
                     clock_reader: (!lacks_handler && (has_rebooted || remaining_ms <= SHORT_EXPIRY_MS))
                         .then_some(step.process.holder),
-                    not_after_ms: step
+                    time_bound: step
                         .holder
                         .clock_history
-                        .get_submission_time_ms(&entry.progress)
+                        .get_submission_bound(&entry.progress)
                         .filter(|_| has_rebooted),
                     revision: entry.revision,
                     sent_at,

@@ -97,6 +97,19 @@ fn outcomes_reports_and_refunds_settle_the_budget() {
 }
 
 #[test]
+fn refund_of_an_unsent_action_does_not_reach_the_action_of_another_device() {
+    let fixture = Fixture::start();
+    let [laptop, phone] = fixture.join_owners(["laptop", "phone"]);
+    laptop.set_up_contracts();
+    phone.call(&["sync"]);
+    phone.submit_action(&phone.plan_booking("trip"), &["--exec", RECORDING_HANDLER]).expect_json(0);
+    assert_eq!(laptop.submit_action(&laptop.plan_booking("trip"), &[]).expect_json(3)["reason"], "no_handler");
+    laptop.run(&["action", "refund", "trip", "--refund-id=r1", "--amount=2000"]).expect_error("still held");
+    phone.call(&["sync"]);
+    assert_eq!(phone.call(&["budget", "show", "weekly"])["spent"], 10_000);
+}
+
+#[test]
 fn crash_during_an_effect_is_unknown_and_never_runs_again() {
     let fixture = Fixture::start();
     let [laptop] = fixture.join_owners(["laptop"]);

@@ -11,7 +11,7 @@ use super::{
     checks::{Terms, build_expiry_cause, find_changed_state, find_flagged_reads},
     get_lost_commit,
     hold::{self, Condition, Content, HoldIndex, IndexEntry},
-    idempotency::{build_idempotency_key, find_duplicate},
+    idempotency::{build_idempotency_key, find_duplicate, take_idempotency_key},
     outbox,
     permit::{Permit, request_permit},
     policy::{POLICY_KEY, get_kind_policy},
@@ -27,7 +27,6 @@ use crate::{
     escrow::{self, Debit},
     item::LiveVersion,
     request::Context,
-    system,
     view::ItemView,
 };
 
@@ -253,7 +252,7 @@ fn apply_commit(
     expires_at_ms: i64,
 ) -> Result<Box<Commit>> {
     if let Some(key) = build_idempotency_key(submission)? {
-        system::write_value(context.transaction, &key, id)?;
+        take_idempotency_key(context.transaction, key, id)?;
     }
     if submission.executor == Executor::Cloud {
         outbox::enqueue_effect(context, id, submission, expires_at_ms)?;

@@ -6,7 +6,12 @@ use super::{
     get_record,
     summary::{get_summarized_record, list_idempotency_key_holders},
 };
-use crate::{Result, system, view::ItemView};
+use crate::{
+    Result,
+    item::{Basis, PreparedWrite},
+    system,
+    view::{ItemView, Transaction},
+};
 
 pub(super) const IDEMPOTENCY_PREFIX: &str = "\0idempotency/";
 
@@ -14,6 +19,17 @@ pub(super) const IDEMPOTENCY_PREFIX: &str = "\0idempotency/";
 pub(super) fn build_idempotency_key(submission: &Submission) -> Result<Option<String>> {
     let hash = submission.idempotency_key.as_ref().map(compute_hash).transpose()?;
     Ok(hash.map(|hash| format!("{IDEMPOTENCY_PREFIX}{:032x}", u128::from_be_bytes(hash))))
+}
+
+/// Makes `key` name the action `id`, and returns whether that took a write. It keeps naming the earlier actions,
+/// because a later report may overturn their failure.
+pub(super) fn take_idempotency_key(transaction: &mut dyn Transaction, key: String, id: &ActionId) -> Result<bool> {
+    let value = system::encode_value(id)?;
+    let is_missing = transaction.get_item(&key)?.iter_values().all(|known| *known != value);
+    if is_missing {
+        transaction.write(PreparedWrite { key, value: Some(value), basis: Basis::default() })?;
+    }
+    Ok(is_missing)
 }
 
 /// Returns the refusal of `submission` if another action has its idempotency key.

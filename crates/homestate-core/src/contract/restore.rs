@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     ACTION_PREFIX, ActionId, ActionRecord, Cause, Commit, Consistency, Executor, Outcome, Process, Reason, Submission,
     get_record,
-    idempotency::build_idempotency_key,
+    idempotency::{build_idempotency_key, take_idempotency_key},
     outbox,
     outcome::{credit_action, credit_summarized_actions, record_outcome},
     record::{apply_submitted_writes, find_records},
@@ -15,12 +15,8 @@ use super::{
     write_record,
 };
 use crate::{
-    Cursor, DeviceId, Position, Result, escrow,
-    item::{Basis, PreparedWrite},
-    request::Context,
-    restore, system,
-    token::SelectorSet,
-    view::Transaction,
+    Cursor, DeviceId, Position, Result, escrow, item::PreparedWrite, request::Context, restore, system,
+    token::SelectorSet, view::Transaction,
 };
 
 pub(super) const REPORTED_WRITES_PREFIX: &str = "\0reported/";
@@ -133,20 +129,9 @@ pub fn restore_decision(
         has_written = true;
     }
     if let Some(key) = build_idempotency_key(submission)?.filter(|_| !commit.is_void()) {
-        has_written |= restore_idempotency_key(transaction, key, id)?;
+        has_written |= take_idempotency_key(transaction, key, id)?;
     }
     Ok(has_written)
-}
-
-/// Makes `key` name the action `id`, and returns whether that took a write. It may still name an earlier action that
-/// failed. No version is superseded, because the gate considers every action that the key names.
-fn restore_idempotency_key(transaction: &mut dyn Transaction, key: String, id: &ActionId) -> Result<bool> {
-    let value = system::encode_value(id)?;
-    let is_missing = transaction.get_item(&key)?.iter_values().all(|known| *known != value);
-    if is_missing {
-        transaction.write(PreparedWrite { key, value: Some(value), basis: Basis::default() })?;
-    }
-    Ok(is_missing)
 }
 
 /// Cancels the pending actions of a removed device. Its shares stay reserved.

@@ -238,6 +238,8 @@ impl Device {
     /// Returns `amount` of a committed action's charge to the period that was charged. Repeating a
     /// `refund_id` changes nothing.
     pub async fn refund_action(&self, request_id: &str, refund_id: &str, amount: u64) -> Result<ActionStatus> {
+        let checked_id = request_id.to_owned();
+        query_actions(&self.context, move |store| store.check_gate_resolution(&checked_id)).await?;
         let request =
             contract::Request::Refund { request_id: request_id.to_owned(), refund_id: refund_id.to_owned(), amount };
         match self.send_request(Request::Contract(request)).await? {

@@ -128,6 +128,11 @@ impl Store {
         })
     }
 
+    /// Fails if the gate would take `request_id` for another device's action although this device has one with that id.
+    pub(super) fn check_gate_resolution(&self, request_id: &str) -> Result<()> {
+        self.actions.lock().run_query(self, |step, entries| find_own_record(step, entries, request_id).map(drop))
+    }
+
     /// Returns a receiver of each change to this device's actions: holds, decisions, outcomes and
     /// `contested`. A receiver that lags gets an error, and reads the statuses instead.
     pub fn subscribe_actions(&self) -> broadcast::Receiver<Arc<ActionStatus>> {
@@ -277,12 +282,29 @@ fn resolve_decided_action(
     entries: &[Entry],
     request_id: &str,
 ) -> Result<(ActionId, ActionRecord)> {
-    let Some(entry) = find_entry(entries, request_id).map(|index| &entries[index]) else {
-        return Ok(contract::resolve_action(step.transaction, request_id, step.principal.device)?);
-    };
-    let record = entry.get_record(step.transaction)?;
-    let record = record.ok_or_else(|| Error::from_invalid_input(format!("action {request_id:?} is still held")))?;
-    Ok((entry.get_action_id(step.principal.device), record))
+    match find_own_record(step, entries, request_id)? {
+        Some(record) => Ok((ActionId::new(request_id, step.principal.device), record)),
+        None => Ok(contract::resolve_action(step.transaction, request_id, step.principal.device)?),
+    }
+}
+
+/// Returns the record of an action that has an entry. Fails if this device has an action `request_id` without a record,
+/// because a replica would then take that id for another device's action.
+fn find_own_record(step: &mut Step<'_, '_>, entries: &[Entry], request_id: &str) -> Result<Option<ActionRecord>> {
+    let build_error = |state| Error::from_invalid_input(format!("action {request_id:?} {state}"));
+    match find_entry(entries, request_id) {
+        Some(index) => {
+            entries[index].get_record(step.transaction)?.map(Some).ok_or_else(|| build_error("is still held"))
+        }
+        None if is_lost_commit(step, request_id)? => Err(build_error("lost its record when this store was restored")),
+        None => Ok(None),
+    }
+}
+
+fn is_lost_commit(step: &mut Step<'_, '_>, request_id: &str) -> Result<bool> {
+    let id = ActionId::new(request_id, step.principal.device);
+    let is_recorded = contract::get_record_or_hold(step.transaction, &id)?.is_some();
+    Ok(!is_recorded && step.holder.find_lost_commit(step.transaction, &id)?.is_some())
 }
 
 fn read_status(step: &mut Step<'_, '_>, entries: &[Entry], request_id: &str) -> Result<ActionStatus> {
@@ -290,8 +312,7 @@ fn read_status(step: &mut Step<'_, '_>, entries: &[Entry], request_id: &str) -> 
         return entries[index].get_status(step.transaction);
     }
     let id = ActionId::new(request_id, step.principal.device);
-    let is_recorded = contract::get_record_or_hold(step.transaction, &id)?.is_some();
-    if !is_recorded && step.holder.find_lost_commit(step.transaction, &id)?.is_some() {
+    if is_lost_commit(step, request_id)? {
         return Ok(ActionStatus::for_lost_commit(&id, ""));
     }
     Ok(contract::get_action_status(step.transaction, request_id, id.device)?)

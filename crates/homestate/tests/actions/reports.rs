@@ -128,3 +128,36 @@ fn offline_report_does_not_replace_an_executors_outcome_that_a_report_has_confir
     assert_eq!((status.outcome, status.reason), (Some(Outcome::Failed), Some(Reason::Conflict)));
     assert_eq!((status.result, world.get_budget().spent), (second.result, 0));
 }
+
+#[test]
+fn action_whose_failure_is_overturned_has_its_idempotency_key_again() {
+    let mut world = World::create_with_shares([0; 3]);
+    let build_action = |request_id| Action { idempotency_key: Some("key".into()), ..build_booking(request_id, 100) };
+    world.effect_outcome = Some(Outcome::Unknown);
+    world.submit_and_sync(PHONE, Action { executor: Executor::Device, ..build_action("trip") });
+    world.sync(PHONE);
+    world.get_store(PHONE).report_outcome("trip", Outcome::Succeeded.into()).unwrap();
+    report_from_cloud(&mut world, &Outcome::Failed.into());
+    world.effect_outcome = Some(Outcome::Failed);
+    assert_committed(&world.submit_and_sync(LAPTOP, Action { executor: Executor::Device, ..build_action("second") }));
+    world.sync_all();
+
+    assert_eq!(world.get_status(PHONE, "trip").outcome, Some(Outcome::Succeeded));
+    assert_refused(&world.submit_and_sync(LAPTOP, build_action("third")), Reason::Duplicate);
+}
+
+#[test]
+fn report_of_a_lost_commit_does_not_reach_the_action_of_another_device() {
+    let mut world = World::create_with_shares([100, 0, 0]);
+    world.submit_and_sync(PHONE, build_booking("trip", 300));
+    world.sync(LAPTOP);
+    let backup = world.take_backup(LAPTOP);
+    assert_committed(&world.submit(LAPTOP, build_purchase("trip", 10)));
+    world.reopen_device(LAPTOP, Some(&backup));
+    // The first report finds the commit in the guard, and the second in the log.
+    for _ in 0..2 {
+        let _ = world.get_store(LAPTOP).report_outcome("trip", build_charge_report(0));
+        world.sync_all();
+        assert_eq!(world.get_status(PHONE, "trip").charged, Some(300));
+    }
+}

@@ -5,9 +5,10 @@
 //! Release 0.1.0 wrote only the first copies. The space between the copies is a hole.
 //! Two copies of the download count follow, which earlier releases neither read nor write.
 
-use std::{fs::File, io, os::unix::fs::FileExt};
+use std::{io, os::unix::fs::FileExt};
 
 use homestate_core::escrow::GuardState;
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 const FORMAT_VERSION: u8 = 1;
@@ -36,21 +37,52 @@ pub(super) struct Contents {
     pub is_damaged: bool,
 }
 
-pub(super) fn read_contents(file: &File) -> io::Result<Contents> {
-    let (mut newest, mut intact_slot_count) = (None::<Slot>, 0);
+/// An unreadable copy counts as damaged. It fails if no slot is intact then, because the whole disk may have failed.
+pub(super) fn read_contents(file: &impl FileExt) -> io::Result<Contents> {
+    match read_slots(file)? {
+        // A second pass tells a disk that has just failed from two bad blocks.
+        (Contents { is_damaged: true, .. }, Some(_)) => match read_slots(file)? {
+            (Contents { slot: None, .. }, Some(error)) => Err(error),
+            (contents, _) => Ok(contents),
+        },
+        (contents, _) => Ok(contents),
+    }
+}
+
+/// Also returns the error of a copy that is unreadable.
+fn read_slots(file: &impl FileExt) -> io::Result<(Contents, Option<io::Error>)> {
+    let (mut newest, mut intact_slot_count, mut read_error) = (None::<Slot>, 0, None);
     for offsets in COPY_OFFSETS {
-        let copies = [read_copy(file, offsets[0])?, read_copy(file, offsets[1])?];
-        intact_slot_count += usize::from(copies.iter().any(Option::is_some));
-        newest = copies.into_iter().flatten().chain(newest).max_by_key(|slot| slot.generation);
+        let mut copies = Vec::new();
+        for offset in offsets {
+            match read_copy(file, offset) {
+                Err(error) if is_block_error(&error) => read_error = Some(error),
+                result => copies.extend(result?),
+            }
+        }
+        intact_slot_count += usize::from(!copies.is_empty());
+        newest = copies.into_iter().chain(newest).max_by_key(|slot| slot.generation);
     }
     // Release 0.1.0 left the second slot zeroed until the first update. This release starts at generation 1.
     let is_unused = newest.as_ref().is_some_and(|slot| slot.generation == 0)
-        && read_bytes(file, HEADER_BYTES, STRIDE)?.is_some_and(|header| header == [0; HEADER_BYTES]);
-    Ok(Contents { slot: newest, is_damaged: intact_slot_count < 2 && !is_unused })
+        && matches!(read_bytes(file, HEADER_BYTES, STRIDE), Ok(Some(header)) if header == [0; HEADER_BYTES]);
+    Ok((Contents { slot: newest, is_damaged: intact_slot_count < 2 && !is_unused }, read_error))
+}
+
+fn is_block_error(error: &io::Error) -> bool {
+    Errno::from_io_error(error) == Some(Errno::IO)
+}
+
+/// One copy may fail, because a write of part of a block first reads it.
+fn write_copies(file: &impl FileExt, bytes: &[u8], offsets: [u64; 2]) -> io::Result<()> {
+    match offsets.map(|offset| file.write_all_at(bytes, offset)) {
+        [Err(error), Ok(())] | [Ok(()), Err(error)] if is_block_error(&error) => Ok(()),
+        [first, second] => first.and(second),
+    }
 }
 
 /// Returns `None` past the end of the file.
-fn read_bytes(file: &File, length: usize, offset: u64) -> io::Result<Option<Vec<u8>>> {
+fn read_bytes(file: &impl FileExt, length: usize, offset: u64) -> io::Result<Option<Vec<u8>>> {
     let mut bytes = vec![0; length];
     match file.read_exact_at(&mut bytes, offset) {
         Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
@@ -59,7 +91,7 @@ fn read_bytes(file: &File, length: usize, offset: u64) -> io::Result<Option<Vec<
 }
 
 /// Returns `None` for a copy that is empty, torn or damaged.
-fn read_copy(file: &File, offset: u64) -> io::Result<Option<Slot>> {
+fn read_copy(file: &impl FileExt, offset: u64) -> io::Result<Option<Slot>> {
     let Some(header) = read_bytes(file, HEADER_BYTES, offset)? else { return Ok(None) };
     let [length, checksum] = [0, 4].map(|start| u32::from_le_bytes(std::array::from_fn(|index| header[start + index])));
     let body = read_bytes(file, (length as usize).min(MAX_SLOT_BYTES), offset + HEADER_BYTES as u64)?;
@@ -73,13 +105,13 @@ fn read_copy(file: &File, offset: u64) -> io::Result<Option<Slot>> {
 }
 
 /// Writes both copies of the slot that `slot.generation` selects. The caller syncs the file.
-pub(super) fn write_slot(file: &File, slot: &Slot) -> io::Result<()> {
+pub(super) fn write_slot(file: &impl FileExt, slot: &Slot) -> io::Result<()> {
     let body = postcard::to_extend(slot, vec![FORMAT_VERSION]).map_err(io::Error::other)?;
     if HEADER_BYTES + body.len() > MAX_SLOT_BYTES {
         return Err(io::Error::other(format!("the state is {} bytes; a slot has {MAX_SLOT_BYTES}", body.len())));
     }
     let bytes = [&(body.len() as u32).to_le_bytes()[..], &crc32fast::hash(&body).to_le_bytes(), &body].concat();
-    COPY_OFFSETS[(slot.generation % 2) as usize].iter().try_for_each(|&offset| file.write_all_at(&bytes, offset))
+    write_copies(file, &bytes, COPY_OFFSETS[(slot.generation % 2) as usize])
 }
 
 fn encode_download_count(count: u64) -> Vec<u8> {
@@ -87,7 +119,7 @@ fn encode_download_count(count: u64) -> Vec<u8> {
 }
 
 /// Returns 0 if no count was written. Fails with [`io::ErrorKind::InvalidData`] if no copy is readable and intact.
-pub(super) fn read_download_count(file: &File) -> io::Result<u64> {
+pub(super) fn read_download_count(file: &impl FileExt) -> io::Result<u64> {
     let (mut newest, mut is_written) = (None, false);
     for offset in DOWNLOAD_COUNT_OFFSETS {
         let result = read_bytes(file, DOWNLOAD_COUNT_BYTES, offset);
@@ -102,6 +134,62 @@ pub(super) fn read_download_count(file: &File) -> io::Result<u64> {
 }
 
 /// The caller syncs the file.
-pub(super) fn write_download_count(file: &File, count: u64) -> io::Result<()> {
-    DOWNLOAD_COUNT_OFFSETS.iter().try_for_each(|&offset| file.write_all_at(&encode_download_count(count), offset))
+pub(super) fn write_download_count(file: &impl FileExt, count: u64) -> io::Result<()> {
+    write_copies(file, &encode_download_count(count), DOWNLOAD_COUNT_OFFSETS)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+
+    use super::*;
+
+    /// Each read or write that starts in a block at one of the offsets fails.
+    struct BadBlocks<'a>(&'a File, &'a [u64]);
+
+    impl BadBlocks<'_> {
+        fn check_offset(&self, offset: u64) -> io::Result<()> {
+            if self.1.contains(&(offset / 4096 * 4096)) { Err(Errno::IO.into()) } else { Ok(()) }
+        }
+    }
+
+    impl FileExt for BadBlocks<'_> {
+        fn read_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<usize> {
+            self.check_offset(offset).and_then(|()| self.0.read_at(bytes, offset))
+        }
+
+        fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<usize> {
+            self.check_offset(offset).and_then(|()| self.0.write_at(bytes, offset))
+        }
+    }
+
+    fn write_generations(file: &impl FileExt, generations: [u64; 2]) -> io::Result<()> {
+        generations.into_iter().try_for_each(|generation| {
+            write_slot(file, &Slot { generation, directory: None, state: GuardState::default() })?;
+            write_download_count(file, generation)
+        })
+    }
+
+    fn read_generation(file: &impl FileExt) -> io::Result<(u64, bool)> {
+        read_contents(file).map(|contents| (contents.slot.unwrap().generation, contents.is_damaged))
+    }
+
+    #[test]
+    fn one_unreadable_block_loses_nothing_and_an_unreadable_slot_is_damage() {
+        for offset in COPY_OFFSETS.into_iter().flatten().chain(DOWNLOAD_COUNT_OFFSETS) {
+            let file = tempfile::tempfile().unwrap();
+            write_generations(&file, [1, 2]).unwrap();
+            let offsets = [offset];
+            let faulty = BadBlocks(&file, &offsets);
+            assert_eq!(read_generation(&faulty).unwrap(), (2, false));
+            write_generations(&faulty, [3, 4]).unwrap();
+            assert_eq!((read_generation(&faulty).unwrap(), read_download_count(&faulty).unwrap()), ((4, false), 4));
+        }
+        let file = tempfile::tempfile().unwrap();
+        write_generations(&file, [1, 2]).unwrap();
+        assert_eq!(read_generation(&BadBlocks(&file, &COPY_OFFSETS[0])).unwrap(), (1, true));
+        assert!(write_generations(&BadBlocks(&file, &COPY_OFFSETS[1]), [3, 4]).is_err());
+        let error = read_generation(&BadBlocks(&file, COPY_OFFSETS.as_flattened())).unwrap_err();
+        assert_ne!(error.kind(), io::ErrorKind::InvalidData, "a disk that fails as a whole may return");
+    }
 }

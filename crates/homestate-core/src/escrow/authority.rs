@@ -264,12 +264,22 @@ pub(crate) fn set_budget(context: &mut Context<'_>, name: &str, definition: Budg
     let Some(stored) = get_stored_ledger(context.transaction, name)? else {
         return create_budget(context, name, definition);
     };
+    let mut gated_charges = BTreeMap::new();
+    if definition.period != stored.ledger.definition.period {
+        for charge in find_charges(context.transaction, |charge| charge.spend.budget == name)? {
+            if let Funding::Gate { period_start_ms } = charge.funding {
+                let net_charge = i128::from(charge.spend.amount) - i128::from(charge.credited);
+                *gated_charges.entry(period_start_ms).or_default() += net_charge;
+            }
+        }
+    }
     update_ledger(context, stored, |ledger| {
         if definition.currency != ledger.definition.currency {
             let currency = &ledger.definition.currency;
             return Err(Error::InvalidInput(format!("budget {name:?} is in {currency}; a currency cannot change")));
         }
         ledger.change_period_length(definition.period, now_ms)?;
+        ledger.add_missing_charges(&gated_charges);
         (ledger.definition, ledger.configured_at_ms) = (definition, now_ms);
         Ok(())
     })

@@ -135,6 +135,17 @@ impl Ledger {
         Ok(())
     }
 
+    /// Raises the past charges that the period counts to at least `gated_charges`, which are by the start of their periods.
+    /// A ledger of format version 1 kept none.
+    pub(super) fn add_missing_charges(&mut self, gated_charges: &BTreeMap<i64, i128>) {
+        let (counted_range, mut expected) = (self.counted_from_ms..self.period.start_ms, 0);
+        for (&start_ms, amount) in gated_charges.iter().rev().filter(|(start_ms, _)| counted_range.contains(start_ms)) {
+            expected += amount;
+            let missing = expected - i128::from(self.past_charges.get_total_after(start_ms));
+            self.change_past(|ledger| ledger.past_charges.add_charge(start_ms, missing.max(0)));
+        }
+    }
+
     /// Starts the period that contains `now_ms`, if the current one has ended. Shares carry over.
     pub(super) fn roll_over(&mut self, now_ms: i64) -> Result<()> {
         if now_ms >= self.period.end_ms {

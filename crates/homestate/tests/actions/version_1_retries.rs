@@ -1,19 +1,20 @@
-//! Retries of what release 0.1.0 stored, which took a JSON array in a write for the value's bytes.
+//! Requests about what release 0.1.0 stored.
 
 use homestate::{
-    action::{Action, ActionState, ActionWrite, Executor, Outcome, Reason, Report},
+    action::{Action, ActionState, ActionWrite, BudgetDefinition, Executor, Outcome, PeriodLength, Reason, Report},
     core::{
         DeviceId,
         contract::{self, ActionId},
-        item::PreparedWrite,
+        escrow::{BUDGET_PREFIX, Period},
+        item::{Basis, PreparedWrite},
         request::Response,
-        view::Transaction,
+        view::{ItemView, Transaction},
     },
 };
 
 use crate::world::*;
 
-/// The write as release 0.1.0 parsed it, its retry, and a write with other content.
+/// The write as release 0.1.0 parsed it, which took an array for the bytes, its retry, and a write with other content.
 fn build_writes() -> [Vec<ActionWrite>; 3] {
     [r#""hi""#, "[104, 105]", "[104, 106]"]
         .map(|value| serde_json::from_str(&format!(r#"[{{"key": "list", "value": {value}}}]"#)).unwrap())
@@ -64,4 +65,31 @@ fn service_action_of_which_only_the_wait_is_stored_is_held() {
     assert_held(&get_status(&mut world), Reason::FreshFrom);
     world.advance_time(2 * DAY_MS);
     assert_refused(&get_status(&mut world), Reason::Expired);
+}
+
+#[test]
+fn longer_period_counts_the_gated_spends_of_earlier_days() {
+    let mut world = World::create();
+    let define = |period| BudgetDefinition { limit: 1000, currency: "EUR".into(), period, escrow: 0 };
+    let set_period = |world: &mut World, period| {
+        world.send_request(contract::Request::SetBudget { name: BUDGET.into(), definition: define(period) }).unwrap();
+        world.get_budget().spent
+    };
+    set_period(&mut world, PeriodLength::Day);
+    for request_id in ["monday", "tuesday"] {
+        assert_committed(&world.submit_and_sync(LAPTOP, build_booking(request_id, 300)));
+        world.advance_time(DAY_MS);
+    }
+    world.sync(LAPTOP);
+    // Wednesday's ledger in the layout of 0.1.0, which has nothing of earlier periods.
+    let period = Period::find_containing(world.now_ms, PeriodLength::Day, "Europe/Berlin").unwrap();
+    let terms = (BUDGET, define(PeriodLength::Day), "Europe/Berlin", world.now_ms, [0u8; 2]);
+    let value = postcard::to_stdvec(&(1u8, terms, period, [0u8; 4], world.now_ms)).unwrap();
+    let key = format!("{BUDGET_PREFIX}{BUDGET}");
+    let basis = Basis { supersedes: world.log.get_item(&key).unwrap().get_version_ids(), read_position: 0 };
+    let write = PreparedWrite { key, value: Some(value.into()), basis };
+    world.get_store(LAPTOP).write(|transaction| Ok(Transaction::write(transaction, write)?)).unwrap();
+    world.sync(LAPTOP);
+    let periods = [PeriodLength::Day, PeriodLength::Week, PeriodLength::Month, PeriodLength::Week];
+    assert_eq!(periods.map(|period| set_period(&mut world, period)), [0, 600, 600, 600]);
 }

@@ -5,7 +5,7 @@ use std::{collections::HashSet, ops::ControlFlow};
 use homestate_core::{
     Knowledge, limits,
     log::LogSource,
-    system::get_purge_horizon,
+    system::get_change_horizon,
     token::{Coverage, ReadPoint, ReadToken, has_seen},
 };
 use schemars::JsonSchema;
@@ -49,7 +49,7 @@ pub fn list_changes(log: &mut dyn LogSource, request: &Changes) -> Result<Change
     let since: ReadToken = text.parse()?;
     validate_token_prefix(&since, prefix)?;
     let seen = since.point.resolve_knowledge(log)?;
-    if seen.cursor.position < get_purge_horizon(log)? || !has_seen(log, &seen)? {
+    if seen.cursor.position < get_change_horizon(log)? || !has_seen(log, &seen)? {
         return Ok(ChangePage { reset: true, ..page });
     }
     let (keys, mut resumption) = list_changed_keys(log, &seen, prefix, limit)?;

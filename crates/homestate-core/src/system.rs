@@ -20,6 +20,8 @@ pub const PURGE_HORIZON_KEY: &str = "\0purge";
 /// Holds the position of the last reupload's end. A receiver behind it gets a staged catch-up,
 /// because it may hold superseded writes that the log counts as seen but never got back.
 pub(crate) const REPAIR_HORIZON_KEY: &str = "\0repair";
+/// Written with each retirement that may change a user item's values. Only its position matters.
+pub(crate) const RETIREMENT_KEY: &str = "\0retirement";
 
 /// Holds an action's record, or a ledger with a few accounts, without a reallocation.
 const TYPICAL_VALUE_BYTES: usize = 256;
@@ -122,6 +124,13 @@ fn replace_item(transaction: &mut (impl Transaction + ?Sized), key: &str, value:
 /// Returns the highest position of a purged tombstone, or 0.
 pub fn get_purge_horizon(view: &mut (impl ItemView + ?Sized)) -> Result<Position> {
     Ok(read_value(view, PURGE_HORIZON_KEY, Position::max)?.unwrap_or(0))
+}
+
+/// Returns the position from which on every change of a user item is a put or a delete in the log. A change feed whose
+/// cursor precedes it is reset.
+pub fn get_change_horizon(view: &mut (impl ItemView + ?Sized)) -> Result<Position> {
+    let retirements = view.get_item(RETIREMENT_KEY)?.versions.into_iter().filter_map(|live| live.position);
+    Ok(retirements.fold(get_purge_horizon(view)?, Position::max))
 }
 
 /// Returns the position at which the last reupload after a cloud restore ended, or 0.

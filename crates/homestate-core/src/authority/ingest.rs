@@ -125,6 +125,7 @@ pub(super) fn ingest_batch(
     overlay.system_values.extend(system_values);
     if !repeated_writes.is_empty() {
         let marked_versions: FxHashSet<_> = candidates.iter().map(|candidate| candidate.version).collect();
+        let start_position = overlay.get_head_position();
         // A repetition that has a marker, or that the round has no room for, stays as a conflict.
         for write in repeated_writes.iter().filter(|write| !marked_versions.contains(&write.version)) {
             if overlay.has_room()
@@ -132,6 +133,9 @@ pub(super) fn ingest_batch(
             {
                 overlay.run_transaction(DeviceId::CLOUD, |overlay| overlay.retire(&write.key, version))?;
             }
+        }
+        if overlay.get_head_position() > start_position {
+            overlay.run_transaction(DeviceId::CLOUD, Overlay::record_retirement)?;
         }
     }
     for (id, record) in previous_records {

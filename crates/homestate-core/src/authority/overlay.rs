@@ -16,7 +16,7 @@ use crate::{
     item::{Basis, Item, PreparedWrite},
     log::HouseholdLog,
     record::{Append, Positions, Record},
-    system::is_system_key,
+    system::{self, RETIREMENT_KEY, is_system_key},
     token::{SelectorSet, is_under_prefix},
     view::{ItemView, Transaction},
 };
@@ -197,6 +197,12 @@ impl<'a> Overlay<'a> {
     pub fn retire(&mut self, key: &str, version: Version) -> Result<()> {
         let basis = Basis { supersedes: vec![version], read_position: 0 };
         self.push_write(Operation::Retire, key.to_owned(), Bytes::new(), basis).map(drop)
+    }
+
+    /// Call it after [`Self::retire`] has removed live versions of user items other than by a purge. A change feed does not
+    /// list such a write, and a replica may drop it before the feed reads it.
+    pub fn record_retirement(&mut self) -> Result<()> {
+        system::write_value(self, RETIREMENT_KEY, &true)
     }
 
     /// Returns the live puts of `key` that are among `supersedes`.

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, ops::ControlFlow};
 use homestate_core::{
     Cursor, DeviceId, Knowledge, Version,
     batch::{Operation, WriteHeader},
-    limits,
+    limits, system,
     token::{self, Coverage, ReadToken, Selector},
 };
 use rustc_hash::FxHashSet;
@@ -30,7 +30,7 @@ pub struct ChangePage {
     /// Resumes after these changes.
     pub token: ReadToken,
     pub has_more: bool,
-    /// The changes are unknown, because the cursor is below the purge horizon or the store or the
+    /// The changes are unknown, because the cursor is below the purge horizon or a store or the
     /// cloud was restored. List the prefix again.
     pub is_reset: bool,
 }
@@ -57,7 +57,7 @@ impl Store {
                 is_reset: false,
             };
             let seen = since.point.resolve_knowledge(transaction)?;
-            if seen.cursor.position < transaction.state.purge_horizon.min(transaction.state.head.position)
+            if seen.cursor.position < system::get_change_horizon(transaction)?.min(transaction.state.head.position)
                 || !token::has_seen(transaction, &seen)?
             {
                 return Ok(ChangePage { is_reset: true, ..page });

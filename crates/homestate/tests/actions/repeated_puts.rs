@@ -95,3 +95,19 @@ fn repetition_is_dropped_after_a_cloud_restore_in_any_order_of_the_reports() {
         assert_only_value(&mut world, "retried", (was_dropped, order));
     }
 }
+
+#[test]
+fn change_feed_of_a_peer_is_reset_when_the_cloud_drops_the_repetition() {
+    let mut world = World::create();
+    repeat_put(&mut world, |world| [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index)));
+    world.sync_peers(PHONE, LAPTOP);
+    assert!(world.get_store(LAPTOP).get("note").unwrap().item.is_conflict());
+    let token = world.get_store(LAPTOP).get_change_token("").unwrap();
+    assert_only_value(&mut world, "retried", ());
+    let page = world.get_store(LAPTOP).read_changes(&token, 100).unwrap();
+    assert!(page.is_reset);
+    world.put_from_cloud("other", "value");
+    world.sync(LAPTOP);
+    let page = world.get_store(LAPTOP).read_changes(&page.token, 100).unwrap();
+    assert_eq!((page.is_reset, page.changes.len()), (false, 1));
+}

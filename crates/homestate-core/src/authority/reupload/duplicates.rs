@@ -52,7 +52,7 @@ pub(super) fn retire_duplicate_writes(
             }
         }
     }
-    Ok(())
+    overlay.record_retirement()
 }
 
 fn read_supersedes(overlay: &mut Overlay<'_>, position: Position) -> Result<Option<Vec<Version>>> {

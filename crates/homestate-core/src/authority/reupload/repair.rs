@@ -170,7 +170,8 @@ impl Repair {
         }
         overlay.run_transaction(DeviceId::CLOUD, |overlay| {
             flagged_keys.into_iter().try_for_each(|key| overlay.add_marker(key.to_owned(), None))?;
-            retired_writes.into_iter().try_for_each(|(key, version)| overlay.retire(key, version))
+            retired_writes.iter().try_for_each(|(key, version)| overlay.retire(key, *version))?;
+            if retired_writes.iter().all(|(key, _)| is_system_key(key)) { Ok(()) } else { overlay.record_retirement() }
         })?;
         self.scanned_position = records.last().map_or(self.end_position, |record| record.positions.get_last());
         Ok(self.scanned_position >= self.end_position)

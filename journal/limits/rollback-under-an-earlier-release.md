@@ -15,3 +15,5 @@ A store that still runs fd4c218 reports even if its guard is ahead. The cloud ca
 
 From the first download by this release on, [a rollback to any backup is noticed](../bugs/rollback-of-plain-writes-ends-hold.md),
 also to one that fd4c218 wrote.
+
+Its script is `tests/known_bugs/scripts/backup/rollback-under-fd4c218-ends-hold.py`, whose control shows the case that is fixed.

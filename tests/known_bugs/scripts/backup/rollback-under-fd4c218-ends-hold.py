@@ -1,0 +1,45 @@
+"""A store that fd4c218 synchronized is rolled back and upgraded, and ends a restore hold without its confirmed put.
+
+In the control fd4c218 writes only the backup, and the new release sends the put. Needs FD4C218_HOMESTATE.
+"""
+
+import os
+import shutil
+
+from common import BINARY, IS_CONTROL, Cluster, Device, check_equal, require, run_script
+
+
+def run_scenario(root):
+    cluster = Cluster(root)
+    location, household = cluster.create_location("backups"), cluster.create_household()
+    cluster.run("cluster", "backup", "--location", location)
+    phone = Device(root, "phone", os.environ["FD4C218_HOMESTATE"])
+    invite = cluster.run("household", "invite", "--household", household, "--member", "gisela", "--role", "owner")
+    phone.run("join", "--name", "phone", invite["invite"])
+    phone.run("sync")
+    shutil.copytree(phone.directory, root / "phone-backup")
+    cluster.run("cluster", "backup", "--location", location)
+    location.rename(root / "unreachable")
+    location.touch()
+
+    if IS_CONTROL:
+        phone.binary = BINARY
+    phone.run("put", "rule", "no red-eye flights")
+    phone.run("sync")
+    require(cluster.get_values(household, "rule"), "the cloud has the put")
+    cluster.stop_nodes()
+    location.unlink()
+    (root / "unreachable").rename(location)
+    cluster.replace_all_disks()
+    cluster.run("cluster", "restore", "--location", location)
+    require(cluster.get_values(household, "rule") == [], "the restore lost the put")
+
+    shutil.rmtree(phone.directory)
+    shutil.copytree(root / "phone-backup", phone.directory)
+    phone.binary = BINARY
+    phone.run("sync")
+    hold = cluster.run("household", "inspect", "--household", household)["restore_hold"]
+    check_equal(hold is not None, True, "the household is held")
+
+
+run_script(run_scenario)

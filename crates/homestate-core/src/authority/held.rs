@@ -1,5 +1,7 @@
 //! Decides the held actions whose cause has ended, at the end of a round.
 
+use std::collections::BTreeMap;
+
 use super::{
     SessionId,
     downtime::TIME_POLL_INTERVAL_MS,
@@ -8,7 +10,7 @@ use super::{
     session::{Phase, Session},
 };
 use crate::{
-    Error, Principal, Result, Role,
+    DeviceId, Error, Principal, Result, Role,
     contract::{self, Answer, DeferredRequest, HoldIndex},
     escrow,
     request::{Context, Response},
@@ -18,6 +20,8 @@ use crate::{
 
 /// Bounds the wait of a live request behind held actions.
 const MAX_RESUMED_PER_ROUND: usize = 32;
+/// A submitter's upload that has delivered no message for this long no longer postpones its held actions.
+const UPLOAD_STALL_TIMEOUT_MS: i64 = 20_000;
 
 /// What an authority remembers of its held actions between rounds.
 #[derive(Debug)]
@@ -34,6 +38,8 @@ pub(super) struct HeldActions {
     needs_evaluation: bool,
     /// The last round was full before it reached the due actions, so the next one evaluates no message.
     pub needs_own_round: bool,
+    /// When a round last evaluated a message of each device's backlog, while an action was held.
+    upload_times_ms: BTreeMap<DeviceId, i64>,
     deadline_ms: Option<i64>,
 }
 
@@ -49,6 +55,7 @@ impl HeldActions {
             is_probe_due: false,
             needs_evaluation: !is_index_empty,
             needs_own_round: false,
+            upload_times_ms: BTreeMap::new(),
             deadline_ms: None,
         })
     }
@@ -62,6 +69,26 @@ impl HeldActions {
     /// Reports whether an action waits for holders to release.
     pub fn has_recall(&self) -> bool {
         self.has_stored_recall || !self.deferred.is_empty()
+    }
+
+    /// Reports whether the end of `session` may end the wait of an action.
+    pub fn awaits_session(&self, session: &Session) -> bool {
+        self.needs_evaluation || (self.has_recall() && session.is_connected())
+    }
+
+    pub fn record_upload_progress(&mut self, session: &Session, now_ms: i64) {
+        if !self.is_index_empty && session.phase == Phase::ReceivingBacklog {
+            self.upload_times_ms.insert(session.principal.device, now_ms);
+        }
+    }
+
+    /// Returns when the upload of `session` counts as stalled, if it has one.
+    fn get_stall_time_ms(&self, session: &Session, now_ms: i64) -> Option<i64> {
+        let progress_time_ms = match self.upload_times_ms.get(&session.principal.device) {
+            _ if !session.inbox.is_empty() => now_ms,
+            upload_time_ms => upload_time_ms.copied().unwrap_or(session.hello_time_ms),
+        };
+        (session.phase == Phase::ReceivingBacklog).then_some(progress_time_ms + UPLOAD_STALL_TIMEOUT_MS)
     }
 
     pub fn get_deadline_ms(&self) -> Option<i64> {
@@ -176,16 +203,16 @@ impl Evaluator<'_> {
             (held.is_index_empty, held.deadline_ms) = (false, Some(self.overlay.now_ms + TIME_POLL_INTERVAL_MS));
             return Ok(());
         }
-        let (mut resumed_count, mut is_backlog_awaited) = (0, false);
+        let (mut resumed_count, mut stall_times_ms, now_ms) = (0, Vec::new(), self.overlay.now_ms);
         if !index.is_empty() {
             let operator = Principal::for_cloud(Role::Owner);
             for (id, is_overdue) in self.run_step(&operator, |context| index.list_due_actions(context))? {
                 // The rest of the submitter's backlog may change what the action read.
-                let is_uploading = |session: &&mut Session| {
-                    session.principal.device == id.device && session.phase == Phase::ReceivingBacklog
-                };
-                if !is_overdue && !self.connected_devices.contains(&id.device) && sessions.iter().any(is_uploading) {
-                    is_backlog_awaited = true;
+                let own_sessions = sessions.iter().filter(|session| session.principal.device == id.device);
+                let stall_time_ms =
+                    own_sessions.filter_map(|session| self.household.held.get_stall_time_ms(session, now_ms)).max();
+                if !is_overdue && !self.connected_devices.contains(&id.device) && stall_time_ms > Some(now_ms) {
+                    stall_times_ms.extend(stall_time_ms);
                 } else if resumed_count < MAX_RESUMED_PER_ROUND && self.overlay.has_room() {
                     let previous_count = self.overlay.get_write_count();
                     let submitter = Principal { device: id.device, ..operator.clone() };
@@ -201,13 +228,14 @@ impl Evaluator<'_> {
             index = HoldIndex::load(&mut self.overlay)?;
         }
         let held = &mut self.household.held;
-        (held.is_index_empty, held.needs_evaluation) = (index.is_empty(), is_backlog_awaited);
+        (held.is_index_empty, held.needs_evaluation) = (index.is_empty(), !stall_times_ms.is_empty());
         let has_recall = !index.is_empty() && escrow::has_reservation(&mut self.overlay)?;
         held.is_probe_due |= has_recall && !held.has_stored_recall;
         held.has_stored_recall = has_recall;
         // One action's end may be what another waited for.
         let has_more = resumed_count > 0 && !index.is_empty();
-        held.deadline_ms = if has_more { Some(self.overlay.now_ms) } else { index.get_deadline_ms() };
+        held.deadline_ms =
+            if has_more { Some(now_ms) } else { stall_times_ms.into_iter().chain(index.get_deadline_ms()).min() };
         Ok(())
     }
 }

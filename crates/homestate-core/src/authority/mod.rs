@@ -210,9 +210,8 @@ impl Authority {
     pub fn close_session(&mut self, id: SessionId) {
         let session = self.sessions.remove(&id);
         if let Some(household) = &mut self.household {
-            // A recall may have waited for this device.
             self.is_evaluation_requested |=
-                household.held.has_recall() && session.as_deref().is_some_and(Session::is_connected);
+                session.as_deref().is_some_and(|session| household.held.awaits_session(session));
             household.held.handle_disconnect(id);
             session.iter().for_each(|session| household.partial_uploads.record_session_end(session.principal.device));
         }

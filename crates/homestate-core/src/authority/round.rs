@@ -82,6 +82,7 @@ impl<'a> Evaluator<'a> {
                 Ok(()) => {}
             }
         }
+        self.household.held.record_upload_progress(session, self.overlay.now_ms);
         if std::mem::take(&mut self.has_postponed_grants) {
             match self.run_step(&session.principal, |context| escrow::reconcile_ledgers(context, None)) {
                 Err(error @ Error::Storage(_)) => return Err(error),

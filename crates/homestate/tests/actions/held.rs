@@ -297,3 +297,26 @@ fn held_action_is_refused_when_the_policy_gains_a_member_with_only_removed_devic
     }
     assert_refused(&world.get_status(LAPTOP, "trip"), Reason::Policy);
 }
+
+#[test]
+fn held_action_is_decided_once_its_submitters_upload_has_ended_or_stalled() {
+    for is_closed in [true, false] {
+        let mut world = World::create_with_shares([0; 3]);
+        assert_held(&world.submit_and_sync(PHONE, build_waiting("trip")), Reason::FreshFrom);
+        world.open_link(PHONE);
+        let device = &mut world.devices[PHONE];
+        let mut link = device.link.take().unwrap();
+        let hello = link.exchange.run_step(&device.store, Vec::new(), usize::MAX).messages.remove(0);
+        world.authority.receive(link.session, hello);
+        world.sync(WATCH);
+        world.run_rounds();
+        assert_eq!(world.get_budget().spent, 0);
+
+        match is_closed {
+            true => world.authority.close_session(link.session),
+            false => world.advance_time(60_000),
+        }
+        world.run_rounds();
+        assert_eq!(world.get_budget().spent, 100, "is_closed {is_closed}");
+    }
+}

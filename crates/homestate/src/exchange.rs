@@ -266,11 +266,22 @@ impl Exchange {
             .and_then(|()| {
                 self.advance_sync(store, now, &mut step);
                 store.read(|transaction| self.collect_messages(transaction, max_output_bytes, &mut step))?;
+                self.record_transfer(store, &step.messages);
                 partial_messages::store_own_manifest(store, &mut self.session).inspect_err(|_| step.messages.clear())
             })
             .err();
         store.wait_for_guard();
         step
+    }
+
+    /// Notes which pending writes a peer may have from now on. A store that cannot write still hands them over.
+    fn record_transfer(&self, store: &Store, outgoing: &[Message]) {
+        if let Counterpart::Peer(peer) = self.counterpart
+            && outgoing.iter().any(|message| message.get_bulk_bytes() > 0)
+            && let Err(error) = store.write_without_maintenance(|transaction| transaction.record_peer_transfer(peer))
+        {
+            tracing::warn!(%error, %peer, "the transfer to a peer was not recorded");
+        }
     }
 
     fn start_actions(&mut self, store: &Store) {

@@ -171,6 +171,7 @@ impl Session {
     /// Tells the device about its writes that the round adds, whichever device uploaded them. A household that
     /// `is_held` after a restore does not confirm them.
     pub fn acknowledge_writes(&mut self, view: &mut dyn ItemView, is_held: bool) -> Result<()> {
+        self.reupload.iter_mut().try_for_each(|upload| upload.request_skipped_writes(view))?;
         let needs_duplicates = self.reupload.as_ref().is_some_and(|upload| upload.includes_duplicates);
         if self.unacknowledged.is_empty() || self.phase == Phase::Closed || needs_duplicates {
             return Ok(());

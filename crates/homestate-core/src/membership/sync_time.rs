@@ -1,6 +1,7 @@
 //! When each device last synchronized with the cloud, by its own clock and for display only.
 //!
-//! A device writes its own item, so the authority does no extra work per reconnect.
+//! A device writes its own item, so the authority does no extra work per reconnect. The repair of a damaged store
+//! may also ask a device to show that it has synchronized.
 
 use crate::{
     DeviceId, Result, system,
@@ -20,6 +21,26 @@ pub fn get_sync_time_ms(view: &mut (impl ItemView + ?Sized), device: DeviceId) -
 
 pub fn write_sync_time(transaction: &mut dyn Transaction, device: DeviceId, now_ms: i64) -> Result<()> {
     system::write_value(transaction, &build_key(device), &now_ms)
+}
+
+fn build_request_key(device: DeviceId) -> String {
+    format!("\0sync-request/{device}")
+}
+
+/// Asks `device` for a write, whose arrival shows that it has uploaded everything that it had.
+pub fn request_sync(transaction: &mut dyn Transaction, device: DeviceId) -> Result<()> {
+    let key = build_request_key(device);
+    if transaction.get_item(&key)?.is_absent() { system::write_value(transaction, &key, &true) } else { Ok(()) }
+}
+
+/// Deletes the request to `device`, which is the write that it asks for. Returns whether there was one.
+pub fn answer_sync_request(transaction: &mut dyn Transaction, device: DeviceId) -> Result<bool> {
+    let key = build_request_key(device);
+    let is_requested = !transaction.get_item(&key)?.is_absent();
+    if is_requested {
+        system::delete_value(transaction, &key)?;
+    }
+    Ok(is_requested)
 }
 
 /// Records `now_ms` unless the recorded time is within the resolution. Returns whether it wrote.

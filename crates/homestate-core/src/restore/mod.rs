@@ -13,11 +13,13 @@
 //! | `\0activations` | [`Activations`]. Private to the authority |
 //! | `\0replaced-stores` | [`ReplacedStores`]. Private to the authority |
 //! | `\0incomplete/<device>/<holder>` | The last [`RestoreId`] whose hold awaited the store after it had lost data |
+//! | `\0skipped/<actor>` | That actor's part of the [`SkippedWrites`] |
 
 mod activation;
 mod archive;
 mod history;
 mod incomplete;
+mod skipped;
 mod state;
 
 use serde::{Deserialize, Serialize};
@@ -33,6 +35,7 @@ pub use self::{
     archive::{ArchiveProgress, DEFAULT_STORE_IDLE_TIMEOUT_MS},
     history::list_retained_positions,
     incomplete::{list_incomplete_reports, record_incomplete_report},
+    skipped::{SkippedWrites, get_copy_version, may_be_copy_version},
     state::{Generation, Input, RestoreId, RestoreSource, StoreId},
 };
 use crate::{

@@ -113,6 +113,12 @@ impl Cloud {
         self.archive.as_ref().is_none_or(|archive| archive.time_ms >= time_ms)
     }
 
+    /// Returns the logs of the replaced clusters, as they were when those stopped, or are now.
+    pub fn iter_replaced_logs(&self) -> impl Iterator<Item = &Reference> {
+        let running = self.old_clusters.iter().map(|cluster| &cluster.reference);
+        self.lost_logs.values().map(|logs| &logs.replaced).chain(running)
+    }
+
     pub fn iter_clusters(&mut self) -> impl Iterator<Item = &mut Cluster> {
         self.old_clusters.iter_mut().chain([&mut self.cluster])
     }

@@ -1,9 +1,6 @@
 //! A device: the production store in memory, with its clock, its rollback guard and what its application remembers.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Result, ensure};
 use homestate::{
@@ -14,7 +11,7 @@ use homestate_check::history::{self, ActionId, DeviceIndex, Operation, ReadId, R
 use homestate_core::{Position, restore, view::ItemView as _};
 use parking_lot::Mutex;
 
-use super::history::History;
+use super::{history::History, surviving_writes::DamageRecord};
 use crate::fleet::household::{convert_state, convert_version};
 
 #[derive(Debug, Default)]
@@ -49,6 +46,8 @@ pub struct RecordedRead {
     pub key: Option<String>,
     pub token: ReadToken,
     pub id: ReadId,
+    /// A repair has since reported that writes are lost.
+    pub precedes_loss: bool,
 }
 
 struct Backup {
@@ -89,8 +88,7 @@ pub struct SimulatedDevice {
     pub forgotten_actions: Vec<ActionId>,
     /// The time of the damage whose repair has not been checked.
     pub damage_ns: Option<u64>,
-    /// The writes that the store had seen at its last damage, except the pending ones of its own device.
-    pub damaged_versions: BTreeSet<homestate::Version>,
+    pub damage: DamageRecord,
     /// The generation and the time in ms at which the last repair ended the store's sessions, for each time that it did.
     pub repair_restarts: Vec<(u64, u64)>,
 }
@@ -147,7 +145,7 @@ impl SimulatedDevice {
             held: BTreeMap::new(),
             forgotten_actions: Vec::new(),
             damage_ns: None,
-            damaged_versions: Default::default(),
+            damage: DamageRecord::default(),
             repair_restarts: Vec::new(),
         }
     }
@@ -252,7 +250,7 @@ impl SimulatedDevice {
         // Each action that the backup holds needs a decision again, which must equal any earlier one.
         (self.store, self.held, self.history_index) = (store, held, history_index);
         (self.has_synchronized, self.last_download) = (has_synchronized, (0, 0));
-        (self.reads, self.submitted) = Default::default();
+        (self.reads, self.submitted, self.damage) = Default::default();
         self.restart(seed)
     }
 

@@ -1,13 +1,17 @@
 //! The checker's history, the trace hash and the event counts of one seed.
 
-use std::hash::{DefaultHasher, Hasher};
+use std::{
+    collections::BTreeMap,
+    hash::{DefaultHasher, Hasher},
+};
 
 use anyhow::{Result, bail};
 use homestate::Item;
-use homestate_check::history::{ActionId, HistoryWriter, Operation, ReadId, Replica, Selector};
+use homestate_check::history::{ActionId, Event, HistoryWriter, Operation, ReadId, Replica, Selector, Version};
+use homestate_core::{ActorId, restore::get_copy_version};
 
 use super::{Counts, outcomes::OutcomeChecker};
-use crate::fleet::household::convert_item;
+use crate::fleet::household::{convert_item, convert_version};
 
 pub struct History {
     writer: HistoryWriter,
@@ -22,6 +26,31 @@ pub struct History {
 
 fn convert_items(items: &[Item]) -> Vec<homestate_check::history::Item> {
     items.iter().filter(|item| !item.is_absent()).map(convert_item).collect()
+}
+
+/// Gives each copy of a write that a repair has lost the version of that write.
+fn resolve_copies(events: &mut [Event]) {
+    let mut originals = BTreeMap::new();
+    for event in events.iter() {
+        if let Operation::DeviceRepaired { lost, .. } = &event.operation {
+            let get_copy = |lost: &Version| {
+                convert_version(get_copy_version(homestate::Version {
+                    actor: ActorId(lost.actor),
+                    sequence: lost.sequence,
+                }))
+            };
+            originals.extend(lost.iter().map(|version| (get_copy(version), *version)));
+        }
+    }
+    for event in events {
+        if let Operation::Read { items, .. } | Operation::FinalState { items: Some(items), .. } = &mut event.operation {
+            for (version, _) in items.iter_mut().flat_map(|item| &mut item.versions) {
+                while let Some(original) = originals.get(version) {
+                    *version = *original;
+                }
+            }
+        }
+    }
 }
 
 impl History {
@@ -107,6 +136,7 @@ impl History {
                 self.outcomes.complete_submission(action);
             }
         }
+        resolve_copies(&mut events);
         self.trace.write(&postcard::to_stdvec(&events)?);
         let report = homestate_check::check_events("household", &events);
         if let Some(finding) = report.findings.first() {

@@ -267,6 +267,7 @@ impl Household {
             self.history.record_final_state(device.get_replica(), &device.store.list("")?.items);
         }
         self.check_servers(cloud)?;
+        self.check_surviving_writes(cloud)?;
         let outcomes = self.check_outcomes();
         let result = self.history.check()?;
         outcomes.map(|()| result)

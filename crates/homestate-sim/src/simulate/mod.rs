@@ -30,6 +30,7 @@ mod service;
 mod socket;
 mod storage;
 mod stream;
+mod surviving_writes;
 mod time_lag;
 mod workload;
 

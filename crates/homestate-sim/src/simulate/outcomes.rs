@@ -168,6 +168,10 @@ impl OutcomeChecker {
         }
     }
 
+    pub fn get_write_versions(&self, id: ActionId) -> Vec<Version> {
+        self.actions.get(&id).map(|action| action.write_versions.clone()).unwrap_or_default()
+    }
+
     /// Takes the versions from `status`, which a restore has lost, if no other status has shown any.
     pub fn record_lost_write_versions(&mut self, status: &ActionStatus) {
         let action = self.actions.get(&parse_action_id(&status.request_id));

@@ -1,13 +1,13 @@
 //! What a device's application does: reads, writes and actions on a few keys, so that they collide often.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use homestate::{
-    DeviceId, Write,
+    DeviceId, Error, Write,
     action::{Action, ActionState, Executor, Spend},
 };
 use homestate_check::history::{self, DeviceIndex, Operation, Selector, WriteOutcome};
-use homestate_core::contract::ActionWrite;
+use homestate_core::{Error::InvalidInput, contract::ActionWrite, token};
 use rand::{Rng as _, rngs::SmallRng, seq::IndexedRandom};
 
 use super::{
@@ -107,13 +107,13 @@ impl Client<'_> {
     fn read_key(&mut self, key: String) -> Result<RecordedRead> {
         let read = self.device.store.get(&key)?;
         let id = self.history.record_read(self.device.get_replica(), Selector::Key(key.clone()), &[read.item]);
-        Ok(self.remember_read(RecordedRead { key: Some(key), token: read.token, id }))
+        Ok(self.remember_read(RecordedRead { key: Some(key), token: read.token, id, precedes_loss: false }))
     }
 
     fn read_prefix(&mut self, prefix: &str) -> Result<RecordedRead> {
         let page = self.device.store.list(prefix)?;
         let id = self.history.record_read(self.device.get_replica(), Selector::Prefix(prefix.to_owned()), &page.items);
-        Ok(self.remember_read(RecordedRead { key: None, token: page.token, id }))
+        Ok(self.remember_read(RecordedRead { key: None, token: page.token, id, precedes_loss: false }))
     }
 
     fn read_random(&mut self) -> Result<RecordedRead> {
@@ -132,18 +132,37 @@ impl Client<'_> {
         Ok((read.as_ref().and_then(|read| read.key.clone()).unwrap_or(key), read))
     }
 
+    /// Reports whether `read` returned a write that the store lacks since a repair with a reported loss.
+    fn has_lost_write(&self, read: &RecordedRead) -> Result<bool> {
+        let (token::Selector::Key { versions, .. }, true) = (&read.token.read.selector, read.precedes_loss) else {
+            return Ok(false);
+        };
+        let visible = self.device.store.get_version_summary()?.visible;
+        Ok(versions.iter().any(|version| version.sequence > visible.get_sequence(version.actor)))
+    }
+
     fn save_transaction(&mut self) -> Result<()> {
-        let (mut writes, mut descriptions) = (Vec::<Write>::new(), Vec::new());
+        let (mut writes, mut descriptions, mut names_lost_write) = (Vec::<Write>::new(), Vec::new(), false);
         for _ in 0..*[1, 1, 2, 4].choose(self.random).expect("not empty") {
             let (key, read) = self.choose_target()?;
             if writes.iter().all(|write| write.key != key) {
                 let value = self.random.random_bool(0.75).then(|| self.workload.generate_value(self.random));
                 let (hash, replaces) = (value.as_ref().map(hash_value), read.as_ref().map(|read| read.id));
                 descriptions.push(history::Write { key: key.clone(), value: hash, version: None, replaces });
+                names_lost_write |= read.as_ref().map_or(Ok(false), |read| self.has_lost_write(read))?;
                 writes.push(Write { key, value, replaces: read.map(|read| read.token) });
             }
         }
-        for (description, version) in descriptions.iter_mut().zip(self.device.store.save_transaction(&writes)?) {
+        let result = self.device.store.save_transaction(&writes);
+        if names_lost_write {
+            self.history.count_event("device.lost_write_refused");
+            ensure!(
+                matches!(result, Err(Error::Core(InvalidInput(_)))),
+                "a transaction whose token names a lost write returned {result:?}"
+            );
+            return Ok(());
+        }
+        for (description, version) in descriptions.iter_mut().zip(result?) {
             description.version = Some(convert_version(version));
         }
         let replica = self.device.get_replica();

@@ -4,12 +4,15 @@ use std::{collections::BTreeMap, sync::OnceLock};
 
 use homestate_core::{
     DeviceId,
-    contract::{ActionId, ActionRecord, ActionState, ActionStatus, Executor, Submission, get_kind_policy, get_record},
+    contract::{
+        ActionId, ActionRecord, ActionState, ActionStatus, Executor, Submission, get_kind_policy, get_record,
+        is_same_content,
+    },
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use super::phase::{Event, Phase};
+use super::phase::{EffectPhase, Event, Phase};
 use crate::{BootTime, Clock, Result, StoreTransaction};
 
 pub(super) const CONTENT_PREFIX: &str = "action/content/";
@@ -82,7 +85,7 @@ pub(super) fn parse_document_id(name: &str) -> Option<u64> {
 
 impl Entry {
     /// Returns the entries in order of submission.
-    pub fn load_all(transaction: &StoreTransaction<'_>) -> Result<Vec<Self>> {
+    pub fn load_all(transaction: &mut StoreTransaction<'_>) -> Result<Vec<Self>> {
         let mut progresses = BTreeMap::new();
         for prefix in [HELD_PREFIX, DECIDED_PREFIX] {
             let documents = transaction.list_documents::<Progress>(prefix)?.into_iter();
@@ -92,7 +95,7 @@ impl Entry {
         for (name, submission) in transaction.list_documents::<Submission>(CONTENT_PREFIX)? {
             match parse_document_id(&name).and_then(|id| progresses.remove_entry(&id)) {
                 Some((id, progress)) => entries.push(Self::new(id, submission, progress)?),
-                None => transaction.delete_document(&name)?,
+                None => entries.extend(Self::recover_progress(transaction, &name, submission)?),
             }
         }
         // Only damage to the store separates the two documents.
@@ -100,6 +103,36 @@ impl Entry {
             .iter()
             .try_for_each(|(id, progress)| transaction.delete_document(&progress.build_document_name(*id)))?;
         Ok(entries)
+    }
+
+    /// Handles the content document `name` whose progress damage has destroyed. It may have the only copy of a commit's
+    /// writes. Any other action may have been cancelled, so it is reported as lost.
+    fn recover_progress(
+        transaction: &mut StoreTransaction<'_>,
+        name: &str,
+        submission: Submission,
+    ) -> Result<Option<Self>> {
+        let store = transaction.get_store();
+        let record = get_record(transaction, &ActionId::new(&submission.request_id, store.get_principal().device))?;
+        if record.is_none() && !submission.writes.is_empty() {
+            let keys = Vec::from_iter(submission.writes.iter().map(|write| &write.key));
+            transaction.add_lost_record(format!("action {:?} with writes of {keys:?}", submission.request_id))?;
+        }
+        let commit = record.filter(|record| {
+            record.get_commit().is_some() && is_same_content(&record.content_hash, &submission.content_hash)
+        });
+        let Some((id, record)) = parse_document_id(name).zip(commit) else {
+            return transaction.delete_document(name).map(|()| None);
+        };
+        let progress = Progress {
+            phase: Phase::Decided { record, is_replicated: false, effect: EffectPhase::Finished },
+            submitted_at: LocalTime::read(store.get_clock()),
+            not_before_ms: None,
+            expiry_ms: 0,
+            senders: None,
+        };
+        transaction.write_document(&progress.build_document_name(id), &progress)?;
+        Self::new(id, submission, progress).map(Some)
     }
 
     fn new(id: u64, mut submission: Submission, progress: Progress) -> Result<Self> {

@@ -7,7 +7,9 @@ use homestate_core::{
         self, ActionId, ActionRecord, Cause, Decision, EffectResult, Executor, Fingerprint, Outcome, Permit, Reason,
         Transition,
     },
-    escrow, restore,
+    escrow,
+    membership::sync_time::answer_sync_request,
+    restore,
     view::ItemView,
 };
 
@@ -43,13 +45,15 @@ pub(super) fn advance_entries(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>)
     Ok(())
 }
 
-/// Also releases recalled shares and marks contested actions, which only sync can cause.
+/// Also releases recalled shares, answers another store's repair and marks contested actions, which only sync can cause.
 pub(super) fn advance_actions(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>) -> Result<()> {
     advance_entries(step, entries)?;
     if !step.holder.is_restored && escrow::release_shares(step.transaction, step.process.holder)? {
         step.holder.record_guarded_change(step.transaction)?;
         step.output.needs_session = true;
     }
+    step.output.needs_session |= answer_sync_request(step.transaction, step.principal.device)?;
+    step.transaction.end_local_transaction()?;
     for request_id in step.watches.take_contested(step.transaction, step.now)? {
         let id = ActionId::new(&request_id, step.principal.device);
         let record = match find_entry(entries, &request_id) {

@@ -230,10 +230,12 @@ impl Replica for StoreTransaction<'_> {
             required.extend(end.required_writes.iter());
             (this.state.head, this.state.compaction_horizon, this.state.staged) = (end.head, end.head.position, None);
             this.state.is_reuploading = false;
+            let dropped_writes = this.read_dropped_writes(&end.actors)?;
             this.record_positioned_actors(&end.actors)?;
             this.rebuild_overlay(Some(live_positions))?;
             end.writes.iter().try_for_each(|batch| this.apply_unpositioned(batch))?;
-            this.add_required_writes(&required)
+            this.add_required_writes(&required)?;
+            this.add_copies(&dropped_writes)
         })?)
     }
 

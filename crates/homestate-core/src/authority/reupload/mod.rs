@@ -15,6 +15,7 @@ mod duplicates;
 mod recheck;
 mod removed_reports;
 mod repair;
+mod skipped;
 pub(super) mod upload;
 
 use serde::{Deserialize, Serialize};
@@ -141,6 +142,12 @@ impl Evaluator<'_> {
             self.upload_bytes += batch.get_encoded_bytes();
             // The batch may hold a later policy.
             self.household.marker_rules.policy.take();
+            if let Some(copies) = skipped::build_copies(&mut self.overlay, device, &batch)? {
+                let rules = accepted.build_rules(&mut self.overlay, purge_horizon)?;
+                if !self.append_uploaded_writes(&reupload.principal, &rules, copies)? {
+                    break;
+                }
+            }
             if let Some(prefix) = accepted.find_prefix(&batch)? {
                 let rules = accepted.build_rules(&mut self.overlay, purge_horizon)?;
                 if !self.append_uploaded_writes(&reupload.principal, &rules, prefix)? {

@@ -106,7 +106,7 @@ impl Upload {
                 includes_duplicates |= entry.sequence > overlay.get_highest_sequence(entry.actor)?;
             }
         }
-        Ok(Self {
+        let mut upload = Self {
             device,
             actors,
             manifest_hash,
@@ -114,7 +114,14 @@ impl Upload {
             progress_versions,
             has_stored_batch: false,
             includes_duplicates,
-        })
+        };
+        upload.request_skipped_writes(overlay).map(|()| upload)
+    }
+
+    /// Sets [`Self::includes_duplicates`] if the device has a live write that the log only counts as seen.
+    pub fn request_skipped_writes(&mut self, view: &mut dyn ItemView) -> Result<()> {
+        self.includes_duplicates |= !super::skipped::list_live_writes(view, &self.actors)?.is_empty();
+        Ok(())
     }
 
     pub fn get_last_versions(&self) -> &VersionVector {

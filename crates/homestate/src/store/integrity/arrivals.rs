@@ -8,7 +8,10 @@ use std::{
     ops::RangeInclusive,
 };
 
-use homestate_core::{ActorId, DeviceId, Position, Version, batch::WriteHeader, knowledge::VersionVector, membership};
+use homestate_core::{
+    ActorId, DeviceId, Position, Version, batch::WriteHeader, knowledge::VersionVector, membership,
+    restore::may_be_copy_version,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Result, StoreTransaction};
@@ -16,7 +19,7 @@ use crate::{Result, StoreTransaction};
 pub(super) const DOCUMENT_NAME: &str = "repair/arrivals";
 /// The other devices' actors that have a pending write. It names the author of a write whose row is destroyed.
 pub(super) const RELAYED_ACTORS_DOCUMENT: &str = "repair/relayed-actors";
-/// The pending writes that each peer has acknowledged.
+/// The pending writes that each peer has acknowledged, or that were sent to it.
 pub(super) const PEER_COPIES_DOCUMENT: &str = "repair/peer-copies";
 
 pub(super) type PeerCopies = BTreeMap<DeviceId, VersionVector>;
@@ -77,7 +80,12 @@ impl StoreTransaction<'_> {
         }
     }
 
-    /// Records that `peer` durably has the writes that `seen` covers.
+    /// Call it before a message to `peer` leaves, because its acknowledgement may never arrive.
+    pub(crate) fn record_peer_transfer(&mut self, peer: DeviceId) -> Result<()> {
+        self.record_peer_copies(peer, &self.state.unpositioned.clone())
+    }
+
+    /// Records that `peer` may have the writes that `seen` covers.
     pub(crate) fn record_peer_copies(&mut self, peer: DeviceId, seen: &VersionVector) -> Result<()> {
         let is_pending = |version: Version| self.state.unpositioned.get_sequence(version.actor) > 0;
         if !seen.iter().any(is_pending) {
@@ -115,7 +123,9 @@ impl StoreTransaction<'_> {
             // The gate writes for an action's submitter also while that is offline.
             let cloud_actor = entry.actor.get_cloud_actor(entry.device);
             let is_by_gate = self.state.actors.read_sequence(self.connection, cloud_actor)? > 0;
-            if !is_by_gate && !arrivals.known.contains(Version { actor: entry.actor, sequence: entry.sequence }) {
+            let last = Version { actor: entry.actor, sequence: entry.sequence };
+            // Any store uploads the copy of a skipped write.
+            if !is_by_gate && !may_be_copy_version(last) && !arrivals.known.contains(last) {
                 devices.insert(entry.device);
             }
         }

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use homestate_core::{DeviceId, Position, damage::Losses, membership::sync_time, view::ItemView};
+use homestate_core::{
+    DeviceId, Position, damage::Losses, membership::sync_time, restore::get_copy_version, view::ItemView,
+};
 use rusqlite::Connection;
 
 use super::{
@@ -41,6 +43,9 @@ impl StoreTransaction<'_> {
     /// Call it when a session is synchronized. A peer, unlike the cloud, may lack a part of the log.
     pub(super) fn advance_repair(&mut self, is_cloud_session: bool) -> Result<RepairProgress> {
         let Some(mut salvage) = self.read_document::<Salvage>(salvage::DOCUMENT_NAME)? else {
+            // A store's actions answer too, but only while its guard is available.
+            let device = self.store.get_principal().device;
+            sync_time::answer_sync_request(self, device)?;
             return Ok(RepairProgress::Idle);
         };
         let mut arrivals: Arrivals = self.read_document(arrivals::DOCUMENT_NAME)?.unwrap_or_default();
@@ -56,7 +61,10 @@ impl StoreTransaction<'_> {
             self.discard_download()?;
             return self.write_document(former_log::DOCUMENT_NAME, &log).map(|()| RepairProgress::Reuploading);
         }
-        let fork = self.find_fork(&log, &salvage)?;
+        let skipped = self.list_salvaged_skipped_writes()?;
+        // Each had a position, also if this store never received that.
+        log.positioned.extend(skipped.iter().copied());
+        let fork = self.find_fork(&log, &salvage, &skipped)?;
         let has_former_log = fork.is_none()
             && salvage.head.is_some()
             && self.read_sequences(salvage.confirmed.iter())?.contains_all(&salvage.confirmed);
@@ -65,7 +73,7 @@ impl StoreTransaction<'_> {
         }
         arrivals.shared_position = fork.or(salvage.head).unwrap_or(0);
         if let Some(fork) = fork {
-            let mut lost = self.read_lost_log(&log, &salvage, fork)?;
+            let mut lost = self.read_lost_log(&log, &salvage, &skipped, fork)?;
             let awaited = &self.list_possible_holders(&log, &lost)? - &self.list_drained_devices(&arrivals)?;
             if !awaited.is_empty() && (lost.needs_reupload() || !self.plan_replay(&salvage, &arrivals)?.is_empty()) {
                 return self.await_devices(&awaited, arrivals);
@@ -90,7 +98,8 @@ impl StoreTransaction<'_> {
             salvage.keys.append(&mut lost.damaged_writes);
         }
         for (version, key) in log.lost_writes.clone() {
-            if self.get_item(&key)?.get_version_ids().contains(&version) {
+            let has_copy = self.get_highest_sequence(get_copy_version(version).actor)? > 0;
+            if has_copy || self.get_item(&key)?.get_version_ids().contains(&version) {
                 log.lost_writes.remove(&version);
             }
         }
@@ -122,6 +131,7 @@ impl StoreTransaction<'_> {
             self.delete_document(salvage::DOCUMENT_NAME)?;
             self.delete_document(arrivals::DOCUMENT_NAME)?;
         } else {
+            self.request_syncs(&replay.holders)?;
             let mut pending = salvage.pending;
             let device = self.store.get_principal().device;
             pending.retain(|version| arrivals.devices.get(&version.actor).is_some_and(|author| *author != device));
@@ -136,7 +146,13 @@ impl StoreTransaction<'_> {
             self.write_sync_time()?;
             self.write_document(arrivals::DOCUMENT_NAME, &arrivals)?;
         }
+        self.request_syncs(devices)?;
         self.update_document(AWAITED_DOCUMENT, devices).map(|()| RepairProgress::Waiting)
+    }
+
+    /// Makes each of `devices` upload a write at its next sync, which ends the wait for it.
+    fn request_syncs(&mut self, devices: &BTreeSet<DeviceId>) -> Result<()> {
+        Ok(devices.iter().try_for_each(|device| sync_time::request_sync(self, *device))?)
     }
 
     /// Saves a new write, which ends the wait of another damaged store for what this one cannot deliver.
@@ -184,6 +200,13 @@ impl StoreTransaction<'_> {
     /// Returns what the last repair could not bring back.
     pub(crate) fn read_losses(&self) -> Result<Losses> {
         Ok(self.read_document(LOSSES_DOCUMENT)?.unwrap_or_default())
+    }
+
+    /// Adds a local record to what the last repair could not bring back.
+    pub(crate) fn add_lost_record(&self, name: String) -> Result<()> {
+        let mut losses = self.read_losses()?;
+        losses.records.push(name);
+        self.write_document(LOSSES_DOCUMENT, &losses)
     }
 
     /// Returns `true` once after each repair that salvaged the store.

@@ -18,7 +18,8 @@ use homestate_core::{
     batch::{Operation, WriteHeader},
     knowledge::VersionVector,
     log::{ActorEntry, LogSource, Replica},
-    membership, restore,
+    membership,
+    restore::{self, SkippedWrites, get_copy_version},
     system::is_system_key,
     view::ItemView,
     wire::encode_positions,
@@ -49,11 +50,15 @@ const REWOUND_POSITION: Position = Position::MAX / 2;
 pub(super) struct LostLog {
     /// The intact live writes that the store lacks, in the order of the former log.
     intact_writes: BTreeSet<(Position, Version)>,
+    /// Those of `intact_writes` that the restored log has skipped.
+    copied_writes: BTreeSet<Version>,
+    /// The writes that may be live, and that the reupload skips.
+    skipped_writes: SkippedWrites,
     /// The live writes that are known to be damaged, with their keys.
     pub damaged_writes: BTreeMap<Version, String>,
     /// There may be others.
     pub has_unknown_damage: bool,
-    /// The intact live puts that the cloud refuses as duplicates, because another damaged store has passed them.
+    /// The intact live puts that the cloud refuses as duplicates, and that it does not list as skipped.
     pub passed_writes: BTreeMap<Version, String>,
     /// An item may keep a version that the former log had superseded.
     pub has_uncertain_item: bool,
@@ -84,8 +89,13 @@ struct Liveness<'a> {
 }
 
 impl<'a> Liveness<'a> {
-    /// `held` covers the store's writes.
-    fn load(connection: &Connection, log: &'a FormerLog, head: Position, held: &VersionVector) -> Result<Self> {
+    /// `is_missing` selects the writes that the store lacks.
+    fn load(
+        connection: &Connection,
+        log: &'a FormerLog,
+        head: Position,
+        is_missing: impl Fn(Version) -> bool,
+    ) -> Result<Self> {
         let (positions, missing_writes, pending_versions, superseded_versions, shadowed_versions) = Default::default();
         let (rows, damaged_keys) = (log.read_index(connection, head)?, log.lost_writes.values().cloned().collect());
         let mut liveness = Self {
@@ -101,7 +111,7 @@ impl<'a> Liveness<'a> {
         visit_positioned_writes(connection, log, |position, header, _| {
             liveness.superseded_versions.extend(header.supersedes.iter().map(|version| (*version, header.operation)));
             let is_first_copy = liveness.positions.insert(header.version, position).is_none();
-            if is_first_copy && !held.contains(header.version) && header.operation != Operation::Retire {
+            if is_first_copy && is_missing(header.version) && header.operation != Operation::Retire {
                 liveness.missing_writes.push((position, header.version, header.key.to_owned()));
             }
             Ok(())
@@ -225,6 +235,11 @@ impl LostLog {
             };
             let uncertain =
                 RoaringTreemap::from_iter((held.get_sequence(last.actor) + 1..=last.sequence).filter(is_uncertain));
+            for version in uncertain.iter().map(|sequence| Version { sequence, ..last }) {
+                if self.has_unknown_damage || self.damaged_writes.contains_key(&version) {
+                    self.skipped_writes.insert(version);
+                }
+            }
             if !uncertain.is_empty() {
                 self.uncertain_sequences.insert(last.actor, encode_positions(&uncertain));
             }
@@ -233,8 +248,13 @@ impl LostLog {
 }
 
 impl StoreTransaction<'_> {
-    /// Returns the end of what the store's log shares with `log`, unless it has all of that.
-    pub(super) fn find_fork(&mut self, log: &FormerLog, salvage: &Salvage) -> Result<Option<Position>> {
+    /// Returns the end of what the store's log shares with `log`, unless it has all of that and nothing is `skipped`.
+    pub(super) fn find_fork(
+        &mut self,
+        log: &FormerLog,
+        salvage: &Salvage,
+        skipped: &BTreeSet<Version>,
+    ) -> Result<Option<Position>> {
         let former_head = salvage.head.unwrap_or(0);
         let fork = log.epochs.find_fork(&self.get_epochs()?, former_head.min(self.state.head.position));
         let has_cursor = match (log.cursor, restore::get_restore_id(self)?.cmp(&log.restore_id)) {
@@ -244,7 +264,8 @@ impl StoreTransaction<'_> {
             // The last epochs may be lost with the state, so they show no fork without a restore.
             (None, _) => salvage.head <= Some(self.state.head.position),
         };
-        let has_writes = self.read_sequences(log.positioned.iter())?.contains_all(&log.positioned);
+        let has_writes =
+            skipped.is_empty() && self.read_sequences(log.positioned.iter())?.contains_all(&log.positioned);
         // Every log starts with the household's creation.
         Ok((log.was_reuploading || !has_cursor || !has_writes).then_some(fork.max(1)))
     }
@@ -256,9 +277,17 @@ impl StoreTransaction<'_> {
             .collect()
     }
 
-    pub(super) fn read_lost_log(&mut self, log: &FormerLog, salvage: &Salvage, fork: Position) -> Result<LostLog> {
+    /// `skipped` are the salvaged writes that the store counts as seen and lacks.
+    pub(super) fn read_lost_log(
+        &mut self,
+        log: &FormerLog,
+        salvage: &Salvage,
+        skipped: &BTreeSet<Version>,
+        fork: Position,
+    ) -> Result<LostLog> {
         let held = self.read_sequences(log.positioned.iter().chain(salvage.pending.iter()))?;
-        let mut liveness = Liveness::load(self.connection, log, salvage.head.unwrap_or(Position::MAX), &held)?;
+        let is_missing = |version| !held.contains(version) || skipped.contains(&version);
+        let mut liveness = Liveness::load(self.connection, log, salvage.head.unwrap_or(Position::MAX), is_missing)?;
         let mut lost = LostLog {
             damaged_writes: liveness.list_damaged_writes(&held),
             has_unknown_damage: !log.has_all_blocks && !log.has_all_records,
@@ -271,6 +300,7 @@ impl StoreTransaction<'_> {
         for (position, version, key) in &liveness.missing_writes {
             if !liveness.is_superseded(key, *version, None) {
                 lost.intact_writes.insert((*position, *version));
+                lost.copied_writes.extend(skipped.get(version));
                 uploaded_keys.insert(key.as_str());
             }
         }
@@ -293,6 +323,7 @@ impl StoreTransaction<'_> {
         }
         let sequences = lost.find_sequences(&liveness);
         lost.set_sequences(&liveness, &sequences, &self.read_sequences(sequences.iter())?);
+        lost.sequences.extend(lost.copied_writes.iter().copied().map(get_copy_version));
         Ok(lost)
     }
 
@@ -343,7 +374,11 @@ impl StoreTransaction<'_> {
         }
         visit_positioned_writes(self.connection, log, |_, header, value| {
             let Some((id, precedes_gap)) = placements.remove(&header.version) else { return Ok(()) };
-            let header = WriteHeader { ends_transaction: header.ends_transaction || precedes_gap, ..header.clone() };
+            let mut header =
+                WriteHeader { ends_transaction: header.ends_transaction || precedes_gap, ..header.clone() };
+            if lost.copied_writes.contains(&header.version) {
+                header.version = get_copy_version(header.version);
+            }
             self.insert_pending_write(Some(id), &header, value).map(drop)
         })?;
         let position = self.state.head.position;
@@ -352,6 +387,7 @@ impl StoreTransaction<'_> {
             device: log.devices.get(&actor).copied().unwrap_or(DeviceId::CLOUD),
             sequence,
             position,
-        }))
+        }))?;
+        Ok(lost.skipped_writes.save(self)?)
     }
 }

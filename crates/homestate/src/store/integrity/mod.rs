@@ -23,6 +23,7 @@ mod recovery;
 mod repair;
 mod replay;
 mod salvage;
+mod skipped_writes;
 pub(super) mod spare;
 pub(super) mod vfs;
 mod wal;

@@ -1,17 +1,19 @@
 //! Verifies an open store, and takes a damaged one through its repair.
 
-use std::{os::unix::fs::FileExt, sync::atomic::Ordering::SeqCst};
+use std::{collections::BTreeSet, os::unix::fs::FileExt, sync::atomic::Ordering::SeqCst};
 
 use homestate_core::{
-    Knowledge,
+    Knowledge, Version,
     damage::{Losses, Repair, Verification},
 };
 use rusqlite::Connection;
 
 use super::{
     completion::{self, LOSSES_DOCUMENT, RepairProgress},
+    former_log,
     image::{Image, PageSource, get_page_offset},
     page::{self, Condition},
+    replay,
     salvage::{self, Scope},
 };
 use crate::{
@@ -121,6 +123,22 @@ impl Store {
         database::configure_connection(&target, BULK_CACHE_KIB)?;
         salvage::salvage_copy(&mut self.copy_database(options)?, damage, &target)?;
         Self::from_connection(target, None, options)
+    }
+
+    /// Lists the writes that a rebuild has found intact, until its repair ends. For simulations.
+    pub fn list_salvaged_versions(&self) -> Result<BTreeSet<Version>> {
+        self.read(|transaction| {
+            let mut versions = BTreeSet::new();
+            former_log::visit_writes(transaction.connection, |_, header, _| {
+                versions.insert(header.version);
+                Ok(())
+            })?;
+            replay::scan_transactions(transaction.connection, |rows, is_intact| {
+                versions.extend(rows.iter().filter(|_| is_intact).map(|row| row.version));
+                Ok(())
+            })?;
+            Ok(versions)
+        })
     }
 
     /// Repairs the files if damage was found. A session calls it first, so a store that cannot reach

@@ -42,6 +42,8 @@ pub(super) struct Replay {
     dispositions: BTreeMap<i64, Disposition>,
     /// The devices for which a write of this device waits.
     pub awaited_devices: BTreeSet<DeviceId>,
+    /// The devices for which any write waits.
+    pub holders: BTreeSet<DeviceId>,
     /// The pending writes that are neither put back nor held.
     pub losses: Losses,
     /// The end of what the store's log shares with the former log, if a restore has lost a part of that.
@@ -112,7 +114,7 @@ impl Replay {
             Ok(())
         })?;
         pending.iter().for_each(|last| add_losses(&seen, &keys, Version { sequence: last.sequence + 1, ..last }));
-        Ok(Self { dispositions, awaited_devices, losses, fork: None })
+        Ok(Self { dispositions, awaited_devices, holders, losses, fork: None })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -151,7 +153,12 @@ impl StoreTransaction<'_> {
                 Some(Disposition::TakesNewVersions) => {
                     self.rewrite_salvaged_writes(rows, replay.fork, &mut new_versions)?
                 }
-                Some(Disposition::Deferred) => return Ok(()),
+                Some(Disposition::Deferred) if replay.fork.is_none() => return Ok(()),
+                Some(Disposition::Deferred) => {
+                    return rows.iter().try_for_each(|row| {
+                        row.replace_salvaged_header(connection, &decode_salvaged_header(row, replay.fork)?)
+                    });
+                }
                 None => {}
             }
             rows.iter().try_for_each(|row| row.delete_salvaged(connection))
@@ -163,21 +170,11 @@ impl StoreTransaction<'_> {
         Ok(version.sequence <= self.get_highest_sequence(version.actor)?)
     }
 
-    /// A `read_position` after `fork` belongs to the lost log. A put gets `fork` in its place if the restored log has
-    /// purged a delete since, so that the authority flags it as it would in a reupload.
-    fn decode_salvaged_header<'r>(&self, row: &'r PendingRow<'_>, fork: Option<Position>) -> Result<WriteHeader<'r>> {
-        let mut header = row.decode_header()?;
-        if let Some(fork) = fork.filter(|fork| header.operation == Operation::Put && *fork < self.state.purge_horizon) {
-            header.read_position = header.read_position.min(fork);
-        }
-        Ok(header)
-    }
-
     fn add_salvaged_writes(&mut self, rows: &[PendingRow<'_>], fork: Option<Position>) -> Result<()> {
         let mut last_id = None;
         for row in rows {
             if !self.has_write(row.version)? {
-                last_id = Some(self.add_pending_write(&self.decode_salvaged_header(row, fork)?, &row.value)?);
+                last_id = Some(self.add_pending_write(&decode_salvaged_header(row, fork)?, &row.value)?);
             }
         }
         last_id.map_or(Ok(()), |id| pending::end_transaction(self.connection, id))
@@ -191,7 +188,7 @@ impl StoreTransaction<'_> {
         new_versions: &mut BTreeMap<Version, Version>,
     ) -> Result<()> {
         for row in rows {
-            let header = self.decode_salvaged_header(row, fork)?;
+            let header = decode_salvaged_header(row, fork)?;
             if header.operation == Operation::Retire || self.has_write(row.version)? {
                 continue;
             }
@@ -205,6 +202,16 @@ impl StoreTransaction<'_> {
         }
         self.end_local_transaction()
     }
+}
+
+/// A `read_position` after `fork` belongs to the lost log. A put gets `fork` in its place, so that the authority flags it
+/// if it has purged a later delete by the time of the upload.
+fn decode_salvaged_header<'r>(row: &'r PendingRow<'_>, fork: Option<Position>) -> Result<WriteHeader<'r>> {
+    let mut header = row.decode_header()?;
+    if let Some(fork) = fork.filter(|_| header.operation == Operation::Put) {
+        header.read_position = header.read_position.min(fork);
+    }
+    Ok(header)
 }
 
 /// Calls `visit` in arrival order with the salvaged rows of each transaction, and whether those are all its rows.

@@ -34,10 +34,7 @@ pub(super) fn insert_write(
     header: &WriteHeader<'_>,
     value: &[u8],
 ) -> Result<i64> {
-    let &WriteHeader { version, device, operation, key, read_position, timestamp_ms, ends_transaction, .. } = header;
-    let supersedes = header.supersedes.clone();
-    let stored =
-        postcard::to_stdvec(&StoredHeader { key, device, operation, supersedes, read_position, timestamp_ms })?;
+    let (&WriteHeader { version, ends_transaction, .. }, stored) = (header, encode_header(header)?);
     let mut statement =
         connection.prepare_cached("SELECT id, ends_transaction FROM pending WHERE id < ? ORDER BY id DESC LIMIT 1")?;
     let previous: Option<(i64, bool)> =
@@ -48,6 +45,12 @@ pub(super) fn insert_write(
     PendingRow { id, version, starts_transaction, ends_transaction, header, value }
         .insert(connection, "INSERT INTO pending VALUES (?, ?, ?, ?, ?, ?, ?, ?)")?;
     Ok(id)
+}
+
+fn encode_header(header: &WriteHeader<'_>) -> Result<Vec<u8>> {
+    let &WriteHeader { device, operation, key, read_position, timestamp_ms, .. } = header;
+    let supersedes = header.supersedes.clone();
+    Ok(postcard::to_stdvec(&StoredHeader { key, device, operation, supersedes, read_position, timestamp_ms })?)
 }
 
 pub(super) fn end_transaction(connection: &Connection, id: i64) -> Result<()> {

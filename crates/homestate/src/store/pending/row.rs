@@ -25,6 +25,13 @@ pub(in crate::store) struct PendingRow<'a> {
 }
 
 impl<'a> PendingRow<'a> {
+    /// Returns a row that starts a transaction, and has no id.
+    pub fn from_write(header: &WriteHeader<'_>, value: &[u8]) -> Result<Self> {
+        let &WriteHeader { version, ends_transaction, .. } = header;
+        let (header, value) = (super::encode_header(header)?.into(), value.to_vec().into());
+        Ok(Self { id: 0, version, starts_transaction: true, ends_transaction, header, value })
+    }
+
     /// Ending the transaction inverts the checksum, which SQL can do without reading the value.
     fn compute_checksum(&self) -> i64 {
         let Version { actor, sequence } = self.version;
@@ -44,6 +51,11 @@ impl<'a> PendingRow<'a> {
 
     pub fn insert_salvaged(&self, connection: &Connection) -> Result<()> {
         self.insert(connection, "INSERT OR REPLACE INTO salvaged VALUES (?, ?, ?, ?, ?, ?, ?, ?)")
+    }
+
+    pub fn replace_salvaged_header(&self, connection: &Connection, header: &WriteHeader<'_>) -> Result<()> {
+        let (header, value) = (super::encode_header(header)?.into(), Cow::Borrowed(&*self.value));
+        PendingRow { header, value, ..*self }.insert_salvaged(connection)
     }
 
     pub fn delete_salvaged(&self, connection: &Connection) -> Result<()> {

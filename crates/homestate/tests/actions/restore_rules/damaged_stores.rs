@@ -130,3 +130,211 @@ fn write_of_the_gate_does_not_end_a_repairs_wait_for_its_submitter() {
     world.sync(LAPTOP);
     assert_eq!(["booking", "reference"].map(|key| world.log.get_item(key).unwrap().is_absent()), [false, true]);
 }
+
+/// Repairs the phone from the laptop, so that no cloud confirms it.
+fn repair_phone_from_peer(world: &mut ArchivedWorld) {
+    world.damage_device(PHONE, |_| {});
+    world.sync_peers(PHONE, LAPTOP);
+    assert_committed(&world.get_status(PHONE, "first"));
+}
+
+#[test]
+fn two_repairs_without_a_loss_need_no_override() {
+    let mut world = ArchivedWorld::create();
+    pay(&mut world, PHONE);
+    world.sync_all();
+    repair_phone_from_peer(&mut world);
+    repair_phone_from_peer(&mut world);
+    world.restore();
+    world.sync_all();
+    assert!(world.list_awaited().is_empty());
+}
+
+#[test]
+fn rollback_to_a_backup_from_after_a_repair_needs_an_override() {
+    for repairs_again in [false, true] {
+        let mut world = ArchivedWorld::create();
+        pay(&mut world, PHONE);
+        world.sync_all();
+        repair_phone_from_peer(&mut world);
+        let backup = world.take_backup(PHONE);
+        assert_committed(&world.submit_and_sync(PHONE, Action::new("second", "book")));
+        world.reopen_device(PHONE, Some(&backup));
+        if repairs_again {
+            repair_phone_from_peer(&mut world);
+        }
+        world.restore();
+        world.sync_all();
+        assert_eq!(world.list_awaited(), [PHONE]);
+    }
+}
+
+#[test]
+fn commit_that_a_restore_and_damage_have_lost_does_not_commit_again_after_an_override() {
+    for executor in [Executor::Device, Executor::None] {
+        let (mut world, action) = (ArchivedWorld::create(), Action { executor, ..Action::new("trip", "book") });
+        assert_committed(&world.submit_and_sync(PHONE, action.clone()));
+        let effect_count = world.effects.len();
+        world.restore();
+        world.sync(LAPTOP);
+        // It destroys the records of the log, and no local record.
+        world.damage_device(PHONE, |bytes| bytes.chunks_mut(4096).for_each(destroy_record_page));
+        repair_store(&mut world, PHONE);
+        assert_eq!(world.list_awaited(), [PHONE]);
+        world.start_call(OVERRIDE);
+        world.advance_archive();
+        let status = world.submit_and_sync(PHONE, action);
+        assert_committed(&status);
+        assert_eq!((status.outcome, world.effects.len()), (Some(Outcome::Unknown), effect_count));
+        assert_eq!(contract::get_record(&mut world.log, &ActionId::new("trip", get_device_id(PHONE))).unwrap(), None);
+    }
+}
+
+/// Changes a byte of `page` that belongs to no row, so that only the rows with their own checksums are salvaged.
+fn destroy_record_page(page: &mut [u8]) {
+    page[2] ^= 0xff;
+}
+
+/// The phone has only the gate's reply to a commit with a write when the cloud is restored.
+fn lose_replied_commit(is_record_uploaded: bool) -> ArchivedWorld {
+    let mut world = ArchivedWorld::create();
+    let writes = vec![homestate::action::ActionWrite { key: "booking".into(), value: Some("booked".into()) }];
+    world.submit(PHONE, Action { writes, ..build_payment("trip") });
+    world.open_link(PHONE);
+    world.step_device(PHONE, Vec::new());
+    let mut messages = world.take_cloud_messages(PHONE);
+    messages.retain(|message| matches!(message, Message::Welcome(_) | Message::Response { .. }));
+    world.step_device(PHONE, messages);
+    if is_record_uploaded {
+        // The outcome is a write of the record.
+        world.run_effects(PHONE);
+    }
+    assert_committed(&world.get_status(PHONE, "trip"));
+    world.restore();
+    damage_text(&mut world, PHONE, "action/decided/");
+    repair_store(&mut world, PHONE);
+    world.sync_all();
+    world.start_call(OVERRIDE);
+    world.advance_archive();
+    world
+}
+
+#[test]
+fn writes_of_a_lost_commit_return_if_only_its_progress_is_destroyed() {
+    let mut world = lose_replied_commit(true);
+    assert_eq!(world.log.get_item("booking").unwrap().versions.len(), 1);
+}
+
+#[test]
+fn report_names_the_keys_of_an_action_whose_decision_is_destroyed() {
+    let losses = lose_replied_commit(false).get_store(PHONE).get_losses().unwrap();
+    assert!(losses.records.contains(&r#"action "trip" with writes of ["booking"]"#.to_owned()), "{losses}");
+}
+
+const OVERWRITTEN_KEYS: [&str; 4] = ["first", "second", "third", "last"];
+
+/// Each record fills most of a page, because these values do not compress.
+fn build_value(key: &str) -> Vec<u8> {
+    let mut value = vec![0; 3000];
+    StdRng::seed_from_u64(key.bytes().map(u64::from).sum()).fill(&mut value[..]);
+    value
+}
+
+/// The restore loses the phone's overwrites, which the laptop has received and the watch has not.
+fn lose_overwrites() -> ArchivedWorld {
+    let mut world = ArchivedWorld::new(World::create());
+    OVERWRITTEN_KEYS.iter().for_each(|key| _ = world.get_store(PHONE).put(key, "old").unwrap());
+    [PHONE, LAPTOP, WATCH].into_iter().for_each(|index| world.sync(index));
+    world.advance_archive();
+    for key in OVERWRITTEN_KEYS {
+        world.get_store(PHONE).put(key, build_value(key)).unwrap();
+        [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+    }
+    world.restore();
+    world
+}
+
+fn damage_overwrite(world: &mut ArchivedWorld, index: usize, key: &str) {
+    let value = build_value(key);
+    world.damage_device(index, |bytes| {
+        let offsets = Vec::from_iter((0..bytes.len()).filter(|offset| bytes[*offset..].starts_with(&value[..32])));
+        offsets.into_iter().for_each(|offset| bytes[offset] ^= 0xff);
+    });
+}
+
+/// Runs sessions of each store in turn, and asserts after each that no item is absent from the log.
+fn run_sessions(world: &mut ArchivedWorld, indexes: &[usize]) {
+    for &index in indexes {
+        assert!(matches!(try_sync(world, index), Ok(()) | Err(Error::Damaged(_))));
+        world.advance_archive();
+        OVERWRITTEN_KEYS.iter().for_each(|key| assert!(!world.log.get_item(key).unwrap().is_absent(), "{key}"));
+    }
+}
+
+fn assert_overwrites_everywhere(world: &mut ArchivedWorld) {
+    world.sync_all();
+    for (index, key) in [LAPTOP, PHONE, WATCH].into_iter().flat_map(|index| OVERWRITTEN_KEYS.map(|key| (index, key))) {
+        let item = world.get_store(index).get(key).unwrap().item;
+        assert!(item.versions.len() == 1 && item.iter_values().eq([&build_value(key)]), "{key} on store {index}");
+    }
+}
+
+#[test]
+fn write_that_one_damaged_store_skips_returns_from_the_other() {
+    // The second store plans its reupload after the first one's, or before it.
+    for order in [[PHONE, PHONE, LAPTOP], [PHONE, LAPTOP, PHONE], [LAPTOP, LAPTOP, PHONE], [LAPTOP, PHONE, LAPTOP]] {
+        let mut world = lose_overwrites();
+        damage_overwrite(&mut world, PHONE, "second");
+        damage_overwrite(&mut world, LAPTOP, "third");
+        run_sessions(&mut world, &[PHONE, LAPTOP, WATCH]);
+        run_sessions(&mut world, &order);
+        run_sessions(&mut world, &[LAPTOP, PHONE].repeat(4));
+        assert_overwrites_everywhere(&mut world);
+    }
+}
+
+#[test]
+fn write_that_a_damaged_store_skips_returns_from_an_intact_store_after_an_override() {
+    let mut world = lose_overwrites();
+    damage_overwrite(&mut world, PHONE, "second");
+    world.start_call(OVERRIDE);
+    world.advance_archive();
+    run_sessions(&mut world, &[PHONE, PHONE, PHONE, WATCH]);
+    assert_eq!(world.get_store(PHONE).get_losses().unwrap().write_count, 1);
+    run_sessions(&mut world, &[LAPTOP]);
+    assert_overwrites_everywhere(&mut world);
+}
+
+#[test]
+fn skipped_write_returns_from_a_store_that_never_received_its_position() {
+    for is_holder_damaged in [false, true] {
+        let mut world = ArchivedWorld::new(World::create());
+        OVERWRITTEN_KEYS.iter().for_each(|key| _ = world.get_store(PHONE).put(key, "old").unwrap());
+        [PHONE, LAPTOP, WATCH].into_iter().for_each(|index| world.sync(index));
+        world.advance_archive();
+        let mut backups = Vec::new();
+        for key in OVERWRITTEN_KEYS {
+            world.get_store(PHONE).put(key, build_value(key)).unwrap();
+            world.sync_peers(PHONE, LAPTOP);
+            backups.push(world.take_backup(PHONE));
+        }
+        // The laptop has them as pending writes, and the phone receives each in a record of its own.
+        for backup in &backups {
+            world.reopen_device(PHONE, Some(backup));
+            world.sync(PHONE);
+            world.sync(WATCH);
+        }
+        world.restore();
+        damage_overwrite(&mut world, WATCH, "second");
+        world.start_call(build_removal(PHONE));
+        world.start_call(OVERRIDE);
+        world.advance_archive();
+        run_sessions(&mut world, &[WATCH; 3]);
+        assert!(world.log.get_item("second").unwrap().iter_values().eq(["old"]));
+        if is_holder_damaged {
+            world.damage_device(LAPTOP, |_| {});
+        }
+        run_sessions(&mut world, &[LAPTOP; 3]);
+        assert!(world.log.get_item("second").unwrap().iter_values().any(|value| *value == build_value("second")));
+    }
+}

@@ -132,3 +132,40 @@ fn a_repair_does_not_wait_for_a_corrupt_device_id() {
         assert_eq!(network.stores[PHONE].get_losses().unwrap().write_count, 1);
     }
 }
+
+#[test]
+fn a_sync_of_the_awaited_device_ends_the_wait_although_its_application_writes_nothing() {
+    for referrer in [PHONE, LAPTOP] {
+        let mut network = Network::new(4);
+        network.sync_all();
+        let hub_backup = network.copy_store(HUB);
+        network.stores[HUB].put("document", "max=1000").unwrap();
+        network.try_sync(HUB, Some(PHONE)).unwrap();
+        network.replace_store(HUB, hub_backup);
+        // The phone saves the reference itself, or relays it.
+        let laptop_backup = network.copy_store(LAPTOP);
+        network.stores[referrer].put("reference", "document").unwrap();
+        network.try_sync(LAPTOP, Some(PHONE)).unwrap();
+        network.replace_store(LAPTOP, laptop_backup);
+        damage_text(&mut network, PHONE, "max=1000");
+        assert!(sync_and_list_keys(&mut network, [PHONE, HUB]).is_empty());
+        assert_eq!(sync_and_list_keys(&mut network, [LAPTOP, PHONE]), ["reference"]);
+        assert!(!network.stores[PHONE].is_repairing());
+    }
+}
+
+#[test]
+fn a_write_waits_for_a_damaged_one_that_a_peer_has_received_and_not_acknowledged() {
+    let mut network = Network::new(4);
+    network.sync_all();
+    network.stores[PHONE].put("document", "max=1000").unwrap();
+    let connection = network.connect(PHONE, Some(HUB));
+    while read_values(&network.stores[HUB], "document").is_empty() {
+        run_exchange(&mut network, connection);
+    }
+    network.disconnect(connection);
+    network.stores[PHONE].put("reference", "document").unwrap();
+    damage_text(&mut network, PHONE, "max=1000");
+    assert!(sync_and_list_keys(&mut network, [PHONE, PHONE]).is_empty());
+    assert_eq!(sync_and_list_keys(&mut network, [HUB, PHONE]), ["document", "reference"]);
+}

@@ -192,3 +192,30 @@ fn a_report_is_incomplete_if_a_confirmed_value_is_lost_with_its_overwrites() {
     assert_values_everywhere(&network, "limit", &[]);
     assert!(network.stores[LAPTOP].get_losses().unwrap().is_incomplete);
 }
+
+#[test]
+fn a_salvaged_put_is_flagged_for_a_delete_that_is_purged_between_the_repair_and_its_upload() {
+    let mut network = Network::new(2);
+    network.stores[LAPTOP].put("grant", "old").unwrap();
+    network.sync_all();
+    let backup = network.log.clone();
+    // The lost log is longer than the restored one becomes, because a reupload omits superseded writes.
+    (0..50).for_each(|index| _ = network.stores[LAPTOP].put("filler", index.to_string()).unwrap());
+    network.sync_cloud(LAPTOP);
+    network.stores[LAPTOP].put("grant", "edited").unwrap();
+    network.restart_cloud(Some(backup));
+    let options = network.build_options();
+    network.replace_store(LAPTOP, network.stores[LAPTOP].salvage_to_memory(&options, |_| {}).unwrap());
+    assert!(matches!(network.try_sync(LAPTOP, None), Err(Error::Damaged(_))));
+    let connection = network.connect(LAPTOP, None);
+    while network.stores[LAPTOP].is_repairing() {
+        network.run_step(connection, 1, usize::MAX).unwrap();
+        network.run_step(connection, 0, usize::MAX).unwrap();
+    }
+    network.disconnect(connection);
+    network.stores[PHONE].delete("grant").unwrap();
+    network.sync_cloud(PHONE);
+    purge_tombstones(&mut network, PHONE);
+    network.sync_all();
+    assert_values_everywhere(&network, "grant", &["deleted", "edited"]);
+}

@@ -1,0 +1,96 @@
+//! Writes whose sequences a damaged store's reupload has passed without them.
+//!
+//! Every replica drops such a write as a duplicate, so an intact copy of it returns under another version. That version
+//! and the copy's content follow from the original alone, so the copies of several stores are one write.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use roaring::RoaringTreemap;
+use sha2::{Digest, Sha256};
+
+use crate::{
+    ActorId, Result, Version,
+    batch::{Operation, WriteHeader},
+    system::{self, SystemValue},
+    view::{ItemView, Transaction},
+    wire::{decode_positions, encode_positions},
+};
+
+const SKIPPED_PREFIX: &str = "\0skipped/";
+/// The top bits of the actor of each copy. The others are a hash of the original's version.
+const COPY_ACTOR_TAG: u64 = 0xc0b1;
+const COPY_HASH_BITS: u32 = 48;
+
+/// An actor with its skipped sequences, from [`encode_positions`].
+impl SystemValue for (ActorId, Bytes) {}
+
+#[derive(Debug, Default)]
+pub struct SkippedWrites(BTreeMap<ActorId, RoaringTreemap>);
+
+impl SkippedWrites {
+    pub fn load(view: &mut dyn ItemView) -> Result<Self> {
+        let mut skipped = Self::default();
+        if view.may_have_items(SKIPPED_PREFIX)? {
+            for value in view.list_items(SKIPPED_PREFIX, None, usize::MAX)?.iter().flat_map(|item| item.iter_values()) {
+                let (actor, sequences): (ActorId, Bytes) = system::decode_value(value)?;
+                *skipped.0.entry(actor).or_default() |= decode_positions(&sequences)?;
+            }
+        }
+        Ok(skipped)
+    }
+
+    /// Adds these writes to those that `transaction` lists.
+    pub fn save(&self, transaction: &mut dyn Transaction) -> Result<()> {
+        let stored = Self::load(transaction)?;
+        for (&actor, sequences) in &self.0 {
+            let sequences = stored.0.get(&actor).map_or_else(|| sequences.clone(), |stored| stored | sequences);
+            let key = format!("{SKIPPED_PREFIX}{:016x}", actor.0);
+            system::write_value(transaction, &key, &(actor, encode_positions(&sequences)))?;
+        }
+        Ok(())
+    }
+
+    pub fn insert(&mut self, version: Version) {
+        self.0.entry(version.actor).or_default().insert(version.sequence);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn contains(&self, version: Version) -> bool {
+        self.0.get(&version.actor).is_some_and(|sequences| sequences.contains(version.sequence))
+    }
+
+    /// Keeps the skipped writes that `live_sequences` lists for their actor, as [`encode_positions`] returns them.
+    pub(crate) fn retain_live<'a>(&mut self, live_sequences: impl Iterator<Item = (ActorId, &'a [u8])>) -> Result<()> {
+        let mut skipped = std::mem::take(&mut self.0);
+        for (actor, live) in live_sequences {
+            if let Some(sequences) = skipped.remove(&actor) {
+                let sequences = sequences & decode_positions(live)?;
+                self.0.extend((!sequences.is_empty()).then_some((actor, sequences)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Reports whether the write `header` was skipped, and `view` has not seen its copy.
+    pub fn lacks_copy(&self, view: &mut dyn ItemView, header: &WriteHeader<'_>) -> Result<bool> {
+        Ok(header.operation != Operation::Retire
+            && self.contains(header.version)
+            && view.get_highest_sequence(get_copy_version(header.version).actor)? == 0)
+    }
+}
+
+/// Returns the version under which the skipped write `original` returns.
+pub fn get_copy_version(original: Version) -> Version {
+    let digest = Sha256::digest([original.actor.0, original.sequence].map(u64::to_le_bytes).as_flattened());
+    let hash = u64::from_le_bytes(std::array::from_fn(|index| digest[index])) >> (u64::BITS - COPY_HASH_BITS);
+    Version { actor: ActorId(COPY_ACTOR_TAG << COPY_HASH_BITS | hash), sequence: 1 }
+}
+
+/// It is also true for the first write of one other actor in 65,536.
+pub fn may_be_copy_version(version: Version) -> bool {
+    version.sequence == 1 && version.actor.0 >> COPY_HASH_BITS == COPY_ACTOR_TAG
+}

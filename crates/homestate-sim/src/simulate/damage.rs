@@ -73,7 +73,7 @@ impl Household {
         let losses = device.store.get_losses()?;
         self.history.log(format_args!("the repair of {:?} lost {losses}", device.get_replica()));
         let mut versions = Vec::from_iter(losses.writes.iter().map(|write| convert_version(write.version)));
-        let logged = LoggedWrites::read(cloud, self.id);
+        let logged = LoggedWrites::read(cloud, self.id)?;
         let destroyed_actions = device.damage.destroyed_actions.iter().filter(|_| !losses.is_empty());
         let action_versions = BTreeSet::from_iter(
             destroyed_actions

@@ -3,9 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use homestate::{HouseholdId, Store, Version};
+use homestate::{DeviceId, HouseholdId, Store, Version};
 use homestate_core::{
-    batch::WriteHeader, contract::Submission, log::Replica as _, restore::get_copy_version, system::is_system_key,
+    batch::{Entry, Operation},
+    contract::Submission,
+    log::Replica as _,
+    restore::get_copy_version,
+    system::is_system_key,
 };
 
 use super::{cloud::Cloud, household::Household, reference::Reference};
@@ -86,49 +90,62 @@ impl DamageRecord {
     }
 }
 
-fn iter_user_writes(logs: &Reference, household: HouseholdId) -> impl Iterator<Item = WriteHeader<'_>> {
-    let appends = logs.households.get(&household).into_iter().flat_map(|log| &log.appends);
-    let entries = appends.flat_map(|append| &append.records).flat_map(|record| record.batch.iter_entries());
-    entries.map(|entry| entry.header).filter(|header| !is_system_key(header.key))
-}
+/// The key, the author and the value of a put or a delete. A repair keeps them if it gives the write a new version.
+type Content = (String, DeviceId, Option<Vec<u8>>);
 
 /// The writes of a household's current log, and those that a restore has lost and no store has brought back.
+#[derive(Default)]
 pub struct LoggedWrites {
-    current: BTreeSet<Version>,
-    /// With their keys.
-    pub missing: BTreeMap<Version, String>,
+    current: BTreeMap<Version, Content>,
+    pub missing: BTreeMap<Version, Content>,
     superseded: BTreeSet<Version>,
 }
 
 impl LoggedWrites {
-    pub fn read(cloud: &Cloud, household: HouseholdId) -> Self {
-        let iter_current = || iter_user_writes(&cloud.cluster.reference, household);
-        let iter_replaced = || cloud.iter_replaced_logs().flat_map(|logs| iter_user_writes(logs, household));
-        let current = BTreeSet::from_iter(iter_current().map(|header| header.version));
-        let missing = iter_replaced().filter(|header| !current.contains(&header.version));
-        Self {
-            missing: missing.map(|header| (header.version, header.key.to_owned())).collect(),
-            superseded: iter_current().chain(iter_replaced()).flat_map(|header| header.supersedes).collect(),
-            current,
+    pub fn read(cloud: &Cloud, household: HouseholdId) -> Result<Self> {
+        let mut logged = Self::default();
+        logged.current = logged.read_log(&cloud.cluster.reference, household)?;
+        for logs in cloud.iter_replaced_logs() {
+            let mut writes = logged.read_log(logs, household)?;
+            logged.missing.append(&mut writes);
         }
+        logged.missing.retain(|version, _| !logged.current.contains_key(version));
+        Ok(logged)
+    }
+
+    fn read_log(&mut self, logs: &Reference, household: HouseholdId) -> Result<BTreeMap<Version, Content>> {
+        let (appends, mut writes) =
+            (logs.households.get(&household).into_iter().flat_map(|log| &log.appends), BTreeMap::new());
+        for record in appends.flat_map(|append| &append.records) {
+            record.batch.visit_writes(|Entry { header, .. }, value| {
+                if !is_system_key(header.key) {
+                    let value = (header.operation == Operation::Put).then(|| value.to_vec());
+                    writes.insert(header.version, (header.key.to_owned(), header.device, value));
+                    self.superseded.extend(header.supersedes);
+                }
+                anyhow::Ok(())
+            })?;
+        }
+        Ok(writes)
     }
 
     pub fn has_copy(&self, version: Version) -> bool {
-        self.current.contains(&get_copy_version(version))
+        self.current.contains_key(&get_copy_version(version))
     }
 }
 
 impl Household {
     /// A write that a restore has lost returns if it was live and intact in a damaged store, whatever a repair reported.
     pub(super) fn check_surviving_writes(&self, cloud: &Cloud) -> Result<()> {
-        let logged = LoggedWrites::read(cloud, self.id);
+        let logged = LoggedWrites::read(cloud, self.id)?;
         for device in &self.devices {
-            for (version, key) in &logged.missing {
+            for (version, content) in &logged.missing {
                 ensure!(
                     !device.damage.surviving_versions.contains(version)
                         || logged.superseded.contains(version)
-                        || logged.has_copy(*version),
-                    "the log lacks the write {version} of {key:?}, which was intact in the damaged store {}",
+                        || logged.current.values().any(|current| current == content),
+                    "the log lacks the write {version} of {:?}, which was intact in the damaged store {}",
+                    content.0,
                     device.history_index
                 );
             }

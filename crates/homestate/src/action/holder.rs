@@ -24,6 +24,8 @@ use crate::{BootTime, Result, Store, StoreTransaction};
 
 const DOCUMENT_NAME: &str = "holder";
 const REPLACED_DOCUMENT_NAME: &str = "replaced_holder";
+/// Has the sequence of a store that only its repair has put behind the guard, until a sync merges the guard.
+const REPAIRED_DOCUMENT_NAME: &str = "repaired_sequence";
 /// The monotonic clock is assumed to lose at most one part in this many against the authority's.
 pub(super) const MAX_DRIFT_DIVISOR: u64 = 1000;
 /// Covers the difference between the median clocks of two leaders.
@@ -101,12 +103,18 @@ impl Holder {
         let mut replaced = transaction.read_document(REPLACED_DOCUMENT_NAME)?;
         let (document, location, mut guarded) = find_holder(transaction, &candidates, saved.as_ref(), &mut replaced)?;
         candidates.record_location(transaction, &location)?;
-        if let Some(sequence) = salvaged_sequence {
-            let was_restored = guarded.sequence > sequence || replaced.is_some();
-            report::record_salvage(transaction, was_restored || !transaction.read_losses()?.is_empty())?;
-        }
         let stored = GuardState::read(transaction, document.id, document.sequence)?;
         let is_restored = guarded.is_ahead_of(&stored);
+        if let Some(sequence) = salvaged_sequence.max(transaction.read_document(REPAIRED_DOCUMENT_NAME)?) {
+            let was_restored = guarded.sequence > sequence || replaced.is_some();
+            if was_restored || salvaged_sequence.is_some() {
+                report::record_salvage(transaction, was_restored || !transaction.read_losses()?.is_empty())?;
+            }
+            match is_restored && !was_restored {
+                true => transaction.update_document(REPAIRED_DOCUMENT_NAME, &sequence)?,
+                false => transaction.delete_document(REPAIRED_DOCUMENT_NAME)?,
+            }
+        }
         let is_guard_due = !is_restored && guarded.sequence < stored.sequence;
         if is_guard_due {
             guarded = GuardState { commits: guarded.commits, ..stored };
@@ -160,6 +168,8 @@ impl Holder {
         // A restored store must stay behind its guard, so that the next open sees the restore too.
         if !self.is_restored {
             self.document.sequence = self.guarded.sequence;
+        } else if transaction.read_document::<u64>(REPAIRED_DOCUMENT_NAME)?.is_some() {
+            transaction.write_document(REPAIRED_DOCUMENT_NAME, &self.guarded.sequence)?;
         }
         self.save(transaction)
     }
@@ -195,6 +205,22 @@ impl Holder {
         self.guarded.commits.push_back(fingerprint);
     }
 
+    /// Adds a commit of the gate to the guard, in case a cloud restore and a loss of this store's data both lose it.
+    pub fn record_gate_commit(
+        &mut self,
+        transaction: &mut StoreTransaction<'_>,
+        submission: &Submission,
+    ) -> Result<()> {
+        if self.is_guard_full() {
+            return Ok(());
+        }
+        // It must not displace a commit that the cloud lacks.
+        let unconfirmed_count = usize::try_from(transaction.count_unpositioned_writes()?).unwrap_or(usize::MAX);
+        let index = self.guarded.commits.len().saturating_sub(unconfirmed_count);
+        self.guarded.commits.insert(index, Fingerprint::new(submission));
+        self.record_guarded_change(transaction)
+    }
+
     pub fn has_cancelled(&self, submission: &Submission) -> bool {
         self.guarded.commits.contains(&Fingerprint::for_cancellation(submission))
     }
@@ -204,7 +230,7 @@ impl Holder {
         Ok(self.guarded.commits.contains(&fingerprint) || contract::has_lost_fingerprint(view, device, fingerprint)?)
     }
 
-    /// Returns the local or escrow commit of an action that has no record, if a restore has lost that.
+    /// Returns the commit of an action that has no record, if a restore has lost that.
     pub fn find_lost_commit(&self, view: &mut dyn ItemView, id: &ActionId) -> Result<Option<Fingerprint>> {
         Ok(contract::get_lost_commit(view, id)?.or_else(|| Fingerprint::find(&self.guarded.commits, &id.request_id)))
     }
@@ -233,6 +259,7 @@ impl Holder {
             let device = transaction.get_store().get_principal().device;
             contract::record_lost_commits(transaction, device, &self.guarded.commits)?;
             self.document.last_commit = None;
+            transaction.delete_document(REPAIRED_DOCUMENT_NAME)?;
             if let Some(replaced) = self.replaced.take() {
                 escrow::discard_unused_counters(transaction, replaced.document.id)?;
                 transaction.delete_document(REPLACED_DOCUMENT_NAME)?;

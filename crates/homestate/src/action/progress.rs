@@ -190,6 +190,11 @@ fn refuse_unsent_entry(step: &mut Step<'_, '_>, entry: &Entry, cause: Cause) -> 
 pub(super) fn adopt_decision(step: &mut Step<'_, '_>, entry: &mut Entry, record: &ActionRecord) -> Result<()> {
     if entry.is_held() {
         entry.apply(step.transaction, Event::Decide(record.clone()))?;
+        if record.get_commit().is_some()
+            && contract::is_same_content(&record.content_hash, &entry.submission.content_hash)
+        {
+            step.holder.record_gate_commit(step.transaction, &entry.submission)?;
+        }
         step.watches.add_action(step.transaction, &entry.submission, record, step.now)?;
         step.publish_status(entry)?;
     }

@@ -162,7 +162,7 @@ impl StoreTransaction<'_> {
     }
 
     /// Causes no commit if the document is unchanged.
-    pub(super) fn update_document(&self, name: &str, document: &impl serde::Serialize) -> Result<()> {
+    pub(crate) fn update_document(&self, name: &str, document: &impl serde::Serialize) -> Result<()> {
         let bytes = postcard::to_stdvec(document)?;
         let is_stored = documents::read_bytes(self.connection, name)?.as_ref() == Some(&bytes);
         if is_stored { Ok(()) } else { self.write_document_bytes(name, &bytes) }

@@ -58,6 +58,8 @@ pub(super) struct LostLog {
     pub damaged_writes: BTreeMap<Version, String>,
     /// There may be others.
     pub has_unknown_damage: bool,
+    /// A lost unsent write may have superseded a lost one that a rewind had made pending. No index lists the latter.
+    has_unlisted_writes: bool,
     /// The intact live puts that the cloud refuses as duplicates, and that it does not list as skipped.
     pub passed_writes: BTreeMap<Version, String>,
     /// An item may keep a version that the former log had superseded.
@@ -182,6 +184,10 @@ fn visit_positioned_writes(
 }
 
 impl LostLog {
+    fn has_damage(&self) -> bool {
+        self.has_unknown_damage || self.has_unlisted_writes || !self.damaged_writes.is_empty()
+    }
+
     pub fn needs_reupload(&self) -> bool {
         !self.sequences.is_empty() || !self.superseded_versions.is_empty()
     }
@@ -227,8 +233,9 @@ impl LostLog {
     }
 
     fn set_sequences(&mut self, liveness: &Liveness<'_>, sequences: &VersionVector, held: &VersionVector) {
+        let has_damage = self.has_damage();
         self.sequences = sequences.iter().filter(|last| !held.contains(*last)).collect();
-        for last in self.sequences.iter().filter(|_| self.has_unknown_damage || !self.damaged_writes.is_empty()) {
+        for last in self.sequences.iter().filter(|_| has_damage) {
             let is_uncertain = |&sequence: &u64| {
                 let version = Version { sequence, ..last };
                 !liveness.positions.contains_key(&version) && !liveness.superseded_versions.contains_key(&version)
@@ -236,7 +243,7 @@ impl LostLog {
             let uncertain =
                 RoaringTreemap::from_iter((held.get_sequence(last.actor) + 1..=last.sequence).filter(is_uncertain));
             for version in uncertain.iter().map(|sequence| Version { sequence, ..last }) {
-                if self.has_unknown_damage || self.damaged_writes.contains_key(&version) {
+                if self.has_unknown_damage || self.has_unlisted_writes || self.damaged_writes.contains_key(&version) {
                     self.skipped_writes.insert(version);
                 }
             }
@@ -293,6 +300,7 @@ impl StoreTransaction<'_> {
             has_unknown_damage: !log.has_all_blocks && !log.has_all_records,
             ..LostLog::default()
         };
+        lost.has_unlisted_writes = log.was_reuploading && !log.has_all_records && !lost.damaged_writes.is_empty();
         liveness.damaged_keys.extend(lost.damaged_writes.values().cloned());
         lost.damaged_writes
             .retain(|version, _| !salvage.pending.contains(*version) || log.positioned.contains(*version));
@@ -329,7 +337,7 @@ impl StoreTransaction<'_> {
 
     /// Returns the devices that may have a damaged write of `lost`: its author, and those that have yet to report.
     pub(super) fn list_possible_holders(&mut self, log: &FormerLog, lost: &LostLog) -> Result<BTreeSet<DeviceId>> {
-        if lost.damaged_writes.is_empty() && !lost.has_unknown_damage {
+        if !lost.has_damage() {
             return Ok(BTreeSet::new());
         }
         let is_restore_known = log.was_reuploading || restore::get_restore_id(self)? > log.restore_id;

@@ -1,4 +1,4 @@
-//! Local and escrow commits whose only record a restore of their store has destroyed.
+//! Commits whose only record a restore of their store, or damage to it, has destroyed.
 //!
 //! The rollback guard has a [`Fingerprint`] of each commit that the cloud may lack. A restored store
 //! moves those that have no record into the log, where they are duplicate records that never expire.
@@ -38,6 +38,12 @@ impl Fingerprint {
             request_hash: hash_request_id(request_id),
             content_hash: std::array::from_fn(|index| content_hash[index]),
         }
+    }
+
+    /// Stands for a commit of the gate. Unlike a device's own, it is usually in the cloud's log.
+    pub fn for_gate_commit(submission: &Submission) -> Self {
+        let fingerprint = Self::new(submission);
+        Self { content_hash: fingerprint.content_hash.map(|byte| !byte), ..fingerprint }
     }
 
     /// Stands for the cancellation of an action that was never sent. No request id has a NUL.

@@ -18,7 +18,7 @@ pub struct GuardState {
     pub sequence: u64,
     /// Only the counters that safety depends on.
     pub counters: HolderCounters,
-    /// The last local and escrow commits, cancellations and requests, oldest first. It has every one that the
+    /// The last commits, cancellations and requests, oldest first. It has every one that the
     /// cloud may lack, because a restore can destroy its only duplicate record.
     pub commits: VecDeque<Fingerprint>,
 }

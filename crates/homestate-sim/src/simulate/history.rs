@@ -1,13 +1,15 @@
 //! The checker's history, the trace hash and the event counts of one seed.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     hash::{DefaultHasher, Hasher},
 };
 
 use anyhow::{Result, bail};
 use homestate::Item;
-use homestate_check::history::{ActionId, Event, HistoryWriter, Operation, ReadId, Replica, Selector, Version};
+use homestate_check::history::{
+    ActionId, DeviceIndex, Event, HistoryWriter, Operation, ReadId, Replica, Selector, Version,
+};
 use homestate_core::{ActorId, restore::get_copy_version};
 
 use super::{Counts, outcomes::OutcomeChecker};
@@ -19,6 +21,8 @@ pub struct History {
     time_ns: u64,
     pub trace: DefaultHasher,
     pub outcomes: OutcomeChecker,
+    /// By generation, the stores that have begun a reupload.
+    reuploading_stores: BTreeMap<u64, BTreeSet<DeviceIndex>>,
     counts: Counts,
     /// The household's number in the trace, if that is printed.
     trace_label: Option<u64>,
@@ -56,7 +60,15 @@ fn resolve_copies(events: &mut [Event]) {
 impl History {
     pub fn new(trace_label: Option<u64>) -> Self {
         let (writer, outcomes) = (HistoryWriter::create_in_memory(), OutcomeChecker::default());
-        Self { writer, outcomes, time_ns: 0, trace: DefaultHasher::new(), counts: Counts::new(), trace_label }
+        let (trace, reuploading_stores, counts) = Default::default();
+        Self { writer, outcomes, time_ns: 0, trace, reuploading_stores, counts, trace_label }
+    }
+
+    /// Returns the number of stores that have begun a reupload in `generation`.
+    pub fn record_reupload(&mut self, generation: u64, store: DeviceIndex) -> usize {
+        let stores = self.reuploading_stores.entry(generation).or_default();
+        stores.insert(store);
+        stores.len()
     }
 
     pub fn advance_to(&mut self, time_ms: u64) {

@@ -129,6 +129,10 @@ impl LoggedWrites {
         Ok(writes)
     }
 
+    fn has_other_version(&self, version: Version, content: &Content) -> bool {
+        self.current.iter().chain(&self.missing).any(|other| *other.0 != version && other.1 == content)
+    }
+
     pub fn has_copy(&self, version: Version) -> bool {
         self.current.contains_key(&get_copy_version(version))
     }
@@ -143,7 +147,7 @@ impl Household {
                 ensure!(
                     !device.damage.surviving_versions.contains(version)
                         || logged.superseded.contains(version)
-                        || logged.current.values().any(|current| current == content),
+                        || logged.has_other_version(*version, content),
                     "the log lacks the write {version} of {:?}, which was intact in the damaged store {}",
                     content.0,
                     device.history_index

@@ -217,7 +217,7 @@ impl Holder {
         // It must not displace a commit that the cloud lacks.
         let unconfirmed_count = usize::try_from(transaction.count_unpositioned_writes()?).unwrap_or(usize::MAX);
         let index = self.guarded.commits.len().saturating_sub(unconfirmed_count);
-        self.guarded.commits.insert(index, Fingerprint::new(submission));
+        self.guarded.commits.insert(index, Fingerprint::for_gate_commit(submission));
         self.record_guarded_change(transaction)
     }
 

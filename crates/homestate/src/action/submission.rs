@@ -160,10 +160,14 @@ fn evaluate_action(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) 
         });
     }
     if let Some(lost) = step.holder.find_lost_commit(step.transaction, &id)? {
-        if lost != Fingerprint::new(&submission) {
+        let is_by_gate = lost == Fingerprint::for_gate_commit(&submission);
+        if !is_by_gate && lost != Fingerprint::new(&submission) {
             return Err(id.build_content_error().into());
         }
-        return Ok(Evaluation::Known(ActionStatus::for_lost_commit(&id, &action.kind).into()));
+        // A restored store holds the action, and its next sync usually delivers the gate's record.
+        if !(is_by_gate && step.holder.is_restored) {
+            return Ok(Evaluation::Known(ActionStatus::for_lost_commit(&id, &action.kind).into()));
+        }
     }
     let decision = if step.is_removed()? {
         LocalDecision::Refuse(contract::build_removal_cause())

@@ -49,7 +49,7 @@ pub struct StoreTransaction<'a> {
     /// The uncommitted writes of each caller.
     pub(super) caller_writes: Vec<(Arc<Caller>, VersionRange)>,
     pub(super) may_change_revocations: bool,
-    /// The other devices' actors whose first pending write this transaction has added.
+    /// The actors whose first pending write this transaction has added.
     pub(super) relayed_actors: BTreeMap<ActorId, core::DeviceId>,
     /// A mutation failed halfway, so the transaction must not commit.
     failure: Option<core::Error>,

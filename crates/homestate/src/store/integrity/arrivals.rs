@@ -17,14 +17,18 @@ use serde::{Deserialize, Serialize};
 use crate::{Result, StoreTransaction};
 
 pub(super) const DOCUMENT_NAME: &str = "repair/arrivals";
-/// The other devices' actors that have a pending write. It names the author of a write whose row is destroyed.
+/// The actors that have a pending write. It names the author of a write whose row is destroyed, and shows that the
+/// write's transfers to peers were recorded.
 pub(super) const RELAYED_ACTORS_DOCUMENT: &str = "repair/relayed-actors";
 /// The pending writes that each peer has acknowledged, or that were sent to it.
 pub(super) const PEER_COPIES_DOCUMENT: &str = "repair/peer-copies";
 
+/// Stands for every device in [`Arrivals::peer_copies`].
+pub(super) const ANY_PEER: DeviceId = DeviceId::CLOUD;
+
 pub(super) type PeerCopies = BTreeMap<DeviceId, VersionVector>;
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Arrivals {
     /// Lower bounds of the row ids of lost writes. Each also bounds the later writes of its actor.
     pub row_ids: BTreeMap<Version, i64>,
@@ -75,7 +79,7 @@ impl StoreTransaction<'_> {
     /// Notes the author of a write that is about to become pending.
     pub(in crate::store) fn record_arrival(&mut self, header: &WriteHeader<'_>) {
         let actor = header.version.actor;
-        if header.device != self.store.get_principal().device && self.state.unpositioned.get_sequence(actor) == 0 {
+        if self.state.unpositioned.get_sequence(actor) == 0 {
             self.relayed_actors.insert(actor, header.device);
         }
     }
@@ -105,7 +109,18 @@ impl StoreTransaction<'_> {
         let mut actors: BTreeMap<ActorId, DeviceId> = self.read_document(RELAYED_ACTORS_DOCUMENT)?.unwrap_or_default();
         actors.append(&mut self.relayed_actors);
         actors.retain(|actor, _| self.state.unpositioned.get_sequence(*actor) > 0);
-        self.write_document(RELAYED_ACTORS_DOCUMENT, &actors)
+        self.update_document(RELAYED_ACTORS_DOCUMENT, &actors)
+    }
+
+    /// Returns `arrivals` with each enrolled device in place of [`ANY_PEER`].
+    pub(super) fn resolve_unknown_peers(&mut self, arrivals: &Arrivals) -> Result<Arrivals> {
+        let mut arrivals = arrivals.clone();
+        if let Some(versions) = arrivals.peer_copies.remove(&ANY_PEER) {
+            for record in membership::list_devices(self)? {
+                arrivals.peer_copies.entry(record.device).or_default().extend(versions.iter());
+            }
+        }
+        Ok(arrivals)
     }
 
     /// Returns the devices from which no lost write can be expected: this one, the cloud, the removed ones, and those

@@ -131,7 +131,9 @@ impl StoreTransaction<'_> {
             Ok(())
         })?;
         let (held, drained) = (self.read_sequences(versions.iter())?, self.list_drained_devices(arrivals)?);
-        Replay::plan(connection, device, salvage, arrivals, held, |author| drained.contains(&author))
+        Replay::plan(connection, device, salvage, &self.resolve_unknown_peers(arrivals)?, held, |author| {
+            drained.contains(&author)
+        })
     }
 
     /// Puts back the writes that wait for nothing, and keeps every salvaged row.

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Monitor, Witness,
-    arrivals::{self, Arrivals, PEER_COPIES_DOCUMENT, RELAYED_ACTORS_DOCUMENT},
+    arrivals::{self, ANY_PEER, Arrivals, PEER_COPIES_DOCUMENT, RELAYED_ACTORS_DOCUMENT},
     cells::{self, Row},
     former_log::{self, FormerLog},
     image::{Image, PageSource, open_existing},
@@ -205,7 +205,14 @@ impl Collector<'_> {
         arrivals.row_ids.retain(|version, _| is_lost(version));
         salvage.keys.retain(|version, _| salvage.pending.contains(*version) && is_lost(version));
         arrivals.peer_copies = documents::read_document(target, PEER_COPIES_DOCUMENT)?.unwrap_or_default();
+        let relayed: BTreeMap<_, _> = documents::read_document(target, RELAYED_ACTORS_DOCUMENT)?.unwrap_or_default();
+        // An earlier release recorded no transfer, and damage may have destroyed the record.
+        let mut untracked = salvage.pending.clone();
+        let has_peer_copies = !salvage.lost_documents.contains(PEER_COPIES_DOCUMENT);
+        untracked
+            .retain(|last| !(has_peer_copies && relayed.contains_key(&last.actor) || log.positioned.contains(last)));
         if let Some(earlier) = documents::read_document::<Arrivals>(target, arrivals::DOCUMENT_NAME)? {
+            untracked.retain(|last| !earlier.known.contains(last));
             // The entries of the index of `salvaged` look like those of `pending`.
             arrivals.row_ids.retain(|_, _| earlier_versions.is_empty());
             arrivals.devices.extend(earlier.devices);
@@ -214,7 +221,7 @@ impl Collector<'_> {
                 arrivals.peer_copies.entry(peer).or_default().extend(copies.iter());
             }
         }
-        let relayed: BTreeMap<_, _> = documents::read_document(target, RELAYED_ACTORS_DOCUMENT)?.unwrap_or_default();
+        arrivals.peer_copies.entry(ANY_PEER).or_default().extend(untracked.iter());
         let known_devices = BTreeMap::from_iter([relayed, log.devices, arrivals.devices].into_iter().flatten());
         let known_ids = BTreeSet::from_iter(known_devices.values().chain(arrivals.peer_copies.keys()));
         arrivals.unchecked_authors.extend(unchecked_devices.values().filter(|author| !known_ids.contains(author)));

@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, fs, io, io::Write, path::Path};
 
 use rusqlite::Connection;
 
+use super::read_errors::{is_read_error, read_bytes_at};
 use crate::{
     Result,
     network::Enrollment,
@@ -18,11 +19,16 @@ const TEMPORARY_FILE: &str = "store.identity.tmp";
 
 pub type Documents = BTreeMap<String, Vec<u8>>;
 
-/// Returns no documents if the file is missing or damaged.
+/// Returns no documents if the file is missing, damaged or unreadable.
 pub(super) fn read_spare(directory: &Path) -> Result<Documents> {
-    match fs::read(directory.join(SPARE_FILE)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Documents::new()),
-        bytes => Ok(super::decode_checked(&bytes?).unwrap_or_default()),
+    let file = match fs::File::open(directory.join(SPARE_FILE)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Documents::new()),
+        file => file?,
+    };
+    let mut bytes = vec![0; file.metadata()?.len() as usize];
+    match read_bytes_at(&file, &mut bytes, 0) {
+        Err(error) if is_read_error(&error) => Ok(Documents::new()),
+        result => Ok(result.map(|()| super::decode_checked(&bytes).unwrap_or_default())?),
     }
 }
 

@@ -101,8 +101,13 @@ fn rebuilt_store_refuses_a_removed_peer_and_a_replaced_cluster() {
 #[test]
 fn store_that_lost_a_commit_leaves_its_cancellation_to_the_gate() {
     let mut world = ArchivedWorld::create();
-    pay(&mut world, PHONE);
+    // The reply does not arrive, so the guard lacks the commit too.
+    world.submit(PHONE, build_payment("first"));
+    world.open_link(PHONE);
+    world.step_device(PHONE, Vec::new());
+    world.take_cloud_messages(PHONE);
     world.sync(LAPTOP);
+    assert_committed(&world.get_status(LAPTOP, "first"));
     world.restore();
     world.damage_device(PHONE, |bytes| bytes.truncate(4096));
     world.damage_device(LAPTOP, |bytes| bytes.truncate(4096));
@@ -299,9 +304,9 @@ fn write_that_a_damaged_store_skips_returns_from_an_intact_store_after_an_overri
     damage_overwrite(&mut world, PHONE, "second");
     world.start_call(OVERRIDE);
     world.advance_archive();
-    run_sessions(&mut world, &[PHONE, PHONE, PHONE, WATCH]);
+    run_sessions(&mut world, &[PHONE, WATCH].repeat(5));
     assert_eq!(world.get_store(PHONE).get_losses().unwrap().write_count, 1);
-    run_sessions(&mut world, &[LAPTOP]);
+    run_sessions(&mut world, &[LAPTOP; 2]);
     assert_overwrites_everywhere(&mut world);
 }
 
@@ -336,5 +341,34 @@ fn skipped_write_returns_from_a_store_that_never_received_its_position() {
         }
         run_sessions(&mut world, &[LAPTOP; 3]);
         assert!(world.log.get_item("second").unwrap().iter_values().any(|value| *value == build_value("second")));
+    }
+}
+
+#[test]
+fn write_waits_for_every_device_if_the_holders_of_its_damaged_dependency_are_unknown() {
+    // An earlier release wrote neither document, and damage may destroy them.
+    for (author, is_upgraded) in [(PHONE, false), (PHONE, true), (LAPTOP, false), (LAPTOP, true)] {
+        let mut world = ArchivedWorld::create();
+        world.get_store(author).put("document", build_value("document")).unwrap();
+        world.sync_peers(PHONE, LAPTOP);
+        world.get_store(LAPTOP).put("reference", build_value("reference")).unwrap();
+        let names = ["repair/relayed-actors", "repair/peer-copies"];
+        for name in names.iter().filter(|_| is_upgraded) {
+            world.get_store(LAPTOP).write(|transaction| transaction.delete_document(name)).unwrap();
+        }
+        world.damage_device(LAPTOP, |bytes| {
+            let value = build_value("document");
+            let has_text = |page: &[u8], text: &[u8]| page.windows(text.len()).any(|window| window == text);
+            bytes.chunks_mut(4096).filter(|page| has_text(page, &value[..32])).for_each(|page| page.fill(0));
+            for offset in 0..bytes.len() {
+                if names.iter().any(|name| bytes[offset..].starts_with(name.as_bytes())) {
+                    bytes[offset] = b'#';
+                }
+            }
+        });
+        world.sync(LAPTOP);
+        assert!(world.log.get_item("reference").unwrap().is_absent());
+        [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+        assert!(["document", "reference"].iter().all(|key| !world.log.get_item(key).unwrap().is_absent()));
     }
 }

@@ -14,7 +14,10 @@ use tempfile::TempDir;
 use crate::{
     DeviceId, Error, Options, Principal, Role, Store,
     action::MemoryGuard,
-    store::files::{DATABASE_FILE, WAL_FILE},
+    store::{
+        files::{DATABASE_FILE, WAL_FILE},
+        integrity::spare::SPARE_FILE,
+    },
 };
 
 struct ReadFault {
@@ -113,4 +116,19 @@ fn an_unreadable_confirmed_frame_is_damage() {
     assert!(matches!(Store::open(&directory, &options), Err(Error::Io(_))));
     assert_eq!(path.metadata().unwrap().len(), length);
     assert!(Store::open(&directory, &options).unwrap().is_repairing());
+}
+
+#[test]
+fn an_unreadable_identity_file_is_written_again_and_prevents_no_rebuild() {
+    for is_wal_lost in [false, true] {
+        let (directory, options) = create_killed_store();
+        let path = directory.path().join(SPARE_FILE);
+        if is_wal_lost {
+            fs::remove_file(directory.path().join(WAL_FILE)).unwrap();
+        }
+        let unreadable_file = File::open(&path).unwrap();
+        inject_fault(&path, 0..u64::MAX, usize::MAX);
+        assert_eq!(Store::open(&directory, &options).unwrap().is_repairing(), is_wal_lost);
+        assert_ne!(path.metadata().unwrap().ino(), unreadable_file.metadata().unwrap().ino());
+    }
 }

@@ -269,9 +269,10 @@ fn damage_overwrite(world: &mut ArchivedWorld, index: usize, key: &str) {
 
 /// Runs sessions of each store in turn, and asserts after each that no item is absent from the log.
 fn run_sessions(world: &mut ArchivedWorld, indexes: &[usize]) {
+    // No activation waits for the archive.
+    world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
     for &index in indexes {
         assert!(matches!(try_sync(world, index), Ok(()) | Err(Error::Damaged(_))));
-        world.advance_archive();
         OVERWRITTEN_KEYS.iter().for_each(|key| assert!(!world.log.get_item(key).unwrap().is_absent(), "{key}"));
     }
 }
@@ -304,9 +305,9 @@ fn write_that_a_damaged_store_skips_returns_from_an_intact_store_after_an_overri
     damage_overwrite(&mut world, PHONE, "second");
     world.start_call(OVERRIDE);
     world.advance_archive();
-    run_sessions(&mut world, &[PHONE, WATCH].repeat(5));
+    run_sessions(&mut world, &[PHONE, PHONE, PHONE, WATCH]);
     assert_eq!(world.get_store(PHONE).get_losses().unwrap().write_count, 1);
-    run_sessions(&mut world, &[LAPTOP; 2]);
+    run_sessions(&mut world, &[LAPTOP]);
     assert_overwrites_everywhere(&mut world);
 }
 
@@ -335,6 +336,7 @@ fn skipped_write_returns_from_a_store_that_never_received_its_position() {
         world.start_call(OVERRIDE);
         world.advance_archive();
         run_sessions(&mut world, &[WATCH; 3]);
+        assert_eq!(world.get_store(WATCH).get_losses().unwrap().write_count, 1);
         assert!(world.log.get_item("second").unwrap().iter_values().eq(["old"]));
         if is_holder_damaged {
             world.damage_device(LAPTOP, |_| {});

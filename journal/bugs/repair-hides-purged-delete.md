@@ -9,12 +9,12 @@ After the repair every replica showed the put, with no conflict.
 the lost log. The horizon was 139 too, and the fork 66. A reupload is judged by its fork, but a repair puts the unsent writes back
 after its reupload, so they were an ordinary upload.
 
-**Fix.** If the restored log has purged a delete after the fork, the repair lowers a salvaged put's read position to the fork.
+**Fix.** The repair lowers a salvaged put's read position to the fork, also that of a put which waits.
 
 **Test.** `a_salvaged_put_from_the_lost_log_is_flagged_for_a_delete_that_the_restored_log_purged` fails without the fix. The seed
 passes with it, and shows the conflict.
 
-**Left**, from reading the code. The read position stays if the purge comes between the repair and the upload, or if the put is
-another device's and waits beyond the end of the repair.
+**First attempt.** It lowered the position only if the purge preceded the repair.
+`a_salvaged_put_is_flagged_for_a_delete_that_is_purged_between_the_repair_and_its_upload` failed with it.
 
 **Cost.** As in a reupload, such a put is also flagged if its item never existed.

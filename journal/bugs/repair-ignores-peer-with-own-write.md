@@ -10,6 +10,6 @@
 
 **Test.** `a_write_waits_for_its_devices_own_damaged_one_that_a_peer_has`. It failed before the fix.
 
-**Left.** A peer whose acknowledgement never arrived is not awaited.
+A peer whose acknowledgement never arrived is [awaited too](repair-misses-holder-of-dependency.md).
 
 **Cost.** One commit for each step in which a peer acknowledges new pending writes.

@@ -173,6 +173,13 @@ impl ClusterMap {
         self.version = (self.version + 1).next_multiple_of(VERSIONS_PER_INCARNATION);
     }
 
+    /// Admits the `nodes` of a new cluster as speakers of Raft protocol 2.
+    pub(crate) fn add_unmarked_nodes(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        let mut lineage: Lineage = self.read_record(LINEAGE_RECORD);
+        lineage.unmarked_nodes.extend(nodes);
+        self.write_record(LINEAGE_RECORD, &lineage);
+    }
+
     pub(crate) fn remove_unmarked_node(&mut self, node: NodeId) {
         let mut lineage: Lineage = self.read_record(LINEAGE_RECORD);
         lineage.unmarked_nodes.remove(&node);

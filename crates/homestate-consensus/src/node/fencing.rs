@@ -72,7 +72,9 @@ impl Node {
             return true;
         }
         let relation = match messages.iter().find(|message| matches!(message, Message::Map(_))) {
-            _ if header.map_version == 0 || !context.map.has_cluster_id() => Some(DiskRelation::Compatible),
+            _ if header.map_version == 0 || !matches!(context.filter.disk, DiskIdentity::Marked { .. }) => {
+                Some(DiskRelation::Compatible)
+            }
             Some(Message::Map(map)) => Some(context.filter.lineage.compare_disk(from, map.get_disk_identity())),
             _ => None,
         };

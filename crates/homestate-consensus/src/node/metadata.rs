@@ -195,6 +195,10 @@ impl Node {
         let (mut map, mut requesters) = (ClusterMap::clone(&context.map), Vec::new());
         if !map.has_lineage() {
             map.create_lineage(context.generate_nonce());
+            let may_speak_protocol_2 = |node: &NodeId| {
+                *node != context.node && context.peers.get_header(*node).extension.disk == DiskIdentity::Unknown
+            };
+            map.add_unmarked_nodes(context.map.nodes.keys().copied().filter(may_speak_protocol_2));
         }
         for (node, change_id, change) in self.metadata.queued.drain(..) {
             match map.change_fields(&change) {

@@ -268,3 +268,13 @@ fn peers_remember_a_generation_that_is_not_committed_across_their_restart() {
     world.run_for(1_000);
     assert_stopped(&world, 1, "reissued credentials");
 }
+
+#[test]
+fn new_cluster_keeps_its_members_of_protocol_2() {
+    let map = ClusterMap::new((1..=3).map(build_node_info).collect(), 1, 3).unwrap();
+    let node = map.get_layout().get_targets(METADATA_SHARD)[2];
+    let mut world = World::new(1, map, Options::default());
+    world.get_machine(node).sends_protocol_2 = true;
+    world.run_for(5_000);
+    world.wait_until_settled();
+}

@@ -3,10 +3,7 @@
 //! A saved write is never rejected. One that must not take effect silently gets a marker: a
 //! concurrent write by the authority, placed just before it, so that the item is in conflict.
 
-use std::{
-    cell::OnceCell,
-    collections::{BTreeMap, hash_map::Entry},
-};
+use std::{cell::OnceCell, collections::hash_map::Entry};
 
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -14,11 +11,12 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::{
     markers::{Candidate, CopiedVersions, append_with_markers},
     overlay::Overlay,
+    reverted_reports::UploadedReports,
 };
 use crate::{
     DeviceId, Error, Position, Principal, Result,
     batch::{Batch, Operation, WriteHeader},
-    contract::{self, ActionId, ActionRecord, Policy, repetition::Repetitions},
+    contract::{self, Policy, repetition::Repetitions},
     delegation::{Delegation, DelegationScope},
     knowledge::VersionVector,
     membership,
@@ -89,7 +87,7 @@ pub(super) fn ingest_batch(
     };
     let mut writers = WriterCheck { policy, principals: FxHashMap::default(), delegation: None };
     let (mut system_keys, mut system_values, mut candidates) = (Vec::new(), Vec::new(), Vec::new());
-    let (mut next_transaction_index, mut previous_records) = (0, BTreeMap::new());
+    let (mut next_transaction_index, mut reports) = (0, UploadedReports::default());
     let (mut repetitions, mut scope) = (Repetitions::default(), DelegationScope::default());
     batch.visit_writes(|entry, value| {
         let (header, transaction_index) = (entry.header, next_transaction_index);
@@ -99,12 +97,7 @@ pub(super) fn ingest_batch(
         writers.delegation = scope.visit_write(&header);
         if is_system_key(header.key) {
             repetitions.add_write(overlay, &header, value)?;
-            if rules.removed_devices.contains(&header.device)
-                && let Some(id) = ActionId::parse_key(header.key)
-            {
-                let record = ignore_invalid_record(contract::get_record(overlay, &id))?;
-                previous_records.extend(record.map(|record| (id, record)));
-            }
+            reports.add_write(overlay, &header, value, &rules.removed_devices)?;
             system_keys.push(header.key.to_owned());
             system_values.push((header.version, Bytes::copy_from_slice(value)));
             return Ok(());
@@ -138,26 +131,8 @@ pub(super) fn ingest_batch(
             overlay.run_transaction(DeviceId::CLOUD, Overlay::record_retirement)?;
         }
     }
-    for (id, record) in previous_records {
-        revert_reports(overlay, &id, record, &rules.removed_devices)?;
-    }
+    reports.revert(overlay)?;
     system_keys.sort_unstable();
     system_keys.dedup();
     Ok(Some(system_keys))
-}
-
-/// Undoes what the reports of `removed_devices` have changed since `previous_record`.
-pub(super) fn revert_reports(
-    overlay: &mut Overlay<'_>,
-    id: &ActionId,
-    previous_record: ActionRecord,
-    removed_devices: &[DeviceId],
-) -> Result<()> {
-    let revert = |overlay: &mut Overlay<'_>| previous_record.revert_reports(overlay, id, removed_devices);
-    ignore_invalid_record(overlay.run_transaction(DeviceId::CLOUD, revert))
-}
-
-/// In a reupload, any failure but that of the storage would repeat in each round and block the household.
-fn ignore_invalid_record<T: Default>(result: Result<T>) -> Result<T> {
-    result.or_else(|error| if matches!(error, Error::Storage(_)) { Err(error) } else { Ok(T::default()) })
 }

@@ -30,6 +30,7 @@ mod overlay;
 mod partial_uploads;
 mod probe;
 mod reupload;
+mod reverted_reports;
 mod round;
 mod session;
 mod shared_scan;

@@ -168,20 +168,21 @@ impl PreparedReport {
 }
 
 impl ActionRecord {
-    /// Undoes what the reports of `removed_devices` have changed in an upload that followed this state of the record.
-    /// The authority cannot tell whether such a report preceded the removal.
+    /// Undoes what the reports of removed devices have changed in an upload that followed this state of the record, and
+    /// returns whether they had. The authority cannot tell whether such a report preceded the removal.
     pub(crate) fn revert_reports(
         self,
         transaction: &mut dyn Transaction,
         id: &ActionId,
-        removed_devices: &[DeviceId],
-    ) -> Result<()> {
+        has_removed_report: impl Fn(Version) -> bool,
+    ) -> Result<bool> {
         let known_hash = self.get_commit().and_then(|commit| commit.report_hash);
-        let (mut reverted, mut report_hashes) = (self, Vec::new());
+        let (mut reverted, mut report_hashes, mut is_contested) = (self, Vec::new(), false);
         for live in transaction.get_item(&id.build_key(ACTION_PREFIX))?.versions {
             let Some(record) = live.value.as_deref().map(system::decode_value::<Self>).transpose()? else { continue };
             match record.get_commit().and_then(|commit| commit.report_hash) {
-                Some(hash) if Some(hash) != known_hash && removed_devices.contains(&live.device) => {
+                Some(hash) if Some(hash) != known_hash && has_removed_report(live.version) => {
+                    is_contested |= record.get_commit().is_some_and(|commit| commit.is_contested);
                     report_hashes.push(hash)
                 }
                 _ => reverted = reverted.merge_later(record),
@@ -189,10 +190,11 @@ impl ActionRecord {
         }
         let get_result = |commit: &Commit| (commit.outcome, commit.get_net_charge(), commit.result.clone());
         let uploaded_result = get_record(transaction, id)?.and_then(|record| record.get_commit().map(get_result));
-        let Some(commit) = reverted.get_commit_mut() else { return Ok(()) };
+        let Some(commit) = reverted.get_commit_mut() else { return Ok(false) };
         if report_hashes.is_empty() || uploaded_result == Some(get_result(commit)) {
-            return Ok(());
+            return Ok(false);
         }
+        commit.is_contested |= is_contested;
         // The cause would stop a pending effect.
         if !commit.is_pending() {
             commit.stop_cause = Some(Cause::new(Reason::Conflict, "the report of a removed device was not applied"));
@@ -200,7 +202,7 @@ impl ActionRecord {
         for hash in report_hashes {
             WriteId::for_report(id, hash).delete_receipt(transaction, id.device)?;
         }
-        write_record(transaction, id, &reverted)
+        write_record(transaction, id, &reverted).map(|()| true)
     }
 }
 

@@ -42,6 +42,7 @@ enum Pass {
 pub(super) struct Recheck {
     /// The upload has brought `policy` and `removed_devices`. Otherwise they are those that its device has not seen.
     is_reported: bool,
+    is_held: bool,
     /// It applies until the scan passes a later one.
     policy: Option<StoredPolicy>,
     removed_devices: Vec<DeviceId>,
@@ -87,6 +88,7 @@ impl Recheck {
             devices.iter().map(|record| record.get_principal()).chain([Principal::for_cloud(Role::Member)]);
         Ok(Some(Self {
             is_reported,
+            is_held: restore.is_held(),
             policy,
             removed_devices,
             principals: principals.map(|principal| (principal.device, principal)).collect(),
@@ -107,8 +109,7 @@ impl Recheck {
     /// Fills an empty round after the scan of `repair`, and returns whether it was the last.
     pub fn run_step(&mut self, overlay: &mut Overlay<'_>, repair: &Repair) -> Result<bool> {
         let Some(pass) = self.pass else {
-            return Ok(self.flag_remaining_puts(overlay)?
-                && self.reports.run_step(overlay, &self.removed_devices, MAX_STEP_ITEMS)?);
+            return Ok(self.flag_remaining_puts(overlay)? && self.reports.run_step(overlay, MAX_STEP_ITEMS)?);
         };
         let records = match pass {
             Pass::CopyUploadedValues { batch_index } => {
@@ -150,14 +151,16 @@ impl Recheck {
     fn find_removed_reports(&mut self, repair: &Repair, records: &[Record]) -> Result<()> {
         let is_selected = |position, Entry { header, .. }: &Entry<'_>| {
             self.is_reported
+                && !self.removed_devices.is_empty()
                 && position > self.scanned_position
                 && header.operation == Operation::Put
                 && header.key.starts_with(ACTION_PREFIX)
-                && self.removed_devices.contains(&header.device)
+                // After the hold, the cloud's version has the credit and any refund.
+                && (self.is_held || header.device != DeviceId::CLOUD)
                 && !repair.was_positioned_on_device(header.version)
         };
         visit_values(records, is_selected, |_, header, value| {
-            self.reports.add_write(header, value);
+            self.reports.add_write(header, value, self.removed_devices.contains(&header.device));
             Ok(())
         })
     }

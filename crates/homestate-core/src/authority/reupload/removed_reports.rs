@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashSet;
 
 use crate::{
-    DeviceId, Result, Version,
-    authority::{ingest::revert_reports, overlay::Overlay},
+    Result, Version,
+    authority::{overlay::Overlay, reverted_reports::ReportVersions},
     batch::WriteHeader,
     contract::{ActionId, ActionRecord},
     system,
@@ -14,8 +14,7 @@ use crate::{
 
 #[derive(Debug, Default)]
 pub(super) struct RemovedReports {
-    /// The versions of action records that have a report and follow their device's removal.
-    report_versions: FxHashSet<Version>,
+    report_versions: BTreeMap<ActionId, ReportVersions>,
     /// The other versions that those supersede.
     replaced_versions: FxHashSet<Version>,
     /// The merged values of `replaced_versions`.
@@ -23,12 +22,14 @@ pub(super) struct RemovedReports {
 }
 
 impl RemovedReports {
-    /// Call it, in log order, with each put of an action's record that follows the removal of its device.
-    pub fn add_write(&mut self, header: &WriteHeader<'_>, value: &[u8]) {
-        let has_report = |record: ActionRecord| record.get_commit().is_some_and(|commit| commit.report_hash.is_some());
-        if system::decode_value(value).is_ok_and(has_report) {
-            self.report_versions.insert(header.version);
-            self.replaced_versions.extend(header.supersedes.iter().filter(|old| !self.report_versions.contains(old)));
+    /// Call it, in log order, with each put of an action's record that the removal's log had not accepted.
+    pub fn add_write(&mut self, header: &WriteHeader<'_>, value: &[u8], is_author_removed: bool) {
+        let Some(id) = ActionId::parse_key(header.key) else { return };
+        if is_author_removed || self.report_versions.contains_key(&id) {
+            let versions = self.report_versions.entry(id).or_default();
+            if versions.add_write(header, value, is_author_removed) {
+                self.replaced_versions.extend(header.supersedes.iter().filter(|old| !versions.contains(**old)));
+            }
         }
     }
 
@@ -49,17 +50,12 @@ impl RemovedReports {
     }
 
     /// Reverts up to `max_count` reports, as far as the round has room. Returns whether none is left.
-    pub fn run_step(
-        &mut self,
-        overlay: &mut Overlay<'_>,
-        removed_devices: &[DeviceId],
-        max_count: usize,
-    ) -> Result<bool> {
+    pub fn run_step(&mut self, overlay: &mut Overlay<'_>, max_count: usize) -> Result<bool> {
         for _ in 0..max_count {
             let Some((id, record)) = overlay.has_room().then(|| self.previous_records.pop_first()).flatten() else {
                 break;
             };
-            revert_reports(overlay, &id, record, removed_devices)?;
+            self.report_versions.remove(&id).unwrap_or_default().revert(overlay, &id, record)?;
         }
         Ok(self.previous_records.is_empty())
     }

@@ -66,3 +66,37 @@ fn report_before_a_lost_removal_stays_applied_in_any_order_of_the_reports() {
         assert_booking(&mut world, Outcome::Failed, 0, order);
     }
 }
+
+#[test]
+fn report_is_not_applied_through_a_record_that_its_relay_has_marked_as_contested() {
+    let orders = [None, Some([PHONE, WATCH]), Some([WATCH, PHONE])];
+    for (order, is_report_first) in orders.into_iter().map(|order| (order, false)).chain([(None, true)]) {
+        let mut world = ArchivedWorld::new(World::create_with_shares([0; 3]));
+        world.effect_outcome = Some(Outcome::Unknown);
+        let reads = vec![world.get_store(WATCH).get("rule").unwrap().token];
+        world.get_store(LAPTOP).put("rule", "concurrent").unwrap();
+        world.submit_and_sync(WATCH, Action { executor: Executor::Device, reads, ..build_booking("trip", 800) });
+        [WATCH, PHONE].into_iter().for_each(|index| world.sync(index));
+        // The laptop learns of the booking from a copy of the phone, so no other store has its put.
+        let copy = world.copy_device(PHONE);
+        world.sync_peers(copy, LAPTOP);
+        world.advance_archive();
+        world.start_call(build_removal(LAPTOP));
+        world.sync(PHONE);
+        world.get_store(LAPTOP).report_outcome("trip", Outcome::Failed.into()).unwrap();
+        world.sync_peers(LAPTOP, WATCH);
+        assert!(world.get_status(WATCH, "trip").contested);
+        if is_report_first {
+            world.sync_peers(LAPTOP, copy);
+            world.activate(copy);
+        }
+        world.devices.pop();
+        if let Some(order) = order {
+            world.restore();
+            order.into_iter().for_each(|index| world.sync(index));
+        }
+        [WATCH, PHONE].into_iter().for_each(|index| world.activate(index));
+        assert_booking(&mut world, Outcome::Unknown, 800, (order, is_report_first));
+        assert!(world.get_status(PHONE, "trip").contested);
+    }
+}

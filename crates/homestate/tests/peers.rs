@@ -150,3 +150,33 @@ async fn connections_that_die_after_an_empty_exchange_are_retried_with_backoff()
     assert!((10..=20).contains(&dial_count), "{dial_count}");
     assert!(phone.get_sync_state().get_last_error().unwrap().contains("hub:1"));
 }
+
+#[tokio::test]
+async fn one_sync_succeeds_whichever_page_is_damaged() {
+    const PAGE_BYTES: usize = 4096;
+    let fixture = Fixture::new();
+    let hub = fixture.create_device(1, 1);
+    let listener = hub.listen_for_peers("127.0.0.1:0").await.unwrap();
+    let address = listener.get_address().to_string();
+    hub.put("seat", "aisle").unwrap();
+    let phone = fixture.create_device(1, 2);
+    phone.put("seat", "window").unwrap();
+    phone.sync_peer(&address).await.unwrap();
+    phone.close().await;
+
+    let original = fixture.root.path().join("2");
+    let database = std::fs::read(original.join("store.sqlite")).unwrap();
+    for start in (0..database.len()).step_by(PAGE_BYTES) {
+        let directory = tempfile::tempdir().unwrap();
+        for entry in std::fs::read_dir(&original).unwrap().map(Result::unwrap) {
+            std::fs::copy(entry.path(), directory.path().join(entry.file_name())).unwrap();
+        }
+        let mut damaged = database.clone();
+        damaged[start + PAGE_BYTES - 16..start + PAGE_BYTES].fill(0x55);
+        std::fs::write(directory.path().join("store.sqlite"), damaged).unwrap();
+        let options = Options { guard: Arc::new(MemoryGuard::default()), ..Options::default() };
+        let phone = Device::open(directory.path(), options).unwrap();
+        let outcome = phone.sync_peer_for(&address, TIMEOUT).await;
+        assert!(outcome.as_ref().is_ok_and(|outcome| outcome.is_complete()), "offset {start}: {outcome:?}");
+    }
+}

@@ -49,7 +49,10 @@ impl Device {
 
     /// As [`Self::sync_peer`]. Progress made before the timeout is kept.
     pub async fn sync_peer_with_timeout(&self, address: &str, timeout: Duration) -> Result<SyncReport> {
-        self.require_complete(sync_once(&self.context, address, None, timeout).await?, timeout).await
+        super::timed_sync::retry_after_damage(timeout, |remaining| async move {
+            self.require_complete(sync_once(&self.context, address, None, remaining).await?, timeout).await
+        })
+        .await
     }
 
     /// As [`Self::sync_peer`], on a stream whose other end goes to [`Self::serve_peer_stream`].

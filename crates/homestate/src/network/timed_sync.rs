@@ -54,6 +54,20 @@ pub(super) struct CallProgress {
     pub incomplete_cause: Option<String>,
 }
 
+/// Runs `sync` with the time that remains of `timeout`, and once more if it finds damage, which the next session repairs.
+pub(super) async fn retry_after_damage<T, F: Future<Output = Result<T>>>(
+    timeout: Duration,
+    sync: impl Fn(Duration) -> F,
+) -> Result<T> {
+    let started_at = tokio::time::Instant::now();
+    match sync(timeout).await {
+        Err(Error::Damaged(_)) if started_at.elapsed() < timeout => {
+            sync(timeout.saturating_sub(started_at.elapsed())).await
+        }
+        result => result,
+    }
+}
+
 impl Device {
     /// Syncs with the cloud until the exchange is complete or `duration` has passed, and reports
     /// what remains. The upload and the decisions of held actions come before the download. The
@@ -61,12 +75,18 @@ impl Device {
     ///
     /// It fails only if a retry would fail too.
     pub async fn sync_for(&self, duration: Duration) -> Result<SyncOutcome> {
-        self.build_outcome(self.sync_with_effects(duration).await?).await
+        retry_after_damage(duration, |timeout| async move {
+            self.build_outcome(self.sync_with_effects(timeout).await?).await
+        })
+        .await
     }
 
-    /// As [`Self::sync_for`], with the device that listens on `address`. It makes one attempt.
+    /// As [`Self::sync_for`], with the device that listens on `address`. It retries no failed connection.
     pub async fn sync_peer_for(&self, address: &str, duration: Duration) -> Result<SyncOutcome> {
-        self.build_outcome(peer::sync_once(&self.context, address, None, duration).await?).await
+        retry_after_damage(duration, |timeout| async move {
+            self.build_outcome(peer::sync_once(&self.context, address, None, timeout).await?).await
+        })
+        .await
     }
 
     pub(super) async fn build_outcome(&self, progress: CallProgress) -> Result<SyncOutcome> {
@@ -94,7 +114,10 @@ impl Device {
 
     /// As [`Self::sync`]. Progress made before the timeout is kept.
     pub async fn sync_with_timeout(&self, timeout: Duration) -> Result<SyncReport> {
-        self.require_complete(self.sync_with_effects(timeout).await?, timeout).await
+        retry_after_damage(timeout, |remaining| async move {
+            self.require_complete(self.sync_with_effects(remaining).await?, timeout).await
+        })
+        .await
     }
 
     /// As [`Self::sync_with_timeout`], but it returns while the effects that it has started still run.

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ActionId, ContentHash, Submission,
+    ActionId, ContentHash, Reason, Submission,
     record::find_records,
     summary::{ActionHash, get_summarized_record, hash_request_id},
 };
@@ -18,6 +18,8 @@ use crate::{
 };
 
 const LOST_PREFIX: &str = "\0lost/";
+/// Takes the place of the content hash in the fingerprint of a refusal. The byte after it is the [`Reason`].
+const REFUSAL_TAG: [u8; 3] = *b"\xffR\xfe";
 
 /// Identifies an action among those of its device. It is short, because each guard write has them all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -56,11 +58,45 @@ impl Fingerprint {
         Self { request_hash: hash_request_id(&format!("{}\0\0", submission.request_id)), ..Self::new(submission) }
     }
 
+    /// Stands for a refusal by the device.
+    pub fn for_refusal(request_id: &str, reason: Reason) -> Self {
+        let [first, second, third] = REFUSAL_TAG;
+        Self { request_hash: hash_refusal(request_id), content_hash: [first, second, third, reason as u8] }
+    }
+
+    /// One in about a billion other fingerprints is taken for a refusal's too.
+    pub fn get_refusal_reason(&self) -> Option<Reason> {
+        postcard::from_bytes(self.content_hash.strip_prefix(&REFUSAL_TAG)?).ok()
+    }
+
+    pub fn find_guarded_refusal<'a>(guarded: impl IntoIterator<Item = &'a Self>, request_id: &str) -> Option<Self> {
+        let request_hash = hash_refusal(request_id);
+        guarded.into_iter().find(|known| known.request_hash == request_hash).copied()
+    }
+
+    /// Returns why the device refused the action, if `guarded` lists that or the guard did at a restore of its store.
+    pub fn find_refusal<'a>(
+        view: &mut dyn ItemView,
+        id: &ActionId,
+        guarded: impl IntoIterator<Item = &'a Self>,
+    ) -> Result<Option<Reason>> {
+        let mut fingerprint = Self::find_guarded_refusal(guarded, &id.request_id);
+        if fingerprint.is_none() && view.may_have_items(LOST_PREFIX)? {
+            fingerprint =
+                system::read_value(view, &build_key(id.device, hash_refusal(&id.request_id)), |left, _| left)?;
+        }
+        Ok(fingerprint.and_then(|fingerprint| fingerprint.get_refusal_reason()))
+    }
+
     /// Returns the one of `fingerprints` that has `request_id`.
     pub fn find<'a>(fingerprints: impl IntoIterator<Item = &'a Self>, request_id: &str) -> Option<Self> {
         let request_hash = hash_request_id(request_id);
         fingerprints.into_iter().find(|known| known.request_hash == request_hash).copied()
     }
+}
+
+fn hash_refusal(request_id: &str) -> [u8; 8] {
+    hash_request_id(&format!("{request_id}\0\0\0"))
 }
 
 fn build_key(device: DeviceId, request_hash: [u8; 8]) -> String {

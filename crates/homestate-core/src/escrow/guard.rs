@@ -18,12 +18,15 @@ pub struct GuardState {
     pub sequence: u64,
     /// Only the counters that safety depends on.
     pub counters: HolderCounters,
-    /// The last commits, cancellations and requests, oldest first. It has every one that the
+    /// The last commits, refusals, cancellations and requests, oldest first. It has every one that the
     /// cloud may lack, because a restore can destroy its only duplicate record.
     pub commits: VecDeque<Fingerprint>,
 }
 
 impl GuardState {
+    /// Refusals do not count against [`MAX_GUARDED_COMMITS`].
+    pub const MAX_REFUSALS: usize = 5_000;
+
     /// Returns the state that mirrors a store whose own count of guarded changes is `sequence`.
     pub fn read(view: &mut dyn ItemView, holder: HolderId, sequence: u64) -> Result<Self> {
         let mut counters = get_counters(view, holder)?;
@@ -46,9 +49,19 @@ impl GuardState {
     }
 
     /// Drops the oldest commits that the cloud has. `unconfirmed_count` covers the store's held actions and its
-    /// writes that the cloud lacks, and each commit is at least one write.
+    /// writes that the cloud lacks, and each commit is at least one write. Refusals are retained separately.
     pub fn drop_confirmed_commits(&mut self, unconfirmed_count: u64) {
         let retained_count = usize::try_from(unconfirmed_count).unwrap_or(usize::MAX).max(MIN_GUARDED_COMMITS);
-        self.commits.drain(..self.commits.len().saturating_sub(retained_count));
+        let refusal_count = self.count_refusals();
+        let mut excess_counts =
+            [self.commits.len() - refusal_count, refusal_count].map(|count| count.saturating_sub(retained_count));
+        self.commits.retain(|fingerprint| {
+            let excess_count = &mut excess_counts[usize::from(fingerprint.get_refusal_reason().is_some())];
+            std::mem::replace(excess_count, excess_count.saturating_sub(1)) == 0
+        });
+    }
+
+    pub fn count_refusals(&self) -> usize {
+        self.commits.iter().filter(|fingerprint| fingerprint.get_refusal_reason().is_some()).count()
     }
 }

@@ -184,6 +184,7 @@ pub(crate) fn spend_share(
         // The spend follows its grant, so it cannot precede the period that this replica knows.
         Period::find_containing(time_ms.max(ledger.period.start_ms), ledger.definition.period, &ledger.time_zone).ok()
     });
+    release_shares(transaction, holder)?;
     update_record(transaction, holder, |record| {
         let counters = record.counters.0.entry(spend.budget.clone()).or_default();
         increase_counter(&mut counters.spent, spend.amount)?;
@@ -224,7 +225,8 @@ fn find_recalls(view: &mut dyn ItemView, holder: HolderId) -> Result<Vec<Spend>>
     Ok(ledgers.into_iter().filter_map(find_recall).collect())
 }
 
-/// Releases every recalled amount, and returns whether there was any.
+/// Releases every recalled amount, and returns whether there was any. It precedes each spend and transfer, which would
+/// otherwise debit the recalled amount and leave the usable share unchanged.
 pub fn release_shares(transaction: &mut dyn Transaction, holder: HolderId) -> Result<bool> {
     let recalls = find_recalls(transaction, holder)?;
     for recall in &recalls {
@@ -269,6 +271,7 @@ pub fn transfer_share(
     if amount == 0 || amount > share {
         return Err(Error::InvalidInput(format!("amount {amount} is not in 1..={share}, this device's share")));
     }
+    release_shares(transaction, holder)?;
     update_counters(transaction, holder, budget, |counters| {
         increase_counter(counters.transferred.entry(account.holder).or_default(), amount)
     })

@@ -5,6 +5,7 @@
 
 use std::{
     collections::BTreeMap,
+    io,
     sync::{
         Arc, Once,
         atomic::{AtomicBool, Ordering},
@@ -27,7 +28,7 @@ use super::{
     holder::Holder,
     phase::Event,
 };
-use crate::{Options, Result, Store, StoreTransaction};
+use crate::{Error, Options, Result, Store, StoreTransaction};
 
 /// Exists while the household is known to be deleted.
 const DELETION_DOCUMENT_NAME: &str = "household_deleted";
@@ -227,7 +228,11 @@ impl Coordinator {
         }
         if let Err(error) = state.holder.write_guard(store, &*store.actions.guard) {
             self.results.extend(output.effects.into_iter().map(|effect| (effect.request_id, Outcome::NotRun.into())));
-            return Err(error);
+            let Error::Io(error) = error else { return Err(error) };
+            let message = format!(
+                "the store has saved the request, but cannot confirm it; repeat it with the same request id: {error}"
+            );
+            return Err(io::Error::new(error.kind(), message).into());
         }
         self.state = Some(state);
         self.release_output(store, output);

@@ -20,7 +20,7 @@ use super::{
     guard::{Candidates, GuardLocation, Search},
     report,
 };
-use crate::{BootTime, Result, Store, StoreTransaction};
+use crate::{BootTime, Error, Result, Store, StoreTransaction};
 
 const DOCUMENT_NAME: &str = "holder";
 const REPLACED_DOCUMENT_NAME: &str = "replaced_holder";
@@ -196,7 +196,24 @@ impl Holder {
     }
 
     pub fn is_guard_full(&self) -> bool {
-        self.guarded.commits.len() >= MAX_GUARDED_COMMITS
+        let count = self.guarded.commits.len();
+        count >= MAX_GUARDED_COMMITS && count - self.guarded.count_refusals() >= MAX_GUARDED_COMMITS
+    }
+
+    /// Fails if the guard has no room for a refusal by the device.
+    pub fn check_refusal_capacity(&self) -> Result<()> {
+        if self.guarded.count_refusals() < GuardState::MAX_REFUSALS {
+            return Ok(());
+        }
+        Err(Error::from_invalid_input(format!(
+            "this device cannot commit the action, and {} of its refusals may not have reached the \
+             cloud; synchronize, then submit it again",
+            GuardState::MAX_REFUSALS
+        )))
+    }
+
+    pub fn find_lost_refusal(&self, view: &mut dyn ItemView, id: &ActionId) -> Result<Option<contract::Reason>> {
+        Ok(Fingerprint::find_refusal(view, id, &self.guarded.commits)?)
     }
 
     /// Adds a decision of the device to the guard. Call [`Self::record_guarded_change`] in the same step.
@@ -221,8 +238,10 @@ impl Holder {
         self.record_guarded_change(transaction)
     }
 
+    /// Reports whether the guard lists a cancellation of the action, or another refusal by the device.
     pub fn has_cancelled(&self, submission: &Submission) -> bool {
         self.guarded.commits.contains(&Fingerprint::for_cancellation(submission))
+            || Fingerprint::find_guarded_refusal(&self.guarded.commits, &submission.request_id).is_some()
     }
 
     /// Reports whether the guard has `fingerprint`, or had it at a restore.

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use homestate_core::{
     contract::{
-        self, Action, ActionId, ActionState, ActionStatus, Cause, Commit, Decision, Executor, Fingerprint,
-        LocalDecision, OnUnavailable, Reason, Submission,
+        self, Action, ActionId, ActionRecord, ActionState, ActionStatus, Cause, Commit, Decision, Executor,
+        Fingerprint, LocalDecision, OnUnavailable, Reason, Submission,
     },
     escrow,
 };
@@ -27,6 +27,8 @@ enum Evaluation {
     Known(Box<ActionStatus>),
     /// As `Known`. The gate waits, but a restore has removed the entry through which this store gets the permit.
     Untracked(Box<Submission>, Box<ActionStatus>),
+    /// Only the guard shows that the device has refused the action.
+    LostRefusal(Box<Submission>, Cause),
     New(Box<Submission>, LocalDecision),
 }
 
@@ -36,6 +38,7 @@ impl Store {
         self.actions.lock().run_query(self, |step, entries| {
             let (submission, decision) = match evaluate_action(step, entries, action)? {
                 Evaluation::Known(status) | Evaluation::Untracked(_, status) => return Ok(*status),
+                Evaluation::LostRefusal(submission, cause) => (submission, LocalDecision::Refuse(cause)),
                 Evaluation::New(submission, decision) => (submission, decision),
             };
             let build_status = |state| ActionStatus::for_submission(&submission, step.principal.device, state);
@@ -70,6 +73,11 @@ impl Store {
                 Evaluation::Untracked(submission, status) => {
                     return track_submission(step, entries, *submission).map(|()| *status);
                 }
+                Evaluation::LostRefusal(submission, cause) => {
+                    let decision = Decision::Refused(cause);
+                    let record = contract::record_locally(step.transaction, step.principal, &submission, decision)?;
+                    return Ok(publish_record(step, action, &record));
+                }
                 Evaluation::New(submission, decision) => (*submission, decision),
             };
             if let (LocalDecision::Hold { cause, .. }, Some(spend)) = (&decision, &submission.spend)
@@ -102,6 +110,13 @@ impl Store {
                 }
                 LocalDecision::Refuse(cause) => {
                     step.transaction.check_record_quota()?;
+                    // No replica commits an action of a removed device, and no sync makes room in its guard.
+                    if !step.is_removed()? {
+                        step.holder.drop_confirmed_commits(step.transaction)?;
+                        step.holder.check_refusal_capacity()?;
+                        step.holder.add_commit(Fingerprint::for_refusal(&action.request_id, cause.reason));
+                        step.holder.record_guarded_change(step.transaction)?;
+                    }
                     contract::record_locally(step.transaction, step.principal, &submission, Decision::Refused(cause))?
                 }
                 LocalDecision::Commit(class) => {
@@ -125,9 +140,7 @@ impl Store {
                     record
                 }
             };
-            let status = record.get_status(&ActionId::new(&action.request_id, step.principal.device));
-            step.output.statuses.push(status.clone());
-            Ok(status)
+            Ok(publish_record(step, action, &record))
         })?;
         // Maintenance may sync the disk, so an effect does not wait for it.
         if action.executor != Executor::Device {
@@ -135,6 +148,12 @@ impl Store {
         }
         Ok(status)
     }
+}
+
+fn publish_record(step: &mut Step<'_, '_>, action: &Action, record: &ActionRecord) -> ActionStatus {
+    let status = record.get_status(&ActionId::new(&action.request_id, step.principal.device));
+    step.output.statuses.push(status.clone());
+    status
 }
 
 fn evaluate_action(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) -> Result<Evaluation> {
@@ -168,6 +187,10 @@ fn evaluate_action(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) 
         if !(is_by_gate && step.holder.is_restored) {
             return Ok(Evaluation::Known(ActionStatus::for_lost_commit(&id, &action.kind).into()));
         }
+    }
+    if let Some(reason) = step.holder.find_lost_refusal(step.transaction, &id)? {
+        let cause = Cause::new(reason, "the device refused the action before its store was restored or repaired");
+        return Ok(Evaluation::LostRefusal(submission.into(), cause));
     }
     let decision = if step.is_removed()? {
         LocalDecision::Refuse(contract::build_removal_cause())

@@ -9,6 +9,7 @@ mod effects;
 mod escrow;
 mod expiry;
 mod guard_damage;
+mod guard_failures;
 mod held;
 mod ledger;
 mod owner_changes;

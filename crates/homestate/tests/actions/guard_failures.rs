@@ -1,0 +1,130 @@
+//! Steps that the store has saved and the rollback guard has not, and decisions that only the guard has.
+
+use std::{
+    io,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use homestate::{
+    Options,
+    action::{Action, ActionState, MemoryGuard, OnUnavailable, Reason, RollbackGuard},
+    core::escrow::{GuardState, HolderId},
+};
+
+use crate::world::*;
+
+#[derive(Debug)]
+struct ReadOnlyGuard {
+    inner: Arc<MemoryGuard>,
+    is_writable: AtomicBool,
+}
+
+impl RollbackGuard for ReadOnlyGuard {
+    fn load_state(&self, holder: HolderId, directory: Option<&Path>) -> io::Result<Option<GuardState>> {
+        self.inner.load_state(holder, directory)
+    }
+
+    fn store_state(&self, holder: HolderId, directory: Option<&Path>, state: &GuardState) -> io::Result<()> {
+        match self.is_writable.load(Ordering::SeqCst) {
+            true => self.inner.store_state(holder, directory, state),
+            false => Err(io::ErrorKind::ReadOnlyFilesystem.into()),
+        }
+    }
+}
+
+/// The watch has a balance of 400, and a recall to 100 that it has stored and not answered.
+fn create_world_with_unanswered_recall() -> World {
+    let mut world = World::create_with_shares([0, 0, 400]);
+    world.split_budget([300, 0, 100]);
+    // A backup has no guard, so its sync runs no step of the actions.
+    world.devices[WATCH].store = world.take_backup(WATCH);
+    world.sync(WATCH);
+    world.restart_device(WATCH);
+    assert_eq!(world.get_share(WATCH), 100);
+    world
+}
+
+#[test]
+fn share_that_an_unanswered_recall_leaves_is_spent_once() {
+    let mut world = create_world_with_unanswered_recall();
+    assert_committed(&world.submit(WATCH, build_purchase("first", 100)));
+    assert_held(&world.submit(WATCH, build_purchase("second", 100)), Reason::InsufficientShare);
+}
+
+#[test]
+fn share_that_an_unanswered_recall_leaves_is_transferred_once() {
+    let world = create_world_with_unanswered_recall();
+    world.get_store(WATCH).transfer_share(BUDGET, get_device_id(PHONE), 60).unwrap();
+    assert_eq!(world.get_share(WATCH), 40);
+}
+
+#[test]
+fn failed_guard_write_names_the_saved_step_and_its_retry_commits_once() {
+    let world = World::create_with_shares([0, 0, 400]);
+    let guard = Arc::new(ReadOnlyGuard { inner: world.devices[WATCH].guard.clone(), is_writable: false.into() });
+    let options = Options { guard: guard.clone(), ..Options::default() };
+    let store = world.take_backup(WATCH).copy_to_memory(&options).unwrap();
+    let error = store.submit_action(build_purchase("milk", 100)).unwrap_err();
+    assert!(error.to_string().contains("repeat it with the same request id"), "{error}");
+    store.submit_action(build_purchase("bread", 100)).unwrap_err();
+
+    guard.is_writable.store(true, Ordering::SeqCst);
+    assert_committed(&store.submit_action(build_purchase("milk", 100)).unwrap());
+    assert_eq!(store.get_budget(BUDGET).unwrap().local_share, 300);
+}
+
+fn build_immediate_booking(request_id: &str) -> Action {
+    Action { on_unavailable: OnUnavailable::Refuse, ..build_booking(request_id, 10) }
+}
+
+#[test]
+fn refusal_of_the_device_survives_a_restore_of_its_store() {
+    for syncs_first in [false, true] {
+        let mut world = World::create_with_shares([0, 0, 400]);
+        let reads = vec![world.get_store(WATCH).get("rule").unwrap().token];
+        let backup = world.take_backup(WATCH);
+        world.get_store(WATCH).put("rule", "no milk").unwrap();
+        let purchase = Action { reads, ..build_purchase("milk", 100) };
+        assert_refused(&world.submit(WATCH, purchase.clone()), Reason::StaleRead);
+        assert_refused(&world.submit(WATCH, build_immediate_booking("trip")), Reason::Unavailable);
+
+        world.reopen_device(WATCH, Some(&backup));
+        if syncs_first {
+            world.connect(WATCH);
+        }
+        assert_refused(&world.submit(WATCH, purchase), Reason::StaleRead);
+        assert_refused(&world.submit(WATCH, build_immediate_booking("trip")), Reason::Unavailable);
+        world.sync(WATCH);
+        assert_eq!(world.get_budget().spent, 0);
+    }
+}
+
+#[test]
+fn refusals_have_their_own_limit_in_the_guard_until_a_sync() {
+    let mut world = World::create_with_shares([0, 0, 400]);
+    let submit = |world: &World, id: &str| world.get_store(WATCH).submit_action(build_immediate_booking(id));
+    for index in 0..GuardState::MAX_REFUSALS {
+        assert_refused(&submit(&world, &index.to_string()).unwrap(), Reason::Unavailable);
+    }
+    assert!(submit(&world, "last").unwrap_err().to_string().contains("synchronize"));
+    assert_committed(&world.submit(WATCH, build_purchase("milk", 100)));
+    world.sync(WATCH);
+    assert_refused(&submit(&world, "last").unwrap(), Reason::Unavailable);
+}
+
+#[test]
+fn backup_that_holds_an_action_does_not_commit_it_after_its_refusal() {
+    let mut world = World::create_with_shares([0, 0, 400]);
+    let older_backup = world.take_backup(WATCH);
+    assert_held(&world.submit(WATCH, build_booking("trip", 10)), Reason::NeedsGate);
+    let newer_backup = world.take_backup(WATCH);
+    world.reopen_device(WATCH, Some(&older_backup));
+    assert_refused(&world.submit(WATCH, build_immediate_booking("trip")), Reason::Unavailable);
+    world.reopen_device(WATCH, Some(&newer_backup));
+    world.sync(WATCH);
+    assert_eq!((world.get_status(WATCH, "trip").state, world.get_budget().spent), (ActionState::Refused, 0));
+}

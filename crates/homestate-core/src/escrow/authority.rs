@@ -15,6 +15,7 @@ use super::{
     },
     list_ledgers,
     past::PastCharges,
+    past_spends::{find_charge_time_ms, record_past_spends},
     split::{SplitInputs, rebalance_shares},
     validate_amount, validate_budget_name,
 };
@@ -67,15 +68,24 @@ fn update_ledger<T>(
     stored: StoredLedger,
     change: impl FnOnce(&mut Ledger) -> Result<T>,
 ) -> Result<T> {
+    update_ledger_with_view(context, stored, |ledger, _| change(ledger))
+}
+
+fn update_ledger_with_view<T>(
+    context: &mut Context<'_>,
+    stored: StoredLedger,
+    change: impl FnOnce(&mut Ledger, &mut dyn ItemView) -> Result<T>,
+) -> Result<T> {
     let holders = Holders::load(context.transaction)?;
     let mut ledger = stored.ledger.clone();
-    ledger.roll_over(context.now_ms)?;
+    let mut past_spends = ledger.roll_over(context.now_ms)?;
     ledger.reservations.retain(|reservation| context.now_ms < reservation.deadline_ms + RESERVATION_RETENTION_MS);
     reopen_accounts(context.transaction, &mut ledger, &holders, stored.is_forked)?;
     // While the time may be behind, the period may have ended: it is neither charged for spends nor granted from.
     if !defer_if_time_lags(context, if stored.is_forked { Deferral::Rebuild } else { Deferral::Charges })? {
-        ledger.absorb_counters(&holders);
+        past_spends.extend(ledger.absorb_counters(&holders));
     }
+    record_past_spends(context.transaction, &ledger, past_spends)?;
     ledger.absorb_demand(&holders, context.now_ms);
     if stored.is_forked {
         for pending in ledger.accounts.iter_mut().map(|account| &mut account.pending_grant) {
@@ -83,7 +93,7 @@ fn update_ledger<T>(
         }
         audit_charges(context.transaction, &mut ledger)?;
     }
-    let output = change(&mut ledger)?;
+    let output = change(&mut ledger, context.transaction)?;
     let enrolled = list_enrolled_devices(context.transaction)?;
     close_accounts(context.transaction, &mut ledger, &holders, &enrolled)?;
     ledger.revoked.retain(|device| enrolled.contains(device));
@@ -210,7 +220,7 @@ pub(crate) fn debit_budget(context: &mut Context<'_>, action: &ActionId, spend: 
 /// its credit frees nothing. A negative credit charges again. Returns the funding that later credits must name.
 pub(crate) fn credit_budget(context: &mut Context<'_>, charge: &Charge, credit: i128) -> Result<Funding> {
     let Some(stored) = get_stored_ledger(context.transaction, &charge.spend.budget)? else { return Ok(charge.funding) };
-    update_ledger(context, stored, |ledger| {
+    update_ledger_with_view(context, stored, |ledger, view| {
         let funding = match charge.funding {
             // A spend of 0 does not move its holder's counter, so only a later spend proves it to be of an earlier period.
             Funding::Share { holder, spent }
@@ -221,7 +231,8 @@ pub(crate) fn credit_budget(context: &mut Context<'_>, charge: &Charge, credit: 
             }
             funding => funding,
         };
-        ledger.add_charge(funding, -credit);
+        let charge_time_ms = find_charge_time_ms(view, &ledger.name, funding)?;
+        ledger.add_charge(funding, charge_time_ms, -credit);
         Ok(funding)
     })
 }

@@ -8,6 +8,7 @@ use super::{
     Account, BudgetDefinition, HolderId, Period, PeriodLength,
     holders::{Holders, clamp_amount},
     past::PastCharges,
+    past_spends::SpendRange,
 };
 use crate::{DeviceId, Error, Result, contract::ActionId, system, view::ItemView};
 
@@ -118,12 +119,13 @@ impl Ledger {
         self.charged = own_charge.saturating_add(self.get_carried_charge());
     }
 
-    /// Adds `amount`, which is negative for a credit, to the period that `funding` was charged to.
-    pub(super) fn add_charge(&mut self, funding: Funding, amount: i128) {
+    /// Adds `amount`, which is negative for a credit, to the period that `funding` was charged to. If that has
+    /// ended, it contains `charge_time_ms`.
+    pub(super) fn add_charge(&mut self, funding: Funding, charge_time_ms: Option<i64>, amount: i128) {
         if self.is_charged_now(funding) {
             self.charged = clamp_amount(i128::from(self.charged) + amount);
-        } else if let Funding::Gate { period_start_ms } = funding {
-            self.change_past(|ledger| ledger.past_charges.add_charge(period_start_ms, amount));
+        } else if let Some(time_ms) = charge_time_ms {
+            self.change_past(|ledger| ledger.past_charges.add_charge(time_ms, amount));
         }
     }
 
@@ -147,8 +149,13 @@ impl Ledger {
     }
 
     /// Starts the period that contains `now_ms`, if the current one has ended. Shares carry over.
-    pub(super) fn roll_over(&mut self, now_ms: i64) -> Result<()> {
+    /// Returns the escrow spends of the ended period.
+    pub(super) fn roll_over(&mut self, now_ms: i64) -> Result<Vec<SpendRange>> {
+        let mut past_spends = Vec::new();
         if now_ms >= self.period.end_ms {
+            past_spends.extend(self.accounts.iter().filter_map(|account| {
+                SpendRange::new(account.holder, account.spent_before_period, account.spent, self.period.start_ms)
+            }));
             let next = Period::find_containing(now_ms, self.definition.period, &self.time_zone)?;
             let own_charge = self.charged.saturating_sub(self.get_carried_charge());
             self.past_charges.add_period(self.period, own_charge, now_ms, &self.time_zone)?;
@@ -156,12 +163,13 @@ impl Ledger {
             (self.counted_from_ms, self.charged, self.adjustment) = (self.period.start_ms, 0, 0);
             self.accounts.iter_mut().for_each(Account::end_period);
         }
-        Ok(())
+        Ok(past_spends)
     }
 
     /// Charges the spends that the holders have reported since the last call, and updates the shares.
-    pub(super) fn absorb_counters(&mut self, holders: &Holders) {
-        let (mut charge, mut past_charge) = (0, 0);
+    /// Returns those that it has charged to the previous period.
+    pub(super) fn absorb_counters(&mut self, holders: &Holders) -> Vec<SpendRange> {
+        let (mut charge, mut past_charge, mut past_spends) = (0, 0, Vec::new());
         for account in &mut self.accounts {
             let balance = holders.get_balance(account, &self.name);
             account.share = clamp_amount(balance);
@@ -188,6 +196,10 @@ impl Ledger {
                 let proofs = counters.spent_before.range(..=self.period.start_ms);
                 let proven = proofs.map(|(_, spent)| spent.saturating_sub(account.spent)).max().unwrap_or(0);
                 let earlier = if account.spent > account.spent_before_period { 0 } else { proven.min(reported) };
+                if prepaid == 0 {
+                    let (start, time_ms) = (account.spent_before_period, self.period.start_ms - 1);
+                    past_spends.extend(SpendRange::new(account.holder, start, start + earlier, time_ms));
+                }
                 account.spent_before_period += earlier;
                 past_charge += i128::from(earlier.saturating_sub(prepaid));
                 charge += i128::from(reported - earlier);
@@ -200,6 +212,7 @@ impl Ledger {
         if past_charge > 0 {
             self.change_past(|ledger| ledger.past_charges.add_charge(ledger.period.start_ms - 1, past_charge));
         }
+        past_spends
     }
 
     /// Adds newly reported offline demand to the weights. Changes nothing if there is none.

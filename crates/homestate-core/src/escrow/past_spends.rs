@@ -1,0 +1,72 @@
+//! The ended period to which each escrow spend was charged. Its [`Funding`] has only the holder's counter.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Funding, HolderId, Ledger, Period, PeriodLength};
+use crate::{
+    Result, system,
+    view::{ItemView, Transaction},
+};
+
+/// The spends that raised the `spent` counter of `holder` from `start` to `end`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct SpendRange {
+    holder: HolderId,
+    start: u64,
+    end: u64,
+    /// Lies in the period that was charged.
+    time_ms: i64,
+}
+
+/// Covers the current week and month, as the ledger's past charges do.
+#[derive(Default, Serialize, Deserialize)]
+struct PastSpends(BTreeSet<SpendRange>);
+
+impl system::SystemValue for PastSpends {}
+
+fn build_key(budget: &str) -> String {
+    format!("\0past-spends/{budget}")
+}
+
+fn read_ranges(view: &mut dyn ItemView, budget: &str) -> Result<BTreeSet<SpendRange>> {
+    let merge = |left: PastSpends, right: PastSpends| PastSpends(&left.0 | &right.0);
+    Ok(system::read_value(view, &build_key(budget), merge)?.unwrap_or_default().0)
+}
+
+impl SpendRange {
+    /// Returns `None` for an empty range.
+    pub fn new(holder: HolderId, start: u64, end: u64, time_ms: i64) -> Option<Self> {
+        (start < end).then_some(Self { holder, start, end, time_ms })
+    }
+}
+
+pub(super) fn record_past_spends(
+    transaction: &mut dyn Transaction,
+    ledger: &Ledger,
+    added: Vec<SpendRange>,
+) -> Result<()> {
+    if added.is_empty() {
+        return Ok(());
+    }
+    // An ended period of at most a month that overlaps the current week or month starts after this time.
+    let find_start_ms =
+        |time_ms, length| Period::find_containing(time_ms, length, &ledger.time_zone).map(|period| period.start_ms);
+    let month_start_ms = find_start_ms(ledger.period.start_ms, PeriodLength::Month)?;
+    let horizon_ms = find_start_ms(month_start_ms - 1, PeriodLength::Month)?;
+    let mut ranges = read_ranges(transaction, &ledger.name)?;
+    ranges.extend(added);
+    ranges.retain(|range| range.time_ms >= horizon_ms);
+    system::write_value(transaction, &build_key(&ledger.name), &PastSpends(ranges))
+}
+
+/// Returns a time in the ended period that `funding` was charged to, if that is known.
+pub(super) fn find_charge_time_ms(view: &mut dyn ItemView, budget: &str, funding: Funding) -> Result<Option<i64>> {
+    let (holder, spent) = match funding {
+        Funding::Gate { period_start_ms } => return Ok(Some(period_start_ms)),
+        Funding::Share { holder, spent } => (holder, spent),
+    };
+    let is_match = |range: &SpendRange| range.holder == holder && range.start < spent && spent <= range.end;
+    Ok(read_ranges(view, budget)?.into_iter().filter(is_match).map(|range| range.time_ms).min())
+}

@@ -16,6 +16,7 @@ use super::{
     list_ledgers,
     past::PastCharges,
     past_spends::{find_charge_time_ms, record_past_spends},
+    received::update_received_transfers,
     split::{SplitInputs, rebalance_shares},
     validate_amount, validate_budget_name,
 };
@@ -103,7 +104,11 @@ fn update_ledger_with_view<T>(
         is_revoked_fleet_wide: get_directive(context.transaction)?.is_escrow_revoked,
         holders: &holders,
     };
-    rebalance_shares(&mut ledger, &inputs);
+    let is_reconfigured =
+        (ledger.configured_at_ms, &ledger.targets) != (stored.ledger.configured_at_ms, &stored.ledger.targets);
+    update_received_transfers(context.transaction, &mut ledger, &holders, is_reconfigured, |ledger, transfers| {
+        rebalance_shares(ledger, &inputs, transfers)
+    })?;
     advance_grants(&mut ledger, context.transaction.get_knowledge()?.cursor.position + 1, context.archived_position);
     if stored.is_forked || ledger != stored.ledger {
         store_ledger(context, &ledger)?;

@@ -6,6 +6,7 @@
 //! | `\0holder/<holder id>` | that holder | [`HolderCounters`]: cumulative spends, releases and transfers, and its spends per history |
 //! | `\0closed/<name>\x01<holder id>` | authority | the [`Account`] of a former holder that had money and has none left |
 //! | `\0past-spends/<name>` | authority | the ended periods to which recent escrow spends were charged |
+//! | `\0received/<name>` | authority | the transfers that their recipients keep above their targets |
 //! | `\0deferral` | authority | what awaits the end of a time that may be behind |
 //! | `\0directive` | authority | the last fleet-wide [`Directive`] |
 //!
@@ -26,6 +27,7 @@ mod holders;
 mod ledger;
 mod past;
 mod past_spends;
+mod received;
 mod split;
 mod status;
 mod version_1;

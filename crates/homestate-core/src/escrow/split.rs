@@ -4,7 +4,7 @@
 //! taken back. Any holder may be asked to release. The result is a fixed point: a second call with
 //! the same counters changes nothing, so an idle reconnect writes nothing.
 
-use super::{Ledger, holders::Holders};
+use super::{Ledger, holders::Holders, received::ReceivedTransfers};
 use crate::DeviceId;
 
 /// The automatic split leaves this fraction (1/n) of the unspent limit to the gate.
@@ -21,7 +21,7 @@ pub(super) struct SplitInputs<'a> {
 }
 
 /// Recalls the shares that exceed their targets, and grants what is safely available to the rest.
-pub(super) fn rebalance_shares(ledger: &mut Ledger, inputs: &SplitInputs<'_>) {
+pub(super) fn rebalance_shares(ledger: &mut Ledger, inputs: &SplitInputs<'_>, transfers: &mut ReceivedTransfers) {
     let reserved = ledger.reservations.iter().fold(0, |sum: u64, reservation| sum.saturating_add(reservation.amount));
     let unspent = ledger.definition.limit.saturating_sub(ledger.charged).saturating_sub(reserved);
     let ceiling = if inputs.is_revoked_fleet_wide { 0 } else { unspent.min(ledger.definition.escrow) };
@@ -51,11 +51,17 @@ pub(super) fn rebalance_shares(ledger: &mut Ledger, inputs: &SplitInputs<'_>) {
     let bounds: Vec<(u64, u64)> = indexes
         .map(|index| {
             let fair_target = scale_down(get_request(index), ceiling, requested);
+            let account = &ledger.accounts[index];
+            let is_eligible =
+                inputs.enrolled_devices.contains(&account.device) && !ledger.revoked.contains(&account.device);
+            let may_retain = is_active(index) && is_eligible && !is_over_ceiling;
+            let excess = if may_retain { account.share.saturating_sub(fair_target) } else { 0 };
+            let fair_share = fair_target + transfers.limit_retained(account.holder, excess);
             if !is_connected(index) {
-                return (0, fair_target);
+                return (0, fair_share);
             }
             let target = scale_down(get_request(index), reachable_ceiling, connected_requested);
-            let kept = if is_over_limit { target } else { target.max(fair_target) };
+            let kept = if is_over_limit { target } else { target.max(fair_share) };
             (
                 target,
                 if shortfall > 0 { kept.min(ledger.accounts[index].share.saturating_sub(shortfall)) } else { kept },

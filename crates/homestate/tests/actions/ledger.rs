@@ -1,5 +1,7 @@
 //! Write-offs, former holders, changes of a budget, lost guards and rollbacks of a whole machine.
 
+mod late_settlements;
+
 use std::sync::Arc;
 
 use homestate::{

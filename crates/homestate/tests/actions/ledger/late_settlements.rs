@@ -1,0 +1,52 @@
+//! Refunds, write-offs and transfers that are settled after the ledger has moved on.
+
+use homestate::{
+    action::{BudgetDefinition, PeriodLength},
+    core::contract::Request,
+};
+
+use crate::world::*;
+
+#[test]
+fn refund_of_an_escrow_spend_reaches_the_past_period_that_it_was_charged_to() {
+    let mut world = World::create_with_shares([0, 0, 400]);
+    let set_period = |world: &mut World, period| {
+        let definition = BudgetDefinition { limit: 1000, currency: "EUR".into(), period, escrow: 600 };
+        world.send_request(Request::SetBudget { name: BUDGET.into(), definition }).unwrap();
+    };
+    let refund = |world: &mut World, request_id: &str, amount| {
+        world.send_request(Request::Refund { request_id: request_id.into(), refund_id: "all".into(), amount }).unwrap();
+        world.get_budget().spent
+    };
+    world.submit_and_sync(WATCH, build_purchase("last week", 7));
+    world.advance_time(7 * DAY_MS);
+    set_period(&mut world, PeriodLength::Day);
+    world.sync(WATCH);
+    world.submit_and_sync(WATCH, build_purchase("monday", 100));
+    world.submit_and_sync(WATCH, build_purchase("refunded early", 30));
+    world.submit(WATCH, build_purchase("reported late", 50));
+    world.advance_time(DAY_MS);
+    world.sync(WATCH);
+    assert_eq!(refund(&mut world, "refunded early", 30), 0);
+    set_period(&mut world, PeriodLength::Week);
+    assert_eq!(refund(&mut world, "last week", 7), 150);
+    assert_eq!(refund(&mut world, "monday", 100), 50);
+    assert_eq!(refund(&mut world, "reported late", 50), 0);
+}
+
+#[test]
+fn transfer_that_arrives_through_the_cloud_can_be_spent() {
+    for is_split_automatic in [false, true] {
+        let mut world = World::create_with_shares([200; 3]);
+        if is_split_automatic {
+            world.split_budget([]);
+        }
+        world.sync(PHONE);
+        world.get_store(PHONE).transfer_share(BUDGET, get_device_id(WATCH), 150).unwrap();
+        [PHONE, WATCH, PHONE, WATCH].into_iter().for_each(|index| world.sync(index));
+        assert_eq!((world.get_share(WATCH), world.get_budget().escrowed), (350, 600));
+        assert_committed(&world.submit(WATCH, build_purchase("lunch", 350)));
+        [WATCH, PHONE, WATCH, PHONE].into_iter().for_each(|index| world.sync(index));
+        assert!(world.get_share(PHONE) > 50 && world.get_share(WATCH) <= 350);
+    }
+}

@@ -11,7 +11,11 @@ use homestate_core::{
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Item, Result, read::validate_token_prefix, resolve_limit};
+use crate::{
+    Item, Result,
+    read::{format_point, validate_token_prefix},
+    resolve_limit,
+};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -36,7 +40,7 @@ pub struct ChangePage {
     pub reset: bool,
 }
 
-/// A cursor is a prefix token.
+/// A cursor is a prefix token. Between two pages, a dot and the later point at which the items were read follow it.
 pub fn list_changes(log: &mut dyn LogSource, request: &Changes) -> Result<ChangePage> {
     let prefix = &request.prefix;
     limits::validate_prefix(prefix)?;
@@ -44,12 +48,17 @@ pub fn list_changes(log: &mut dyn LogSource, request: &Changes) -> Result<Change
     let format_cursor =
         |point| ReadToken::for_prefix(prefix, false, point).with_coverage(Coverage::NoItems).to_string();
     let page = ChangePage { items: Vec::new(), cursor: format_cursor(point.clone()), has_more: false, reset: false };
-    // Between two pages, release 0.1.0 appended a dot and more to the cursor at which the first page began.
-    let Some(text) = request.after.as_deref().and_then(|text| text.split('.').next()) else { return Ok(page) };
+    let mut parts = request.after.iter().flat_map(|text| text.split('.'));
+    let Some(text) = parts.next() else { return Ok(page) };
+    // Release 0.1.0 put something else after the dot.
+    let previous_page = parts.next().and_then(|text| text.parse::<ReadToken>().ok());
     let since: ReadToken = text.parse()?;
     validate_token_prefix(&since, prefix)?;
     let seen = since.point.resolve_knowledge(log)?;
-    if seen.cursor.position < get_change_horizon(log)? || !has_seen(log, &seen)? {
+    if seen.cursor.position < get_change_horizon(log)?
+        || !has_seen(log, &seen)?
+        || !previous_page.map_or(Ok(true), |page| page.point.is_covered_by(log))?
+    {
         return Ok(ChangePage { reset: true, ..page });
     }
     let (keys, mut resumption) = list_changed_keys(log, &seen, prefix, limit)?;
@@ -61,6 +70,7 @@ pub fn list_changes(log: &mut dyn LogSource, request: &Changes) -> Result<Change
     let items = items.into_iter().map(|item| Item::new(item, point.clone())).collect();
     let has_more = resumption.is_some();
     let cursor = resumption.map(|knowledge| format_cursor(ReadPoint::new(log.get_household(), knowledge)));
+    let cursor = cursor.map(|cursor| format!("{cursor}.{}", format_point(point)));
     Ok(ChangePage { items, cursor: cursor.unwrap_or(page.cursor), has_more, reset: false })
 }
 

@@ -1,7 +1,8 @@
 //! Key reads and paged lists, on any [`ItemView`]: a device's or a leader's.
 //!
 //! Pages are read from successive snapshots. The token of a list holds the knowledge of its first
-//! page, so a write that lands between two pages makes it stale and is never missed.
+//! page, so a write that lands between two pages makes it stale and is never missed. The token is also stale
+//! if a page comes from a replica that lacks a write of the previous page's snapshot.
 
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 pub use homestate_core::limits::MAX_PAGE_VALUE_BYTES;
@@ -46,12 +47,14 @@ pub struct ListConflicts {
 
 impl ListConflicts {
     /// `list` takes the last key of the previous page and the limit. It returns the conflicts, the token of its read,
-    /// and their last key if more follow.
+    /// and their last key if more follow. `has_seen` is [`ReadPoint::is_covered_by`] for the same replica.
     pub fn read_page(
         &self,
+        has_seen: impl FnOnce(&ReadPoint) -> Result<bool>,
         list: impl FnOnce(Option<String>, usize) -> Result<(Vec<item::Item>, ReadToken, Option<String>)>,
     ) -> Result<ItemPage> {
-        let (first_token, after_key) = self.page.as_deref().map(decode_page).transpose()?.unzip();
+        let (first_token, after_key) =
+            self.page.as_deref().map(|text| resume_page(text, has_seen)).transpose()?.unzip();
         let (items, token, last_key) = list(after_key, resolve_limit(self.limit)?)?;
         if first_token
             .as_ref()
@@ -60,8 +63,8 @@ impl ListConflicts {
             return Err(build_page_error());
         }
         let items = items.into_iter().map(|item| Item::new(item, token.point.clone())).collect();
-        let token = first_token.unwrap_or(token);
-        let next_page = last_key.map(|key| encode_page(&token, &key));
+        let (point, token) = (token.point.clone(), first_token.unwrap_or(token));
+        let next_page = last_key.map(|key| encode_page(&token, &key, point));
         Ok(ItemPage { items, token: next_page.is_none().then_some(token), next_page })
     }
 }
@@ -89,7 +92,9 @@ pub fn list_items(view: &mut dyn ItemView, request: &List) -> Result<ItemPage> {
     let point = view.get_read_point()?;
     let (mut token, mut after_key) = match &request.page {
         None => (ReadToken::for_prefix(&request.prefix, false, point.clone()).with_coverage(Coverage::NoItems), None),
-        Some(text) => decode_page(text).map(|(token, key)| (token, Some(key)))?,
+        Some(text) => {
+            resume_page(text, |point| Ok(point.is_covered_by(view)?)).map(|(token, key)| (token, Some(key)))?
+        }
     };
     validate_token_prefix(&token, &request.prefix)?;
     if token.read.coverage == Coverage::Conflicts {
@@ -102,7 +107,7 @@ pub fn list_items(view: &mut dyn ItemView, request: &List) -> Result<ItemPage> {
         let (items, is_exhausted) = view.fetch_items(&request.prefix, after_key.as_deref(), fetch_count)?;
         for item in items {
             if let Some(last_key) = page.get_last_key_if_full() {
-                let next_page = Some(encode_page(&token, last_key));
+                let next_page = Some(encode_page(&token, last_key, point));
                 return Ok(ItemPage { items: page.items, token: None, next_page });
             }
             token.read.is_flagged |= item.is_conflict();
@@ -152,16 +157,30 @@ pub(crate) fn build_page_error() -> Error {
     Error::invalid_input("the page cursor is malformed; pass it unchanged")
 }
 
-fn encode_page(token: &ReadToken, last_key: &str) -> String {
-    format!("{token}.{}", URL_SAFE_NO_PAD.encode(last_key))
+/// Returns the text form of the point at which a page was read.
+pub(crate) fn format_point(point: ReadPoint) -> String {
+    ReadToken::for_prefix("", false, point).with_coverage(Coverage::NoItems).to_string()
 }
 
-fn decode_page(text: &str) -> Result<(ReadToken, String)> {
+fn encode_page(token: &ReadToken, last_key: &str, point: ReadPoint) -> String {
+    let cursor = format!("{token}.{}", URL_SAFE_NO_PAD.encode(last_key));
+    if point == token.point { cursor } else { format!("{cursor}.{}", format_point(point)) }
+}
+
+/// Returns the token of the first page, and the last key of the previous one.
+fn resume_page(text: &str, has_seen: impl FnOnce(&ReadPoint) -> Result<bool>) -> Result<(ReadToken, String)> {
     let decode = || {
-        let (token, key) = text.split_once('.')?;
-        Some((token.parse().ok()?, String::from_utf8(URL_SAFE_NO_PAD.decode(key).ok()?).ok()?))
+        let mut parts = text.splitn(3, '.');
+        let token: ReadToken = parts.next()?.parse().ok()?;
+        let key = String::from_utf8(URL_SAFE_NO_PAD.decode(parts.next()?).ok()?).ok()?;
+        let previous_page = parts.next().map_or_else(|| Ok(token.clone()), str::parse::<ReadToken>).ok()?;
+        Some((token, key, previous_page.point))
     };
-    decode().ok_or_else(build_page_error)
+    let (mut token, key, previous_point) = decode().ok_or_else(build_page_error)?;
+    if !has_seen(&previous_point)? {
+        token.point.invalidate();
+    }
+    Ok((token, key))
 }
 
 pub(crate) fn validate_token_prefix(token: &ReadToken, prefix: &str) -> Result<()> {

@@ -212,7 +212,12 @@ impl LocalBackend {
                     let page = device.list_conflicts("", &request).map_err(convert_error)?;
                     Ok((page.items, page.token, page.next_after_key))
                 };
-                request.read_page(list)?.into()
+                request
+                    .read_page(
+                        |point| Ok(device.read(|view| Ok(point.is_covered_by(view))).map_err(convert_error)??),
+                        list,
+                    )?
+                    .into()
             }
             Request::ListUnsynced(_) => device.read(list_unsynced_items)?.into(),
             Request::GetStatus(_) => self.get_status()?.into(),

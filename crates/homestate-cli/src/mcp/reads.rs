@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::Result;
-use homestate_api::{Action, ActionState, ActionStatus, Changes, Get, GetActionStatus, Item, MAX_PAGE_ITEMS};
+use homestate_api::{
+    Action, ActionState, ActionStatus, Changes, ErrorCode, Get, GetActionStatus, Item, MAX_PAGE_ITEMS,
+};
 use homestate_core::{
     Version,
     token::{Coverage, Read, ReadToken, Selector},
@@ -111,7 +113,11 @@ impl ReadLog {
     pub async fn absorb_action_writes(&mut self, target: &Target) -> Result<()> {
         let (mut writes, mut finished_ids) = (Vec::new(), Vec::new());
         for (request_id, keys) in &self.expected_writes {
-            let status = target.call(GetActionStatus { request_id: request_id.clone() }).await?;
+            let status = match target.call(GetActionStatus { request_id: request_id.clone() }).await {
+                // A restore or a repair of the store has lost the action. A sync may bring it back.
+                Err(error) if error.code == ErrorCode::NotFound => continue,
+                result => result?,
+            };
             let is_finished = match (status.state, status.decided_at_ms) {
                 (ActionState::Held, _) => false,
                 // The gate's decision arrives ahead of the writes.

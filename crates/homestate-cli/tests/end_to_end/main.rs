@@ -5,6 +5,7 @@ mod bad_input;
 mod callers;
 mod connections;
 mod console;
+mod continued_pages;
 mod contracts;
 mod daemon;
 mod damage;

@@ -23,7 +23,7 @@ impl Agent {
         Self::connect_with(device, &[])
     }
 
-    fn connect_with(device: &Device, options: &[&str]) -> Self {
+    pub fn connect_with(device: &Device, options: &[&str]) -> Self {
         let runtime = Runtime::new().unwrap();
         let mut command = tokio::process::Command::from(device.build_command(PROGRAM));
         command.args(["mcp", "--exec", RECORDING_HANDLER]).args(options);

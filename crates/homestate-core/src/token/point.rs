@@ -71,6 +71,17 @@ impl ReadPoint {
         }
     }
 
+    /// Reports whether `view` has every write that the reader had seen.
+    pub fn is_covered_by(&self, view: &mut (impl ItemView + ?Sized)) -> Result<bool> {
+        let knowledge = self.resolve_knowledge(view)?;
+        super::has_seen(view, &knowledge)
+    }
+
+    /// Makes this the point of no replica, so that its prefix token is stale everywhere.
+    pub fn invalidate(&mut self) {
+        self.knowledge.cursor.epoch = UNKNOWN_EPOCH;
+    }
+
     /// Returns every write that the reader had seen, or a knowledge that no replica has if `view`
     /// cannot tell. Fails if the read is of another household or scope.
     pub fn resolve_knowledge(&self, view: &mut (impl ItemView + ?Sized)) -> Result<Knowledge> {

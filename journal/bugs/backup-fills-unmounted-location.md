@@ -9,6 +9,6 @@
   that before and after. The command also compares the nodes' views of the location.
 - **Test:** `backup_refuses_the_empty_mount_point_of_its_archive_under_any_name` in the `server` tests failed before the
   fix. The script passes. `no_write_of_a_running_archive_initializes_an_empty_mount_point` covers the other writes. The
-  comparison of the nodes has no Rust test, because it needs a mount namespace for each node.
+  test `backup_refuses_a_directory_that_only_some_nodes_have_mounted` covers the comparison of the nodes.
 - **Cost:** Two `stat` calls for each write to a directory. An emptied directory needs `stop-archive` before the next
   backup.

@@ -9,4 +9,4 @@
 - **Test:** `replaced_cluster_does_not_send_a_webhook_that_it_had_archived` in the `server` tests failed before the fix.
   The script passes.
 - **Cost:** The first webhook of an idle shard waits for three requests to the store. During an outage archived webhooks
-  wait too. A node that is paused between the check and the request can still send that one.
+  wait too. [A later fix](stalled-node-sends-webhook-after-take-over.md) covers a node that stalls after the check.

@@ -6,7 +6,7 @@ use homestate_core::{Cursor, record::Record, view::ItemView};
 use homestate_storage::{ArchiveSession, ArchivedSet, HouseholdHandle, ShardChange, ShardPhase};
 
 use crate::{
-    BackupError, BackupId, LedShard, Repository, Result, ShardEntry,
+    BackupError, BackupId, LedShard, Repository, Result, ShardEntry, UNKNOWN_TIME_MS,
     error::ignore_damage,
     layout::{
         Chunk, HouseholdBackup, HouseholdState, Manifest, locate_data, locate_manifests, locate_served_generations,
@@ -89,7 +89,8 @@ impl Repository {
         }
         manifest.deleted_households = storage.list_deleted_households(shard);
         manifest.households.retain(|household| !storage.is_deleted(household.id));
-        manifest.finished_at_ms = target.get_time_ms()? as u64;
+        manifest.finished_at_ms =
+            if target.may_time_be_behind() { UNKNOWN_TIME_MS } else { target.get_time_ms()? as u64 };
         // Otherwise the households of a replica that moved away would pass for deleted.
         target.confirm_leadership().await?;
         // A prune that follows another manifest may have deleted what this call uploaded or reused.

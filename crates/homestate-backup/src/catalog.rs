@@ -23,6 +23,13 @@ impl Repository {
         self.take_ownership(cluster).await
     }
 
+    /// As [`Self::acquire_ownership`], for a location that is in use. It never initializes an empty mount point.
+    pub async fn renew_ownership(&self, cluster: ClusterId) -> Result<()> {
+        self.check_mounted().await?;
+        self.check_ownership(cluster).await?;
+        self.write_owner_record(cluster).await
+    }
+
     /// Fails if another cluster owns the location.
     pub async fn check_ownership(&self, cluster: ClusterId) -> Result<()> {
         match self.read_owner().await? {
@@ -60,6 +67,11 @@ impl Repository {
 
     /// Makes `cluster` the owner, so that the previous one can neither back up nor prune here.
     pub async fn take_ownership(&self, cluster: ClusterId) -> Result<()> {
+        self.create_root().await?;
+        self.write_owner_record(cluster).await
+    }
+
+    async fn write_owner_record(&self, cluster: ClusterId) -> Result<()> {
         let (last_number, owner) = self.read_owner().await?;
         if last_number > 0 && owner == Some(cluster) && self.read_owner_record(last_number).await?.is_some() {
             return Ok(());
@@ -123,8 +135,7 @@ impl Repository {
         shard_count: u32,
         cluster_state: Bytes,
     ) -> Result<BackupSummary> {
-        self.check_mounted().await?;
-        self.acquire_ownership(cluster).await?;
+        self.renew_ownership(cluster).await?;
         let reads = futures::stream::iter(0..shard_count).map(|shard| async move {
             let Some(manifest_id) = self.list_numbers(&locate_manifests(shard)).await?.pop() else {
                 return Ok((None, None));
@@ -170,8 +181,7 @@ impl Repository {
 
     /// Stores the cluster's state, if `cluster` owns the location. A greater `version` replaces a lower one.
     pub async fn write_cluster_state(&self, cluster: ClusterId, version: u64, state: Bytes) -> Result<()> {
-        self.check_mounted().await?;
-        self.acquire_ownership(cluster).await?;
+        self.renew_ownership(cluster).await?;
         let (numbers, directory) = ([self.read_owner().await?.0, version], locate_settings());
         self.write_object(directory.build_name(numbers), &state).await?;
         let earlier = self.list_objects(&directory, None).await?.into_iter().filter(|(other, _)| *other < numbers);
@@ -281,6 +291,10 @@ impl Repository {
         known_generation: Generation,
         household: Option<HouseholdId>,
     ) -> Result<Generation> {
+        // The restore of one household takes no ownership, and may read a location of format version 1.
+        if household.is_some() && !self.list_legacy_summaries().await?.is_empty() {
+            self.create_root().await?;
+        }
         let directory = locate_generations(shard);
         let claimed = self.list_numbers(&directory).await?.pop().map_or(0, |[generation]| generation);
         let backed_up =

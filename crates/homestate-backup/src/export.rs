@@ -13,7 +13,7 @@ use homestate_core::{
 use homestate_storage::RestoreStep;
 
 use crate::{
-    BackupError, ReplayOptions, Repository, Result,
+    BackupError, ReplayOptions, Repository, Result, UNKNOWN_TIME_MS,
     error::Gaps,
     history::Base,
     image::HouseholdImage,
@@ -33,7 +33,8 @@ impl Repository {
     ) -> Result<Vec<Item>> {
         let ReplayedHousehold { image, coverage, session, is_session_open, next_manifest, base_time_ms, .. } =
             self.replay_household(household, ReplayOptions::default(), Some(time_ms), spool_directory).await?;
-        let is_unchanged = match &next_manifest {
+        let is_dated = |manifest: &Manifest| manifest.finished_at_ms != UNKNOWN_TIME_MS;
+        let is_unchanged = match next_manifest.as_ref().filter(|next| is_dated(next)) {
             Some(next) => next.households.iter().any(|backup| backup.id == household && backup.head == image.head),
             None => current_head.is_some_and(|head| head <= image.head.position),
         };
@@ -42,6 +43,7 @@ impl Repository {
             (Some(is_exact), _) => is_exact,
             _ if !is_session_open => self.has_coverage(household.shard, session, time_ms).await?,
             (None, None) => current_head.is_none(),
+            (None, Some(next)) if !is_dated(&next) => false,
             (None, Some(next)) if coverage.is_deleted => next.deleted_households.contains(&household),
             (None, Some(next)) => {
                 session.is_some_and(|session| session.generation < next.generation)

@@ -25,8 +25,8 @@ impl Repository {
     /// Keeps the newest `keep_count` complete backups, at least one, and the archive since the oldest of them.
     /// Returns the number of deleted objects.
     pub async fn prune_backups(&self, cluster: ClusterId, keep_count: usize) -> Result<u64> {
-        self.check_mounted().await?;
-        self.acquire_ownership(cluster).await?;
+        self.renew_ownership(cluster).await?;
+        self.delete_staging_files().await?;
         let ids = self.list_backup_ids().await?;
         let Some(&first_kept_id) = ids.get(ids.len().saturating_sub(keep_count.max(1))) else { return Ok(0) };
         let (removed_ids, kept_ids): (Vec<_>, Vec<_>) =

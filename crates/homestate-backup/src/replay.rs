@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
+    ops::Range,
     path::Path,
 };
 
@@ -31,6 +32,8 @@ use crate::{
 
 /// Bounds the memory of a replay to this many segments.
 const SEGMENT_PREFETCH_COUNT: usize = 16;
+/// Bounds the attempts of a verification beside continuous backups.
+const MAX_VERIFICATION_COUNT: usize = 8;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ReplayOptions {
@@ -97,16 +100,49 @@ struct Tail {
     /// The Raft indexes of each household's deletions.
     deletions: BTreeMap<HouseholdId, BTreeSet<u64>>,
     coverage: Coverage,
+    /// As [`Repository::find_first_stream`] returns it.
+    first_stream: Option<(StreamId, Range<u64>)>,
+    /// The increments that were read at an unknown time. One counts if a later section precedes the replay's time.
+    undated_increments: Vec<(HouseholdId, Increment)>,
+    /// The highest Raft index of a section that precedes the replay's time.
+    early_index: u64,
 }
 
 impl Tail {
+    fn new(scope: ReplayScope, spool: Spool) -> Self {
+        let (open_parts, increments, deletions, coverage, first_stream, undated_increments, early_index) =
+            Default::default();
+        Self {
+            scope,
+            spool,
+            open_parts,
+            increments,
+            deletions,
+            coverage,
+            first_stream,
+            undated_increments,
+            early_index,
+        }
+    }
+
     /// `is_idle`: the selected household had nothing to archive when `section` was read.
     fn add_section(&mut self, stream: StreamId, section: Section, base_index: u64, is_idle: bool) -> Result<()> {
         let ReplayScope { household: selected, until_ms, .. } = self.scope;
         let is_selected = |household| selected.is_none_or(|selected| selected == household);
         let is_late = until_ms.is_some_and(|until_ms| section.read_at_ms > until_ms);
+        let is_undated = is_late && section.read_at_ms == UNKNOWN_TIME_MS;
         self.coverage.streams.extend(until_ms.map(|_| (section.applied_index, stream)));
-        if is_late && is_idle && section.read_at_ms != UNKNOWN_TIME_MS {
+        if self
+            .first_stream
+            .as_ref()
+            .is_some_and(|(first, times)| *first == stream && times.contains(&section.read_at_ms))
+        {
+            self.coverage.streams.insert(0, stream);
+        }
+        if !is_late {
+            self.early_index = self.early_index.max(section.applied_index);
+        }
+        if is_late && is_idle && !is_undated {
             let index = self.coverage.idle_index.get_or_insert(u64::MAX);
             *index = section.applied_index.min(*index);
         }
@@ -132,7 +168,11 @@ impl Tail {
                     LateIncrement { stream, applied_index, after, through, commit_times, has_leader_change };
                 self.coverage.increments.push(increment);
             }
-            let (head, epochs, state) = match piece.end {
+            if let Some(end) = piece.end.as_ref().filter(|_| is_undated && section.applied_index > base_index) {
+                let increment = self.build_increment(section.applied_index, parts.clone(), end)?;
+                self.undated_increments.push((piece.household, increment));
+            }
+            let increment = match piece.end {
                 None => {
                     self.open_parts.insert(piece.household, parts);
                     continue;
@@ -145,22 +185,35 @@ impl Tail {
                     else {
                         continue;
                     };
-                    (head, epochs, None)
+                    Increment { applied_index: section.applied_index, parts, head, epochs, state: None }
                 }
                 Some(IncrementEnd::Compacted(_)) if is_late => continue,
-                Some(IncrementEnd::Consecutive { epochs, .. }) => (piece.through, epochs, None),
-                Some(IncrementEnd::Compacted(state)) => {
-                    let epochs = state.epochs.get_range(0, piece.through).last().into_iter().copied().collect();
-                    (piece.through, epochs, Some(self.spool.append_value(&state)?))
-                }
+                Some(end) => self.build_increment(section.applied_index, parts, &end)?,
             };
-            let increment = Increment { applied_index: section.applied_index, parts, head, epochs, state };
             self.increments.entry(piece.household).or_default().push(increment);
         }
         Ok(())
     }
 
+    fn build_increment(&mut self, applied_index: u64, parts: Vec<Part>, end: &IncrementEnd) -> Result<Increment> {
+        let head = parts.last().expect("an increment has the part that ends it").through;
+        let (epochs, state) = match end {
+            IncrementEnd::Consecutive { epochs, .. } => (epochs.clone(), None),
+            IncrementEnd::Compacted(state) => {
+                let epochs = state.epochs.get_range(0, head).last().into_iter().copied().collect();
+                (epochs, Some(self.spool.append_value(state)?))
+            }
+        };
+        Ok(Increment { applied_index, parts, head, epochs, state })
+    }
+
     fn extend_image(mut self, image: &mut ShardImage) -> Result<()> {
+        for (household, increment) in std::mem::take(&mut self.undated_increments) {
+            if increment.applied_index <= self.early_index {
+                self.coverage.increments.retain(|late| late.applied_index != increment.applied_index);
+                self.increments.entry(household).or_default().push(increment);
+            }
+        }
         if let Some(household) = self.scope.household {
             let increments = self.increments.get(&household).into_iter().flatten();
             let last_index = increments.map(|increment| increment.applied_index).max().unwrap_or(0);
@@ -291,17 +344,12 @@ impl Repository {
         let known_lengths = replica.map(|storage| base.get_known_lengths(shard, storage)).unwrap_or_default();
         let found = self.find_stream_ranges(shard, &base, known_lengths, scope.adds_fences).await?;
         gaps.tolerate_result(found.check_complete(shard, &base))?;
-        let (open_parts, increments, deletions, coverage) = Default::default();
-        let mut tail =
-            Tail { scope, spool: Spool::create(spool_directory)?, open_parts, increments, deletions, coverage };
+        let mut tail = Tail::new(scope, Spool::create(spool_directory)?);
         // The log of a deleted household may be archived after a manifest that has the deletion.
         let is_deleted = scope.household.is_some_and(|household| base.deleted_households.contains(&household));
         let (session, base_index) = (base.session, if is_deleted { 0 } else { base.applied_index });
-        // A session with one stream has had one leader.
-        if base.stream_offsets.len() == 1 {
-            tail.coverage.streams.extend(base.stream_offsets.keys().map(|stream| (0, *stream)));
-        } else if found.ranges.len() == 1 {
-            tail.coverage.streams.extend(found.ranges.keys().map(|stream| (0, *stream)));
+        if scope.until_ms.is_some() {
+            tail.first_stream = self.find_first_stream(shard, &base).await?;
         }
         for (stream, range) in found.ranges {
             let reads = futures::stream::iter(range).map(|sequence| async move {
@@ -337,6 +385,24 @@ impl Repository {
     /// Reads and checks everything that a restore of `shard` would use. It writes nothing. `replica` is as in a
     /// replay, so it is `None` for a copy of the archive's location.
     pub async fn verify_shard(
+        &self,
+        shard: u32,
+        backup: Option<BackupId>,
+        replica: Option<&Storage>,
+        spool_directory: &Path,
+    ) -> Result<VerifyReport> {
+        let mut backup_ids = self.list_summary_ids().await?;
+        for _ in 1..MAX_VERIFICATION_COUNT {
+            let result = self.verify_shard_once(shard, backup, replica, spool_directory).await;
+            // A prune follows a new backup, and deletes the summaries before the objects that this attempt needed.
+            if result.is_ok() || std::mem::replace(&mut backup_ids, self.list_summary_ids().await?) == backup_ids {
+                return result;
+            }
+        }
+        self.verify_shard_once(shard, backup, replica, spool_directory).await
+    }
+
+    async fn verify_shard_once(
         &self,
         shard: u32,
         backup: Option<BackupId>,

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use homestate_storage::{StorageError, decode_document, decode_versioned_document, encode_versioned_document};
 use object_store::{
-    BackoffConfig, ClientConfigKey, ClientOptions, ObjectStore, ObjectStoreExt, PutMode, PutResult, RetryConfig,
+    BackoffConfig, ClientConfigKey, ClientOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutResult,
+    RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
     local::LocalFileSystem,
     path::Path,
@@ -16,6 +17,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
     BackupError, Result,
+    directory::{self, build_store_error},
     layout::{DataObject, Directory, ROOT, locate_owners, locate_summaries},
 };
 
@@ -90,8 +92,33 @@ impl Repository {
         Ok(Self { store, upload_store: Some(build_store(builder)?), directory: None, location: location.into() })
     }
 
-    async fn put_bytes(&self, name: &str, bytes: Bytes, mode: PutMode) -> object_store::Result<PutResult> {
+    pub(crate) fn is_directory(&self) -> bool {
+        self.directory.is_some()
+    }
+
+    /// Lets a directory that has no repository take writes.
+    pub(crate) async fn create_root(&self) -> Result<()> {
+        let Some(root) = self.directory.as_ref().map(|directory| directory.join(ROOT)) else { return Ok(()) };
+        Ok(run_file_operation(root, directory::create_directory).await?)
+    }
+
+    pub(crate) async fn delete_staging_files(&self) -> Result<()> {
+        let Some(root) = self.directory.as_ref().map(|directory| directory.join(ROOT)) else { return Ok(()) };
+        run_blocking(move || {
+            directory::delete_staging_files(&root);
+            Ok(())
+        })
+        .await
+    }
+
+    pub(crate) async fn put_bytes(&self, name: &str, bytes: Bytes, mode: PutMode) -> object_store::Result<PutResult> {
         let path = Path::from(name);
+        if let Some(location) = self.directory.clone() {
+            let (file_path, name) = (location.join(name), name.to_owned());
+            let write = move |_: &_| directory::write_file(&location, &name, &bytes, mode == PutMode::Overwrite);
+            run_file_operation(file_path, write).await?;
+            return Ok(PutResult { e_tag: None, version: None, extensions: Default::default() });
+        }
         let Some(store) = self.upload_store.as_ref().filter(|_| bytes.len() > SMALL_UPLOAD_BYTES) else {
             return self.store.put_opts(&path, bytes.into(), mode.into()).await;
         };
@@ -113,7 +140,7 @@ impl Repository {
     /// Fails if the directory has no repository. A write would otherwise fill an empty mount point.
     pub async fn check_mounted(&self) -> Result<()> {
         let Some(directory) = &self.directory else { return Ok(()) };
-        // A write that races with an unmount creates the root, but neither of these.
+        // The root alone may be left from an interrupted start.
         let result = match tokio::fs::metadata(directory.join(locate_owners().0)).await {
             Err(_) => tokio::fs::metadata(directory.join(locate_summaries().0)).await,
             found => found,
@@ -147,10 +174,7 @@ impl Repository {
                 .and_then(|entries| entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect());
             match names {
                 Err(error) if error.kind() == ErrorKind::NotFound => Ok(Some(Vec::new())),
-                Err(error) => {
-                    let source = format!("cannot list {}: {error}", path.display()).into();
-                    Err(object_store::Error::Generic { store: "LocalFileSystem", source }.into())
-                }
+                Err(error) => Err(build_store_error("list", &path, error).into()),
                 Ok(names) => Ok(Some(names)),
             }
         })
@@ -158,6 +182,10 @@ impl Repository {
     }
 
     pub(crate) async fn read_bytes(&self, name: &str) -> Result<Bytes> {
+        if let Some(location) = self.directory.clone() {
+            let name = name.to_owned();
+            return run_blocking(move || directory::read_file(&location, &name)).await;
+        }
         match self.store.get(&name.into()).await {
             Err(object_store::Error::NotFound { .. }) => Err(BackupError::build_damaged(name, "it does not exist")),
             result => Ok(result?.bytes().await?),
@@ -165,9 +193,13 @@ impl Repository {
     }
 
     pub(crate) async fn has_object(&self, name: &str) -> Result<bool> {
+        Ok(self.read_metadata(name).await?.is_some())
+    }
+
+    pub(crate) async fn read_metadata(&self, name: &str) -> Result<Option<ObjectMeta>> {
         match self.store.head(&name.into()).await {
-            Err(object_store::Error::NotFound { .. }) => Ok(false),
-            result => Ok(result.map(|_| true)?),
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            result => Ok(Some(result?)),
         }
     }
 
@@ -179,9 +211,12 @@ impl Repository {
         let bytes = encode_object(value);
         let byte_count = bytes.len() as u64;
         self.check_mounted().await?;
-        let result = self.put_bytes(&name, bytes, PutMode::Overwrite).await?;
+        let mut entity_tag = self.put_bytes(&name, bytes, PutMode::Overwrite).await?.e_tag;
+        if self.is_directory() {
+            entity_tag = self.read_metadata(&name).await?.and_then(|metadata| metadata.e_tag);
+        }
         self.check_mounted().await?;
-        Ok(DataObject::new(name, byte_count, result.e_tag))
+        Ok(DataObject::new(name, byte_count, entity_tag))
     }
 
     /// Writes the object only if it does not exist, and reports whether it did so.
@@ -279,6 +314,14 @@ pub(crate) async fn run_blocking<T: Send + 'static>(
     operation: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
     tokio::task::spawn_blocking(operation).await.map_err(|error| homestate_core::Error::Storage(error.to_string()))?
+}
+
+async fn run_file_operation(
+    path: PathBuf,
+    operation: impl FnOnce(&std::path::Path) -> std::io::Result<()> + Send + 'static,
+) -> object_store::Result<()> {
+    tokio::task::spawn_blocking(move || operation(&path).map_err(|error| build_store_error("write", &path, error)))
+        .await?
 }
 
 #[cfg(test)]

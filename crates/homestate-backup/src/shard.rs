@@ -28,6 +28,11 @@ pub trait LedShard: Sync {
     /// Returns the shard's clock.
     fn get_time_ms(&self) -> Result<i64>;
 
+    /// Reports whether the shard's clock may lack a downtime. Call it before [`Self::get_time_ms`].
+    fn may_time_be_behind(&self) -> bool {
+        false
+    }
+
     /// Resolves once this node has applied every entry that was committed before the call.
     fn confirm_leadership(&self) -> impl Future<Output = Result<()>> + Send;
 

@@ -5,7 +5,7 @@
 //! the generation, lists the registrations, and creates a fence at the end of each stream. So a writer either sees the
 //! generation or runs into the fence, and everything that it ever reported as archived precedes the fence.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::Arc};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
@@ -15,6 +15,7 @@ use crate::{
     BackupError, Flush, Repository, Result,
     catalog::REQUEST_CONCURRENCY,
     layout::{StreamId, locate_registrations, locate_segments, locate_stream_lengths},
+    length::LengthWriter,
     repository::encode_object,
     segment::Segment,
 };
@@ -42,12 +43,14 @@ pub struct StreamWriter {
     first_sequences: HashMap<Member, u64>,
     /// The last registration that was written. A rollback of the location loses it before any other.
     last_registration: Option<String>,
+    length_writer: Arc<tokio::sync::Mutex<LengthWriter>>,
 }
 
 impl StreamWriter {
     pub fn new(repository: Repository) -> Self {
-        let (members, first_sequences, last_registration) = Default::default();
-        Self { repository, stream: rand::random(), next_sequence: 0, members, first_sequences, last_registration }
+        let (members, first_sequences, last_registration, length_writer) = Default::default();
+        let stream = rand::random();
+        Self { repository, stream, next_sequence: 0, members, first_sequences, last_registration, length_writer }
     }
 
     /// Reports whether [`Self::join_shards`] may write.
@@ -55,9 +58,20 @@ impl StreamWriter {
         shards.iter().any(|key| !self.members.contains_key(key))
     }
 
-    /// Returns how many of `shards` a restore is known to have replaced.
-    pub fn count_fenced(&self, shards: &[Member]) -> usize {
-        shards.iter().filter(|key| self.members.get(key) == Some(&false)).count()
+    /// Returns those of `shards` that a restore is known to have replaced.
+    pub fn list_fenced(&self, shards: &[Member]) -> Vec<u32> {
+        shards.iter().filter(|key| self.members.get(key) == Some(&false)).map(|(shard, _)| *shard).collect()
+    }
+
+    /// Passes a fence that the next segment would meet, so that the shards join again. No write may have failed since
+    /// the last one that succeeded.
+    pub async fn pass_fence(&mut self) -> Result<()> {
+        if self.repository.has_object(&locate_segments(self.stream).build_name([self.next_sequence])).await? {
+            self.next_sequence += 1;
+            self.members.retain(|_, may_write| !*may_write);
+            self.record_length().await?;
+        }
+        Ok(())
     }
 
     /// Returns those of `shards` that the next segment may include. The others have no manifest yet, or a restore has
@@ -106,8 +120,8 @@ impl StreamWriter {
     /// Writes the stream's current length. A segment counts as archived only after that.
     pub fn record_length(&self) -> impl Future<Output = Result<()>> + Send + use<> {
         let (repository, name) = (self.repository.clone(), locate_stream_lengths().build_name([self.stream]));
-        let length = self.next_sequence;
-        async move { repository.write_object(name, &length).await.map(drop) }
+        let (length, writer) = (self.next_sequence, self.length_writer.clone());
+        async move { writer.lock().await.write_length(&repository, name, length).await }
     }
 
     /// Writes the segment, and adds the stream's new length to `flush.archived`.

@@ -52,7 +52,11 @@ impl StreamRanges {
 
 impl Repository {
     /// Returns the registrations of the session of `manifest`, each with its stream and first sequence.
-    async fn list_registrations(&self, shard: u32, manifest: &Manifest) -> Result<BTreeMap<(StreamId, u64), String>> {
+    pub(crate) async fn list_registrations(
+        &self,
+        shard: u32,
+        manifest: &Manifest,
+    ) -> Result<BTreeMap<(StreamId, u64), String>> {
         let mut registrations = BTreeMap::new();
         let Some(session) = manifest.session else { return Ok(registrations) };
         for directory in locate_registrations(shard) {

@@ -1,5 +1,12 @@
 //! An export is exact for its time, or it fails.
 
+use std::{
+    collections::BTreeSet,
+    fs::File,
+    path::PathBuf,
+    time::{Duration, UNIX_EPOCH},
+};
+
 use homestate_backup::*;
 use homestate_core::{item::Item, system::is_system_key};
 use tempfile::TempDir;
@@ -101,6 +108,38 @@ async fn the_first_of_unmarked_commit_times_counts_only_without_a_leader_change(
         // In such segments, a new leader recorded the time at which it loaded the household.
         node.commit_times = vec![(node.storage.get_household(HOUSEHOLD).unwrap().get_head().position, read_clock_ms())];
         node.archive_logs().await;
+        assert_eq!(node.export_items(time_ms).await.ok(), (!has_new_leader).then_some(items));
+    }
+}
+
+/// Gives each new registration the next time of the tests' clock.
+fn date_registrations(directory: &TempDir, dated_paths: &mut BTreeSet<PathBuf>) {
+    let time = UNIX_EPOCH + Duration::from_millis(read_clock_ms());
+    for path in list_files(&directory.path().join(format!("homestate-v2/shards/{SHARD}/streams"))) {
+        if dated_paths.insert(path.clone()) {
+            File::open(path).unwrap().set_modified(time).unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_later_stream_does_not_hide_which_leader_followed_the_backup() {
+    for has_new_leader in [false, true] {
+        let directory = TempDir::new().unwrap();
+        let (mut node, mut dated_paths) = (start_archive(&directory).await, BTreeSet::new());
+        node.flush_logs(true).await;
+        date_registrations(&directory, &mut dated_paths);
+        let (time_ms, items) = (read_clock_ms(), node.list_user_items());
+        node.write_items(0..5, 10);
+        if has_new_leader {
+            node.replace_stream();
+        }
+        node.commit_times = vec![(node.storage.get_household(HOUSEHOLD).unwrap().get_head().position, read_clock_ms())];
+        node.flush_logs(false).await;
+        date_registrations(&directory, &mut dated_paths);
+        node.replace_stream();
+        node.archive_logs().await;
+        date_registrations(&directory, &mut dated_paths);
         assert_eq!(node.export_items(time_ms).await.ok(), (!has_new_leader).then_some(items));
     }
 }

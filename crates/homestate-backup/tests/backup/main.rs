@@ -2,10 +2,12 @@
 
 mod archive;
 mod backups;
+mod directories;
 mod exports;
 mod lost_objects;
 mod model;
 mod node;
+mod s3_requests;
 mod sessions;
 #[path = "../../../homestate-storage/tests/support/mod.rs"]
 mod support;

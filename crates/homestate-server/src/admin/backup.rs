@@ -47,7 +47,10 @@ pub async fn start_backup(
         let remedy = "if the archive is lost for good, run `cluster stop-archive` first";
         return Err(NodeError::from_invalid_input(format!("{error}; {remedy}")));
     }
-    repository.acquire_ownership(cluster).await?;
+    match is_archive {
+        true => repository.renew_ownership(cluster).await?,
+        false => repository.acquire_ownership(cluster).await?,
+    }
     let backup = repository.allocate_backup_id(SystemClock.get_wall_time_ms()).await?;
     let archive = match setting {
         // A stop that failed after its mark is completed, and a new archive starts.

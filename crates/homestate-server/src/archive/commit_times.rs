@@ -44,17 +44,22 @@ impl CommitTimes {
 }
 
 impl Node {
+    /// Returns cluster time, or [`UNKNOWN_TIME_MS`] while that may lack a downtime.
+    pub(super) fn get_archive_time_ms(&self) -> u64 {
+        let may_be_behind = self.consensus.may_cluster_time_be_behind();
+        self.consensus.get_cluster_time_ms().filter(|_| !may_be_behind).unwrap_or(UNKNOWN_TIME_MS)
+    }
+
     /// Records `append` when it is proposed, because a segment may have it before the driver learns of its commit.
     pub(crate) fn record_proposal_time(&self, household: HouseholdId, append: &Append) {
         if let Some(table) = self.archive.commit_times.lock().as_mut()
             && let (Some(first), Some(last)) = (append.records.first(), append.records.last())
-            && let Some(time_ms) = self.consensus.get_cluster_time_ms()
         {
             let (times, term) = (table.entry(household).or_default(), self.get_led_term(household.shard));
             if times.term != term {
                 *times = CommitTimes { term, entries: Vec::new() };
             }
-            times.add_round(first.positions.get_first() - 1, last.positions.get_last(), time_ms);
+            times.add_round(first.positions.get_first() - 1, last.positions.get_last(), self.get_archive_time_ms());
         }
     }
 
@@ -64,7 +69,7 @@ impl Node {
             && let [_, .., (last_head, time_ms)] = &mut times.entries[..]
             && *last_head == head
         {
-            *time_ms = self.consensus.get_cluster_time_ms().unwrap_or(*time_ms);
+            *time_ms = self.get_archive_time_ms();
         }
     }
 

@@ -2,9 +2,13 @@
 //!
 //! A fence stops only what has yet to be archived. A webhook whose commit precedes the fence needs this lease.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use homestate_backup::Repository;
 use homestate_consensus::ShardId;
 use homestate_core::{HouseholdId, restore::ArchiveProgress};
@@ -17,17 +21,33 @@ use tokio::{
 };
 
 use super::{ArchiveSetting, open_repository};
-use crate::{Node, NodeResult};
+use crate::{Node, NodeError, NodeResult};
 
-/// A restore waits this long after it has taken a location from another cluster.
-pub(crate) const LEASE_DURATION: Duration = Duration::from_secs(1);
+/// It counts from the start of the renewal. A restore waits this long after it has taken a location.
+pub(crate) const LEASE_DURATION: Duration = Duration::from_secs(3);
+/// An attempt needs a renewal that started at most this long before it, which leaves it time to send.
+const MAX_RENEWAL_AGE: Duration = Duration::from_secs(1);
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(5);
 const RENEWAL_CONCURRENCY: usize = 16;
 
+/// The end of a lease on both clocks: the monotonic one stops while the host is suspended, and the other may be set back.
+#[derive(Clone, Copy, PartialEq)]
+pub struct LeaseExpiry(Instant, SystemTime);
+
+impl LeaseExpiry {
+    fn compute_from_now(duration: Duration) -> Self {
+        Self(Instant::now() + duration, SystemTime::now() + duration)
+    }
+
+    pub(crate) fn has_passed(self) -> bool {
+        Instant::now() >= self.0 || SystemTime::now() >= self.1
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Leases {
-    /// For each shard, the start of the last successful renewal, and the session that it was for.
-    renewals: watch::Sender<FxHashMap<ShardId, (ArchiveSession, Instant)>>,
+    /// For each shard, the session and the result of the last successful renewal.
+    renewals: watch::Sender<FxHashMap<ShardId, (ArchiveSession, LeaseExpiry)>>,
     requested_shards: Mutex<BTreeSet<ShardId>>,
     renewal_request: Notify,
 }
@@ -39,17 +59,29 @@ impl Node {
         let Some(session) = self.storage.get_shard_status(shard).session else {
             return self.get_archive_progress(household) == ArchiveProgress::Disabled;
         };
-        let is_within = |renewals: &FxHashMap<_, (_, Instant)>, max_age| {
-            renewals.get(&shard).is_some_and(|(other, time)| *other == session && *time + max_age > requested_at)
+        let is_within = |renewals: &FxHashMap<_, (_, LeaseExpiry)>, max_age| {
+            let is_recent = |expiry: LeaseExpiry| expiry.0 + max_age > requested_at + LEASE_DURATION;
+            renewals.get(&shard).is_some_and(|(other, expiry)| *other == session && is_recent(*expiry))
         };
         let mut renewals = leases.renewals.subscribe();
         // A busy shard renews its lease before that expires.
-        if !is_within(&renewals.borrow(), LEASE_DURATION / 2) {
+        if !is_within(&renewals.borrow(), MAX_RENEWAL_AGE / 2) {
             leases.requested_shards.lock().insert(shard);
             leases.renewal_request.notify_one();
         }
-        let renewal = renewals.wait_for(|renewals| is_within(renewals, LEASE_DURATION));
+        let renewal = renewals.wait_for(|renewals| is_within(renewals, MAX_RENEWAL_AGE));
         matches!(timeout(RENEWAL_TIMEOUT, renewal).await, Ok(Ok(_)))
+    }
+
+    /// Returns `None` if the shard of `household` has no archive, and the present if it has no lease.
+    pub(crate) fn get_lease_expiry(&self, household: HouseholdId) -> Option<LeaseExpiry> {
+        if self.get_archive_progress(household) == ArchiveProgress::Disabled {
+            return None;
+        }
+        let session = self.storage.get_shard_status(household.shard).session;
+        let renewal = self.archive.leases.renewals.borrow().get(&household.shard).copied();
+        let renewal = renewal.filter(|(other, _)| Some(*other) == session);
+        Some(renewal.map_or(LeaseExpiry::compute_from_now(Duration::ZERO), |(_, expiry)| expiry))
     }
 }
 
@@ -63,7 +95,7 @@ pub(super) async fn renew_leases(node: Arc<Node>, setting: ArchiveSetting) {
             tracing::error!(%error, "cannot confirm that no restore has replaced this cluster; its webhooks wait");
         }
         if is_failing {
-            sleep(LEASE_DURATION / 4).await;
+            sleep(MAX_RENEWAL_AGE / 4).await;
         }
     }
 }
@@ -74,15 +106,21 @@ async fn renew_requested_leases(
     repository: &OnceCell<Repository>,
 ) -> NodeResult<()> {
     let leases = &node.archive.leases;
-    let (shards, started_at) = (std::mem::take(&mut *leases.requested_shards.lock()), Instant::now());
+    let shards = std::mem::take(&mut *leases.requested_shards.lock());
     let repository = repository.get_or_try_init(|| open_repository(&setting.location)).await?;
+    let (cluster, expiry) = (node.get_cluster_id().await?, LeaseExpiry::compute_from_now(LEASE_DURATION));
     repository.check_mounted().await?;
-    repository.check_ownership(node.get_cluster_id().await?).await?;
+    let ownership = &repository.check_ownership(cluster).map_err(NodeError::from).shared();
     let checks = futures::stream::iter(shards).map(|shard| async move {
         let generation = node.storage.get_shard_status(shard).generation;
-        repository.check_generation(shard, generation).await?;
+        tokio::try_join!(ownership.clone(), repository.check_generation(shard, generation).err_into())?;
+        // An empty mount point has no other owner or generation either.
+        repository.check_mounted().await?;
+        if expiry.has_passed() {
+            return Err(NodeError::Unavailable(format!("the location did not answer within {LEASE_DURATION:?}")));
+        }
         let session = ArchiveSession { archive_id: setting.id, generation };
-        leases.renewals.send_modify(|renewals| _ = renewals.insert(shard, (session, started_at)));
+        leases.renewals.send_modify(|renewals| _ = renewals.insert(shard, (session, expiry)));
         Ok(())
     });
     checks.buffer_unordered(RENEWAL_CONCURRENCY).collect::<Vec<_>>().await.into_iter().collect()

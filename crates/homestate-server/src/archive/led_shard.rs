@@ -54,6 +54,10 @@ impl LedShard for NodeShard {
         self.node.get_time_ms(self.shard).map_err(|error| self.build_interruption(error))
     }
 
+    fn may_time_be_behind(&self) -> bool {
+        self.node.consensus.may_cluster_time_be_behind()
+    }
+
     async fn confirm_leadership(&self) -> Result<()> {
         self.node.consensus.read_barrier(self.shard, self.term).await.map_err(|error| self.build_interruption(error))
     }

@@ -15,7 +15,7 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -32,7 +32,7 @@ use tokio::{
 };
 
 pub(crate) use self::{
-    lease::LEASE_DURATION,
+    lease::{LEASE_DURATION, LeaseExpiry},
     led_shard::NodeShard,
     setting::{ArchivePhase, ArchiveSetting, ClusterState},
     supervisor::{PING_TIMEOUT, supervise_archive},
@@ -50,7 +50,7 @@ pub(crate) struct Archive {
     /// The archive has everything that this node had committed by this time. `None` while no writer runs.
     current_at: Mutex<Option<Instant>>,
     /// The led shards that a restore elsewhere has replaced.
-    fenced_shard_count: AtomicU64,
+    fenced_shards: Mutex<Vec<ShardId>>,
     /// Each household's unarchived heads. `None` while no writer runs.
     commit_times: Mutex<Option<FxHashMap<HouseholdId, commit_times::CommitTimes>>>,
     leases: lease::Leases,
@@ -111,6 +111,17 @@ impl Node {
         }
     }
 
+    /// Fails once the archive has shown that a restore has replaced `shard`. No device would upload the write again.
+    pub(crate) fn check_not_replaced(&self, shard: ShardId) -> NodeResult<()> {
+        if !self.archive.fenced_shards.lock().contains(&shard) {
+            return Ok(());
+        }
+        Err(NodeError::Unavailable(format!(
+            "a restore has replaced shard {shard} of this cluster; use the restored cluster, or continue with this one \
+             by `cluster move-archive` or `cluster stop-archive`"
+        )))
+    }
+
     /// Returns the name, description and value of each of the archive's gauges.
     pub(crate) fn sample_archive_metrics(&self) -> [(&'static str, &'static str, u64); 5] {
         let led_shards: Vec<_> = self.consensus.watch_led_shards().borrow().keys().copied().collect();
@@ -129,7 +140,7 @@ impl Node {
             (
                 "archive_fenced_shards",
                 "Led shards that were restored elsewhere",
-                self.archive.fenced_shard_count.load(Relaxed),
+                self.archive.fenced_shards.lock().len() as u64,
             ),
             ("unarchived_shards", "Led shards that have no archive", unarchived_count),
             ("restoring_shards", "Led shards that serve nothing until their restore ends", restoring_count),

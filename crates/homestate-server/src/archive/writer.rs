@@ -176,11 +176,15 @@ impl Writer {
             }
         }
         if let Some(stream) =
-            self.stream.as_ref().filter(|_| self.audit.is_none() && Instant::now() >= self.next_audit_at)
+            self.stream.as_mut().filter(|_| self.audit.is_none() && Instant::now() >= self.next_audit_at)
         {
             let check = stream.check_witnesses(has_new_segment.into());
             self.audit = Some(AbortOnDropHandle::new(tokio::spawn(async move { Ok(check.await?) })));
             self.next_audit_at = Instant::now() + AUDIT_INTERVAL;
+            // An idle node would otherwise confirm one more write, at any time after a restore has replaced it.
+            if !has_new_segment {
+                stream.pass_fence().await?;
+            }
         }
         Ok(())
     }
@@ -209,12 +213,11 @@ impl Writer {
             None => self.stream.insert(StreamWriter::new(open_repository(&self.setting.location).await?)),
         };
         let joined = stream.join_shards(&node.storage, &sessions).await?;
-        let fenced_count = stream.count_fenced(&sessions) as u64;
+        *node.archive.fenced_shards.lock() = stream.list_fenced(&sessions);
         let has_every_shard = joined.len() == sessions.len();
-        node.archive.fenced_shard_count.store(fenced_count, Relaxed);
         let mut collector = std::mem::take(&mut self.collector);
         let collection = tokio::task::spawn_blocking(move || {
-            let get_time_ms = || node.consensus.get_cluster_time_ms().unwrap_or(u64::MAX);
+            let get_time_ms = || node.get_archive_time_ms();
             let take_commit_times = |household, head| node.take_commit_times(household, head);
             (collector.collect_flush(&node.storage, &joined, get_time_ms, take_commit_times), collector)
         });
@@ -243,6 +246,6 @@ impl Drop for Writer {
     fn drop(&mut self) {
         let archive = &self.node.archive;
         (*archive.current_at.lock(), *archive.commit_times.lock()) = (None, None);
-        archive.fenced_shard_count.store(0, Relaxed);
+        archive.fenced_shards.lock().clear();
     }
 }

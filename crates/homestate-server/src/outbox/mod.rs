@@ -12,6 +12,7 @@ mod message;
 mod metrics;
 mod node;
 mod response;
+mod send_deadline;
 #[cfg(test)]
 mod tests;
 mod webhook;
@@ -39,6 +40,7 @@ pub(crate) use self::capacity::MAX_CONNECTIONS;
 pub(crate) use self::node::{observe_activation, observe_append, sweep_shards};
 pub use self::webhook::WebhookConfig;
 use self::{capacity::Capacity, metrics::Counters, webhook::Target};
+use crate::archive::LeaseExpiry;
 
 /// The target of every kind that has none of its own.
 const DEFAULT_KIND: &str = "*";
@@ -56,6 +58,11 @@ pub trait OutboxAuthority: Send + Sync + 'static {
 
     /// Returns when the outbox is not paused, or when this node does not lead the household.
     fn wait_until_resumed(&self, household: HouseholdId) -> BoxFuture<'_, ()>;
+
+    /// Returns the time from which on no request for `household` may begin, if there is one.
+    fn get_send_deadline(&self, _household: HouseholdId) -> Option<LeaseExpiry> {
+        None
+    }
 }
 
 /// A running task. There is one per key.
@@ -220,6 +227,7 @@ impl Outbox {
                 }
                 (Command::Send(dispatch), Some(target)) => {
                     let connection = connection.take().expect("a dispatcher sends only after it has connected");
+                    connection.set_deadline(authority.get_send_deadline(household));
                     let delivery = tokio::select! {
                         delivery = target.send_effect(connection, household, &dispatch) => delivery,
                         never = handover::renew_start(authority, household, &id), if !target.is_idempotent() => match never {},

@@ -13,7 +13,7 @@ use homestate_core::{
 };
 
 use super::{OutboxAuthority, Target};
-use crate::Node;
+use crate::{Node, archive::LeaseExpiry};
 
 /// A sweep loads cold households, so it reads at most one in this time.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(5);
@@ -62,6 +62,10 @@ impl OutboxAuthority for NodeAuthority {
 
     fn is_leader(&self, household: HouseholdId) -> bool {
         self.0.storage.get_household(household).is_some() && self.0.require_led_term(household.shard).is_ok()
+    }
+
+    fn get_send_deadline(&self, household: HouseholdId) -> Option<LeaseExpiry> {
+        self.0.get_lease_expiry(household)
     }
 
     fn wait_until_resumed(&self, household: HouseholdId) -> BoxFuture<'_, ()> {

@@ -26,7 +26,9 @@ use tower_service::Service;
 use super::{
     message::{Secrets, build_request},
     response::{interpret_response, is_compressed, parse_retry_after},
+    send_deadline::{DeadlineStream, SendState},
 };
+use crate::archive::LeaseExpiry;
 
 const MAX_RESPONSE_BYTES: usize = 64 << 10;
 const MAX_CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -71,7 +73,15 @@ pub(super) struct Target {
 /// Carries one request. A pooled connection that the target has just closed would turn a healthy effect into `unknown`.
 pub(super) struct Connection {
     sender: http1::SendRequest<Full<Bytes>>,
+    send_state: Arc<Mutex<SendState>>,
     _task: AbortOnDropHandle<hyper::Result<()>>,
+}
+
+impl Connection {
+    /// A request that has not begun by `expiry` is [`Delivery::NotSent`].
+    pub fn set_deadline(&self, expiry: Option<LeaseExpiry>) {
+        *self.send_state.lock() = expiry.map_or(SendState::Allowed, SendState::AllowedUntil);
+    }
 }
 
 impl Target {
@@ -122,10 +132,12 @@ impl Target {
         ensure!(!self.is_suspended(), "the target is suspended after a 410 or a Retry-After");
         let connect = async {
             let stream = self.connector.clone().call(self.url.clone()).await.map_err(anyhow::Error::from_boxed)?;
-            let (mut sender, connection) = http1::handshake(stream).await?;
+            let send_state = Arc::<Mutex<SendState>>::default();
+            let (mut sender, connection) =
+                http1::handshake(DeadlineStream { stream, state: send_state.clone() }).await?;
             let task = AbortOnDropHandle::new(tokio::spawn(connection));
             sender.ready().await?;
-            Ok(Connection { sender, _task: task })
+            Ok(Connection { sender, send_state, _task: task })
         };
         timeout(self.timeout.min(MAX_CONNECT_TIMEOUT), connect).await.context("the connection timed out")?
     }
@@ -151,6 +163,10 @@ impl Target {
             Ok(response) => response.into_parts(),
             // `hyper` returns the request only if it has serialized none of it.
             Err(error) if error.message().is_some() => return Ok(Delivery::NotSent),
+            Err(_) if *connection.send_state.lock() == SendState::Expired => {
+                tracing::warn!(%household, "the lease on the archive's location expired before the webhook was sent");
+                return Ok(Delivery::NotSent);
+            }
             Err(error) => return Err(error.into_error().into()),
         };
         let body = Limited::new(body, MAX_RESPONSE_BYTES).collect().await.ok().map(|body| body.to_bytes());

@@ -1,7 +1,9 @@
 //! The procedures of `docs/backup.md`.
 
+mod exports;
 mod incomplete_archives;
 mod location_faults;
+mod replaced_clusters;
 
 use std::{
     fs,
@@ -10,7 +12,7 @@ use std::{
 
 use futures::FutureExt;
 use homestate::{CloseReason, Error, HouseholdId, action::ActionState};
-use homestate_server::admin::{CreateHousehold, InitialBudget, Method};
+use homestate_server::admin::{AdminClient, CreateHousehold, InitialBudget, Method};
 use serde_json::json;
 use tempfile::TempDir;
 
@@ -42,17 +44,37 @@ impl Location {
         fs::rename(self.path.join("homestate-v2"), self.root.path().join("unmounted")).unwrap();
     }
 
-    /// Removes what the writes that were in progress at [`Self::unmount`] have left in the mount point.
-    fn clear_mount_point(&self) {
-        let _ = fs::remove_dir_all(self.path.join("homestate-v2"));
+    fn assert_mount_point_empty(&self) {
+        assert_eq!(fs::read_dir(&self.path).unwrap().count(), 0, "{:?}", list_files(&self.path));
     }
 
     fn mount(&self) {
-        while let Err(error) = fs::rename(self.root.path().join("unmounted"), self.path.join("homestate-v2")) {
-            assert_eq!(error.kind(), std::io::ErrorKind::DirectoryNotEmpty);
-            self.clear_mount_point();
-        }
+        self.assert_mount_point_empty();
+        fs::rename(self.root.path().join("unmounted"), self.path.join("homestate-v2")).unwrap();
     }
+}
+
+async fn start_single_shard() -> Cluster {
+    Cluster::start_with(|options| options.shard_count = Some(1)).await
+}
+
+async fn wait_for_success(cluster: &Cluster, arguments: &str) {
+    wait_until(arguments, async || cluster.run_command(arguments).await.0 == 0).await;
+}
+
+/// Returns a client of the service API at `node`, which repeats no request.
+fn build_service_client(cluster: &Cluster, node: NodeId) -> AdminClient {
+    let token = cluster.processes.get_directory().read_service_token().unwrap();
+    let client = AdminClient::new(vec![(node, cluster.get_node(node).http_address.clone())], &token, None).unwrap();
+    client.with_retry_timeout(Duration::ZERO)
+}
+
+/// Returns once the cloud service's put through `node` is confirmed.
+async fn put_rule(cluster: &Cluster, node: NodeId, household: HouseholdId, value: &str) {
+    let (path, body) =
+        (format!("/v1/households/{household}/put"), json!({"key": "rule", "value": value, "request_id": value}));
+    let service = build_service_client(cluster, node);
+    wait_until("the put is confirmed", async || service.call::<Value>(Method::POST, &path, &body).await.is_ok()).await;
 }
 
 /// Empties the disks of `nodes` at the same time, and starts them again.
@@ -155,9 +177,8 @@ async fn unreachable_store_delays_no_commit_and_the_archive_catches_up_across_a_
     };
     wait_until("the deletion applies and its command fails", &is_unarchived).await;
     assert!(sum_metric(&cluster, &[2, 3], "archive_lag_milliseconds").await >= 4_000);
-    location.clear_mount_point();
     wait_until("the repeated deletion has waited for the archive", &is_unarchived).await;
-    assert_eq!(list_files(&location.path), [] as [PathBuf; 0]);
+    location.assert_mount_point_empty();
     load.wait_for_progress().await;
 
     location.mount();

@@ -17,15 +17,11 @@ async fn backup_refuses_the_empty_mount_point_of_its_archive_under_any_name() {
     let (cluster, location) = (Cluster::start().await, Location::create());
     location.back_up(&cluster).await;
     location.unmount();
-    wait_until("the refused commands leave the mount point empty", async || {
-        location.clear_mount_point();
-        for (command, suffix) in [("backup", ""), ("backup", "/../backups"), ("move-archive", "/")] {
-            let arguments = format!("cluster {command} {}{suffix}", location.option);
-            expect_refusal(&arguments, cluster.get_path(), "must mount").await;
-        }
-        fs::read_dir(&location.path).unwrap().count() == 0
-    })
-    .await;
+    for (command, suffix) in [("backup", ""), ("backup", "/../backups"), ("move-archive", "/")] {
+        let arguments = format!("cluster {command} {}{suffix}", location.option);
+        expect_refusal(&arguments, cluster.get_path(), "must mount").await;
+    }
+    location.assert_mount_point_empty();
     expect_success("cluster stop-archive", cluster.get_path()).await;
     assert_eq!(location.back_up(&cluster).await["archived"], true);
 }
@@ -127,4 +123,30 @@ async fn shard_restore_continues_at_the_location_whose_move_the_survivor_missed(
     assert_eq!((&restore["restored_count"], &restore["snapshot_count"]), (&json!(1), &json!(0)));
     let archive = expect_success("cluster show-archive", cluster.get_path()).await;
     assert_eq!(archive["location"], current.path.to_str().unwrap());
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backup_refuses_a_directory_that_only_some_nodes_have_mounted() {
+    let mut cluster = Cluster::start_with(|options| options.shard_count = Some(1)).await;
+    let [mounted, unmounted] = [(); 2].map(|()| Location::create());
+    mounted.back_up(&cluster).await;
+    expect_success("cluster stop-archive", cluster.get_path()).await;
+    // Each node resolves the location to its own working directory.
+    let mut nodes = Vec::new();
+    for (node, location) in [(1, &mounted), (2, &mounted), (3, &unmounted)] {
+        cluster.processes.kill_node(node).unwrap();
+        let mut command = tokio::process::Command::new(PROGRAM);
+        command.args(["server", "--config"]).arg(cluster.processes.get_directory().get_config_path(node));
+        nodes.push(command.current_dir(&location.path).stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap());
+    }
+    wait_until("every node is up", async || {
+        cluster.admin.get_cluster_status().await.is_ok_and(|status| status.healthy)
+    })
+    .await;
+    for command in ["backup", "move-archive"] {
+        let arguments = format!("cluster {command} --location /proc/self/cwd");
+        expect_refusal(&arguments, cluster.get_path(), "and none on node 3").await;
+    }
+    unmounted.assert_mount_point_empty();
 }

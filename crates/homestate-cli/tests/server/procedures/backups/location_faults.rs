@@ -1,21 +1,11 @@
 //! Locations that are damaged, silent, rolled back or shared, and settings that only the location has.
 
-use homestate_server::admin::AdminClient;
-
 use super::*;
-
-async fn start_single_shard() -> Cluster {
-    Cluster::start_with(|options| options.shard_count = Some(1)).await
-}
 
 fn damage_objects(location: &Location, prefix: &str) {
     list_files(&location.path.join("homestate-v2").join(prefix))
         .iter()
         .for_each(|path| fs::write(path, "damaged").unwrap());
-}
-
-async fn wait_for_success(cluster: &Cluster, arguments: &str) {
-    wait_until(arguments, async || cluster.run_command(arguments).await.0 == 0).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,0 +1,137 @@
+//! Conflicts and late requests, against an S3 store in memory.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+};
+
+use axum::{
+    Router,
+    extract::State,
+    http::{HeaderMap, Method, StatusCode, Uri},
+    response::{IntoResponse, Response},
+};
+use bytes::Bytes;
+use homestate_backup::*;
+
+type Request = (Method, Uri, HeaderMap, Bytes);
+
+#[derive(Default)]
+struct Store {
+    objects: BTreeMap<String, Bytes>,
+    /// The answer to the next `fault_count` writes, which are not applied but kept in `delayed_requests`.
+    fault_status: StatusCode,
+    fault_count: usize,
+    delayed_requests: Vec<Request>,
+    /// The answer to every request with `If-Match`.
+    if_match_status: Option<StatusCode>,
+}
+
+fn compute_tag(bytes: &Bytes) -> String {
+    format!("\"{:08x}\"", crc32fast::hash(&bytes[..bytes.len().saturating_sub(4)]))
+}
+
+impl Store {
+    fn apply_request(&mut self, (method, uri, headers, body): Request) -> Response {
+        if uri.query().is_some() {
+            return "<ListBucketResult></ListBucketResult>".into_response();
+        }
+        let current = self.objects.get(uri.path());
+        if method != Method::PUT {
+            let Some(bytes) = current else { return StatusCode::NOT_FOUND.into_response() };
+            return ([("etag", compute_tag(bytes))], bytes.clone()).into_response();
+        }
+        let expected_tag = headers.get("if-match").map(|tag| tag.to_str().unwrap().to_owned());
+        if let Some(status) = self.if_match_status.filter(|_| expected_tag.is_some()) {
+            return status.into_response();
+        }
+        if headers.contains_key("if-none-match") && current.is_some()
+            || expected_tag.is_some() && expected_tag != current.map(compute_tag)
+        {
+            return StatusCode::PRECONDITION_FAILED.into_response();
+        }
+        self.objects.insert(uri.path().to_owned(), body.clone());
+        [("etag", compute_tag(&body))].into_response()
+    }
+
+    fn get_length_object(&self) -> Bytes {
+        self.objects.iter().find(|(name, _)| name.contains("stream-lengths")).unwrap().1.clone()
+    }
+}
+
+async fn start_store(store: Store) -> (Arc<Mutex<Store>>, Repository) {
+    let handle_request = async |State(store): State<Arc<Mutex<Store>>>, method, uri, headers, body| {
+        let (mut store, request): (_, Request) = (store.lock().unwrap(), (method, uri, headers, body));
+        if request.0 != Method::PUT || store.fault_count == 0 {
+            return store.apply_request(request);
+        }
+        store.fault_count -= 1;
+        store.delayed_requests.push(request);
+        store.fault_status.into_response()
+    };
+    let (store, listener) = (Arc::new(Mutex::new(store)), tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, Router::new().fallback(handle_request).with_state(store.clone())).into_future());
+    let environment =
+        [("ENDPOINT", &*endpoint), ("ALLOW_HTTP", "true"), ("ACCESS_KEY_ID", "test"), ("SECRET_ACCESS_KEY", "test")];
+    let environment = environment.map(|(name, value)| (format!("AWS_{name}"), value.to_owned()));
+    (store, Repository::open("s3://bucket/prefix", environment).unwrap())
+}
+
+async fn write_segment(writer: &mut StreamWriter) -> Result<WriteOutcome> {
+    writer.write_segment(&mut Flush { bytes: Bytes::from_static(b"segment"), ..Flush::default() }).await
+}
+
+#[tokio::test]
+async fn a_conflict_without_an_object_is_an_error_and_no_fence() {
+    let conflicts = Store { fault_status: StatusCode::CONFLICT, fault_count: usize::MAX, ..Store::default() };
+    let (store, repository) = start_store(conflicts).await;
+    let mut writer = StreamWriter::new(repository);
+    // `Damaged` would mean that the object was taken to exist.
+    let result = write_segment(&mut writer).await;
+    assert!(matches!(result, Err(BackupError::ObjectStore(_))), "{result:?}");
+
+    let name = store.lock().unwrap().delayed_requests[0].1.path().to_owned();
+    store.lock().unwrap().objects.insert(name, Bytes::from_static(b"fence"));
+    assert_eq!(write_segment(&mut writer).await.unwrap(), WriteOutcome::Fenced);
+    store.lock().unwrap().fault_count = 1;
+    assert_eq!(write_segment(&mut writer).await.unwrap(), WriteOutcome::Written);
+}
+
+#[tokio::test]
+async fn a_late_write_does_not_lower_the_length_of_a_stream() {
+    let (store, repository) =
+        start_store(Store { fault_status: StatusCode::GATEWAY_TIMEOUT, ..Store::default() }).await;
+    let mut writer = StreamWriter::new(repository);
+    for is_delayed in [true, true, true, false] {
+        store.lock().unwrap().fault_count = is_delayed.into();
+        writer.record_length().await.unwrap();
+        write_segment(&mut writer).await.unwrap();
+    }
+    let mut store = store.lock().unwrap();
+    let (expected, requests) = (store.get_length_object(), std::mem::take(&mut store.delayed_requests));
+    assert_eq!(requests.len(), 3);
+    for request in requests {
+        store.apply_request(request);
+        assert_eq!(store.get_length_object(), expected);
+    }
+}
+
+#[tokio::test]
+async fn a_length_is_written_after_its_loss_and_to_a_store_without_if_match() {
+    for if_match_status in [None, Some(StatusCode::NOT_IMPLEMENTED), Some(StatusCode::PRECONDITION_FAILED)] {
+        let (store, repository) = start_store(Store { if_match_status, ..Store::default() }).await;
+        let (mut writer, mut lengths) = (StreamWriter::new(repository), Vec::new());
+        for index in 0..6 {
+            let mut objects = std::mem::take(&mut store.lock().unwrap().objects);
+            objects.retain(|_, _| index != 2);
+            objects.values_mut().filter(|_| index == 4).for_each(|bytes| *bytes = Bytes::from_static(b"damaged"));
+            store.lock().unwrap().objects = objects;
+            writer.record_length().await.unwrap();
+            let length = store.lock().unwrap().get_length_object();
+            assert!(length != "damaged" && !lengths.contains(&length), "{if_match_status:?} at {index}");
+            lengths.push(length);
+            write_segment(&mut writer).await.unwrap();
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! Exports of a household's past.
+
+use homestate_server::test_controls::TestControls;
+
+use super::*;
+
+const DOWNTIME_MS: i64 = 7_200_000;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn export_omits_the_writes_and_backups_that_were_made_while_cluster_time_lacked_a_downtime() {
+    let (mut cluster, location) = (start_single_shard().await, Location::create());
+    let household = cluster.create_household().await;
+    put_rule(&cluster, 1, household, "earlier").await;
+    location.back_up(&cluster).await;
+    // The clock of node 3 stands still during the downtime.
+    let controls = TestControls { clock_offset_ms: DOWNTIME_MS, ..Default::default() };
+    (1..=3).for_each(|node| cluster.processes.kill_node(node).unwrap());
+    (1..=2).for_each(|node| cluster.processes.get_directory().write_test_controls(node, &controls).unwrap());
+    (1..=3).for_each(|node| cluster.processes.start_node(node).unwrap());
+    cluster.processes.wait_until_healthy().await.unwrap();
+    put_rule(&cluster, 1, household, "later").await;
+    let export_value = async |offset_ms: i64| {
+        let time_ms = jiff::Timestamp::now().as_millisecond() + offset_ms;
+        let (exit_code, item) =
+            cluster.run_command(&format!("household export --household {household} --at {time_ms}")).await;
+        (exit_code == 0).then(|| item["value"].as_str().unwrap().to_owned())
+    };
+    assert_ne!(export_value(DOWNTIME_MS / 2).await.as_deref(), Some("later"));
+    location.back_up(&cluster).await;
+    assert_ne!(export_value(DOWNTIME_MS / 2).await.as_deref(), Some("later"));
+
+    cluster.admin.set_test_controls(3, &controls).await.unwrap();
+    let mut put_count = 0;
+    wait_until("a later write dates the earlier ones", async || {
+        put_count += 1;
+        put_rule(&cluster, 1, household, &put_count.to_string()).await;
+        export_value(2 * DOWNTIME_MS).await == Some(put_count.to_string())
+    })
+    .await;
+    assert_ne!(export_value(DOWNTIME_MS / 2).await.as_deref(), Some("later"));
+}

@@ -1,0 +1,59 @@
+//! A cluster that keeps running after `restore --take-over`.
+
+use std::io::Write;
+
+use super::*;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_that_stalls_after_the_start_record_sends_no_webhook_after_a_take_over() {
+    let (mut replaced, successor) = tokio::join!(start_single_shard(), start_single_shard());
+    let (location, root) = (Location::create(), TempDir::new().unwrap());
+    let (mut requests, household) = (start_receiver(&mut replaced).await, replaced.create_household().await);
+    let device = join_device(&replaced.admin, household, root.path()).await;
+    location.back_up(&replaced).await;
+    // A node reads the secret just before it writes the request, so a FIFO stalls it there.
+    let (secret_path, saved_path) = (replaced.get_path().join("webhook-secret"), root.path().join("secret"));
+    let secret = fs::read(&secret_path).unwrap();
+    fs::remove_file(&secret_path).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&secret_path).status().unwrap().success());
+    let action = json!({"request_id": "stalled-node", "kind": "book", "executor": "cloud"}).to_string();
+    device.submit_action(serde_json::from_str(&action).unwrap()).unwrap();
+    device.start_background_sync();
+    let fifo = tokio::fs::OpenOptions::new().write(true).open(&secret_path).await.unwrap();
+
+    expect_success(&format!("cluster restore {} --take-over", location.option), successor.get_path()).await;
+    // The FIFO stays until now, because its first reader may be a node's periodic check of its settings.
+    fs::write(&saved_path, &secret).and_then(|()| fs::rename(&saved_path, &secret_path)).unwrap();
+    fifo.into_std().await.write_all(&secret).unwrap();
+    wait_until("the replaced cluster holds the webhook", async || {
+        assert!(requests.try_recv().is_err(), "the replaced cluster sent the webhook");
+        (1..=3).any(|node| read_log(&replaced, node).contains("webhooks wait"))
+    })
+    .await;
+    assert!(requests.try_recv().is_err());
+    expect_success("cluster stop-archive", replaced.get_path()).await;
+    assert_eq!(requests.recv().await.unwrap(), "stalled-node");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn idle_replaced_cluster_confirms_no_service_write_until_its_archive_is_stopped() {
+    let (replaced, successor) = tokio::join!(start_single_shard(), start_single_shard());
+    let (location, household) = (Location::create(), replaced.create_household().await);
+    location.back_up(&replaced).await;
+    expect_success(&format!("cluster restore {} --take-over", location.option), successor.get_path()).await;
+    let has_noticed = async || sum_metric(&replaced, &[1, 2, 3], "archive_fenced_shards").await == 1;
+    wait_until("the replaced cluster notices the restore", has_noticed).await;
+    let (service, action) = (build_service_client(&replaced, 1), json!({"request_id": "lost", "kind": "book"}));
+    for (operation, body) in
+        [("put", json!({"key": "rule", "value": "lost"})), ("action/submit", json!({"action": action}))]
+    {
+        let path = format!("/v1/households/{household}/{operation}");
+        wait_until("the request is refused", async || {
+            let error = service.call::<Value>(Method::POST, &path, &body).await.unwrap_err();
+            error.to_string().contains("a restore has replaced")
+        })
+        .await;
+    }
+    expect_success("cluster stop-archive", replaced.get_path()).await;
+    put_rule(&replaced, 1, household, "kept").await;
+}

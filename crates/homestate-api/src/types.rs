@@ -155,6 +155,8 @@ define_requests! {
         pub kind: Option<String>,
         /// A unique name, for `effect/close`.
         pub stream_id: Option<String>,
+        /// How many effects the client runs at a time, by default 1. With 0 it gets only those of local commits.
+        pub max_running: Option<usize>,
     }
 
     pub struct CloseEffectStream {

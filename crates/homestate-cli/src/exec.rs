@@ -3,6 +3,7 @@
 use std::{fs::File, io::Read, os::unix::fs::PermissionsExt, path::Path, process::Stdio, time::Duration};
 
 use clap::Args;
+use homestate_api::StreamEffects;
 use homestate_core::contract::{Effect, Outcome};
 use tokio::{io::AsyncWriteExt, process::Command, time::timeout};
 
@@ -12,6 +13,9 @@ use crate::input::parse_seconds;
 const FAILED_EXIT_CODE: i32 = 10;
 /// The exit code of `sh` for a command that it cannot find.
 const NOT_FOUND_EXIT_CODE: i32 = 127;
+const MAX_RUNNING_HANDLERS: u64 = 256;
+/// The input pipe, the process handle, a connection to the daemon, and a share of what the process needs otherwise.
+const DESCRIPTORS_PER_HANDLER: u64 = 4;
 
 #[derive(Args, Clone)]
 pub struct ExecArgs {
@@ -37,6 +41,13 @@ pub struct EffectCommand {
 }
 
 impl EffectCommand {
+    /// Sets `max_running`, unless `filter` has it, to what the descriptor limit of this process allows.
+    pub fn limit_filter(&self, filter: StreamEffects) -> StreamEffects {
+        let descriptor_limit = rlimit::Resource::NOFILE.get_soft().unwrap_or(u64::MAX);
+        let max_running = (descriptor_limit / DESCRIPTORS_PER_HANDLER).clamp(1, MAX_RUNNING_HANDLERS) as usize;
+        StreamEffects { max_running: filter.max_running.or(Some(max_running)), ..filter }
+    }
+
     pub async fn run_effect(&self, effect: &Effect) -> Outcome {
         self.run_with_input(&serde_json::to_vec(effect).expect("an effect has only string keys")).await
     }

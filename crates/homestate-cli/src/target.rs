@@ -42,6 +42,12 @@ impl DirectoryArgs {
     }
 }
 
+/// Selects the effect of one action. A command that does not wait for the gate, `is_offline`, must claim no permit.
+pub fn build_action_filter(request_id: &str, is_offline: bool) -> StreamEffects {
+    let (request_id, max_running) = (Some(request_id.to_owned()), is_offline.then_some(0));
+    StreamEffects { request_id, max_running, ..StreamEffects::default() }
+}
+
 pub enum Target {
     Local(LocalBackend),
     Daemon(Box<DaemonClient>),
@@ -102,6 +108,7 @@ impl Target {
             }
             (_, None) => return Ok(self.call(operation).await?),
         };
+        let filter = command.limit_filter(filter);
         let stream_id = format!("{:032x}", rand::random::<u128>());
         let mut effects =
             client.stream_effects(&StreamEffects { stream_id: Some(stream_id.clone()), ..filter }).await?;

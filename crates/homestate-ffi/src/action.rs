@@ -189,6 +189,9 @@ pub trait EffectHandler: Send + Sync {
     fn run_effect(&self, effect: Effect) -> EffectResult;
 }
 
+/// Each running handler has a thread.
+const MAX_RUNNING_HANDLERS: usize = 512;
+
 pub(crate) struct ForeignHandler(pub Arc<dyn EffectHandler>);
 
 impl homestate::action::EffectHandler for ForeignHandler {
@@ -197,13 +200,30 @@ impl homestate::action::EffectHandler for ForeignHandler {
         Duration::MAX
     }
 
+    fn get_capacity(&self, running_count: usize) -> homestate::action::EffectCapacity {
+        let mut slots = running_count..MAX_RUNNING_HANDLERS;
+        Box::new(move |_, _| slots.next().is_some())
+    }
+
     fn run_effect(&self, effect: contract::Effect) -> BoxFuture<'_, contract::EffectResult> {
         let contract::Effect { request_id, kind, spend, idempotency_key, payload, .. } = effect;
         let payload_json = payload.map(|payload| payload.as_str().to_owned());
         let (handler, effect) = (self.0.clone(), Effect { request_id, kind, spend, idempotency_key, payload_json });
         Box::pin(async move {
-            // UniFFI turns a foreign exception into a panic, which the task catches.
-            match tokio::task::spawn_blocking(move || handler.run_effect(effect)).await {
+            // The blocking pool is bounded, and the handler's calls of the device need it.
+            let (sender, result) = tokio::sync::oneshot::channel();
+            let thread = std::thread::Builder::new().name("homestate-effect".to_owned());
+            let run_handler = move || {
+                let result = handler.run_effect(effect);
+                // The last reference calls the foreign runtime, which may exit once the result is sent.
+                drop(handler);
+                drop(sender.send(result));
+            };
+            if thread.spawn(run_handler).is_err() {
+                return Outcome::NotRun.into();
+            }
+            // UniFFI turns a foreign exception into a panic, which drops `sender`.
+            match result.await {
                 Ok(EffectResult { outcome, charged, result_json }) => {
                     // The effect has ended, so an invalid result does not change the outcome.
                     let describe_error =
@@ -234,6 +254,22 @@ mod tests {
         fn run_effect(&self, _effect: Effect) -> EffectResult {
             EffectResult { outcome: self.0.lock().recv().unwrap(), charged: None, result_json: None }
         }
+    }
+
+    #[test]
+    fn foreign_handler_leaves_the_blocking_pool_free() {
+        let runtime = tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).enable_all().build();
+        runtime.unwrap().block_on(async {
+            let (sender, receiver) = mpsc::channel();
+            let handler = ForeignHandler(Arc::new(BlockedHandler(receiver.into())));
+            let effect = r#"{"request_id": "call-1", "device": "0000000000000001", "kind": "call"}"#;
+            let mut execution = handler.run_effect(serde_json::from_str(effect).unwrap());
+            assert!((&mut execution).now_or_never().is_none());
+            let store_call = tokio::time::timeout(Duration::from_secs(30), tokio::task::spawn_blocking(|| ())).await;
+            sender.send(Outcome::Succeeded).unwrap();
+            assert!(store_call.is_ok(), "the handler occupies the pool's only thread");
+            assert_eq!(execution.await.outcome, Outcome::Succeeded);
+        });
     }
 
     #[tokio::test(start_paused = true)]

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use clap::Subcommand;
 use homestate_api::{
     Action, ActionList, ActionState, ActionStatus, CancelAction, ExplainAction, GetActionStatus, ListActions, Outcome,
-    RefundAction, Report, ReportOutcome, ShowPolicy, StreamEffects, SubmitAction, parse_json,
+    RefundAction, Report, ReportOutcome, ShowPolicy, SubmitAction, parse_json,
 };
 use homestate_core::contract::Executor;
 
@@ -80,7 +80,7 @@ pub async fn run_command(command: ActionCommand, directory: &DirectoryArgs, is_j
     let status = match command {
         ActionCommand::Submit { file, offline, timeout, exec } => {
             let action: Action = read_json(&file, "action")?;
-            let filter = StreamEffects { request_id: Some(action.request_id.clone()), ..StreamEffects::default() };
+            let filter = crate::target::build_action_filter(&action.request_id, offline);
             let (target, command) = (open_target()?, exec.build_command());
             if command.is_some() && lacks_executor(&target, &action).await? {
                 eprintln!("warning: --exec does not run, because the action has no \"executor\": \"device\"");

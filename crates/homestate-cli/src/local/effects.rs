@@ -1,10 +1,10 @@
 //! Routes each committed action's effect to exactly one handler: a client of the effect stream
 //! whose filter matches, or else this process's `--exec` command.
 
-use std::{collections::HashMap, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use futures::{Stream, future::BoxFuture};
-use homestate::action::EffectHandler;
+use homestate::action::{EffectCapacity, EffectHandler};
 use homestate_api::{EffectResult, Error, ErrorCode, FinishEffect, Outcome, PendingEffect, Result, StreamEffects};
 use homestate_core::contract::Effect;
 use parking_lot::Mutex;
@@ -25,11 +25,10 @@ pub struct EffectRouter {
 
 #[derive(Default)]
 struct State {
-    command: Option<EffectCommand>,
-    /// Selects the effects that `command` runs.
-    command_filter: StreamEffects,
-    /// Oldest first.
+    /// The command, if there is one, and then the clients, oldest first.
     subscribers: Vec<Subscriber>,
+    /// By request id, the handlers of the effects that have started and are not routed yet.
+    accepted: HashMap<String, Arc<Destination>>,
     /// By effect id.
     unfinished: HashMap<String, oneshot::Sender<(EffectResult, Confirmation)>>,
     /// By request id, the `effect/finish` calls whose outcomes are being stored.
@@ -39,7 +38,13 @@ struct State {
 
 struct Subscriber {
     filter: StreamEffects,
-    sender: mpsc::Sender<PendingEffect>,
+    /// Each unfinished effect holds a clone.
+    destination: Arc<Destination>,
+}
+
+enum Destination {
+    Command(EffectCommand),
+    Client(mpsc::Sender<PendingEffect>),
 }
 
 fn matches_filter(filter: &StreamEffects, request_id: &str, kind: &str) -> bool {
@@ -47,33 +52,55 @@ fn matches_filter(filter: &StreamEffects, request_id: &str, kind: &str) -> bool 
         && filter.kind.as_ref().is_none_or(|expected| expected == kind)
 }
 
-impl State {
-    fn find_command(&self, request_id: &str, kind: &str) -> Option<&EffectCommand> {
-        self.command.as_ref().filter(|_| matches_filter(&self.command_filter, request_id, kind))
+impl Subscriber {
+    fn get_command(&self) -> Option<&EffectCommand> {
+        match &*self.destination {
+            Destination::Command(command) => Some(command),
+            Destination::Client(_) => None,
+        }
     }
 
-    /// Prefers a subscriber that names the request id, and then the newest.
+    fn is_closed(&self) -> bool {
+        matches!(&*self.destination, Destination::Client(sender) if sender.is_closed())
+    }
+
+    /// A client that names no limit may read its next event only after it has finished the last.
+    fn count_free_slots(&self) -> usize {
+        self.filter.max_running.unwrap_or(1).saturating_sub(Arc::strong_count(&self.destination) - 1)
+    }
+
+    /// A client precedes the command, and one that names the request id precedes any other. An effect waits for a
+    /// subscriber of the highest priority that matches it.
+    fn get_priority(&self) -> (bool, bool) {
+        (self.get_command().is_none(), self.filter.request_id.is_some())
+    }
+}
+
+impl State {
+    /// Prefers the highest priority, then a free slot, and then the newest.
     fn find_subscriber(&self, request_id: &str, kind: &str) -> Option<&Subscriber> {
-        let matching = self
-            .subscribers
-            .iter()
-            .filter(|Subscriber { filter, sender }| !sender.is_closed() && matches_filter(filter, request_id, kind));
-        matching.max_by_key(|subscriber| subscriber.filter.request_id.is_some())
+        let matching =
+            self.subscribers.iter().filter(|subscriber| matches_filter(&subscriber.filter, request_id, kind));
+        matching.max_by_key(|subscriber| {
+            (!subscriber.is_closed(), subscriber.get_priority(), subscriber.count_free_slots() > 0)
+        })
     }
 }
 
 impl EffectRouter {
     pub fn set_command(&self, command: EffectCommand, filter: StreamEffects) {
-        let mut state = self.state.lock();
-        (state.command, state.command_filter, state.is_stopping) = (Some(command), filter, false);
+        let (mut state, filter) = (self.state.lock(), command.limit_filter(filter));
+        state.subscribers.retain(|subscriber| subscriber.get_command().is_none());
+        state.subscribers.insert(0, Subscriber { filter, destination: Destination::Command(command).into() });
+        state.is_stopping = false;
     }
 
     /// The subscription ends when the stream is dropped.
     pub fn subscribe(&self, filter: StreamEffects) -> impl Stream<Item = PendingEffect> + use<> {
         let (sender, mut receiver) = mpsc::channel(MAX_QUEUED_EFFECTS);
         let mut state = self.state.lock();
-        state.subscribers.retain(|subscriber| !subscriber.sender.is_closed());
-        state.subscribers.push(Subscriber { filter, sender });
+        state.subscribers.retain(|subscriber| !subscriber.is_closed());
+        state.subscribers.push(Subscriber { filter, destination: Destination::Client(sender).into() });
         futures::stream::poll_fn(move |context| receiver.poll_recv(context))
     }
 
@@ -89,7 +116,8 @@ impl EffectRouter {
     /// Ends every stream, and makes the effects that their clients have not finished unknown.
     pub fn abandon_streamed_effects(&self) {
         let mut state = self.state.lock();
-        state.subscribers.clear();
+        state.subscribers.retain(|subscriber| subscriber.get_command().is_some());
+        state.accepted.retain(|_, destination| matches!(**destination, Destination::Command(_)));
         state.unfinished.clear();
     }
 
@@ -109,22 +137,20 @@ impl EffectRouter {
     }
 
     async fn route_effect(&self, effect: Effect) -> EffectResult {
-        let (sender, command) = {
-            let state = self.state.lock();
-            let subscriber = state.find_subscriber(&effect.request_id, &effect.kind);
-            (
-                subscriber.map(|subscriber| subscriber.sender.clone()),
-                state.find_command(&effect.request_id, &effect.kind).cloned(),
-            )
+        let destination = {
+            let mut state = self.state.lock();
+            state.accepted.remove(&effect.request_id).or_else(|| {
+                state.find_subscriber(&effect.request_id, &effect.kind).map(|subscriber| subscriber.destination.clone())
+            })
         };
-        match (sender, command) {
-            (Some(sender), _) => self.run_on_client(sender, effect).await,
-            (None, Some(command)) => command.run_effect(&effect).await.into(),
-            (None, None) => Outcome::NotRun.into(),
+        match destination.as_deref() {
+            Some(Destination::Client(sender)) => self.run_on_client(sender, effect).await,
+            Some(Destination::Command(command)) => command.run_effect(&effect).await.into(),
+            None => Outcome::NotRun.into(),
         }
     }
 
-    async fn run_on_client(&self, sender: mpsc::Sender<PendingEffect>, action: Effect) -> EffectResult {
+    async fn run_on_client(&self, sender: &mpsc::Sender<PendingEffect>, action: Effect) -> EffectResult {
         let effect_id = format!("{:032x}", rand::random::<u128>());
         let ((reply, mut result), request_id) = (oneshot::channel(), action.request_id.clone());
         self.state.lock().unfinished.insert(effect_id.clone(), reply);
@@ -155,13 +181,35 @@ impl EffectRouter {
 impl EffectHandler for EffectRouter {
     fn can_handle(&self, request_id: &str, kind: &str) -> bool {
         let state = self.state.lock();
-        !state.is_stopping
-            && (state.find_command(request_id, kind).is_some() || state.find_subscriber(request_id, kind).is_some())
+        !state.is_stopping && state.find_subscriber(request_id, kind).is_some_and(|subscriber| !subscriber.is_closed())
+    }
+
+    fn get_capacity(&self, _running_count: usize) -> EffectCapacity {
+        let state = self.state.lock();
+        let open = state.subscribers.iter().filter(|subscriber| !subscriber.is_closed());
+        let mut slots: Vec<_> = open
+            .map(|subscriber| (subscriber.filter.clone(), subscriber.get_priority(), subscriber.count_free_slots()))
+            .collect();
+        Box::new(move |request_id, kind| {
+            let matching = slots.iter_mut().filter(|(filter, ..)| matches_filter(filter, request_id, kind));
+            let preferred = matching.max_by_key(|(_, priority, free_count)| (*priority, *free_count > 0));
+            preferred.is_some_and(|(.., free_count)| free_count.checked_sub(1).map(|rest| *free_count = rest).is_some())
+        })
+    }
+
+    fn accept_effect(&self, effect: &Effect) {
+        let mut state = self.state.lock();
+        if let Some(subscriber) = state.find_subscriber(&effect.request_id, &effect.kind) {
+            let destination = subscriber.destination.clone();
+            state.accepted.insert(effect.request_id.clone(), destination);
+        }
     }
 
     /// The command and the clients have timeouts of their own.
     fn get_timeout(&self) -> Duration {
-        CLIENT_TIMEOUT + self.state.lock().command.as_ref().map_or(Duration::ZERO, |command| command.timeout)
+        let state = self.state.lock();
+        let command = state.subscribers.first().and_then(Subscriber::get_command);
+        CLIENT_TIMEOUT + command.map_or(Duration::ZERO, |command| command.timeout)
     }
 
     fn run_effect(&self, effect: Effect) -> BoxFuture<'_, EffectResult> {
@@ -182,6 +230,48 @@ mod tests {
     use futures::{FutureExt, StreamExt, future::join_all};
 
     use super::*;
+
+    #[test]
+    fn a_subscription_that_waits_for_a_step_leaves_the_runtime_free() {
+        use homestate::{Device, DeviceId, HouseholdId, Options, Principal, Role, action::MemoryGuard};
+        use homestate_net::{CertificateAuthority, DeviceIdentity};
+
+        let principal = Principal { device: DeviceId(1), member: "gisela".to_owned(), role: Role::Owner };
+        let identity = DeviceIdentity { household: HouseholdId { shard: 0, suffix: 1 }, principal };
+        let authority = CertificateAuthority::generate().unwrap();
+        let credentials = authority.issue_device_credentials(&identity, 1_800_000_000).unwrap();
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let (directory, _context) = (tempfile::tempdir().unwrap(), runtime.enter());
+        let options = Options { guard: Arc::new(MemoryGuard::default()), ..Options::default() };
+        let device = Device::create(directory.path(), credentials, Vec::new(), options).unwrap();
+        let backend = crate::local::LocalBackend::new(device.clone());
+        let other_task = device.update_effect_handler(|| {
+            let (sender, receiver) = std::sync::mpsc::channel();
+            let start_sender = sender.clone();
+            runtime.spawn(async move {
+                start_sender.send(()).unwrap();
+                drop(backend.subscribe_effects(StreamEffects::default()));
+            });
+            receiver.recv().unwrap();
+            runtime.spawn(async move { sender.send(()) });
+            receiver.recv_timeout(Duration::from_secs(30))
+        });
+        assert!(other_task.is_ok(), "the subscription occupies the runtime's only worker");
+    }
+
+    #[tokio::test]
+    async fn an_accepted_effect_reaches_a_stream_that_closes_before_its_routing() {
+        let router = EffectRouter::default();
+        let mut stream = router.subscribe(StreamEffects { stream_id: Some("worker".into()), ..Default::default() });
+        let effect: Effect =
+            serde_json::from_str(r#"{"request_id": "mail", "device": "0000000000000001", "kind": "send"}"#).unwrap();
+        router.accept_effect(&effect);
+        router.close_stream("worker");
+        assert!(!router.can_handle("other", "send"));
+        let mut route = router.run_effect(effect);
+        assert!((&mut route).now_or_never().is_none());
+        assert_eq!(stream.next().await.unwrap().action.request_id, "mail");
+    }
 
     #[tokio::test]
     async fn a_backlog_waits_for_room_in_the_queue() {

@@ -102,9 +102,11 @@ impl LocalBackend {
     }
 
     pub fn subscribe_effects(&self, filter: StreamEffects) -> impl Stream<Item = PendingEffect> + use<> {
-        let effects = self.effects.subscribe(filter);
-        self.device.set_effect_handler(self.effects.clone());
-        effects
+        // The actions' lock may be held for as long as an import runs.
+        block_in_place(|| {
+            self.device.set_effect_handler(self.effects.clone());
+            self.device.update_effect_handler(|| self.effects.subscribe(filter))
+        })
     }
 
     /// Starts no further effect, and gives the clients of the effect stream `grace_period` to finish theirs.
@@ -144,7 +146,7 @@ impl LocalBackend {
                 return Ok(self.effects.finish_effect(request).await.map(|()| Empty {})?.into());
             }
             Request::CloseEffectStream(request) => {
-                self.effects.close_stream(&request.stream_id);
+                block_in_place(|| self.device.update_effect_handler(|| self.effects.close_stream(&request.stream_id)));
                 return Ok(Empty {}.into());
             }
             Request::CancelAction(request) => return Ok(self.cancel_action(&request.request_id).await?.into()),
@@ -362,7 +364,7 @@ impl LocalBackend {
             // The action was sent, so the gate decides. If it is unreachable, the cancellation stays held.
             self.try_sync().await;
         }
-        Ok(self.device.get_action_status(request_id)?)
+        Ok(block_in_place(|| self.device.get_action_status(request_id))?)
     }
 
     /// Sends what was just saved, if the cloud is reachable. Otherwise a later sync does.

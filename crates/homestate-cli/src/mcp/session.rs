@@ -14,7 +14,10 @@ use serde_json::{Value, json};
 use tokio_util::sync::CancellationToken;
 
 use super::{pages::PagedRead, reads::ReadLog, rights::WriteRights};
-use crate::{exec::EffectCommand, target::Target};
+use crate::{
+    exec::EffectCommand,
+    target::{Target, build_action_filter},
+};
 
 const MAX_UNFINISHED_READS: usize = 16;
 
@@ -119,7 +122,16 @@ impl Session {
 
     pub async fn explain_action(&mut self, target: &Target, action: Action) -> Result<PresentedStatus> {
         let action = self.prepare_action(target, action).await?;
-        Ok(self.present_status(target.call(ExplainAction { action }).await?))
+        let (request_id, filter) = (action.request_id.clone(), build_action_filter(&action.request_id, true));
+        let status = target.call_with_handler(ExplainAction { action }, self.effect_command.clone(), filter).await?;
+        let is_new_hold = status.state == ActionState::Held
+            && !target.call(GetActionStatus { request_id }).await.is_ok_and(|known| known.device == status.device);
+        let mut presented = self.present_status(status);
+        if is_new_hold {
+            presented.next_step =
+                Some("Nothing was submitted. Call submit_action, which gets the action decided or holds it.");
+        }
+        Ok(presented)
     }
 
     pub async fn submit_action(&mut self, target: &Target, action: Action) -> Result<PresentedStatus> {
@@ -127,7 +139,7 @@ impl Session {
         let action = self.prepare_action(target, action).await?;
         let (request_id, reads) = (action.request_id.clone(), action.reads[stated_count..].to_vec());
         let written_keys: Vec<String> = action.writes.iter().map(|write| write.key.clone()).collect();
-        let filter = StreamEffects { request_id: Some(request_id.clone()), ..StreamEffects::default() };
+        let filter = build_action_filter(&request_id, self.is_offline);
         let request = SubmitAction { action, offline: self.is_offline, timeout_s: None };
         let status = match target.call_with_handler(request, self.effect_command.clone(), filter).await {
             Ok(status) => status,

@@ -1,5 +1,7 @@
 //! A process takes only the effects that it runs, and finishes them.
 
+mod capacity;
+
 use serde_json::{Value, json};
 
 use crate::{http::HttpClient, support::*};

@@ -49,6 +49,23 @@ def _convert_effect(effect: ffi.Effect) -> Effect:
 
 
 async def _await_result(awaitable: Awaitable[Any]) -> Any:
+    loop = asyncio.get_running_loop()
+    run_in_executor = loop.run_in_executor
+
+    def run_in_executor_or_inline(executor: Any, function: Callable[..., Any], *arguments: Any) -> Any:
+        """During the exit, thread pools accept no work. The loop serves only this handler, so it may block."""
+        try:
+            return run_in_executor(executor, function, *arguments)
+        except RuntimeError as error:
+            if "interpreter shutdown" not in str(error) and "atexit after shutdown" not in str(error):
+                raise
+
+        async def call_function() -> Any:
+            return function(*arguments)
+
+        return loop.create_task(call_function())
+
+    loop.run_in_executor = run_in_executor_or_inline  # type: ignore[method-assign, assignment]
     return await awaitable
 
 

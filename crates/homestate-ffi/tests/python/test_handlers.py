@@ -61,6 +61,25 @@ def test_close_in_a_handler_returns_and_keeps_the_outcome(laptop: Device) -> Non
         assert reopened.get_action_status("1").outcome is Outcome.SUCCEEDED
 
 
+def test_coroutine_handler_resolves_a_name_during_the_exit(laptop: Device) -> None:
+    script = """
+import asyncio, atexit
+started, exiting = threading.Event(), threading.Event()
+async def run_effect(effect):
+    started.set()
+    exiting.wait()
+    await asyncio.get_running_loop().getaddrinfo("127.0.0.1", 443)
+device.set_effect_handler(run_effect)
+atexit.register(exiting.set)
+device.submit_action(action, offline=True)
+device.set_background_sync(True)
+started.wait()
+"""
+    run_script(laptop, script)
+    with Device("laptop") as reopened:
+        assert reopened.get_action_status("1").outcome is Outcome.SUCCEEDED
+
+
 def test_exit_waits_for_a_running_handler(laptop: Device) -> None:
     script = """
 import atexit

@@ -22,7 +22,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, broadcast, watch};
 
 use super::{
-    EffectHandler, RollbackGuard, StartedEffect,
+    EffectCapacity, EffectHandler, RollbackGuard, StartedEffect,
     contested::Watches,
     entry::{Entry, LocalTime},
     holder::Holder,
@@ -96,6 +96,7 @@ pub(super) struct Step<'a, 'b> {
     pub revision: u64,
     pub results: &'a [(String, EffectResult)],
     handler: Option<&'a dyn EffectHandler>,
+    running_count: usize,
     pub output: Output,
 }
 
@@ -167,13 +168,32 @@ impl Coordinator {
         self.subscribers.get_or_insert_with(|| broadcast::Sender::new(STATUS_QUEUE_LENGTH)).subscribe()
     }
 
+    fn iterate_entries(&self) -> impl Iterator<Item = &Entry> {
+        self.state.iter().flat_map(|state| &state.entries)
+    }
+
+    /// Returns the actions whose effects a sync that began at `revision` waits for. An earlier effect may be the caller
+    /// of that sync, so none that needed the handler's capacity counts while one runs.
+    fn iterate_backlog(&self, revision: u64) -> impl Iterator<Item = &Entry> {
+        let has_earlier_effect = self.running.values().any(|&started_after| started_after < revision);
+        self.iterate_entries()
+            .filter(move |entry| entry.revision < revision && !(has_earlier_effect && entry.awaits_capacity.is_some()))
+    }
+
+    /// Reports whether an action that was submitted before `revision` waits for the handler's capacity.
+    pub fn has_deferred_backlog(&self, revision: u64) -> bool {
+        self.iterate_backlog(revision).any(|entry| entry.awaits_capacity == Some(true))
+    }
+
     /// Reports whether the effect of an action that was submitted before `revision` has started since, and still runs.
     pub fn is_backlog_effect_running(&self, revision: u64) -> bool {
-        let entries = || self.state.iter().flat_map(|state| &state.entries);
-        let is_backlog = |request_id: &str| {
-            entries().any(|entry| entry.revision < revision && entry.submission.request_id == request_id)
-        };
-        self.running.iter().any(|(request_id, &started_after)| started_after >= revision && is_backlog(request_id))
+        self.iterate_backlog(revision).any(|entry| self.running.get(&entry.submission.request_id) >= Some(&revision))
+    }
+
+    /// Returns [`Entry::awaits_capacity`], or `None` for an action that has ended.
+    pub fn get_capacity_wait(&self, request_id: &str) -> Option<bool> {
+        let entry = self.iterate_entries().find(|entry| entry.submission.request_id == request_id);
+        entry.and_then(|entry| entry.awaits_capacity)
     }
 
     /// Compares the store with its guard, unless that was done since the last failure.
@@ -272,6 +292,7 @@ impl Coordinator {
             revision: self.revision,
             results: &self.results,
             handler: self.handler.as_deref().filter(|_| !store.actions.are_effects_stopped.load(Ordering::SeqCst)),
+            running_count: self.running.len(),
             output: Output::default(),
         }
     }
@@ -283,6 +304,7 @@ impl Coordinator {
             store.actions.changes.send_replace(());
         }
         if let Some(handler) = self.handler.as_ref().filter(|_| !output.effects.is_empty()) {
+            output.effects.iter().for_each(|effect| handler.accept_effect(effect));
             let started = output.effects.into_iter().map(|effect| StartedEffect { effect, handler: handler.clone() });
             self.started_effects.extend(started);
             store.actions.effect_starts.notify_one();
@@ -313,6 +335,16 @@ impl<'a> Step<'a, '_> {
     pub fn can_execute(&self, submission: &Submission) -> bool {
         submission.executor != Executor::Device
             || self.handler.is_some_and(|handler| handler.can_handle(&submission.request_id, &submission.kind))
+    }
+
+    /// Returns the handler's capacity without the slots of the effects that this step has started.
+    pub fn get_capacity(&self) -> EffectCapacity {
+        let Some(handler) = self.handler else { return Box::new(|_, _| false) };
+        let mut take_slot = handler.get_capacity(self.running_count);
+        for effect in &self.output.effects {
+            take_slot(&effect.request_id, &effect.kind);
+        }
+        take_slot
     }
 
     pub fn is_removed(&mut self) -> Result<bool> {

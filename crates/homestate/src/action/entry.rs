@@ -71,6 +71,8 @@ pub(super) struct Entry {
     pub revision: u64,
     /// This process submitted it while connected, so it goes ahead of the backlog.
     pub is_live: bool,
+    /// `Some(true)` from a wait for the handler's capacity until the gate's answer, and `Some(false)` afterwards.
+    pub awaits_capacity: Option<bool>,
     /// Created by the first [`Self::watch_progress`].
     pub progress_changes: OnceLock<watch::Sender<()>>,
 }
@@ -149,6 +151,7 @@ impl Entry {
             encoded_bytes,
             revision: 0,
             is_live: false,
+            awaits_capacity: None,
             progress_changes: OnceLock::new(),
         })
     }

@@ -7,6 +7,9 @@ use homestate_core::contract::{Effect, EffectResult};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(300);
 
+/// Takes one free slot for the effect with this request id and kind, and returns false if there is none.
+pub type EffectCapacity = Box<dyn FnMut(&str, &str) -> bool>;
+
 /// Runs the external effect of actions whose executor is `device`. Each action is passed at most once.
 ///
 /// Return `failed` only if it is certain that nothing happened, and `unknown` for any other error.
@@ -18,6 +21,16 @@ pub trait EffectHandler: Send + Sync {
     fn can_handle(&self, _request_id: &str, _kind: &str) -> bool {
         true
     }
+
+    /// Returns which further effects could start at once, while `running_count` run. Any other action waits without a
+    /// permit, because a permit would expire in a queue. It does not limit local commits, and must not call the device.
+    fn get_capacity(&self, _running_count: usize) -> EffectCapacity {
+        Box::new(|_, _| true)
+    }
+
+    /// Precedes [`Self::run_effect`], and is atomic with the [`Self::can_handle`] that started the effect: no
+    /// [`crate::Device::update_effect_handler`] runs between them. It must not call the device.
+    fn accept_effect(&self, _effect: &Effect) {}
 
     fn get_timeout(&self) -> Duration {
         DEFAULT_TIMEOUT

@@ -61,7 +61,7 @@ pub(crate) use self::{
 };
 pub use self::{
     guard::{FileGuard, GuardStatus, MemoryGuard, RollbackGuard, UnavailableGuard},
-    handler::{EffectHandler, StartedEffect},
+    handler::{EffectCapacity, EffectHandler, StartedEffect},
     plan::Plan,
     session::PERMIT_LIFETIME_MS,
 };

@@ -40,6 +40,14 @@ impl Device {
         self.replace_effect_handler(Some(handler));
     }
 
+    /// Runs `update`, which changes the answers of the handler, while no effect is starting. It blocks for the current
+    /// step, and `update` must not call the device.
+    pub fn update_effect_handler<T>(&self, update: impl FnOnce() -> T) -> T {
+        let _coordinator = self.actions.lock();
+        self.actions.changes.send_replace(());
+        update()
+    }
+
     /// Returns when no effect is running.
     pub async fn run_effects(&self) {
         self.wait_while(|coordinator| !coordinator.running.is_empty()).await;
@@ -56,9 +64,26 @@ impl Device {
         query_actions(&self.context, Store::get_action_revision).await
     }
 
-    /// Waits for the effects that a sync which began at `revision` has started. Returns as [`Self::wait_while`].
+    /// Waits for the effects that a sync which began at `revision` starts. Returns as [`Self::wait_while`], and true if
+    /// an action had to wait for the handler's capacity.
     pub(crate) async fn wait_for_backlog_effects(&self, revision: u64) -> bool {
-        self.wait_while(move |coordinator| coordinator.is_backlog_effect_running(revision)).await
+        let is_unfinished = move |coordinator: &Coordinator| {
+            coordinator.has_deferred_backlog(revision) || coordinator.is_backlog_effect_running(revision)
+        };
+        self.has_deferred_backlog(revision).await | self.wait_while(is_unfinished).await
+    }
+
+    pub(crate) async fn has_deferred_backlog(&self, revision: u64) -> bool {
+        query_actions(&self.context, move |store| store.actions.lock().has_deferred_backlog(revision)).await
+    }
+
+    /// Returns once the gate has answered an action that waits for the handler's capacity, and whether it has waited.
+    async fn wait_for_capacity(&self, request_id: &str) -> bool {
+        let request_id = request_id.to_owned();
+        let get_wait = move |coordinator: &Coordinator| coordinator.get_capacity_wait(&request_id);
+        let get_current_wait = get_wait.clone();
+        self.wait_while(move |coordinator| get_current_wait(coordinator) == Some(true)).await;
+        query_actions(&self.context, move |store| get_wait(&store.actions.lock()).is_some()).await
     }
 
     async fn wait_for_effect(&self, request_id: &str) -> bool {
@@ -138,6 +163,11 @@ impl Device {
         if status.state == ActionState::Held && status.reason != Some(Reason::NoHandler) {
             connection.get_or_insert_with(|| self.hold_connection());
             status = self.sync_action(&action, get_remaining_time()).await?;
+            if status.outcome.is_none()
+                && timeout(get_remaining_time(), self.wait_for_capacity(&action.request_id)).await == Ok(true)
+            {
+                status = self.sync_action(&action, get_remaining_time()).await?;
+            }
         }
         if status.state == ActionState::Held && status.reason == Some(Reason::FreshFrom) {
             let deadline = Instant::now() + get_remaining_time().min(FRESH_FROM_TIMEOUT);

@@ -302,13 +302,15 @@ pub(super) fn awaits_permit(step: &mut Step<'_, '_>, entry: &Entry) -> Result<bo
     Ok(commit.is_some_and(|commit| commit.is_pending() && commit.process.is_none_or(|process| process == step.process)))
 }
 
-/// Starts the effect if the permit is granted and still valid. A late one is requested again.
+/// Starts the effect if the permit is granted and still valid, and the handler has capacity. Otherwise it is requested again.
 pub(super) fn use_permit(step: &mut Step<'_, '_>, entry: &mut Entry, permit: Permit, is_valid: bool) -> Result<()> {
     if !awaits_permit(step, entry)? {
         return Ok(());
     }
+    let submission = &entry.submission;
+    let can_start = step.can_execute(submission) && step.get_capacity()(&submission.request_id, &submission.kind);
     match permit {
-        Permit::Granted if is_valid && step.can_execute(&entry.submission) => step.start_effect(entry),
+        Permit::Granted if is_valid && can_start => step.start_effect(entry),
         Permit::Granted | Permit::Postponed => Ok(()),
         Permit::Denied(cause) => finish_effect(step, entry, Outcome::NotRun.into(), Some(cause)),
         // The authority already has an outcome, which this replica has not downloaded.

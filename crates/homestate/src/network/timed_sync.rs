@@ -133,10 +133,16 @@ impl Device {
         let (progress, _connection) =
             tokio::join!(biased; demand::sync_cloud(&self.context, timeout), async { self.hold_connection() });
         let progress = progress?;
-        if progress.incomplete_cause.is_some()
-            || tokio::time::timeout(get_remaining_time(), self.wait_for_backlog_effects(revision)).await != Ok(true)
-        {
+        if progress.incomplete_cause.is_some() {
             return Ok(progress);
+        }
+        match tokio::time::timeout(get_remaining_time(), self.wait_for_backlog_effects(revision)).await {
+            Ok(true) => {}
+            Err(_) if self.has_deferred_backlog(revision).await => {
+                let incomplete_cause = Some("actions wait for the capacity of the effect handler".to_owned());
+                return Ok(CallProgress { incomplete_cause, ..progress });
+            }
+            _ => return Ok(progress),
         }
         let upload = demand::sync_cloud(&self.context, get_remaining_time()).await?;
         Ok(CallProgress { report: progress.report.combine(upload.report, u64::saturating_add), ..upload })

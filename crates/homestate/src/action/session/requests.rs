@@ -13,6 +13,7 @@ use super::{ActionSession, SentRequest, Wait};
 use crate::{
     Result,
     action::{
+        EffectCapacity,
         coordinator::Step,
         entry::Entry,
         phase::Phase,
@@ -84,6 +85,7 @@ impl ActionSession {
         }
         let settlement_count = requests.len() - settlement_index;
         self.end_waits(step, entries, cursor_position)?;
+        let mut take_slot = self.get_unreserved_capacity(step, entries);
         for is_live in [true, false] {
             let in_flight = self.in_flight.values().filter(|request| request.is_live == is_live);
             let mut byte_count: usize = in_flight.clone().map(|request| request.byte_count).sum();
@@ -97,10 +99,16 @@ impl ActionSession {
                     break;
                 }
                 let request_id = entry.submission.request_id.as_str();
-                if busy_ids.contains(request_id)
-                    || self.waiting.contains_key(request_id)
-                    || !needs_request(step, entry)?
-                {
+                if busy_ids.contains(request_id) {
+                    continue;
+                }
+                if self.waiting.contains_key(request_id) || !needs_request(step, entry)? {
+                    // This notifies the calls that wait for the action.
+                    step.output.needs_session |= entry.awaits_capacity.as_mut().is_some_and(std::mem::take);
+                    continue;
+                }
+                if claims_permit(step, entry) && !take_slot(request_id, &entry.submission.kind) {
+                    entry.awaits_capacity = Some(true);
                     continue;
                 }
                 if matches!(entry.progress.phase, Phase::Unsent(_)) && self.connection_token.is_none() {
@@ -153,6 +161,18 @@ impl ActionSession {
         Ok(requests)
     }
 
+    /// Returns the handler's capacity without a slot for each permit that is in flight.
+    fn get_unreserved_capacity(&self, step: &Step<'_, '_>, entries: &[Entry]) -> EffectCapacity {
+        let mut take_slot = step.get_capacity();
+        let sent_ids: BTreeSet<&String> = self.in_flight.values().flat_map(|request| &request.request_id).collect();
+        for entry in entries {
+            if sent_ids.contains(&entry.submission.request_id) && claims_permit(step, entry) {
+                take_slot(&entry.submission.request_id, &entry.submission.kind);
+            }
+        }
+        take_slot
+    }
+
     /// Removes the waits that are over, and those of the actions that have ended.
     fn end_waits(&mut self, step: &mut Step<'_, '_>, entries: &mut [Entry], cursor_position: Position) -> Result<()> {
         if self.waiting.is_empty() {
@@ -193,6 +213,12 @@ impl ActionSession {
         }
         Ok(())
     }
+}
+
+fn claims_permit(step: &Step<'_, '_>, entry: &Entry) -> bool {
+    entry.submission.executor == Executor::Device
+        && !entry.progress.phase.is_cancelling()
+        && step.can_execute(&entry.submission)
 }
 
 fn needs_request(step: &mut Step<'_, '_>, entry: &Entry) -> Result<bool> {

@@ -1,0 +1,103 @@
+//! A process requests a permit only for an effect that it can start at once.
+
+use serde_json::json;
+
+use super::build_action;
+use crate::{http::HttpClient, mcp::Agent, support::*};
+
+#[test]
+fn an_action_behind_an_unfinished_effect_is_checked_when_the_client_has_capacity() {
+    let fixture = Fixture::start();
+    let [hub] = fixture.join_owners(["hub"]);
+    hub.call(&["put", "rule/calls", "allowed"]);
+    hub.call(&["sync"]);
+    for request_id in ["first", "second"] {
+        let mut action = build_action(request_id);
+        action["reads"] = json!([hub.read_token("list", "rule/")]);
+        hub.submit_action(&action, &["--offline"]).expect_json(3);
+    }
+    let daemon = hub.start_daemon(&[]);
+    let client = HttpClient::for_daemon(&daemon);
+    let mut effects = client.open_stream("effect/stream");
+    let effect_id = effects.read_event("effect").data["effect_id"].take();
+    hub.call(&["put", "rule/calls", "forbidden"]);
+    hub.call(&["sync"]);
+    hub.run(&["action", "status", "second"]).expect_json(3);
+    client.post("effect/finish", json!({ "effect_id": effect_id, "outcome": "succeeded" }));
+    let get_status = || client.post("action/status", json!({ "request_id": "second" }));
+    wait_until("the gate has decided", || get_status()["state"] != "held");
+    assert_eq!(get_status()["reason"], "stale_read");
+}
+
+#[test]
+fn concurrent_submissions_wait_for_the_capacity_of_a_client() {
+    let fixture = Fixture::start();
+    let [hub] = fixture.join_owners(["hub"]);
+    let daemon = hub.start_daemon(&[]);
+    let client = HttpClient::for_daemon(&daemon);
+    let mut effects = client.open_stream("effect/stream?max_running=2");
+    std::thread::scope(|scope| {
+        for index in 0..6 {
+            let (hub, action) = (&hub, build_action(&format!("call-{index}")));
+            scope.spawn(move || {
+                assert_eq!(hub.submit_action(&action, &["--timeout=100"]).expect_json(0)["outcome"], "succeeded")
+            });
+        }
+        for _ in 0..3 {
+            for effect_id in [(); 2].map(|()| effects.read_event("effect").data["effect_id"].take()) {
+                client.post("effect/finish", json!({ "effect_id": effect_id, "outcome": "succeeded" }));
+            }
+        }
+    });
+}
+
+#[test]
+fn sync_runs_a_backlog_that_exceeds_its_descriptor_limit() {
+    const ACTION_COUNT: usize = 100;
+    for uses_daemon in [false, true] {
+        let fixture = Fixture::start();
+        let [hub] = fixture.join_owners(["hub"]);
+        let daemon = hub.start_daemon(&[]);
+        let client = HttpClient::for_daemon(&daemon);
+        for index in 0..ACTION_COUNT {
+            client.post("action/submit", json!({ "action": build_action(&format!("call-{index}")) }));
+        }
+        let _daemon = uses_daemon.then_some(daemon);
+        let script = format!("ulimit -n 64; exec {PROGRAM} sync --timeout=300 --exec 'sleep 0.2; {RECORDING_HANDLER}'");
+        assert!(hub.build_command("sh").args(["-c", &script]).output().unwrap().status.success());
+        assert_eq!(fixture.read_effects().len(), ACTION_COUNT);
+    }
+}
+
+#[test]
+fn an_offline_submission_through_a_connected_daemon_claims_no_permit() {
+    let fixture = Fixture::start();
+    let [hub] = fixture.join_owners(["hub"]);
+    let daemon = hub.start_daemon(&[]);
+    hub.call(&["sync"]);
+    hub.submit_action(&build_action("mail"), &["--offline", "--exec", RECORDING_HANDLER]).expect_json(3);
+    hub.call(&["sync"]);
+    hub.run(&["action", "status", "mail"]).expect_json(3);
+    drop(daemon);
+    hub.call(&["sync", "--exec", RECORDING_HANDLER]);
+    assert_eq!(fixture.read_effects(), ["mail"]);
+}
+
+#[test]
+fn an_mcp_explanation_counts_the_handler_and_runs_nothing() {
+    for uses_daemon in [false, true] {
+        let fixture = Fixture::start();
+        let [hub] = fixture.join_owners(["hub"]);
+        hub.set_up_contracts();
+        hub.call(&["sync"]);
+        let _daemon = uses_daemon.then(|| hub.start_daemon(&[]));
+        let agent = Agent::connect(&hub);
+        let local = agent.call_tool("explain_action", json!({ "request_id": "timer", "kind": "set_timer" }));
+        assert_eq!(local["state"], "committed");
+        agent.call_tool("recall", json!({ "prefix": "rule/" }));
+        let gated = agent.call_tool("explain_action", build_booking("trip"));
+        assert_eq!(gated["reason"], "needs_gate");
+        assert!(gated["next_step"].as_str().unwrap().contains("Call submit_action"));
+        assert!(fixture.read_effects().is_empty());
+    }
+}

@@ -4,6 +4,7 @@
 //! an agent is connected.
 
 mod pages;
+mod queue;
 mod reads;
 mod rights;
 mod session;
@@ -15,8 +16,9 @@ use anyhow::Result;
 use clap::Args;
 use homestate_api::{Action, CancelAction, Empty, Get, GetActionStatus, ListBudgets, ShowBudget, ShowPolicy};
 use rmcp::{
-    ServerHandler, ServiceExt,
+    RoleServer, ServerHandler, ServiceExt,
     model::{CallToolResult, ContentBlock, Implementation, ServerCapabilities, ServerConfig},
+    service::RequestContext,
     tool, tool_handler, tool_router,
 };
 use schemars::JsonSchema;
@@ -25,6 +27,7 @@ use serde_json::json;
 use tokio::sync::Mutex;
 
 use self::{
+    queue::{Preempted, QueuedCall},
     rights::{WriteRights, parse_allowed_prefix},
     session::Session,
     transport::{Parameters, StdioTransport},
@@ -51,7 +54,7 @@ pub struct McpArgs {
     exec: ExecArgs,
 }
 
-#[derive(Deserialize, JsonSchema)]
+#[derive(Clone, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 struct RecallParameters {
     /// One key, such as "rule/travel/seat".
@@ -62,7 +65,7 @@ struct RecallParameters {
     page: Option<String>,
 }
 
-#[derive(Deserialize, JsonSchema)]
+#[derive(Clone, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 struct PageParameters {
     /// `next_page` of the previous result.
@@ -107,7 +110,8 @@ pub async fn run_server(arguments: McpArgs, directory: DirectoryArgs) -> Result<
     drop(Target::open(&directory)?);
     let rights = WriteRights::new(arguments.allowed_prefixes);
     let session = Arc::new(Mutex::new(Session::new(rights, arguments.exec.build_command(), arguments.offline)));
-    let result = Server { directory, session: session.clone() }.serve(StdioTransport::start()).await?.waiting().await;
+    let transport = StdioTransport::start(session.lock().await.queue.clone());
+    let result = Server { directory, session: session.clone() }.serve(transport).await?.waiting().await;
     // The SDK waits only 5 s for a running call. The lock is kept until the exit, so that no other call starts.
     std::mem::forget(session.lock().await);
     result?;
@@ -115,26 +119,51 @@ pub async fn run_server(arguments: McpArgs, directory: DirectoryArgs) -> Result<
 }
 
 impl Server {
-    /// An error is a tool result, so that the model can read it and correct its call.
     async fn run_tool<Input, Document: Serialize>(
         &self,
         Parameters { input, context }: Parameters<Input>,
         tool: impl AsyncFnOnce(&mut Session, &Target, Input) -> Result<Document>,
     ) -> CallToolResult {
-        let run = async {
-            let input = input?;
-            let mut session = self.session.lock().await;
-            let target = Target::open(&self.directory)?;
-            // A call that has started is finished, so that an effect's outcome is recorded.
-            anyhow::ensure!(!context.ct.is_cancelled(), "the request was cancelled before it started");
-            session.cancellation = context.ct.clone();
-            Ok(serde_json::to_string(&tool(&mut session, &target, input).await?)?)
-        };
-        match run.await {
-            Ok(text) => CallToolResult::success(vec![ContentBlock::text(text)]),
-            Err(error) => {
-                CallToolResult::error(vec![ContentBlock::text(json!({ "error": format!("{error:#}") }).to_string())])
+        build_tool_result(self.run_attempt(&context, input, tool).await)
+    }
+
+    /// As [`Self::run_tool`], and repeats `tool` while it is [`Preempted`].
+    async fn run_read<Input: Clone, Document: Serialize>(
+        &self,
+        Parameters { input, context }: Parameters<Input>,
+        tool: impl AsyncFnOnce(&mut Session, &Target, Input) -> Result<Document> + Copy,
+    ) -> CallToolResult {
+        loop {
+            match self.run_attempt(&context, input.clone(), tool).await {
+                Err(error) if error.is::<Preempted>() => {}
+                result => return build_tool_result(result),
             }
+        }
+    }
+
+    async fn run_attempt<Input, Document: Serialize>(
+        &self,
+        context: &RequestContext<RoleServer>,
+        input: homestate_api::Result<Input>,
+        tool: impl AsyncFnOnce(&mut Session, &Target, Input) -> Result<Document>,
+    ) -> Result<String> {
+        let input = input?;
+        context.extensions.get::<Arc<QueuedCall>>().expect("the transport queues each call").wait_until_first().await;
+        let mut session = self.session.lock().await;
+        let target = Target::open(&self.directory)?;
+        // A call that has started is finished, so that an effect's outcome is recorded.
+        anyhow::ensure!(!context.ct.is_cancelled(), "the request was cancelled before it started");
+        session.cancellation = context.ct.clone();
+        Ok(serde_json::to_string(&tool(&mut session, &target, input).await?)?)
+    }
+}
+
+/// An error is a tool result, so that the model can read it and correct its call.
+fn build_tool_result(result: Result<String>) -> CallToolResult {
+    match result {
+        Ok(text) => CallToolResult::success(vec![ContentBlock::text(text)]),
+        Err(error) => {
+            CallToolResult::error(vec![ContentBlock::text(json!({ "error": format!("{error:#}") }).to_string())])
         }
     }
 }
@@ -146,7 +175,7 @@ impl Server {
     /// A result with next_page is incomplete, and does not count as a read that the policy requires.
     #[tool(annotations(read_only_hint = true))]
     async fn recall(&self, call: Parameters<RecallParameters>) -> CallToolResult {
-        self.run_tool(call, async |session, target, input| match input.page {
+        self.run_read(call, async |session, target, input| match input.page {
             Some(page) => session.continue_read(target, &page).await,
             None => session.recall(target, input.key, input.prefix).await,
         })
@@ -173,7 +202,7 @@ impl Server {
     /// List the items that have concurrent versions.
     #[tool(annotations(read_only_hint = true))]
     async fn list_conflicts(&self, call: Parameters<PageParameters>) -> CallToolResult {
-        self.run_tool(call, async |session, target, input| match input.page {
+        self.run_read(call, async |session, target, input| match input.page {
             Some(page) => session.continue_read(target, &page).await,
             None => session.list_conflicts(target).await,
         })

@@ -37,6 +37,8 @@ enum PageRequest {
 pub struct PagedRead {
     /// `None` for a listing of conflicts, which is not declared.
     pub id: Option<ReadId>,
+    /// Is declared with the first page.
+    initial_token: Option<ReadToken>,
     entries: VecDeque<Entry>,
     /// The request for the items after `entries`.
     next_request: Option<PageRequest>,
@@ -48,20 +50,20 @@ pub struct PagedRead {
 }
 
 impl PagedRead {
-    pub async fn start_key(target: &Target, reads: &mut ReadLog, key: String) -> Result<Self> {
+    pub async fn start_key(target: &Target, key: String) -> Result<Self> {
         let item = target.call(Get { key }).await?;
-        let id = Some(reads.begin_read(item.token.clone().with_coverage(Coverage::NoItems)));
+        let initial_token = Some(item.token.clone().with_coverage(Coverage::NoItems));
         let token = Some(item.token.clone());
-        Ok(Self { id, entries: split_item(item).into(), token, is_single_key: true, ..Self::default() })
+        Ok(Self { initial_token, entries: split_item(item).into(), token, is_single_key: true, ..Self::default() })
     }
 
-    pub async fn start_prefix(target: &Target, reads: &mut ReadLog, prefix: String) -> Result<Self> {
+    pub async fn start_prefix(target: &Target, reads: &ReadLog, prefix: String) -> Result<Self> {
         // A change cursor is a read of the prefix that returned no items.
         let changes = target.call(Changes { prefix: prefix.clone(), ..Changes::default() }).await?;
-        let id = Some(reads.begin_read(changes.cursor.parse()?));
+        let initial_token = Some(changes.cursor.parse()?);
         let absent_tokens = reads.list_item_tokens(&prefix);
         let next_request = Some(PageRequest::Prefix(List { prefix, ..List::default() }));
-        Ok(Self { id, next_request, absent_tokens, ..Self::default() })
+        Ok(Self { initial_token, next_request, absent_tokens, ..Self::default() })
     }
 
     pub async fn start_conflicts(target: &Target) -> Result<Self> {
@@ -103,6 +105,9 @@ impl PagedRead {
 
     /// Returns the fetched page, and records that the model has it.
     pub fn take_page(&mut self, reads: &mut ReadLog) -> Value {
+        if let Some(token) = self.initial_token.take() {
+            self.id = Some(reads.begin_read(token));
+        }
         let (mut documents, mut byte_count) = (Vec::new(), 0);
         while let Some(entry) =
             self.entries.pop_front_if(|entry| byte_count == 0 || byte_count + entry.byte_count <= MAX_PAGE_BYTES)

@@ -13,7 +13,12 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use tokio_util::sync::CancellationToken;
 
-use super::{pages::PagedRead, reads::ReadLog, rights::WriteRights};
+use super::{
+    pages::PagedRead,
+    queue::{CallQueue, Preempted},
+    reads::ReadLog,
+    rights::WriteRights,
+};
 use crate::{
     exec::EffectCommand,
     target::{Target, build_action_filter},
@@ -24,6 +29,7 @@ const MAX_UNFINISHED_READS: usize = 16;
 pub struct Session {
     /// That of the current tool call.
     pub cancellation: CancellationToken,
+    pub queue: CallQueue,
     reads: ReadLog,
     /// The reads that were attached to each submitted request id. A retry must have the same content.
     attached_reads: HashMap<String, Vec<ReadToken>>,
@@ -47,38 +53,51 @@ pub struct PresentedStatus {
 
 impl Session {
     pub fn new(rights: WriteRights, effect_command: Option<EffectCommand>, is_offline: bool) -> Self {
-        let (cancellation, reads, attached_reads, unfinished_reads) = Default::default();
-        Self { cancellation, reads, attached_reads, unfinished_reads, rights, effect_command, is_offline }
+        let (cancellation, queue, reads, attached_reads, unfinished_reads) = Default::default();
+        Self { cancellation, queue, reads, attached_reads, unfinished_reads, rights, effect_command, is_offline }
     }
 
     pub async fn recall(&mut self, target: &Target, key: Option<String>, prefix: Option<String>) -> Result<Value> {
         let read = match (key, prefix) {
-            (Some(key), None) => PagedRead::start_key(target, &mut self.reads, key).await?,
-            (None, Some(prefix)) => PagedRead::start_prefix(target, &mut self.reads, prefix).await?,
+            (Some(key), None) => PagedRead::start_key(target, key).await?,
+            (None, Some(prefix)) => PagedRead::start_prefix(target, &self.reads, prefix).await?,
             _ => bail!("pass exactly one of key and prefix"),
         };
-        self.present_page(target, read).await
+        self.present_first_page(target, read).await
     }
 
     pub async fn list_conflicts(&mut self, target: &Target) -> Result<Value> {
-        self.present_page(target, PagedRead::start_conflicts(target).await?).await
+        self.present_first_page(target, PagedRead::start_conflicts(target).await?).await
     }
 
     pub async fn continue_read(&mut self, target: &Target, page: &str) -> Result<Value> {
         let index = self.unfinished_reads.iter().position(|(next_page, _)| next_page == page);
-        let (_, read) = index
-            .and_then(|index| self.unfinished_reads.remove(index))
+        let index = index
             .with_context(|| format!("page {page:?} is unknown or was already returned; start again without page"))?;
-        self.present_page(target, read).await
+        self.unfinished_reads[index].1.fetch_page(target).await?;
+        self.check_delivery()?;
+        let (_, read) = self.unfinished_reads.remove(index).expect("found above");
+        Ok(self.present_page(read))
     }
 
-    async fn present_page(&mut self, target: &Target, mut read: PagedRead) -> Result<Value> {
+    async fn present_first_page(&mut self, target: &Target, mut read: PagedRead) -> Result<Value> {
         read.fetch_page(target).await?;
+        self.check_delivery()?;
+        Ok(self.present_page(read))
+    }
+
+    /// Fails if the model would make its next call without the page that is returned now.
+    fn check_delivery(&self) -> Result<()> {
         // The client discards the result of a cancelled call.
         ensure!(!self.cancellation.is_cancelled(), "the request was cancelled");
+        ensure!(self.queue.has_only_reads(), Preempted);
+        Ok(())
+    }
+
+    fn present_page(&mut self, mut read: PagedRead) -> Value {
+        let mut document = read.take_page(&mut self.reads);
         // The remaining pages of an earlier read would show older values than this one declares.
         self.unfinished_reads.retain(|(_, earlier)| read.id.is_none() || earlier.id != read.id);
-        let mut document = read.take_page(&mut self.reads);
         if !read.is_finished() {
             let next_page = format!("{:08x}", rand::random::<u32>());
             document["next_page"] = next_page.as_str().into();
@@ -88,7 +107,7 @@ impl Session {
             }
             self.unfinished_reads.push_back((next_page, read));
         }
-        Ok(document)
+        document
     }
 
     /// Writes `value`, or deletes if it is `None`. Only a resolution supersedes a whole conflict.

@@ -14,7 +14,7 @@ use homestate_api::{http::MAX_BODY_BYTES, parse_json};
 use rmcp::{
     ErrorData, RoleServer,
     handler::server::{common::FromContextPart, tool::ToolCallContext},
-    model::{ClientJsonRpcMessage, GetExtensions, JsonRpcMessage, ServerJsonRpcMessage, ServerResult},
+    model::{ClientJsonRpcMessage, ClientRequest, GetExtensions, JsonRpcMessage, ServerJsonRpcMessage, ServerResult},
     service::RequestContext,
     transport::Transport,
 };
@@ -25,6 +25,8 @@ use serde_json::{
     value::{RawValue, to_raw_value},
 };
 use tokio::sync::mpsc;
+
+use super::queue::CallQueue;
 
 const MAX_QUEUED_MESSAGES: usize = 16;
 
@@ -60,10 +62,10 @@ impl<S, T: DeserializeOwned> FromContextPart<ToolCallContext<'_, S>> for Paramet
 pub struct StdioTransport(mpsc::Receiver<ClientJsonRpcMessage>);
 
 impl StdioTransport {
-    pub fn start() -> Self {
+    pub fn start(queue: CallQueue) -> Self {
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_MESSAGES);
         std::thread::spawn(move || {
-            read_messages(&sender).inspect_err(|error| tracing::error!("stdio failed: {error}"))
+            read_messages(&sender, &queue).inspect_err(|error| tracing::error!("stdio failed: {error}"))
         });
         Self(receiver)
     }
@@ -86,8 +88,17 @@ impl Transport<RoleServer> for StdioTransport {
     }
 }
 
-fn read_messages(sender: &mpsc::Sender<ClientJsonRpcMessage>) -> io::Result<()> {
-    let mut input = io::stdin().lock();
+fn read_messages(sender: &mpsc::Sender<ClientJsonRpcMessage>, queue: &CallQueue) -> io::Result<()> {
+    let (mut input, mut sequence) = (io::stdin().lock(), 0);
+    let mut send_message = |mut message: ClientJsonRpcMessage| {
+        if let JsonRpcMessage::Request(request) = &mut message
+            && let ClientRequest::CallToolRequest(call) = &mut request.request
+        {
+            sequence += 1;
+            call.extensions.insert(Arc::new(queue.add_call(&call.params.name, sequence)));
+        }
+        sender.blocking_send(message).is_ok()
+    };
     loop {
         let mut line = Vec::new();
         if input.by_ref().take(MAX_BODY_BYTES as u64).read_until(b'\n', &mut line)? == 0 {
@@ -98,7 +109,7 @@ fn read_messages(sender: &mpsc::Sender<ClientJsonRpcMessage>) -> io::Result<()> 
             input.skip_until(b'\n')?;
             reject_line(line_bytes, format!("the message exceeds the limit of {MAX_BODY_BYTES} bytes"))?;
         } else if !line_bytes.trim_ascii().is_empty() {
-            match decode_message(line_bytes).map(|message| sender.blocking_send(message).is_ok()) {
+            match decode_message(line_bytes).map(&mut send_message) {
                 Ok(true) => {}
                 Ok(false) => return Ok(()),
                 Err(error) => reject_line(line_bytes, format!("invalid message: {error}"))?,

@@ -140,3 +140,35 @@ fn an_error_does_not_show_the_action_of_another_device() {
         RawAgent::connect(&laptop, "true").call_tool("submit_action", r#"{"request_id": "trip", "kind": ""}"#);
     assert!(response.contains("kind must be") && !response.contains("committed"), "{response}");
 }
+
+#[test]
+fn a_call_uses_no_recall_that_was_unanswered_when_it_arrived() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let daemon = laptop.start_daemon(&[]);
+    let signal_daemon = |signal| assert_eq!(unsafe { libc::kill(daemon.get_pid() as i32, signal) }, 0);
+    for (key, recall_index) in [("seat", 0), ("meal", 1), ("hotel", 2)] {
+        let mut agent = RawAgent::connect(&laptop, "true");
+        agent.call_tool("recall", &json!({ "key": key }).to_string());
+        laptop.call(&["put", key, "unseen"]);
+        let mut calls = vec![
+            (2, "submit_action", json!({ "request_id": key, "kind": "book" })),
+            (3, "remember", json!({ "key": key, "value": "draft" })),
+            (4, "remember", json!({ "key": key, "value": "planned" })),
+        ];
+        calls.insert(recall_index, (5, "recall", json!({ "key": key })));
+        signal_daemon(libc::SIGSTOP);
+        assert!(unsafe { libc::waitpid(daemon.get_pid() as i32, &mut 0, libc::WUNTRACED) } > 0);
+        for (id, name, arguments) in &calls {
+            agent.send_call(*id, name, &arguments.to_string());
+            agent.send_line(r#"{"jsonrpc": "2.0", "method": "ping", "id": 6}"#);
+            assert_eq!(agent.read_message()["id"], 6);
+        }
+        signal_daemon(libc::SIGCONT);
+        let mut responses = [(); 4].map(|()| agent.read_message());
+        responses.sort_by_key(|response| response["id"].as_u64());
+        assert_eq!(responses[0]["result"]["structuredContent"]["reason"], "stale_read");
+        assert_eq!(responses[3]["result"]["structuredContent"]["conflict"], true);
+        assert_eq!(laptop.get_values(key), ["planned", "unseen"]);
+    }
+}

@@ -153,13 +153,16 @@ impl Device {
                     Reason::Policy | Reason::MissingRead | Reason::MissingSpend | Reason::NoGrant | Reason::Unavailable
                 )
             );
-        let mut connection = is_refusal_premature.then(|| self.hold_connection());
+        let (mut connection, mut prepared) = (None, None);
         if is_refusal_premature {
+            let (device, caller, action) = (self.clone(), caller.clone(), action.clone());
+            prepared = Some(run_blocking(move || device.prepare_action_writes(caller, &action)).await?);
+            connection = Some(self.hold_connection());
             let mut states = self.watch_sync_state();
             let _ = timeout(time_limit.min(CONNECT_TIMEOUT), states.wait_for(|state| state.is_connected())).await;
         }
         let (device, submitted) = (self.clone(), action.clone());
-        let mut status = run_blocking(move || device.submit_action_as(caller, submitted)).await?;
+        let mut status = run_blocking(move || device.save_action(caller, &submitted, prepared)).await?;
         if status.state == ActionState::Held && status.reason != Some(Reason::NoHandler) {
             connection.get_or_insert_with(|| self.hold_connection());
             status = self.sync_action(&action, get_remaining_time()).await?;

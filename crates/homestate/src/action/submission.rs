@@ -3,11 +3,14 @@
 use std::sync::Arc;
 
 use homestate_core::{
+    Cursor,
     contract::{
         self, Action, ActionId, ActionRecord, ActionState, ActionStatus, Cause, Commit, Decision, Executor,
         Fingerprint, LocalDecision, OnUnavailable, Reason, Submission,
     },
     escrow,
+    item::PreparedWrite,
+    view::ItemView,
 };
 
 use super::{
@@ -30,6 +33,12 @@ enum Evaluation {
     /// Only the guard shows that the device has refused the action.
     LostRefusal(Box<Submission>, Cause),
     New(Box<Submission>, LocalDecision),
+}
+
+pub(super) struct PreparedWrites {
+    writes: Vec<PreparedWrite>,
+    /// Identifies the log to which the read positions of `writes` belong.
+    cursor: Cursor,
 }
 
 impl Store {
@@ -63,12 +72,30 @@ impl Store {
     /// As [`Self::submit_action`]. A write of a key that the action does not declare supersedes what `caller` last
     /// read, or what this handle did if it is `None`.
     pub fn submit_action_as(&self, caller: Option<Arc<Caller>>, action: Action) -> Result<ActionStatus> {
-        let action = &action;
+        self.save_action(caller, &action, None)
+    }
+
+    /// Fixes what the writes of `action` supersede, ahead of a download that `caller` does not see.
+    pub(super) fn prepare_action_writes(&self, caller: Option<Arc<Caller>>, action: &Action) -> Result<PreparedWrites> {
+        self.read(|transaction| {
+            caller.into_iter().for_each(|caller| transaction.set_caller(caller));
+            let Submission { writes, cursor, .. } = action.prepare(transaction, self.get_principal().device)?;
+            transaction.record_action_bases(action)?;
+            Ok(PreparedWrites { writes, cursor })
+        })
+    }
+
+    pub(super) fn save_action(
+        &self,
+        caller: Option<Arc<Caller>>,
+        action: &Action,
+        prepared: Option<PreparedWrites>,
+    ) -> Result<ActionStatus> {
         let status = self.actions.lock().run_step(self, |step, entries| {
             caller.into_iter().for_each(|caller| step.transaction.set_caller(caller));
             let evaluation = evaluate_action(step, entries, action)?;
             step.transaction.record_action_writes(action)?;
-            let (submission, decision) = match evaluation {
+            let (mut submission, decision) = match evaluation {
                 Evaluation::Known(status) => return Ok(*status),
                 Evaluation::Untracked(submission, status) => {
                     return track_submission(step, entries, *submission).map(|()| *status);
@@ -80,6 +107,12 @@ impl Store {
                 }
                 Evaluation::New(submission, decision) => (*submission, decision),
             };
+            if let Some(PreparedWrites { mut writes, cursor }) = prepared {
+                if !step.transaction.contains_cursor(cursor)? {
+                    writes.iter_mut().for_each(|write| write.basis.read_position = 0);
+                }
+                submission.writes = writes;
+            }
             if let (LocalDecision::Hold { cause, .. }, Some(spend)) = (&decision, &submission.spend)
                 && cause.reason == Reason::InsufficientShare
                 && !step.is_connected

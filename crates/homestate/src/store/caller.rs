@@ -219,9 +219,8 @@ impl StoreTransaction<'_> {
         if self.get_caller().capacity == 0 {
             return Ok(());
         }
+        self.record_action_bases(action)?;
         for write in &action.writes {
-            let basis = self.prepare_write(&Write::delete(&write.key))?.basis;
-            self.record_basis(&write.key, &basis);
             self.record_origin(&write.key, Origin::Action { request_id: action.request_id.clone() })?;
         }
         let Some(caller) = self.caller.as_ref().filter(|_| !action.writes.is_empty()) else { return Ok(()) };
@@ -229,6 +228,15 @@ impl StoreTransaction<'_> {
         let keys = action.writes.iter().map(|write| xxh3_64(write.key.as_bytes()));
         writes.action_writes.extend(keys.map(|key_hash| (key_hash, request_id.clone())));
         truncate_front(&mut writes.action_writes, caller.capacity);
+        Ok(())
+    }
+
+    /// Calls [`Self::record_basis`] for each write of `action`.
+    pub(crate) fn record_action_bases(&mut self, action: &Action) -> Result<()> {
+        for write in &action.writes {
+            let basis = self.prepare_write(&Write::delete(&write.key))?.basis;
+            self.record_basis(&write.key, &basis);
+        }
         Ok(())
     }
 

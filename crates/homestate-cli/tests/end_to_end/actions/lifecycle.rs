@@ -107,3 +107,19 @@ fn deeply_nested_result_is_listed_on_another_device() {
         assert!(listed.stdout.split_whitespace().collect::<String>().contains(&result), "{listed:?}");
     }
 }
+
+#[test]
+fn a_submission_keeps_a_write_that_its_own_connection_downloads() {
+    let fixture = Fixture::start();
+    let [phone, laptop] = fixture.join_owners(["phone", "laptop"]);
+    // The download precedes the submission in most attempts.
+    for key in (0..10).map(|index| format!("trip-{index}")) {
+        phone.call(&["put", &key, "unseen"]);
+        phone.call(&["sync"]);
+        let writes = json!([{ "key": key, "value": "booked" }]);
+        let action = json!({ "request_id": key, "kind": "book", "on_unavailable": "refuse", "writes": writes });
+        let result = laptop.submit_action(&action, &["--timeout=100"]);
+        laptop.call(&["sync"]);
+        assert_eq!(laptop.get_values(&key), ["booked", "unseen"], "{result:?}");
+    }
+}

@@ -215,6 +215,13 @@ impl Commit {
         self.executor == Executor::Device && self.outcome.is_none() && self.process.is_none()
     }
 
+    /// Reports whether no transition has followed the commit.
+    pub(super) fn is_unchanged(&self) -> bool {
+        let Self { class, executor, process, writes, .. } = *self;
+        let charge = self.charge.as_ref().map(|charge| Charge::new(charge.spend.clone(), charge.funding));
+        *self == Self { class, executor, process, writes, charge, ..Self::default() }
+    }
+
     pub fn is_overcharged(&self) -> bool {
         self.charge.as_ref().is_some_and(|charge| charge.reported > Some(charge.spend.amount))
     }
@@ -323,6 +330,24 @@ impl Commit {
             self.charge.iter_mut().for_each(|charge| charge.reported = None);
             self.mark_contradiction(kept, discarded);
         }
+        self.discard_contradicting_charge(earlier);
+    }
+
+    /// Replaces a reported charge that contradicts the one in `earlier`. If a device's executor may have stated it, the
+    /// larger one stands.
+    fn discard_contradicting_charge(&mut self, earlier: &Self) {
+        let get_reported = |commit: &Self| commit.charge.as_ref()?.reported;
+        let Some((known, later)) = get_reported(earlier).zip(get_reported(self)) else { return };
+        if known == later || self.report_hash == earlier.report_hash {
+            return;
+        }
+        let is_from_report =
+            self.report_hash.is_some() && (self.executor != Executor::Device || earlier.report_hash.is_none());
+        let kept = if is_from_report { known } else { known.max(later) };
+        self.report_hash.take_if(|_| is_from_report);
+        self.charge.iter_mut().for_each(|charge| charge.reported = Some(kept));
+        let detail = format!("the charges {known} and {later} were recorded concurrently; {kept} stands");
+        self.stop_cause = Some(Cause::new(Reason::Conflict, detail));
     }
 
     /// An executor's `failed` or `not_run` covers only one of two commits. The application's report covers the action.

@@ -7,6 +7,8 @@
 //! | `\0holds`, `\0held/...` | authority | the index of the held actions, and the content of each |
 //! | `\0idempotency/<hash>` | authority | the [`ActionId`] that took the key |
 //! | `\0lost/<device>/<hash>` | device | the [`Fingerprint`] of a commit whose record a restore has lost |
+//! | `\0lost-report/<request id>\x01<device>` | device | the reports on such a commit |
+//! | `\0copies/<device>/<holder>` | device | when that store of a copied device last synchronized |
 //! | `\0reported/<request id>\x01<device>` | device | the writes of a commit that a cloud restore may have lost |
 //! | `\0receipt/<hash>` | authority or device | the versions of a transaction that has a [`WriteId`], or of a report |
 //! | `\0summaries...` | authority | what remains of old records, idempotency keys and receipts |
@@ -20,6 +22,7 @@
 mod action;
 mod checks;
 mod content_hash;
+mod copies;
 mod dispatcher;
 mod gate;
 mod hold;
@@ -29,6 +32,7 @@ mod lifecycle;
 mod local;
 mod lookup;
 mod lost;
+mod lost_report;
 mod messages;
 mod outbox;
 mod outcome;
@@ -52,7 +56,7 @@ pub(crate) use self::{
     gate::has_outdated_executor,
     hold::HoldIndex,
     policy::StoredPolicy,
-    record::find_charges,
+    record::{find_charges, find_repeated_charges},
     restore::{apply_deferred_charges, apply_reported_writes, has_due_reported_writes},
     resume::{Answer, DeferredRequest, postpone_action, resume_action},
     summary::SummaryPass,
@@ -64,6 +68,7 @@ pub use self::{
     action::{Action, Consistency, ContentHash, Executor, MAX_RESULT_BYTES, OnUnavailable, Spend, Submission},
     checks::find_refusal,
     content_hash::is_same_content,
+    copies::{answer_sync_waits, record_store_sync},
     dispatcher::{Command, Delivery, Dispatcher, Input, TargetTerms},
     gate::{Attempt, GateReply},
     hold::{MAX_HELD_ACTIONS, count_free_hold_slots, get_held_submission},
@@ -73,6 +78,7 @@ pub use self::{
         LocalContext, LocalDecision, build_no_handler_cause, commit_locally, evaluate_locally, is_gated, record_locally,
     },
     lost::{Fingerprint, get_lost_commit, has_lost_fingerprint, record_lost_commits},
+    lost_report::{get_lost_commit_status, merge_lost_reports, report_lost_commit},
     messages::{Event, Request, Response},
     outbox::{Dispatch, Effect, EffectState, OUTBOX_KEY, Outbox, OutboxEntry, get_outbox},
     outcome::{EffectResult, PreparedReport, Report, record_not_run, record_outcome, report_outcome},

@@ -132,6 +132,25 @@ impl PreparedReport {
         transaction: &mut dyn Transaction,
         principal: &Principal,
         id: &ActionId,
+        record: ActionRecord,
+    ) -> Result<ActionRecord> {
+        self.apply_to_item(transaction, principal, (ACTION_PREFIX, id), record)
+    }
+
+    /// Fails with `cause` if the report states a positive charge.
+    pub(super) fn check_no_charge(&self, cause: &str) -> Result<()> {
+        match self.result.charged {
+            Some(charged @ 1..) => Err(Error::InvalidInput(format!("charged {charged} cannot be applied: {cause}"))),
+            _ => Ok(()),
+        }
+    }
+
+    /// As [`Self::apply`], for a `record` whose key starts with `prefix`.
+    pub(super) fn apply_to_item(
+        self,
+        transaction: &mut dyn Transaction,
+        principal: &Principal,
+        (prefix, id): (&str, &ActionId),
         mut record: ActionRecord,
     ) -> Result<ActionRecord> {
         let Self { result, report_hash, version_1_hash, writes, cursor } = self;
@@ -150,7 +169,8 @@ impl PreparedReport {
         let save =
             |transaction: &mut (dyn Transaction + '_)| -> Result<Vec<Version>> {
                 check_write_permission(transaction, principal, &writes)?;
-                record = apply_transition(transaction, id, record.clone(), Transition::Report(result, report_hash))?;
+                record.decision.apply(Transition::Report(result, report_hash))?;
+                system::write_value(transaction, &id.build_key(prefix), &record)?;
                 // A replica of an earlier release writes no receipt.
                 if let Some(known_hash) = known_hash {
                     WriteId::for_report(id, known_hash)

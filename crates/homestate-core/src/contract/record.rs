@@ -4,7 +4,10 @@
 //! The authority writes the record of a gated action and the device that of a local or escrow
 //! action. Either may add an outcome later, so concurrent versions merge field by field.
 
-use std::{collections::BTreeSet, fmt::Write};
+use std::{
+    collections::{BTreeSet, HashSet},
+    fmt::Write,
+};
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -54,7 +57,11 @@ impl ActionId {
     }
 
     pub fn parse_key(key: &str) -> Option<Self> {
-        let (request_id, device) = key.strip_prefix(ACTION_PREFIX)?.split_once(KEY_SEPARATOR)?;
+        Self::parse_prefixed_key(ACTION_PREFIX, key)
+    }
+
+    pub(super) fn parse_prefixed_key(prefix: &str, key: &str) -> Option<Self> {
+        let (request_id, device) = key.strip_prefix(prefix)?.split_once(KEY_SEPARATOR)?;
         Some(Self::new(request_id, device.parse().ok()?))
     }
 
@@ -354,6 +361,33 @@ pub(crate) fn find_charges(view: &mut dyn ItemView, filter: impl Fn(&Charge) -> 
     let stored = find_records(view, |_, commit| is_match(commit))?;
     records.extend(stored.into_iter().map(|(id, record)| (ActionHash::new(&id), record)));
     Ok(records.into_values().filter_map(|mut record| record.get_commit_mut()?.charge.take()).collect())
+}
+
+/// Returns the charges that [`find_charges`] omits, because a rolled back store has committed their action again.
+pub(crate) fn find_repeated_charges(view: &mut dyn ItemView) -> Result<Vec<Charge>> {
+    let (mut charges, mut after_key) = (Vec::new(), None);
+    let identify_commit = |record: &ActionRecord| {
+        let commit = record.get_commit()?;
+        commit.charge.clone().map(|charge| ((record.position, commit.process, charge.funding), charge))
+    };
+    loop {
+        let mut items = view.list_items(ACTION_PREFIX, after_key.as_deref(), PAGE_SIZE)?;
+        for item in items.iter().filter(|item| item.versions.len() > 1) {
+            let merged = decode_record(item)?.as_ref().and_then(identify_commit);
+            let mut identities = HashSet::<_>::from_iter(merged.map(|(identity, _)| identity));
+            let mut unchanged_identities = HashSet::new();
+            for live in item.versions.iter().filter(|live| !crate::restore::may_be_copy_version(live.version)) {
+                let Some(record) = live.value.as_deref().map(system::decode_value).transpose()? else { continue };
+                let Some((identity, charge)) = identify_commit(&record) else { continue };
+                // Only the commit itself writes an unchanged record, so two equal ones are two commits.
+                let is_repeated =
+                    record.get_commit().is_some_and(Commit::is_unchanged) && !unchanged_identities.insert(identity);
+                charges.extend((identities.insert(identity) || is_repeated).then_some(charge));
+            }
+        }
+        let Some(last) = items.pop() else { return Ok(charges) };
+        after_key = Some(last.key);
+    }
 }
 
 /// Returns every record that has an item and that `filter` accepts. It reads all of those: only for restores.

@@ -153,7 +153,7 @@ pub fn build_removal_cause() -> Cause {
     Cause::new(Reason::Cancelled, "the device was removed from the household")
 }
 
-/// Ends the pending effects of this holder's earlier processes that a restore made the store forget:
+/// Ends the pending effects of the stores that this one has replaced, and those that a restore made it forget:
 /// those whose record changed after `position`, and whose request id `is_tracked` rejects. Returns
 /// whether there was any.
 pub fn abandon_forgotten_effects(
@@ -167,11 +167,16 @@ pub fn abandon_forgotten_effects(
         ids.extend(ActionId::parse_key(key).filter(|id| id.device == device && !is_tracked(&id.request_id)));
     })?;
     let is_earlier = |process: Process| process.holder == current.holder && process != current;
-    let is_pending = |commit: &Commit| commit.outcome.is_none() && commit.process.is_some_and(is_earlier);
+    let replacement_position = super::copies::find_replacement_position(transaction, device, current.holder)?;
+    let is_abandoned = |record: &ActionRecord| {
+        let is_replaced =
+            |process: Process| process.holder != current.holder && Some(record.position) <= replacement_position;
+        let pending = record.get_commit().filter(|commit| commit.outcome.is_none());
+        pending.and_then(|commit| commit.process).is_some_and(|process| is_earlier(process) || is_replaced(process))
+    };
     let mut has_abandoned = false;
     for id in ids {
-        if let Some(record) = get_record(transaction, &id)?.filter(|record| record.get_commit().is_some_and(is_pending))
-        {
+        if let Some(record) = get_record(transaction, &id)?.filter(is_abandoned) {
             record_outcome(transaction, &id, record, Outcome::Unknown.into())?;
             has_abandoned = true;
         }
@@ -179,7 +184,10 @@ pub fn abandon_forgotten_effects(
     Ok(has_abandoned)
 }
 
-fn mark_effects_unknown(transaction: &mut dyn Transaction, filter: impl Fn(&ActionId, &Commit) -> bool) -> Result<()> {
+pub(super) fn mark_effects_unknown(
+    transaction: &mut dyn Transaction,
+    filter: impl Fn(&ActionId, &Commit) -> bool,
+) -> Result<()> {
     let pending = find_records(transaction, |id, commit| commit.outcome.is_none() && filter(id, commit))?;
     pending
         .into_iter()

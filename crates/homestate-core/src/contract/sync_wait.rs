@@ -157,6 +157,12 @@ impl SyncWaits {
         Ok(Some(cause))
     }
 
+    /// Returns the id of each wait that `device` has yet to return, and whether it is that of an action.
+    pub fn list_waits_for(&self, device: DeviceId) -> Vec<(i64, bool)> {
+        let waits = self.open.iter().filter(|wait| wait.devices.contains(&device));
+        waits.map(|wait| (wait.wait_id, wait.get_action().is_some())).collect()
+    }
+
     pub fn find_action(&self, id: &ActionId) -> Option<WaitingAction> {
         self.open.iter().filter_map(SyncWait::get_action).find(|action| action.id == *id).cloned()
     }
@@ -314,8 +320,7 @@ pub(super) fn select_devices(records: &[DeviceRecord], filter: impl Fn(&DeviceRe
 
 /// Returns the ids of the waits that `device` has yet to return.
 pub fn list_sync_wait_ids(view: &mut dyn ItemView, device: DeviceId) -> Result<Vec<i64>> {
-    let waits = SyncWaits::load(view)?.open.into_iter();
-    Ok(waits.filter(|wait| wait.devices.contains(&device)).map(|wait| wait.wait_id).collect())
+    Ok(SyncWaits::load(view)?.list_waits_for(device).into_iter().map(|(wait_id, _)| wait_id).collect())
 }
 
 /// Returns the awaited and the overridden devices of a restore that format version 1 kept among the waits.

@@ -72,6 +72,11 @@ impl Account {
         i128::from(self.granted) - i128::from(self.written_off)
     }
 
+    /// Reports whether the current period is charged for a write-off of this holder.
+    pub(super) fn has_charged_write_off(&self) -> bool {
+        self.written_off > self.written_off_before_period
+    }
+
     /// Marks everything that was charged so far as belonging to an earlier period.
     pub(super) fn end_period(&mut self) {
         (self.spent_before_period, self.written_off_before_period) = (self.spent, self.written_off);

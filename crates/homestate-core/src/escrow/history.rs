@@ -2,7 +2,10 @@
 //!
 //! A history is one open of a store. After a rollback of store and guard together, two sequences of
 //! histories continue the same `spent` counter, whose maximum hides the smaller one. The sum over
-//! the histories does not, and its excess over the counter is the overdraft.
+//! the histories does not, and its excess over the counter is the overdraft. The list is bounded, so
+//! only the action records show all of a fork that precedes it.
+
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -55,35 +58,56 @@ impl Histories {
         self.recent.iter().fold(self.archived, |sum, history| sum.saturating_add(history.spent))
     }
 
-    /// Merges two versions, each with its `spent` counter. The merged counter is their maximum.
+    /// Merges two versions, each with its `spent` counter. The merged counter is their maximum, and the overdraft is a
+    /// lower bound until [`Self::add_overlap`].
     pub fn merge(left: (Self, u64), right: (Self, u64)) -> Self {
         let counter = left.1.max(right.1);
         let totals = [&left, &right].map(|(histories, spent)| spent.saturating_add(histories.overdraft));
         // Spends that no history lists: those of format version 1, and those that only the guard kept.
         // What one side lacks may be listed by the other, so only the common part is added.
         let unlisted = totals[0].saturating_sub(left.0.get_total()).min(totals[1].saturating_sub(right.0.get_total()));
-        let (mut merged, other) =
-            if left.0.archived >= right.0.archived { (left.0, right.0) } else { (right.0, left.0) };
-        let mut archived_lead = merged.archived - other.archived;
-        for history in other.recent {
-            match merged.recent.iter_mut().find(|known| known.id == history.id) {
+        let has_forked = left.0.has_forked || right.0.has_forked;
+        let [first, second] = [left.0.clone().add_missing_spends(&right.0), right.0.add_missing_spends(&left.0)];
+        let merged = std::cmp::max_by_key(first, second, Self::get_total);
+        let total = merged.get_total().saturating_add(unlisted).max(totals[0]).max(totals[1]);
+        Self { overdraft: total - counter, has_forked, ..merged }
+    }
+
+    /// Returns the index from which each of `recent` is one history. The first of a full list may combine several.
+    fn get_exact_start_index(&self) -> usize {
+        usize::from(self.recent.len() >= MAX_RECENT_HISTORIES)
+    }
+
+    /// Adds the spends of `other` that this version provably lacks. A full list may have archived or combined any
+    /// history except those that follow one which it lists.
+    fn add_missing_spends(mut self, other: &Self) -> Self {
+        let (start_index, candidates) = (self.get_exact_start_index(), &other.recent[other.get_exact_start_index()..]);
+        let is_common = |history: &History| self.recent[start_index..].iter().any(|known| known.id == history.id);
+        let fork_index = if start_index == 0 { Some(0) } else { candidates.iter().rposition(is_common) };
+        for (index, history) in candidates.iter().enumerate() {
+            match self.recent.iter_mut().find(|known| known.id == history.id) {
                 Some(known) if (history.spent, history.is_confirmed) > (known.spent, known.is_confirmed) => {
-                    *known = history;
+                    *known = history.clone();
                 }
-                Some(_) => {}
-                None if history.is_confirmed && history.spent <= archived_lead => archived_lead -= history.spent,
-                None => merged.recent.push(history),
+                None if fork_index.is_some_and(|fork_index| index >= fork_index) => self.recent.push(history.clone()),
+                _ => {}
             }
         }
-        let total = merged.get_total().saturating_add(unlisted).max(totals[0]).max(totals[1]);
-        Self { overdraft: total - counter, has_forked: merged.has_forked || other.has_forked, ..merged }
+        self
+    }
+
+    /// Raises the overdraft to the overlap of `spends`, each of which is the range of the `spent` counter that it used.
+    pub fn add_overlap(&mut self, mut spends: Vec<Range<u64>>) {
+        spends.sort_by_key(|spend| spend.start);
+        let (overlap, _) = spends.iter().fold((0u64, 0), |(overlap, end), spend| {
+            (overlap.saturating_add(spend.end.min(end).saturating_sub(spend.start)), spend.end.max(end))
+        });
+        self.overdraft = self.overdraft.max(overlap);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::ops::Range;
-
     use super::*;
 
     /// Continues `version` with one spend of 10 in each of the histories `ids`.
@@ -111,8 +135,12 @@ mod tests {
             let first = spend_in_histories(&backup, 1000..1000 + first_count, true);
             let second = spend_in_histories(&backup, 2000..2000 + second_count, false);
             for (left, right) in [(&first, &second), (&second, &first)] {
-                let merged = Histories::merge(left.clone(), right.clone());
+                let mut merged = Histories::merge(left.clone(), right.clone());
                 let case = (common_count, first_count, second_count);
+                if first_count.max(second_count) >= 31 {
+                    let indexes = (0..common_count + first_count).chain(common_count..common_count + second_count);
+                    merged.add_overlap(indexes.map(|index| 10 * index..10 * (index + 1)).collect());
+                }
                 assert_eq!(merged.overdraft, 10 * first_count.min(second_count), "{case:?}");
                 let repeated = Histories::merge((merged.clone(), left.1.max(right.1)), right.clone());
                 assert_eq!(repeated.overdraft, merged.overdraft, "{case:?}");

@@ -9,7 +9,8 @@ use super::{
 };
 use crate::{
     DeviceId, Error, Result,
-    contract::{Process, Spend},
+    contract::{Charge, Process, Spend, find_charges, find_repeated_charges},
+    item::Item,
     system,
     view::{ItemView, Transaction},
 };
@@ -106,6 +107,26 @@ impl HolderRecord {
         }
         self
     }
+
+    /// Merges the versions of the `item` of `holder`. If it has several, it reads every action record for the overdraft.
+    pub fn decode_with_overdraft(view: &mut dyn ItemView, holder: HolderId, item: &Item) -> Result<Option<Self>> {
+        let Some(mut record) = system::decode_item(item, Self::merge)? else { return Ok(None) };
+        if item.iter_values().nth(1).is_some() {
+            let find_range = |charge: &Charge| match charge.funding {
+                Funding::Share { holder: spender, spent } if spender == holder => {
+                    Some(spent.saturating_sub(charge.spend.amount)..spent)
+                }
+                _ => None,
+            };
+            let mut charges = find_charges(view, |charge| find_range(charge).is_some())?;
+            charges.extend(find_repeated_charges(view)?);
+            for (budget, histories) in &mut record.histories {
+                let spends = charges.iter().filter(|charge| charge.spend.budget == *budget);
+                histories.add_overlap(spends.filter_map(find_range).collect());
+            }
+        }
+        Ok(Some(record))
+    }
 }
 
 fn build_key(holder: HolderId) -> String {
@@ -119,7 +140,7 @@ pub fn get_counters(view: &mut dyn ItemView, holder: HolderId) -> Result<HolderC
 /// Raises the stored counters of `holder` to those of its rollback guard, and replaces concurrent versions.
 pub fn merge_counters(transaction: &mut dyn Transaction, holder: HolderId, guarded: HolderCounters) -> Result<()> {
     let item = transaction.get_item(&build_key(holder))?;
-    let stored = system::decode_item(&item, HolderRecord::merge)?.unwrap_or_default();
+    let stored = HolderRecord::decode_with_overdraft(transaction, holder, &item)?.unwrap_or_default();
     let merged = HolderRecord { counters: stored.counters.clone().merge(guarded), ..stored.clone() };
     let is_forked = item.iter_values().nth(1).is_some();
     if merged == stored && !is_forked { Ok(()) } else { system::write_value(transaction, &item.key, &merged) }
@@ -140,7 +161,7 @@ fn update_record<T>(
     change: impl FnOnce(&mut HolderRecord) -> Result<T>,
 ) -> Result<T> {
     let item = transaction.get_item(&build_key(holder))?;
-    let mut record = system::decode_item(&item, HolderRecord::merge)?.unwrap_or_default();
+    let mut record = HolderRecord::decode_with_overdraft(transaction, holder, &item)?.unwrap_or_default();
     let cursor_position = transaction.get_knowledge()?.cursor.position;
     if item.versions.iter().all(|live| live.position.is_some_and(|position| position <= cursor_position)) {
         record.histories.values_mut().for_each(Histories::confirm_spends);
@@ -169,7 +190,7 @@ fn increase_counter(counter: &mut u64, amount: u64) -> Result<()> {
 /// Returns what `holder` may spend of `budget`, or `None` if this replica has no such budget.
 pub fn get_share(view: &mut dyn ItemView, budget: &str, holder: HolderId) -> Result<Option<u64>> {
     let Some(ledger) = get_ledger(view, budget)? else { return Ok(None) };
-    Holders::load(view)?.get_usable_share(view, &ledger, holder).map(Some)
+    Holders::load_counters(view)?.get_usable_share(view, &ledger, holder).map(Some)
 }
 
 /// Debits an amount that is within the holder's share.
@@ -213,11 +234,13 @@ pub fn record_demand(transaction: &mut dyn Transaction, holder: HolderId, spend:
 /// Returns the amounts that the authority asks `holder` to release.
 fn find_recalls(view: &mut dyn ItemView, holder: HolderId) -> Result<Vec<Spend>> {
     let mut ledgers = list_ledgers(view)?;
-    ledgers.retain(|ledger| ledger.get_account(holder).is_some_and(|account| account.recall_to.is_some()));
+    ledgers.retain(|ledger| {
+        ledger.get_account(holder).is_some_and(|account| account.recall_to.is_some() || account.has_charged_write_off())
+    });
     if ledgers.is_empty() {
         return Ok(Vec::new());
     }
-    let holders = Holders::load(view)?;
+    let holders = Holders::load_counters(view)?;
     let find_recall = |ledger: Ledger| {
         let amount = holders.get_recalled_share(&ledger, holder);
         (amount > 0).then_some(Spend { budget: ledger.name, amount })
@@ -243,7 +266,7 @@ pub fn release_for_spend(transaction: &mut dyn Transaction, holder: HolderId, sp
     if shortfall == 0 || shortfall > ledger.get_outstanding() {
         return Ok(false);
     }
-    let amount = Holders::load(transaction)?.get_usable_share(transaction, &ledger, holder)?.min(shortfall);
+    let amount = Holders::load_counters(transaction)?.get_usable_share(transaction, &ledger, holder)?.min(shortfall);
     if amount > 0 {
         update_counters(transaction, holder, &spend.budget, |own| increase_counter(&mut own.released, amount))?;
     }
@@ -267,7 +290,7 @@ pub fn transfer_share(
     if account.holder == holder {
         return Err(Error::InvalidInput("a device cannot transfer to itself".to_owned()));
     }
-    let share = Holders::load(transaction)?.get_usable_share(transaction, &ledger, holder)?;
+    let share = Holders::load_counters(transaction)?.get_usable_share(transaction, &ledger, holder)?;
     if amount == 0 || amount > share {
         return Err(Error::InvalidInput(format!("amount {amount} is not in 1..={share}, this device's share")));
     }

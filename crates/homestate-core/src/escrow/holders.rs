@@ -8,7 +8,7 @@ use super::{
     history::Histories,
     holder::{HolderRecord, Transfers},
 };
-use crate::{DeviceId, Result, system, view::ItemView};
+use crate::{DeviceId, Result, item::Item, system, view::ItemView};
 
 #[derive(Default)]
 pub(super) struct Holders {
@@ -18,10 +18,22 @@ pub(super) struct Holders {
 
 impl Holders {
     pub fn load(view: &mut dyn ItemView) -> Result<Self> {
+        Self::load_records(view, HolderRecord::decode_with_overdraft)
+    }
+
+    /// As [`Self::load`], for balances only. It reads no action record, so an overdraft may be too low.
+    pub fn load_counters(view: &mut dyn ItemView) -> Result<Self> {
+        Self::load_records(view, |_, _, item| system::decode_item(item, HolderRecord::merge))
+    }
+
+    fn load_records(
+        view: &mut dyn ItemView,
+        decode: impl Fn(&mut dyn ItemView, HolderId, &Item) -> Result<Option<HolderRecord>>,
+    ) -> Result<Self> {
         let mut holders = Self::default();
         for item in view.list_items(HOLDER_PREFIX, None, usize::MAX)? {
             let Ok(holder) = u64::from_str_radix(&item.key[HOLDER_PREFIX.len()..], 16).map(HolderId) else { continue };
-            let record = system::decode_item(&item, HolderRecord::merge)?;
+            let record = decode(view, holder, &item)?;
             let device = item.versions.first().map(|live| live.device);
             holders.records.extend(device.zip(record).map(|entry| (holder, entry)));
         }
@@ -77,9 +89,13 @@ impl Holders {
         account.get_net_grant() + self.get_received(account.holder, budget) - debited
     }
 
-    /// Returns the part of the share of `holder` that the authority has recalled.
+    /// Returns the part of the share of `holder` that the authority has recalled. After a write-off in this period it is
+    /// all that the holder ever had left, because only its release proves that it will not spend that.
     pub fn get_recalled_share(&self, ledger: &Ledger, holder: HolderId) -> u64 {
         let Some(account) = ledger.get_account(holder) else { return 0 };
+        if account.has_charged_write_off() {
+            return clamp_amount(self.get_balance(account, &ledger.name) + i128::from(account.written_off));
+        }
         account.recall_to.map_or(0, |kept| clamp_amount(self.get_balance(account, &ledger.name)).saturating_sub(kept))
     }
 

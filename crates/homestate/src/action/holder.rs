@@ -77,6 +77,8 @@ pub(super) struct Holder {
     pub is_restored: bool,
     /// The transaction in progress must be mirrored in the guard.
     is_guard_due: bool,
+    /// The stored guard lists commits that `guarded` has dropped.
+    has_dropped_commits: bool,
 }
 
 impl Holder {
@@ -134,6 +136,7 @@ impl Holder {
             replaced,
             is_restored,
             is_guard_due,
+            has_dropped_commits: false,
         };
         holder.save(transaction)?;
         Ok(holder)
@@ -163,7 +166,7 @@ impl Holder {
 
     /// Counts a commit, an effect start, a release or a transfer. Call it after the counters changed.
     pub fn record_guarded_change(&mut self, transaction: &mut StoreTransaction<'_>) -> Result<()> {
-        self.is_guard_due = true;
+        (self.is_guard_due, self.has_dropped_commits) = (true, false);
         self.guarded.advance(GuardState::read(transaction, self.document.id, self.document.sequence)?);
         // A restored store must stay behind its guard, so that the next open sees the restore too.
         if !self.is_restored {
@@ -189,8 +192,10 @@ impl Holder {
     pub fn drop_confirmed_commits(&mut self, transaction: &StoreTransaction<'_>) -> Result<()> {
         // A restored store lacks writes that its guard lists, so its count proves nothing.
         if !self.is_restored && self.guarded.commits.len() > MIN_GUARDED_COMMITS {
+            let commit_count = self.guarded.commits.len();
             self.guarded
                 .drop_confirmed_commits(transaction.count_unpositioned_writes()? + count_held_actions(transaction)?);
+            self.has_dropped_commits |= self.guarded.commits.len() < commit_count;
         }
         Ok(())
     }
@@ -265,7 +270,8 @@ impl Holder {
     }
 
     /// Records that the copy was current at `time`, and ends a restore by merging the guard into the log.
-    pub fn record_confirmation(&mut self, transaction: &mut StoreTransaction<'_>, time: BootTime) -> Result<()> {
+    /// Returns whether it wrote an item for another reason.
+    pub fn record_confirmation(&mut self, transaction: &mut StoreTransaction<'_>, time: BootTime) -> Result<bool> {
         // A held cloud may lack confirmed writes.
         if restore::get_awaited_devices(transaction)?.is_none()
             && self.document.confirmed_at.is_none_or(|known| known.get_elapsed_ms(time).is_none())
@@ -274,8 +280,14 @@ impl Holder {
         }
         report::update_data_loss(transaction, self.document.id, self.is_restored)?;
         escrow::merge_counters(transaction, self.document.id, self.guarded.counters.clone())?;
+        let device = transaction.get_store().get_principal().device;
+        let has_written = self.record_store_sync(transaction)? | contract::merge_lost_reports(transaction, device)?;
+        // Later writes raise the count of unconfirmed ones, so the guard must be shortened now.
+        self.drop_confirmed_commits(transaction)?;
+        if self.has_dropped_commits {
+            self.record_guarded_change(transaction)?;
+        }
         if std::mem::take(&mut self.is_restored) {
-            let device = transaction.get_store().get_principal().device;
             contract::record_lost_commits(transaction, device, &self.guarded.commits)?;
             self.document.last_commit = None;
             transaction.delete_document(REPAIRED_DOCUMENT_NAME)?;
@@ -283,9 +295,19 @@ impl Holder {
                 escrow::discard_unused_counters(transaction, replaced.document.id)?;
                 transaction.delete_document(REPLACED_DOCUMENT_NAME)?;
             }
+            self.drop_confirmed_commits(transaction)?;
             self.record_guarded_change(transaction)?;
         }
-        Ok(())
+        Ok(has_written)
+    }
+
+    /// See [`contract::record_store_sync`]. A restored store must have the cloud's log.
+    pub fn record_store_sync(&self, transaction: &mut StoreTransaction<'_>) -> Result<bool> {
+        let store = transaction.get_store();
+        let (device, clock) = (store.get_principal().device, store.get_clock());
+        let now_ms = self.get_latest_cloud_ms(clock.get_boot_time()).unwrap_or_else(|| clock.get_wall_time_ms());
+        let is_replacement = self.is_restored && self.replaced.is_some();
+        Ok(contract::record_store_sync(transaction, (device, self.document.id), now_ms, is_replacement)?)
     }
 
     pub fn get_guard_directory(&self) -> Option<PathBuf> {

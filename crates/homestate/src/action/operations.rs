@@ -119,10 +119,17 @@ impl Store {
     ) -> Result<ActionStatus> {
         self.actions.lock().run_step(self, |step, entries| {
             caller.into_iter().for_each(|caller| step.transaction.set_caller(caller));
-            let (id, record) = resolve_decided_action(step, entries, request_id)?;
+            let is_lost = find_entry(entries, request_id).is_none() && is_lost_commit(step, request_id)?;
+            let decided = (!is_lost).then(|| resolve_decided_action(step, entries, request_id)).transpose()?;
             step.transaction.check_report_quota(report)?;
             let prepared = prepared.map_or_else(|| report.prepare(step.transaction, step.principal.device), Ok)?;
-            let status = prepared.apply(step.transaction, step.principal, &id, record)?.get_status(&id);
+            let status = match decided {
+                Some((id, record)) => prepared.apply(step.transaction, step.principal, &id, record)?.get_status(&id),
+                None => {
+                    let id = ActionId::new(request_id, step.principal.device);
+                    contract::report_lost_commit(step.transaction, step.principal, &id, prepared)?
+                }
+            };
             step.output.statuses.push(status.clone());
             Ok(status)
         })
@@ -313,7 +320,7 @@ fn read_status(step: &mut Step<'_, '_>, entries: &[Entry], request_id: &str) -> 
     }
     let id = ActionId::new(request_id, step.principal.device);
     if is_lost_commit(step, request_id)? {
-        return Ok(ActionStatus::for_lost_commit(&id, ""));
+        return Ok(contract::get_lost_commit_status(step.transaction, &id, "")?);
     }
     Ok(contract::get_action_status(step.transaction, request_id, id.device)?)
 }

@@ -218,7 +218,9 @@ fn evaluate_action(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) 
         }
         // A restored store holds the action, and its next sync usually delivers the gate's record.
         if !(is_by_gate && step.holder.is_restored) {
-            return Ok(Evaluation::Known(ActionStatus::for_lost_commit(&id, &action.kind).into()));
+            return Ok(Evaluation::Known(
+                contract::get_lost_commit_status(step.transaction, &id, &action.kind)?.into(),
+            ));
         }
     }
     if let Some(reason) = step.holder.find_lost_refusal(step.transaction, &id)? {

@@ -324,9 +324,9 @@ fn write_off_is_reverted_only_within_the_escrow_cap() {
         world.split_budget([0, 0, 600]);
         (0..2).for_each(|_| world.sync(WATCH));
         let budget = world.get_budget();
-        assert_eq!((budget.spent, budget.escrowed, world.get_share(WATCH)), (phone_share, 600, 600 - phone_share));
+        assert_eq!((budget.spent, budget.escrowed, world.get_share(WATCH)), (0, 600, 600 - phone_share));
 
-        // The phone's release lets the rest of the write-off be reverted.
+        // The phone's release makes room for the rest of the watch's target.
         [PHONE, WATCH].into_iter().for_each(|index| world.sync(index));
         let budget = world.get_budget();
         assert_eq!((budget.spent, budget.escrowed, world.get_share(WATCH)), (0, 600, 600));

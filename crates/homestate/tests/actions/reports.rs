@@ -161,3 +161,24 @@ fn report_of_a_lost_commit_does_not_reach_the_action_of_another_device() {
         assert_eq!(world.get_status(PHONE, "trip").charged, Some(300));
     }
 }
+
+#[test]
+fn offline_report_does_not_replace_a_known_charge() {
+    for (is_from_executor, offline_charge) in [(true, 280), (true, 100), (false, 280)] {
+        let mut world = World::create_with_shares([0; 3]);
+        world.submit_and_sync(PHONE, Action { executor: Executor::Cloud, ..build_booking("trip", 300) });
+        let result = homestate::action::EffectResult { charged: Some(200), ..Outcome::Succeeded.into() };
+        let id = ActionId::new("trip", get_device_id(PHONE));
+        match is_from_executor {
+            true => drop(world.send_request(Request::FinishEffect { id, result }).unwrap()),
+            false => report_from_cloud(&mut world, &build_charge_report(200)),
+        }
+        world.get_store(PHONE).report_outcome("trip", build_charge_report(offline_charge)).unwrap();
+        (0..2).for_each(|_| world.sync_all());
+        for index in [LAPTOP, PHONE] {
+            let status = world.get_status(index, "trip");
+            assert_eq!((status.charged, status.reason), (Some(200), Some(Reason::Conflict)));
+        }
+        assert_eq!(world.get_budget().spent, 200);
+    }
+}

@@ -1,5 +1,7 @@
 //! Restored and copied stores, and a restored cloud.
 
+mod lost_state;
+
 use std::sync::Arc;
 
 use homestate::{

@@ -280,7 +280,7 @@ impl ActionSession {
         let has_clock_update = self.confirmed_at.is_some() || !self.replies.is_empty();
         if let Some(time) = self.confirmed_at.take() {
             step.output.needs_session |= abandon_forgotten_effects(step, entries)? || step.holder.is_restored;
-            step.holder.record_confirmation(step.transaction, time)?;
+            step.output.needs_session |= step.holder.record_confirmation(step.transaction, time)?;
         }
         for (request, result) in std::mem::take(&mut self.replies) {
             self.store_reply(step, entries, request, result)?;
@@ -325,6 +325,10 @@ impl ActionSession {
             match result {
                 Ok(request::Response::Contract(Response::Done { position, .. })) => {
                     self.answered_waits.values_mut().for_each(|shown_at| *shown_at = position.min(*shown_at));
+                    // The confirmation may have preceded this reading of the authority's clock.
+                    if !step.holder.is_restored {
+                        step.output.needs_session |= step.holder.record_store_sync(step.transaction)?;
+                    }
                 }
                 // The authority does not know the time, so no reading proves the period of a spend.
                 Ok(request::Response::Done) if request.is_settlement => {

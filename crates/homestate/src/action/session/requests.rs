@@ -70,11 +70,12 @@ impl ActionSession {
         let is_held = restore::get_awaited_devices(step.transaction)?.is_some();
         let budget_count = if is_held { 0 } else { escrow::count_budgets(step.transaction)? };
         self.settled_budget_count = self.settled_budget_count.min(budget_count);
-        let mut wait_ids = contract::list_sync_wait_ids(step.transaction, step.principal.device)?;
+        let mut wait_ids = contract::answer_sync_waits(step.transaction, step.principal.device, step.process.holder)?;
         self.answered_waits.retain(|_, position| *position > cursor_position);
         wait_ids.retain(|wait_id| !self.answered_waits.contains_key(wait_id));
         self.answered_waits.extend(wait_ids.iter().map(|&wait_id| (wait_id, Position::MAX)));
-        let is_reading_due = !is_held && step.holder.clock_history.is_reading_due(sent_at);
+        let lacks_reading = step.holder.is_restored && step.holder.document.clock_reading.is_none();
+        let is_reading_due = !is_held && (lacks_reading || step.holder.clock_history.is_reading_due(sent_at));
         let needs_reading = !std::mem::replace(&mut self.has_requested_clock, is_reading_due) && is_reading_due;
         let (settlement_index, mut has_released) = (requests.len(), false);
         if budget_count > self.settled_budget_count || !wait_ids.is_empty() || needs_reading {

@@ -35,6 +35,19 @@ fn refund_of_an_escrow_spend_reaches_the_past_period_that_it_was_charged_to() {
 }
 
 #[test]
+fn write_off_ends_when_its_holder_returns_although_the_escrow_cap_has_no_room() {
+    let mut world = World::create_with_shares([0, 0, 600]);
+    assert_committed(&world.submit(WATCH, build_purchase("milk", 100)));
+    world.send_request(Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(WATCH) }).unwrap();
+    world.set_budget(2000, 600);
+    world.split_budget([0, 550, 0]);
+    (0..2).for_each(|_| [LAPTOP, PHONE].into_iter().for_each(|other| world.sync(other)));
+    assert_eq!((world.get_budget().spent, world.get_budget().escrowed), (600, 550));
+    world.sync(WATCH);
+    assert_eq!((world.get_budget().spent, world.get_budget().escrowed, world.get_share(WATCH)), (100, 550, 0));
+}
+
+#[test]
 fn transfer_that_arrives_through_the_cloud_can_be_spent() {
     for is_split_automatic in [false, true] {
         let mut world = World::create_with_shares([200; 3]);

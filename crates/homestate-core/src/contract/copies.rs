@@ -1,0 +1,105 @@
+//! The stores of a device whose store was copied, or has lost its guard.
+//!
+//! At its first sync a new holder replaces the device's other stores. One that synchronizes afterwards coexists with it.
+//! A device that never had a second holder has no item.
+
+use serde::{Deserialize, Serialize};
+
+use super::{restore::mark_effects_unknown, sync_wait::SyncWaits};
+use crate::{
+    DeviceId, Position, Result,
+    escrow::HolderId,
+    restore::DEFAULT_STORE_IDLE_TIMEOUT_MS,
+    system,
+    view::{ItemView, Transaction},
+};
+
+const REFRESH_INTERVAL_MS: u64 = 12 * 3600 * 1000;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct StoreRecord {
+    /// The store's writes before this one answer every sync wait through this id.
+    answered_wait_id: i64,
+    /// Precedes the store's last sync by at most [`REFRESH_INTERVAL_MS`].
+    synced_at_ms: i64,
+    /// The end of the log when this store replaced the others.
+    replacement_position: Option<Position>,
+}
+
+impl system::SystemValue for StoreRecord {}
+
+/// The records of one device, as one of its stores reads them.
+struct DeviceStores {
+    own_key: String,
+    own: Option<StoreRecord>,
+    /// With their keys.
+    others: Vec<(String, StoreRecord)>,
+}
+
+impl DeviceStores {
+    fn load(view: &mut dyn ItemView, device: DeviceId, holder: HolderId) -> Result<Self> {
+        let prefix = format!("\0copies/{device}/");
+        let mut stores = Self { own_key: format!("{prefix}{holder}"), own: None, others: Vec::new() };
+        for item in view.list_items(&prefix, None, usize::MAX)? {
+            match system::decode_item(&item, StoreRecord::max)? {
+                record if item.key == stores.own_key => stores.own = record,
+                record => stores.others.extend(record.map(|record| (item.key, record))),
+            }
+        }
+        Ok(stores)
+    }
+}
+
+/// Records that `holder` has synchronized with the cloud. With `is_replacement` it replaces the other stores of
+/// `device`, whose pending effects become `unknown` unless they report an outcome.
+pub fn record_store_sync(
+    transaction: &mut dyn Transaction,
+    (device, holder): (DeviceId, HolderId),
+    now_ms: i64,
+    is_replacement: bool,
+) -> Result<bool> {
+    let stores = DeviceStores::load(transaction, device, holder)?;
+    let mut record = StoreRecord { synced_at_ms: now_ms, ..stores.own.unwrap_or_default() };
+    if is_replacement {
+        record.replacement_position = Some(transaction.get_knowledge()?.cursor.position);
+        stores.others.iter().try_for_each(|(key, _)| system::delete_value(transaction, key))?;
+        mark_effects_unknown(transaction, |id, commit| {
+            id.device == device && commit.process.is_some_and(|process| process.holder != holder)
+        })?;
+    }
+    let is_outdated = |own: StoreRecord| own.synced_at_ms.abs_diff(now_ms) > REFRESH_INTERVAL_MS;
+    let is_due = is_replacement || stores.own.map_or(!stores.others.is_empty(), is_outdated);
+    if is_due {
+        system::write_value(transaction, &stores.own_key, &record)?;
+    }
+    Ok(is_due)
+}
+
+/// Returns the end of the log at which `holder` replaced the other stores of `device`.
+pub(super) fn find_replacement_position(
+    view: &mut dyn ItemView,
+    device: DeviceId,
+    holder: HolderId,
+) -> Result<Option<Position>> {
+    Ok(DeviceStores::load(view, device, holder)?.own.and_then(|own| own.replacement_position))
+}
+
+/// Returns the ids of the sync waits that `holder` may return for `device`. The wait of an action needs the answer of each
+/// coexisting store that is not idle, so each records its own, and the last one returns the id.
+pub fn answer_sync_waits(transaction: &mut dyn Transaction, device: DeviceId, holder: HolderId) -> Result<Vec<i64>> {
+    let waits = SyncWaits::load(transaction)?.list_waits_for(device);
+    let Some(last_wait_id) = waits.iter().map(|(wait_id, _)| *wait_id).max() else { return Ok(Vec::new()) };
+    let stores = DeviceStores::load(transaction, device, holder)?;
+    if let Some(own) = stores.own.filter(|own| !stores.others.is_empty() && own.answered_wait_id < last_wait_id) {
+        system::write_value(transaction, &stores.own_key, &StoreRecord { answered_wait_id: last_wait_id, ..own })?;
+    }
+    // The id of a wait is at least the authority's clock at its start.
+    let is_awaited = |other: &StoreRecord, wait_id: i64| {
+        other.answered_wait_id < wait_id
+            && wait_id < other.synced_at_ms.saturating_add_unsigned(DEFAULT_STORE_IDLE_TIMEOUT_MS + REFRESH_INTERVAL_MS)
+    };
+    let is_answered = |&(wait_id, is_action): &(i64, bool)| {
+        !is_action || !stores.others.iter().any(|(_, other)| is_awaited(other, wait_id))
+    };
+    Ok(waits.into_iter().filter(is_answered).map(|(wait_id, _)| wait_id).collect())
+}

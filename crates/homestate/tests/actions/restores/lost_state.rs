@@ -1,0 +1,135 @@
+//! What a store that was restored or copied does to charges, reports, effects and `fresh_from`.
+
+use std::sync::Arc;
+
+use homestate::{
+    action::{Action, ActionState, ActionWrite, Executor, MemoryGuard, Outcome, Reason, Report},
+    core::escrow::MAX_GUARDED_COMMITS,
+};
+
+use crate::world::*;
+
+/// Spends 1 in each of `count` processes of the watch.
+fn spend_in_processes(world: &mut World, prefix: &str, count: u64, is_online: bool) {
+    for index in 0..count {
+        world.restart_device(WATCH);
+        assert_committed(&world.submit(WATCH, build_purchase(&format!("{prefix}-{index}"), 1)));
+        if is_online {
+            world.sync(WATCH);
+        }
+    }
+}
+
+#[test]
+fn unsynchronized_spends_of_a_backup_are_charged_once() {
+    for (is_online, is_guard_restored) in [(false, false), (false, true), (true, true)] {
+        let mut world = World::create_with_shares([0, 0, 300]);
+        spend_in_processes(&mut world, "common", 3, false);
+        let (backup, old_guard) = (world.take_backup(WATCH), MemoryGuard::clone(&world.devices[WATCH].guard));
+        spend_in_processes(&mut world, "lost", 70, is_online);
+        world.sync_peers(WATCH, PHONE);
+        if is_guard_restored {
+            world.devices[WATCH].guard = Arc::new(old_guard);
+        }
+        world.reopen_device(WATCH, Some(&backup));
+        let repeated_count = if is_guard_restored { 50 } else { 0 };
+        spend_in_processes(&mut world, "repeated", repeated_count, false);
+        [WATCH, PHONE, WATCH].into_iter().for_each(|index| world.sync(index));
+        spend_in_processes(&mut world, "later", 2, true);
+        let (budget, case) = (world.get_budget(), (is_online, is_guard_restored));
+        assert_eq!((budget.spent, budget.overdraft), (75 + repeated_count, repeated_count), "{case:?}");
+    }
+}
+
+#[test]
+fn lost_commit_accepts_a_report() {
+    for is_record_relayed in [false, true] {
+        let mut world = World::create_with_shares([0, 0, 300]);
+        let (backup, action) =
+            (world.take_backup(WATCH), Action { executor: Executor::Device, ..build_purchase("milk", 100) });
+        world.effect_outcome = Some(Outcome::Unknown);
+        assert_committed(&world.submit(WATCH, action.clone()));
+        if is_record_relayed {
+            world.sync_peers(WATCH, PHONE);
+        }
+        world.reopen_device(WATCH, Some(&backup));
+        world.sync(WATCH);
+        let write: ActionWrite = serde_json::from_str(r#"{"key": "order", "value": "failed"}"#).unwrap();
+        let report = Report { writes: vec![write], ..Outcome::Failed.into() };
+        for _ in 0..2 {
+            let status = world.get_store(WATCH).report_outcome("milk", report.clone()).unwrap();
+            assert_eq!(status.outcome, Some(Outcome::Failed));
+        }
+        assert!(world.get_store(WATCH).report_outcome("milk", Outcome::Succeeded.into()).is_err());
+        [WATCH, PHONE, WATCH].into_iter().for_each(|index| world.sync(index));
+        assert_eq!(world.get_status(WATCH, "milk").outcome, Some(Outcome::Failed));
+        assert_eq!(world.get_store(WATCH).submit_action(action).unwrap().outcome, Some(Outcome::Failed));
+        assert_eq!((world.get_budget().spent, world.effects.len()), (if is_record_relayed { 0 } else { 100 }, 1));
+    }
+}
+
+#[test]
+fn effect_of_a_replaced_store_becomes_unknown_until_that_returns() {
+    let mut world = World::create_with_shares([0, 0, 300]);
+    let copy = world.copy_device(WATCH);
+    let build_trip = |request_id| Action { executor: Executor::Device, ..build_booking(request_id, 100) };
+    world.effect_outcome = None;
+    world.submit_and_sync(WATCH, build_trip("trip"));
+    world.submit(WATCH, Action { executor: Executor::Device, ..build_purchase("milk", 100) });
+    world.sync_peers(WATCH, PHONE);
+    [copy, PHONE, copy].into_iter().for_each(|index| world.sync(index));
+    assert_eq!(["trip", "milk"].map(|id| world.get_status(copy, id).outcome), [Some(Outcome::Unknown); 2]);
+
+    world.get_store(WATCH).finish_effect("trip", Outcome::Failed.into()).unwrap();
+    world.submit_and_sync(WATCH, build_trip("running"));
+    world.sync(copy);
+    assert_eq!(["trip", "running"].map(|id| world.get_status(copy, id).outcome), [Some(Outcome::Failed), None]);
+}
+
+#[test]
+fn fresh_from_awaits_every_active_store_of_a_device() {
+    for is_original_first in [true, false] {
+        let mut world = World::create();
+        let copy = world.copy_device(PHONE);
+        [copy, PHONE].into_iter().for_each(|index| world.sync(index));
+        let [first, second] = if is_original_first { [PHONE, copy] } else { [copy, PHONE] };
+        world.connect(first);
+        let action = Action { fresh_from: vec![get_device_id(PHONE)], ..Action::new("trip", "book") };
+        assert_held(&world.submit_and_sync(LAPTOP, action), Reason::FreshFrom);
+        world.sync(LAPTOP);
+        assert_held(&world.get_status(LAPTOP, "trip"), Reason::FreshFrom);
+        world.disconnect(first);
+        [second, LAPTOP].into_iter().for_each(|index| world.sync(index));
+        assert_eq!(world.get_status(LAPTOP, "trip").state, ActionState::Committed);
+    }
+}
+
+#[test]
+fn fresh_from_does_not_await_a_replaced_or_idle_store() {
+    for is_copy_discarded in [false, true] {
+        let mut world = World::create();
+        let copy = world.copy_device(PHONE);
+        world.sync(copy);
+        world.advance_time(if is_copy_discarded { 8 * DAY_MS } else { 0 });
+        let action = Action { fresh_from: vec![get_device_id(PHONE)], ..Action::new("trip", "book") };
+        assert_held(&world.submit_and_sync(LAPTOP, action), Reason::FreshFrom);
+        [if is_copy_discarded { PHONE } else { copy }, LAPTOP].into_iter().for_each(|index| world.sync(index));
+        assert_committed(&world.get_status(LAPTOP, "trip"));
+    }
+}
+
+#[test]
+fn sync_makes_room_in_the_guard_for_commits_that_follow_other_writes() {
+    let mut world = World::create();
+    let submit_timers = |world: &World, indexes: std::ops::Range<usize>| {
+        for index in indexes {
+            assert_committed(&world.get_store(WATCH).submit_action(Action::new(index.to_string(), "timer")).unwrap());
+        }
+    };
+    submit_timers(&world, 0..MAX_GUARDED_COMMITS);
+    world.sync(WATCH);
+    world.restart_device(WATCH);
+    (0..MAX_GUARDED_COMMITS)
+        .for_each(|index| _ = world.get_store(WATCH).put(&format!("note/{index}"), "text").unwrap());
+    submit_timers(&world, MAX_GUARDED_COMMITS..MAX_GUARDED_COMMITS + 200);
+}

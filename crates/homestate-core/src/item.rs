@@ -59,11 +59,21 @@ impl Item {
             return Basis { supersedes: self.get_version_ids(), read_position: cursor_position };
         }
         let own_versions = self.versions.iter().filter(|live| live.device == device);
-        let puts = self.versions.iter().filter(|live| live.value.is_some());
+        let may_hide_delete = self.may_hide_delete();
+        let puts = self.versions.iter().filter(|live| may_hide_delete && live.value.is_some());
         Basis {
             supersedes: own_versions.map(|live| live.version).collect(),
             read_position: puts.map(|live| live.read_position).fold(cursor_position, Position::min),
         }
+    }
+
+    /// Reports whether a put with this replica's cursor as its `read_position` could hide a concurrent delete that is
+    /// purged. A put in the log prevents that: the item becomes absent only after the cursor.
+    pub fn may_hide_delete(&self) -> bool {
+        let has_logged_put = self.versions.iter().any(|live| live.value.is_some() && live.position.is_some());
+        // A device's own delete marker has the sequence 0.
+        let is_purgeable = |live: &LiveVersion| live.value.is_none() && (!has_logged_put || live.version.sequence == 0);
+        self.is_absent() || self.versions.iter().any(is_purgeable)
     }
 
     /// Returns the basis of a write whose caller read `versions` at `read_position`.

@@ -296,7 +296,10 @@ impl ItemView for StoreTransaction<'_> {
     }
 
     fn get_implicit_basis(&mut self, item: &Item, device: core::DeviceId) -> core::Result<core::item::Basis> {
-        Ok(self.find_remembered_basis(item)?.unwrap_or_else(|| item.get_blind_basis(device, self.state.head.position)))
+        let head = self.state.head.position;
+        let basis = self.find_remembered_basis(item)?.unwrap_or_else(|| item.get_blind_basis(device, head));
+        // An older `read_position` would contest the commits that this device has received since.
+        Ok(if item.may_hide_delete() { basis } else { core::item::Basis { read_position: head, ..basis } })
     }
 
     fn is_device(&self) -> bool {

@@ -166,3 +166,38 @@ fn submitters_write_contests_only_if_it_precedes_the_receipt_of_the_decision() {
         assert_eq!(status.contested, is_concurrent);
     }
 }
+
+#[test]
+fn edit_of_a_conflict_contests_only_if_its_device_lacked_the_commit() {
+    for case in 0..16 {
+        let [has_commit, is_named, is_restarted, has_tombstone] = [1, 2, 4, 8].map(|bit| case & bit != 0);
+        let mut world = World::create();
+        for index in [LAPTOP, PHONE, WATCH] {
+            world.get_store(index).put("rule/seat", index.to_string()).unwrap();
+        }
+        if has_tombstone {
+            world.get_store(WATCH).delete("rule/seat").unwrap();
+        }
+        (0..2).for_each(|_| world.sync_all());
+        let action = Action { accept_conflicts: true, ..build_reading_action(&world, "trip", "book", "rule/") };
+        assert_committed(&world.submit_and_sync(LAPTOP, action.clone()));
+        world.send_request(Request::SubmitAction(Action { request_id: "service".into(), ..action })).unwrap();
+        if has_commit {
+            world.sync(PHONE);
+        }
+        if is_restarted {
+            world.restart_device(PHONE);
+        }
+        let edit = |transaction: &mut homestate::StoreTransaction<'_>| {
+            if is_named {
+                transaction.set_caller(homestate::Caller::with_name(b"editor", 16).into());
+            }
+            transaction.save_transaction(&[homestate::Write::put("rule/seat", "middle")])
+        };
+        world.get_store(PHONE).write(edit).unwrap();
+        [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+        for request_id in ["trip", "service"] {
+            assert_eq!(world.get_status(LAPTOP, request_id).contested, !has_commit, "{request_id} in case {case}");
+        }
+    }
+}

@@ -5,8 +5,7 @@ use std::{collections::BTreeMap, sync::OnceLock};
 use homestate_core::{
     DeviceId,
     contract::{
-        ActionId, ActionRecord, ActionState, ActionStatus, Executor, Submission, get_kind_policy, get_record,
-        is_same_content,
+        ActionId, ActionRecord, ActionState, ActionStatus, Submission, get_kind_policy, get_record, is_same_content,
     },
 };
 use serde::{Deserialize, Serialize};
@@ -18,6 +17,8 @@ use crate::{BootTime, Clock, Result, StoreTransaction};
 pub(super) const CONTENT_PREFIX: &str = "action/content/";
 const HELD_PREFIX: &str = "action/held/";
 const DECIDED_PREFIX: &str = "action/decided/";
+/// Exists if the caller named no executor. It has the action's content hash, because ids are reused.
+const DEFAULT_EXECUTOR_PREFIX: &str = "action/default-executor/";
 const MAX_SENDERS: usize = 8;
 
 /// A moment on this device, from which an age can be computed in any later boot.
@@ -63,7 +64,7 @@ pub(super) struct Entry {
     /// Grows in order of submission.
     pub id: u64,
     pub submission: Submission,
-    /// The caller named no executor. The content document shows that as [`Executor::Default`] in place of `none`.
+    /// The caller named no executor.
     pub has_default_executor: bool,
     pub progress: Progress,
     pub encoded_bytes: usize,
@@ -99,6 +100,10 @@ impl Entry {
                 Some((id, progress)) => entries.push(Self::new(id, submission, progress)?),
                 None => entries.extend(Self::recover_progress(transaction, &name, submission)?),
             }
+        }
+        for entry in &mut entries {
+            let name = build_document_name(DEFAULT_EXECUTOR_PREFIX, entry.id);
+            entry.has_default_executor = transaction.read_document(&name)? == Some(entry.submission.content_hash);
         }
         // Only damage to the store separates the two documents.
         progresses
@@ -137,16 +142,12 @@ impl Entry {
         Self::new(id, submission, progress).map(Some)
     }
 
-    fn new(id: u64, mut submission: Submission, progress: Progress) -> Result<Self> {
-        let has_default_executor = submission.executor == Executor::Default;
-        if has_default_executor {
-            submission.executor = Executor::None;
-        }
+    fn new(id: u64, submission: Submission, progress: Progress) -> Result<Self> {
         let encoded_bytes = postcard::serialize_with_flavor(&submission, postcard::ser_flavors::Size::default())?;
         Ok(Self {
             id,
             submission,
-            has_default_executor,
+            has_default_executor: false,
             progress,
             encoded_bytes,
             revision: 0,
@@ -159,12 +160,12 @@ impl Entry {
     pub fn insert(
         transaction: &StoreTransaction<'_>,
         id: u64,
-        mut submission: Submission,
+        submission: Submission,
         has_default_executor: bool,
         progress: Progress,
     ) -> Result<Self> {
-        if has_default_executor && submission.executor == Executor::None {
-            submission.executor = Executor::Default;
+        if has_default_executor {
+            transaction.write_document(&build_document_name(DEFAULT_EXECUTOR_PREFIX, id), &submission.content_hash)?;
         }
         transaction.write_document(&build_document_name(CONTENT_PREFIX, id), &submission)?;
         transaction.write_document(&progress.build_document_name(id), &progress)?;
@@ -173,8 +174,11 @@ impl Entry {
 
     /// Gives a held action whose caller named no executor that of the replica's policy.
     pub fn update_default_executor(&mut self, transaction: &mut StoreTransaction<'_>) -> Result<()> {
+        if !(self.has_default_executor && self.is_held()) {
+            return Ok(());
+        }
         let executor = get_kind_policy(transaction, &self.submission.kind)?.and_then(|policy| policy.executor);
-        let Some(executor) = executor.filter(|_| self.has_default_executor && self.is_held()) else { return Ok(()) };
+        let Some(executor) = executor.filter(|executor| *executor != self.submission.executor) else { return Ok(()) };
         self.submission.executor = executor;
         transaction.write_document(&build_document_name(CONTENT_PREFIX, self.id), &self.submission)
     }
@@ -214,6 +218,7 @@ impl Entry {
     }
 
     pub fn delete(&self, transaction: &StoreTransaction<'_>) -> Result<()> {
+        transaction.delete_document(&build_document_name(DEFAULT_EXECUTOR_PREFIX, self.id))?;
         transaction.delete_document(&self.progress.build_document_name(self.id))?;
         transaction.delete_document(&build_document_name(CONTENT_PREFIX, self.id))
     }

@@ -71,6 +71,11 @@ pub(super) fn advance_actions(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>)
 
 /// Returns whether the entry is no longer needed.
 fn advance_entry(step: &mut Step<'_, '_>, entry: &mut Entry, is_removed: bool) -> Result<bool> {
+    // Without a handler the action is not sent, so the gate cannot report a change of the policy.
+    if matches!(entry.progress.phase, Phase::Unsent(_)) && !step.can_execute(&entry.submission) {
+        entry.update_default_executor(step.transaction)?;
+        step.output.needs_session |= step.can_execute(&entry.submission);
+    }
     // The open session is about to send it, and the gate's answer says more than a lookup here.
     if let Phase::Unsent(cause) = &entry.progress.phase
         && step.is_connected

@@ -138,3 +138,29 @@ fn default_executor_follows_a_policy_that_the_submitter_lacked() {
         }
     }
 }
+
+#[test]
+fn default_executor_follows_each_change_of_the_policy_across_restarts() {
+    let mut world = World::create();
+    let set_executor = |world: &mut World, executor: &str| {
+        let policy = format!(r#"{{"kinds": {{"book": {{"executor": "{executor}"}}}}}}"#);
+        world.send_request(Request::SetPolicy(serde_json::from_str(&policy).unwrap())).unwrap();
+    };
+    for (old_executor, has_handler) in [("cloud", true), ("device", true), ("device", false)] {
+        set_executor(&mut world, old_executor);
+        world.sync(LAPTOP);
+        set_executor(&mut world, "none");
+        let request_id = format!("{old_executor}-{has_handler}");
+        let explicit = Action { executor: Executor::Cloud, ..Action::new(format!("explicit-{request_id}"), "book") };
+        world.submit(LAPTOP, Action::new(&request_id, "book"));
+        world.submit(LAPTOP, explicit.clone());
+        world.restart_device(LAPTOP);
+        if !has_handler {
+            world.get_store(LAPTOP).replace_effect_handler(None);
+        }
+        world.sync(LAPTOP);
+        assert_committed(&world.get_status(LAPTOP, &request_id));
+        assert_refused(&world.get_status(LAPTOP, &explicit.request_id), Reason::Policy);
+    }
+    assert!(world.effects.is_empty());
+}

@@ -12,8 +12,9 @@ use homestate_core::{
 use http_body_util::Full;
 use hyper::{
     Request, Uri,
-    header::{CONTENT_TYPE, HOST},
+    header::{AUTHORIZATION, CONTENT_TYPE, HOST},
 };
+use percent_encoding::percent_decode_str;
 use ring::{digest, hmac};
 use serde::Serialize;
 
@@ -88,7 +89,7 @@ pub(super) fn build_request(
     // The draft's value is a quoted string. Release 0.1.0 sent it bare, and a retry must not look like a new key.
     let key = if dispatch.is_from_version_1 { id.clone() } else { format!("\"{id}\"") };
     let query = url.query().map(|query| format!("?{query}")).unwrap_or_default();
-    let request = Request::post(format!("{}{query}", url.path()))
+    let mut request = Request::post(format!("{}{query}", url.path()))
         .header(HOST, url.port().map_or_else(|| host.to_owned(), |port| format!("{host}:{port}")))
         .header(CONTENT_TYPE, "application/json")
         .header("accept-encoding", "identity")
@@ -96,6 +97,11 @@ pub(super) fn build_request(
         .header("webhook-id", &id)
         .header("webhook-timestamp", timestamp_s)
         .header("webhook-signature", secrets.sign_message(&id, timestamp_s, &body));
+    if let Some((user_info, _)) = url.authority().and_then(|authority| authority.as_str().rsplit_once('@')) {
+        let (user, password) = user_info.split_once(':').unwrap_or((user_info, ""));
+        let credentials: Vec<u8> = percent_decode_str(&format!("{user}:{password}")).collect();
+        request = request.header(AUTHORIZATION, format!("Basic {}", STANDARD.encode(credentials)));
+    }
     Ok(request.body(Full::from(body))?)
 }
 

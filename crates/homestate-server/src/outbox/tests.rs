@@ -183,3 +183,16 @@ async fn failed_read_of_the_outbox_is_repeated() {
     wait_until(|| outbox.listings.lock().is_empty() && outbox.effects.lock().is_empty()).await;
     assert_eq!(household.get_status().outcome, Some(Outcome::Succeeded));
 }
+
+#[tokio::test]
+async fn credentials_in_the_url_are_sent_as_basic_authentication() {
+    for (credentials, expected) in
+        [("kim:p%40ss@", Some("Basic a2ltOnBAc3M=")), ("kim@", Some("Basic a2ltOg==")), ("", None)]
+    {
+        let (mut receiver, household) = (Receiver::start(&[], None).await, Household::create());
+        receiver.config.url = receiver.config.url.replace("://", &format!("://{credentials}"));
+        run_until_idle(&receiver.build_outbox(), Link::new(&household, None, None)).await;
+        let headers = receiver.requests.lock()[0].0.clone();
+        assert_eq!(headers.get("authorization").map(|value| value.to_str().unwrap()), expected);
+    }
+}

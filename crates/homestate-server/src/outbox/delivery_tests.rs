@@ -233,3 +233,22 @@ async fn effect_stays_pending_while_a_former_leader_waits_for_its_response() {
     wait_until(|| household.get_status().outcome.is_some()).await;
     assert_eq!(household.get_status().outcome, Some(Outcome::Succeeded));
 }
+
+#[tokio::test]
+async fn task_of_an_earlier_term_waits_for_the_attempt_of_an_interim_leader() {
+    let (receiver, household) = (Receiver::start(&[], None).await, Household::create());
+    let (outbox, link) = (receiver.build_outbox(), Link::new(&household, None, None));
+    link.is_paused.store(true, Ordering::Relaxed);
+    outbox.dispatch_effects(link.clone(), HOUSEHOLD);
+    wait_until(|| !outbox.effects.lock().is_empty()).await;
+
+    let id = ActionId::new("trip", homestate_core::DeviceId::CLOUD);
+    household.submit(Request::StartAttempt { id: id.clone(), dispatcher: 7, retry_window_ms: None });
+    link.term.store(3, Ordering::Relaxed);
+    link.is_paused.store(false, Ordering::Relaxed);
+    wait_until(|| link.step_count.load(Ordering::Relaxed) >= 4).await;
+    assert_eq!(household.get_status().outcome, None);
+    household.submit(Request::FinishEffect { id, result: Outcome::Succeeded.into() });
+    wait_until(|| outbox.effects.lock().is_empty()).await;
+    assert_eq!((receiver.get_request_count(), household.get_status().outcome), (0, Some(Outcome::Succeeded)));
+}

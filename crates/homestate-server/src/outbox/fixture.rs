@@ -2,7 +2,7 @@
 
 use std::{
     collections::VecDeque,
-    sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering},
+    sync::atomic::{AtomicBool, AtomicI64, AtomicU64, AtomicUsize, Ordering},
 };
 
 use axum::{
@@ -102,6 +102,8 @@ pub struct Link {
     household: Arc<Household>,
     pub step_count: AtomicUsize,
     pub is_leader: AtomicBool,
+    pub term: AtomicU64,
+    pub is_paused: AtomicBool,
     /// The node crashes before this step.
     crash_step: Option<usize>,
     /// This step fails once.
@@ -115,6 +117,8 @@ impl Link {
             household: household.clone(),
             step_count: 0.into(),
             is_leader: true.into(),
+            term: 1.into(),
+            is_paused: false.into(),
             crash_step,
             failing_step,
             crashed: Notify::new(),
@@ -141,12 +145,12 @@ impl OutboxAuthority for Link {
         })
     }
 
-    fn is_leader(&self, _: HouseholdId) -> bool {
-        self.is_leader.load(Ordering::Relaxed)
+    fn get_led_term(&self, _: HouseholdId) -> Option<u64> {
+        self.is_leader.load(Ordering::Relaxed).then(|| self.term.load(Ordering::Relaxed))
     }
 
     fn wait_until_resumed(&self, _: HouseholdId) -> BoxFuture<'_, ()> {
-        Box::pin(async {})
+        Box::pin(wait_until(|| !self.is_paused.load(Ordering::Relaxed)))
     }
 }
 

@@ -12,7 +12,7 @@ use homestate_core::{
 };
 use tokio::time::sleep;
 
-use super::OutboxAuthority;
+use super::{LISTING_RETRY_DELAY, OutboxAuthority};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(4);
@@ -29,16 +29,35 @@ pub(super) async fn renew_start(authority: &dyn OutboxAuthority, household: Hous
     }
 }
 
-/// Returns when the attempt of an earlier leader, whose start record is `start`, has ended or is no longer renewed.
-pub(super) async fn wait_for_predecessor(
-    authority: &dyn OutboxAuthority,
-    (household, id): &(HouseholdId, ActionId),
-    mut start: Option<(u64, i64)>,
-) {
-    while start.is_some() && authority.is_leader(*household) {
-        sleep(RENEWAL_TIMEOUT).await;
-        if let Ok(Response::Outbox(entries)) = authority.submit_request(*household, Request::GetOutbox).await {
-            start = entries.get(id).and_then(|entry| entry.start).filter(|current| Some(*current) != start);
+/// An effect's start record, and the term that this node led before it read the record.
+pub(super) struct ObservedStart {
+    pub start: Option<(u64, i64)>,
+    pub term: Option<u64>,
+}
+
+impl ObservedStart {
+    /// Returns when the attempt of any earlier leader has ended or is no longer renewed, or `None` when this node does
+    /// not lead. A task can outlive a term, so each term reads the start record again.
+    pub async fn wait_for_predecessor(
+        &mut self,
+        authority: &dyn OutboxAuthority,
+        household: HouseholdId,
+        id: &ActionId,
+    ) -> Option<()> {
+        loop {
+            if self.term == Some(authority.get_led_term(household)?) {
+                if self.start.is_none() {
+                    return Some(());
+                }
+                sleep(RENEWAL_TIMEOUT).await;
+            }
+            let term = authority.get_led_term(household);
+            let Ok(Response::Outbox(entries)) = authority.submit_request(household, Request::GetOutbox).await else {
+                sleep(LISTING_RETRY_DELAY).await;
+                continue;
+            };
+            let start = entries.get(id).and_then(|entry| entry.start);
+            *self = Self { start: start.filter(|_| (start, term) != (self.start, self.term)), term };
         }
     }
 }

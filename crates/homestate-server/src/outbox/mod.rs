@@ -39,7 +39,7 @@ use tokio::{
 pub(crate) use self::capacity::MAX_CONNECTIONS;
 pub(crate) use self::node::{observe_activation, observe_append, sweep_shards};
 pub use self::webhook::WebhookConfig;
-use self::{capacity::Capacity, metrics::Counters, webhook::Target};
+use self::{capacity::Capacity, handover::ObservedStart, metrics::Counters, webhook::Target};
 use crate::archive::LeaseExpiry;
 
 /// The target of every kind that has none of its own.
@@ -53,8 +53,12 @@ pub trait OutboxAuthority: Send + Sync + 'static {
     /// Submits `request` as the operator. After an error it may or may not have been applied.
     fn submit_request(&self, household: HouseholdId, request: Request) -> BoxFuture<'_, Result<Response>>;
 
-    /// Reports whether this node leads the household.
-    fn is_leader(&self, household: HouseholdId) -> bool;
+    /// Returns the term in which this node leads the household, if it does.
+    fn get_led_term(&self, household: HouseholdId) -> Option<u64>;
+
+    fn is_leader(&self, household: HouseholdId) -> bool {
+        self.get_led_term(household).is_some()
+    }
 
     /// Returns when the outbox is not paused, or when this node does not lead the household.
     fn wait_until_resumed(&self, household: HouseholdId) -> BoxFuture<'_, ()>;
@@ -126,9 +130,10 @@ impl Outbox {
         let outbox = self.clone();
         tokio::spawn(async move {
             loop {
+                let term = authority.get_led_term(household);
                 match authority.submit_request(household, Request::GetOutbox).await {
                     Ok(Response::Outbox(entries)) => entries.into_iter().for_each(|(id, entry)| {
-                        outbox.spawn_effect(authority.clone(), (household, id), entry);
+                        outbox.spawn_effect(authority.clone(), (household, id), entry, term);
                     }),
                     _ if authority.is_leader(household) => {
                         sleep(LISTING_RETRY_DELAY).await;
@@ -161,17 +166,16 @@ impl Outbox {
         authority: Arc<dyn OutboxAuthority>,
         key: (HouseholdId, ActionId),
         OutboxEntry { kind, start, committed_at_ms }: OutboxEntry,
+        term: Option<u64>,
     ) {
         if !register_task(&self.effects, key.clone(), committed_at_ms) {
             return;
         }
         let outbox = self.clone();
         tokio::spawn(async move {
-            if outbox.find_target(&kind).is_some_and(|target| !target.is_idempotent()) {
-                handover::wait_for_predecessor(&*authority, &key, start).await;
-            }
+            let mut observed = ObservedStart { start, term };
             loop {
-                let outcome = outbox.run_effect(&*authority, key.0, key.1.clone(), &kind).await;
+                let outcome = outbox.run_effect(&*authority, key.0, key.1.clone(), &kind, &mut observed).await;
                 outcome.inspect(|&outcome| outbox.counters.add_outcomes(outcome, 1));
                 if finish_task(&outbox.effects, &key) {
                     return;
@@ -191,8 +195,10 @@ impl Outbox {
         household: HouseholdId,
         id: ActionId,
         kind: &str,
+        observed: &mut ObservedStart,
     ) -> Option<Outcome> {
         let target = self.find_target(kind);
+        let is_idempotent = target.is_some_and(Target::is_idempotent);
         let (mut dispatcher, started_at) = (Dispatcher::new(id.clone(), target.map(Target::get_terms)), Instant::now());
         let (mut input, mut connection, mut attempt) = (Input::Timer, None, None);
         loop {
@@ -209,7 +215,15 @@ impl Outbox {
             }
             input = match (command, target) {
                 (Command::Submit(request), _) => {
-                    let response = authority.submit_request(household, request).await;
+                    let ends_attempt = matches!(request, Request::FinishEffect { .. } | Request::ReleaseEffect { .. });
+                    if !is_idempotent && !ends_attempt {
+                        observed.wait_for_predecessor(authority, household, &id).await?;
+                    }
+                    let is_renewed = !is_idempotent && dispatcher.is_attempt_open();
+                    let response = tokio::select! {
+                        response = authority.submit_request(household, request) => response,
+                        never = handover::renew_start(authority, household, &id), if is_renewed => match never {},
+                    };
                     Input::Response(response.inspect_err(|error| tracing::info!(%household, "outbox: {error:#}")).ok())
                 }
                 (Command::Connect, Some(target)) => {
@@ -230,7 +244,7 @@ impl Outbox {
                     connection.set_deadline(authority.get_send_deadline(household));
                     let delivery = tokio::select! {
                         delivery = target.send_effect(connection, household, &dispatch) => delivery,
-                        never = handover::renew_start(authority, household, &id), if !target.is_idempotent() => match never {},
+                        never = handover::renew_start(authority, household, &id), if !is_idempotent => match never {},
                     };
                     self.counters.requests.inc_by(u64::from(delivery != Delivery::NotSent));
                     Input::Delivery(delivery)

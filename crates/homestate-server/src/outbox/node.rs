@@ -60,8 +60,8 @@ impl OutboxAuthority for NodeAuthority {
         })
     }
 
-    fn is_leader(&self, household: HouseholdId) -> bool {
-        self.0.storage.get_household(household).is_some() && self.0.require_led_term(household.shard).is_ok()
+    fn get_led_term(&self, household: HouseholdId) -> Option<u64> {
+        self.0.storage.get_household(household).and_then(|_| self.0.require_led_term(household.shard).ok())
     }
 
     fn get_send_deadline(&self, household: HouseholdId) -> Option<LeaseExpiry> {

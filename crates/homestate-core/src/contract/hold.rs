@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, btree_map::Entry};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ActionId, Cause, ContentHash, Submission, action::compute_hash, outbox, suspension::find_suspension,
-    sync_wait::SyncWaits,
+    ActionId, Cause, ContentHash, Decision, Submission, action::compute_hash, get_record_or_hold, outbox,
+    suspension::find_suspension, sync_wait::SyncWaits,
 };
 use crate::{Principal, Result, request::Context, system, view::ItemView};
 
@@ -103,6 +103,19 @@ impl HoldIndex {
         let is_abandoned =
             |entry: &IndexEntry| entry.condition == Condition::Submitter && now_ms >= entry.expires_at_ms;
         self.0.iter().filter(|(_, entry)| is_abandoned(entry)).map(|(id, _)| id.clone()).collect()
+    }
+
+    /// Returns the amounts that the actions which wait for devices or for the outbox will debit from `budget`.
+    pub fn list_held_amounts(&self, view: &mut dyn ItemView, budget: &str, now_ms: i64) -> Result<Vec<u64>> {
+        let mut amounts = Vec::new();
+        for (id, entry) in self.0.iter().filter(|(_, entry)| now_ms < entry.expires_at_ms) {
+            if matches!(entry.condition, Condition::Devices { .. } | Condition::OutboxRoom)
+                && let Some(Decision::Held(hold)) = get_record_or_hold(view, id)?.map(|record| record.decision)
+            {
+                amounts.extend(hold.spend.filter(|spend| spend.budget == budget).map(|spend| spend.amount));
+            }
+        }
+        Ok(amounts)
     }
 
     pub(super) fn has_room_for(&self, id: &ActionId) -> bool {

@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     DeviceId, Error, Result,
-    contract::{ActionId, Charge, Spend, find_charges},
+    contract::{ActionId, Charge, HoldIndex, Spend, find_charges},
     membership,
     request::Context,
     restore, system,
@@ -103,6 +103,11 @@ fn update_ledger_with_view<T>(
         connected_devices: if context.may_time_be_behind { &[] } else { context.connected_devices },
         is_revoked_fleet_wide: get_directive(context.transaction)?.is_escrow_revoked,
         holders: &holders,
+        held_amounts: HoldIndex::load(context.transaction)?.list_held_amounts(
+            context.transaction,
+            &ledger.name,
+            context.now_ms,
+        )?,
     };
     let is_reconfigured =
         (ledger.configured_at_ms, &ledger.targets) != (stored.ledger.configured_at_ms, &stored.ledger.targets);

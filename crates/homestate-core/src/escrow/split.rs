@@ -18,6 +18,8 @@ pub(super) struct SplitInputs<'a> {
     pub connected_devices: &'a [DeviceId],
     pub is_revoked_fleet_wide: bool,
     pub holders: &'a Holders,
+    /// Of the gated spends that wait without a reservation. Their submitters have released money for them.
+    pub held_amounts: Vec<u64>,
 }
 
 /// Recalls the shares that exceed their targets, and grants what is safely available to the rest.
@@ -70,7 +72,8 @@ pub(super) fn rebalance_shares(ledger: &mut Ledger, inputs: &SplitInputs<'_>, tr
         .collect();
 
     let is_tolerant = ledger.targets.is_none() && !is_over_ceiling;
-    let mut grantable = ceiling.saturating_sub(ledger.get_outstanding());
+    let unclaimed = inputs.held_amounts.iter().fold(unspent, |rest, amount| rest.checked_sub(*amount).unwrap_or(rest));
+    let mut grantable = ceiling.min(unclaimed).saturating_sub(ledger.get_outstanding());
     for (account, (target, kept)) in ledger.accounts.iter_mut().zip(bounds) {
         let tolerance = if is_tolerant { kept / RECALL_TOLERANCE_DIVISOR } else { 0 };
         account.recall_to = (account.share > kept + tolerance).then_some(kept);

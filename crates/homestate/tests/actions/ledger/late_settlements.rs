@@ -1,7 +1,7 @@
 //! Refunds, write-offs and transfers that are settled after the ledger has moved on.
 
 use homestate::{
-    action::{BudgetDefinition, PeriodLength},
+    action::{Action, BudgetDefinition, PeriodLength},
     core::contract::Request,
 };
 
@@ -61,5 +61,23 @@ fn transfer_that_arrives_through_the_cloud_can_be_spent() {
         assert_committed(&world.submit(WATCH, build_purchase("lunch", 350)));
         [WATCH, PHONE, WATCH, PHONE].into_iter().for_each(|index| world.sync(index));
         assert!(world.get_share(PHONE) > 50 && world.get_share(WATCH) <= 350);
+    }
+}
+
+#[test]
+fn release_for_a_spend_that_awaits_fresh_from_is_not_granted_again() {
+    for is_cancelled in [false, true] {
+        let mut world = World::create_with_shares([500, 100, 0]);
+        let action = Action { fresh_from: vec![get_device_id(PHONE)], ..build_booking("trip", 700) };
+        world.submit_and_sync(LAPTOP, action);
+        world.sync(LAPTOP);
+        if is_cancelled {
+            world.get_store(LAPTOP).cancel_action("trip").unwrap();
+            (0..2).for_each(|_| world.sync(LAPTOP));
+            assert_eq!(world.get_share(LAPTOP), 500);
+        } else {
+            [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+            assert_committed(&world.get_status(LAPTOP, "trip"));
+        }
     }
 }

@@ -10,4 +10,4 @@
 
 **Test.** `repeated_shard_restore_refuses_a_node_that_missed_only_the_end_of_a_rotation` failed without the fix.
 
-**Cost and limits.** A second run from another copy of the directory lacks the file.
+**Cost and limits.** A second run from another copy of the directory lacked the file, which [a later fix](repeated-shard-restore-keeps-token-from-other-copy.md) replaced.

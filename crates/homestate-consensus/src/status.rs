@@ -45,6 +45,13 @@ pub struct ReplicaStatus {
     pub is_moving_leadership: bool,
 }
 
+impl ReplicaStatus {
+    /// Reports whether the group was ever recreated. That raises its term to Unix milliseconds, which elections never reach.
+    pub fn is_recreated(&self) -> bool {
+        self.term > u64::from(u32::MAX)
+    }
+}
+
 /// What one node says about itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeReport {

@@ -1,6 +1,6 @@
 //! The operator's fleet-wide settings. They are records of the cluster map, which every node holds.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use homestate_consensus::{Clock, ClusterChange, ClusterMap, CommandId, NodeStatus, SystemClock};
 use homestate_core::{escrow::Directive, system};
@@ -33,6 +33,21 @@ impl Node {
         let clock = self.test_controls.as_deref().map_or(&SystemClock as &dyn Clock, |controls| controls);
         let generation = clock.get_wall_time_ms().max(previous.generation + 1);
         self.enforce_setting(command, DIRECTIVE_RECORD, &Directive { generation, is_escrow_revoked }).await
+    }
+
+    /// Makes this cluster's directive supersede that in a backup's `records`, whose clock may have been ahead.
+    pub(crate) async fn raise_directive_generation(&self, records: &BTreeMap<String, Vec<u8>>) -> NodeResult<()> {
+        let map = self.read_cluster_map().await?;
+        let (Some(own), Some(stored)) = (map.records.get(DIRECTIVE_RECORD), records.get(DIRECTIVE_RECORD)) else {
+            return Ok(());
+        };
+        let (own, stored): (Directive, Directive) = (system::decode_value(own)?, system::decode_value(stored)?);
+        if own == stored || own.generation > stored.generation {
+            return Ok(());
+        }
+        let change = build_record_change(DIRECTIVE_RECORD, &Directive { generation: stored.generation + 1, ..own })?;
+        let condition = CommandId { id: rand::random(), map_version: map.version };
+        self.change_cluster(ClusterChange::Command(condition, change.into())).await
     }
 
     /// Also true while this node's webhook targets are not the cluster's, so that it neither sends nor ends an effect.

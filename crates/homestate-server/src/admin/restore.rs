@@ -21,7 +21,7 @@ use homestate_core::{
 use homestate_storage::{ShardChange, ShardPhase};
 
 use super::{
-    Done,
+    Done, METADATA_SHARD,
     backup::{is_archive_location, require_archive},
     backup_types::*,
     command::begin_archive_command,
@@ -85,6 +85,7 @@ pub async fn start_restore(
     if archive.is_some() {
         repository.take_ownership(cluster).await?;
         tokio::time::sleep(LEASE_DURATION).await;
+        node.raise_directive_generation(&records).await?;
         for (key, value) in records.into_iter().filter(|(key, _)| BACKED_UP_RECORDS.contains(&key.as_str())) {
             node.consensus.change_cluster(ClusterChange::InsertRecord { key, value }).await?;
         }
@@ -251,8 +252,65 @@ pub async fn recreate_group(
     if !node.consensus.get_cluster_status().await?.stalled_shards.contains(&shard) {
         return Err(NodeError::Conflict(format!("shard {shard} has a quorum, so it needs no restore")));
     }
+    let replicas = node.consensus.get_node_report().await?.replicas;
+    if shard != METADATA_SHARD && replicas.iter().all(|replica| replica.shard != shard) {
+        set_backup_required(&node, shard, true).await?;
+    }
     node.consensus.recreate_group(shard, Entry::ChangeShard(ShardChange::RollBack).encode()).await?;
     Ok(Json(Done {}))
+}
+
+/// The cluster map has this record while the shard's replica may be empty or partly replaced.
+fn format_backup_required_key(shard: ShardId) -> String {
+    format!("backup_required/{shard}")
+}
+
+async fn set_backup_required(node: &Node, shard: ShardId, is_required: bool) -> NodeResult<()> {
+    let key = format_backup_required_key(shard);
+    if node.read_cluster_map().await?.records.contains_key(&key) != is_required {
+        node.consensus.change_cluster(ClusterChange::SetRecord { key, value: is_required.then(Vec::new) }).await?;
+    }
+    Ok(())
+}
+
+/// Restores the households of a recreated shard from `location`, or else from its replica alone.
+async fn recover_households(
+    node: &Node,
+    target: &NodeShard,
+    shard: ShardId,
+    location: Option<&String>,
+    options: ReplayOptions,
+) -> NodeResult<RestoreReport> {
+    let (map, mut gaps) = (node.read_cluster_map().await?, Vec::new());
+    let mut tolerate_gap = |gap: String, remedy: &str| {
+        if !options.allows_gaps {
+            return Err(NodeError::Conflict(format!("{gap}; {remedy}, or accept the loss with --allow-gaps")));
+        }
+        gaps.push(gap);
+        Ok(())
+    };
+    let mut report = if let Some(location) = location {
+        let repository = open_repository(location).await?;
+        // The new generation would fence the shard of the cluster that has the location now.
+        repository.check_ownership(node.get_cluster_id().await?).await?;
+        repository.check_mounted().await?;
+        let shard_count = repository.count_shards().await?;
+        if shard_count > map.shard_count {
+            let gap =
+                format!("the location has {shard_count} shards, and the surviving nodes know {}", map.shard_count);
+            tolerate_gap(gap, "empty every disk and restore the whole cluster")?;
+        }
+        set_backup_required(node, shard, true).await?;
+        repository.restore_shard(target, options).await?
+    } else {
+        if map.records.contains_key(&format_backup_required_key(shard)) {
+            let gap = format!("shard {shard} needs a backup, because it had no replica or its restore from one failed");
+            tolerate_gap(gap, "name one with --location")?;
+        }
+        restore_from_replica(target).await?
+    };
+    report.gaps.append(&mut gaps);
+    set_backup_required(node, shard, false).await.map(|()| report)
 }
 
 /// Does nothing unless the shard's group was recreated and its restore has not finished.
@@ -271,15 +329,8 @@ pub async fn recover_shard(
         let target = NodeShard::acquire(node, shard).await?;
         let archive = node.reconcile_archive_setting(body.location.as_deref()).await?;
         let options = ReplayOptions { backup: body.backup, allows_gaps: body.allow_gaps };
-        let report = match body.location.as_ref().or(archive.as_ref().map(|archive| &archive.location)) {
-            Some(location) => {
-                let repository = open_repository(location).await?;
-                // The new generation would fence the shard of the cluster that has the location now.
-                repository.check_ownership(node.get_cluster_id().await?).await?;
-                repository.restore_shard(&target, options).await?
-            }
-            None => restore_from_replica(&target).await?,
-        };
+        let location = body.location.as_ref().or(archive.as_ref().map(|archive| &archive.location));
+        let report = recover_households(node, &target, shard, location, options).await?;
         if let Some(archive) = &archive {
             node.recover_settings(&open_repository(&archive.location).await?, body.allow_gaps).await?;
         }

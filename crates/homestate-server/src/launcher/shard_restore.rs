@@ -12,8 +12,6 @@ use crate::{
 };
 
 const REPLACED_ADMIN_TOKENS_FILE: &str = "replaced-admin-tokens.json";
-/// Exists from the recreation of the metadata group until its credentials have passed the check.
-const UNCHECKED_CREDENTIALS_FILE: &str = "unchecked-credentials";
 
 impl ClusterDirectory {
     /// Returns a client with the newest of this directory's admin tokens that a node accepts.
@@ -46,27 +44,17 @@ impl ClusterDirectory {
         Ok(())
     }
 
-    /// Call it before the metadata group is recreated, so that a repeated command checks what this one would.
-    pub fn record_metadata_recreation(&self) -> Result<()> {
-        files::write_private_file(&self.get_path().join(UNCHECKED_CREDENTIALS_FILE), "")
-    }
-
     /// Call it before the recreated shards serve. It repeats this directory's revocations of nodes, and fails if the
     /// cluster has other credentials. Only the operator can tell which are the current ones.
-    pub async fn prepare_shard_restore(&self, client: &AdminClient) -> Result<()> {
+    pub async fn prepare_shard_restore(&self, client: &AdminClient, is_metadata_recreated: bool) -> Result<()> {
         let configuration = client.get_configuration().await?;
         for node in self.manifest.revoked_nodes.iter().filter(|node| !configuration.revoked_nodes.contains(node)) {
             send_revocation(client, *node, true).await?;
         }
-        let marker_path = self.get_path().join(UNCHECKED_CREDENTIALS_FILE);
-        let is_metadata_recreated = marker_path.try_exists()?;
         self.check_credentials(&configuration, is_metadata_recreated).context(
             "the surviving nodes may have missed the replacement of a token or of the device issuer; repeat the \
              command with --reset-credentials if this directory is current, and otherwise from a current copy",
         )?;
-        if is_metadata_recreated {
-            std::fs::remove_file(marker_path)?;
-        }
         Ok(())
     }
 

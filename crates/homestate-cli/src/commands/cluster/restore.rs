@@ -125,9 +125,9 @@ async fn restore_stalled_shards(client: &AdminClient, args: &RestoreArgs, has_lo
         "shards {lost_shards:?} have no replica, and the cluster has no archive; name a backup with --location, or \
          give up their households with --allow-gaps"
     );
-    if stalled_shards.contains(&METADATA_SHARD) {
-        directory.record_metadata_recreation()?;
-    }
+    // An earlier run, from any copy of the directory, may have recreated it and then failed.
+    let is_metadata_recreated = stalled_shards.contains(&METADATA_SHARD)
+        || replicas.get(&METADATA_SHARD).is_none_or(|group| group.iter().any(|(_, replica)| replica.is_recreated()));
     // The metadata group goes first, because the others' restores read the cluster map.
     for &shard in stalled_shards.iter().rev() {
         let survivors = replicas.get(&shard).into_iter().flatten();
@@ -140,7 +140,7 @@ async fn restore_stalled_shards(client: &AdminClient, args: &RestoreArgs, has_lo
     } else {
         client.clone()
     };
-    directory.prepare_shard_restore(client).await?;
+    directory.prepare_shard_restore(client, is_metadata_recreated).await?;
     // A shard whose restore was interrupted has a leader again, and its step continues the restore.
     let shards = (0..shard_count).filter(|shard| args.shard.is_empty() || args.shard.contains(shard));
     let request = RecoverShard {

@@ -206,8 +206,9 @@ async fn repeated_shard_restore_refuses_a_node_that_missed_only_the_end_of_a_rot
     partition_nodes(&cluster, &[3]).await;
     expect_success("cluster rotate-token service --finish", &directory).await;
     [1, 2].into_iter().for_each(|node| cluster.processes.kill_node(node).unwrap());
-    for _ in 0..2 {
-        expect_refusal("cluster restore --stalled-shards", &directory, "--reset-credentials").await;
+    let copy = copy_operator_files(&cluster);
+    for directory in [&directory, &directory, copy.path()] {
+        expect_refusal("cluster restore --stalled-shards", directory, "--reset-credentials").await;
     }
     expect_success("cluster restore --stalled-shards --reset-credentials", &directory).await;
     let expected = [TokenHash::compute(read_token(&directory, "service").as_bytes())];

@@ -254,7 +254,11 @@ pub async fn recreate_group(
     }
     let replicas = node.consensus.get_node_report().await?.replicas;
     if shard != METADATA_SHARD && replicas.iter().all(|replica| replica.shard != shard) {
-        set_backup_required(&node, shard, true).await?;
+        let result = set_backup_required(&node, shard, true).await;
+        // `cluster restore` recreates the metadata group first, but the API does not require that order.
+        if result.is_err() && !node.consensus.get_cluster_status().await?.stalled_shards.contains(&METADATA_SHARD) {
+            result?;
+        }
     }
     node.consensus.recreate_group(shard, Entry::ChangeShard(ShardChange::RollBack).encode()).await?;
     Ok(Json(Done {}))

@@ -60,6 +60,19 @@ impl Device {
     fn run_online<T>(&self, call: impl AsyncFnOnce(&homestate::Device) -> homestate::Result<T>) -> Result<T> {
         Ok(self.process.runtime.block_on(call(&*self.get_handle()?))?)
     }
+
+    /// As [`Self::run_online`], and also returns what a repair has lost meanwhile.
+    fn run_sync<T>(
+        &self,
+        sync: impl AsyncFnOnce(&homestate::Device) -> homestate::Result<T>,
+    ) -> Result<(T, Option<crate::verification::Losses>)> {
+        self.run_online(async |device| {
+            let earlier_losses = device.get_losses().unwrap_or_default();
+            let result = sync(device).await?;
+            let lost = device.get_losses().ok().filter(|losses| !losses.is_empty() && *losses != earlier_losses);
+            Ok((result, lost.map(Into::into)))
+        })
+    }
 }
 
 #[uniffi::export]
@@ -162,11 +175,11 @@ impl Device {
     #[uniffi::method(default(peer = None, timeout_ms = 60000))]
     pub fn sync(&self, peer: Option<String>, timeout_ms: u64) -> Result<SyncReport> {
         let timeout = Duration::from_millis(timeout_ms);
-        let report = self.run_online(async |device| match peer {
+        let (report, lost) = self.run_sync(async |device| match peer {
             Some(address) => device.sync_peer_with_timeout(&address, timeout).await,
             None => device.sync_with_timeout(timeout).await,
-        });
-        report.map(Into::into)
+        })?;
+        Ok(SyncReport { lost, ..report.into() })
     }
 
     /// As `sync`, for an application that the system wakes briefly: reaching `duration_ms` is no error.
@@ -174,11 +187,13 @@ impl Device {
     #[uniffi::method(default(peer = None))]
     pub fn sync_for(&self, duration_ms: u64, peer: Option<String>) -> Result<SyncOutcome> {
         let duration = Duration::from_millis(duration_ms);
-        let outcome = self.run_online(async |device| match peer {
+        let (outcome, lost) = self.run_sync(async |device| match peer {
             Some(address) => device.sync_peer_for(&address, duration).await,
             None => device.sync_for(duration).await,
-        });
-        outcome.map(Into::into)
+        })?;
+        let mut outcome = SyncOutcome::from(outcome);
+        outcome.report.lost = lost;
+        Ok(outcome)
     }
 
     pub fn list_cloud_addresses(&self) -> Result<Vec<String>> {
@@ -231,6 +246,7 @@ impl Device {
             guard_directory: guard.directory.map(|directory| directory.display().to_string()),
             guard_problem: guard.problem,
             stranded_shares: guard.stranded_shares.into_iter().map(|share| (share.budget, share.amount)).collect(),
+            lost_writes: device.get_losses()?.write_count,
             last_error: device.get_sync_state().get_last_error().map(str::to_owned),
         })
     }

@@ -100,6 +100,8 @@ pub struct Status {
     pub stranded_shares: std::collections::HashMap<String, u64>,
     /// Why the latest connection failed, if it did.
     pub last_error: Option<String>,
+    /// The unsent writes that the last repair lost.
+    pub lost_writes: u64,
 }
 
 #[derive(uniffi::Record)]
@@ -108,6 +110,8 @@ pub struct SyncReport {
     pub received_writes: u64,
     pub sent_bytes: u64,
     pub received_bytes: u64,
+    /// What a repair during this sync has lost.
+    pub lost: Option<crate::verification::Losses>,
 }
 
 /// How a sync with a deadline ended, and what a later one has to do.
@@ -134,6 +138,6 @@ impl From<homestate::SyncReport> for SyncReport {
     fn from(
         homestate::SyncReport { sent_writes, received_writes, sent_bytes, received_bytes }: homestate::SyncReport,
     ) -> Self {
-        Self { sent_writes, received_writes, sent_bytes, received_bytes }
+        Self { sent_writes, received_writes, sent_bytes, received_bytes, lost: None }
     }
 }

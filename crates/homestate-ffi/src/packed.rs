@@ -97,6 +97,20 @@ fn pack_page(page: &ItemPage) -> Result<PackedRecord> {
     packer.finish()
 }
 
+/// A page whose items count as read only once they are passed to `record_page_read`.
+#[derive(uniffi::Object)]
+pub struct PrefetchedPage {
+    request: PageRequest,
+    page: ItemPage,
+}
+
+#[uniffi::export]
+impl PrefetchedPage {
+    pub fn pack_items(&self) -> Result<PackedRecord> {
+        pack_page(&self.page)
+    }
+}
+
 #[uniffi::export]
 impl Device {
     /// `get_item` as MessagePack.
@@ -112,14 +126,22 @@ impl Device {
         pack_page(&self.get_handle()?.list(&prefix)?)
     }
 
-    /// `list_item_page` as MessagePack.
-    pub fn list_packed_item_page(&self, prefix: String, after_key: Option<String>, limit: u32) -> Result<PackedRecord> {
-        pack_page(&self.get_handle()?.list_page(&prefix, &PageRequest { after_key, limit: Some(limit as usize) })?)
+    /// As `list_item_page` or `list_conflict_page`, for an iterator.
+    pub fn prefetch_page(
+        &self,
+        prefix: String,
+        after_key: Option<String>,
+        limit: u32,
+        only_conflicts: bool,
+    ) -> Result<PrefetchedPage> {
+        let request = PageRequest { after_key, limit: Some(limit as usize) };
+        Ok(PrefetchedPage { page: self.get_handle()?.prefetch_page(&prefix, &request, only_conflicts)?, request })
     }
 
-    /// `list_conflict_page` as MessagePack.
-    pub fn list_packed_conflict_page(&self, after_key: Option<String>, limit: u32) -> Result<PackedRecord> {
-        pack_page(&self.get_handle()?.list_conflicts("", &PageRequest { after_key, limit: Some(limit as usize) })?)
+    /// Call it for each consumed item in order. An `item_index` after the last item records the whole page.
+    pub fn record_page_read(&self, prefetched: &PrefetchedPage, item_index: u32) -> Result<()> {
+        let item_index = Some(item_index as usize).filter(|index| *index < prefetched.page.items.len());
+        self.get_handle().map(|device| device.record_page_read(&prefetched.request, &prefetched.page, item_index))
     }
 
     /// `list_conflicts` as MessagePack.

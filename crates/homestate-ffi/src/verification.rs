@@ -1,4 +1,4 @@
-//! The record of a store's verification.
+//! The records of a store's verification and repair.
 
 #[derive(uniffi::Record)]
 pub struct Verification {
@@ -14,6 +14,24 @@ pub struct Verification {
     pub lost_records: Vec<String>,
     /// What `homestate verify` prints.
     pub description: String,
+}
+
+#[derive(uniffi::Record)]
+pub struct Losses {
+    /// The number of lost unsent writes.
+    pub write_count: u64,
+    /// The keys of the first 1,000 of those writes, where they are known.
+    pub keys: Vec<String>,
+    /// The names of lost local records, such as held actions.
+    pub records: Vec<String>,
+    /// More may be lost.
+    pub is_incomplete: bool,
+}
+
+impl From<homestate::Losses> for Losses {
+    fn from(homestate::Losses { write_count, writes, records, is_incomplete }: homestate::Losses) -> Self {
+        Self { write_count, keys: writes.into_iter().filter_map(|write| write.key).collect(), records, is_incomplete }
+    }
 }
 
 impl From<homestate::Verification> for Verification {

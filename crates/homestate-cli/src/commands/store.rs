@@ -130,7 +130,7 @@ pub async fn run_sync(arguments: SyncArgs, target: &Target) -> Result<Output> {
     );
     let mut output = Output::new(&report, text);
     if let Some(lost) = &report.lost {
-        let has_lost_writes = lost.write_count > 0;
+        let has_lost_writes = lost.write_count > 0 || lost.is_incomplete;
         let severity = if has_lost_writes { "error" } else { "warning" };
         eprintln!("{severity}: the store was damaged, and its repair lost {lost}");
         output.exit_code = has_lost_writes.into();

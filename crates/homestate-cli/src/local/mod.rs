@@ -256,7 +256,8 @@ impl LocalBackend {
         let save = |transaction: &mut StoreTransaction<'_>| {
             self.caller.iter().for_each(|caller| transaction.set_caller(caller.clone()));
             delegation.iter().try_for_each(|delegation| delegation.declare_for_writes(transaction, writes.len()))?;
-            transaction.save_transaction(&writes)
+            // The receipt must replicate, and be lost, together with the writes.
+            transaction.add_writes(&writes)
         };
         let versions = self.device.write(|transaction| match id {
             Some(id) => id.save_once(transaction, device, save),

@@ -151,3 +151,33 @@ fn a_running_daemon_and_a_peer_repair_the_store() {
     phone.call(&["verify"]);
     assert_eq!(phone.get_values("limit"), ["max=1000"]);
 }
+
+#[test]
+fn the_retry_of_a_destroyed_put_saves_it_again() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let put_limit = || {
+        let daemon = laptop.start_daemon(&["--offline"]);
+        let request = json!({ "key": "limit", "value": "max=1000", "request_id": "first" });
+        crate::http::HttpClient::for_daemon(&daemon).post("put", request);
+    };
+    put_limit();
+    laptop.call(&["compact"]);
+    overwrite_text(&laptop, "max=1000");
+    laptop.run(&["sync"]).expect_json(1);
+    put_limit();
+    assert_eq!(laptop.get_values("limit"), ["max=1000"]);
+}
+
+#[test]
+fn a_sync_that_cannot_count_its_losses_fails() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    laptop.call(&["put", "note", "unsent"]);
+    for _ in 0..2 {
+        fs::File::options().write(true).open(laptop.directory.join("store.sqlite")).unwrap().set_len(4096).unwrap();
+        laptop.run(&["verify"]);
+    }
+    assert_eq!(laptop.run(&["sync"]).expect_json(1)["lost"]["is_incomplete"], true);
+    laptop.call(&["sync"]);
+}

@@ -46,11 +46,18 @@ def _unpack_list(packed: bytes) -> ItemList:
     return ItemList(list(map(Item, items)), token)
 
 
-def _iterate_pages(read_page: Callable[[str | None], bytes]) -> Iterator[Item]:
-    after_key = None
-    while items := _unpack_list(translate_errors(read_page)(after_key)).items:
+def _iterate_pages(device: ffi.Device, prefix: str, only_conflicts: bool) -> Iterator[Item]:
+    after_key, record_read = None, translate_errors(device.record_page_read)
+    while True:
+        page = translate_errors(device.prefetch_page)(prefix, after_key, _PAGE_ITEMS, only_conflicts)
+        items = _unpack_list(translate_errors(page.pack_items)()).items
+        for index, item in enumerate(items):
+            record_read(page, index)
+            yield item
+        record_read(page, len(items))
+        if not items:
+            return
         after_key = items[-1].key
-        yield from items
 
 
 def _convert_path(path: Path | None) -> str | None:
@@ -137,12 +144,12 @@ class Device:
         return _unpack_list(self._device.list_packed_conflicts())
 
     def iterate_items(self, prefix: str = "") -> Iterator[Item]:
-        """As `list`, with one page in memory at a time. Each page is read when it is reached."""
-        return _iterate_pages(lambda after_key: self._device.list_packed_item_page(prefix, after_key, _PAGE_ITEMS))
+        """As `list`, with one page in memory at a time. An item counts as read once it is yielded."""
+        return _iterate_pages(self._device, prefix, only_conflicts=False)
 
     def iterate_conflicts(self) -> Iterator[Item]:
         """As `list_conflicts`, with one page in memory at a time."""
-        return _iterate_pages(lambda after_key: self._device.list_packed_conflict_page(after_key, _PAGE_ITEMS))
+        return _iterate_pages(self._device, "", only_conflicts=True)
 
     @translate_errors
     def put(self, key: str, value: Value, *, replaces: Read | None = None) -> str:

@@ -1,4 +1,5 @@
 import socket
+from pathlib import Path
 
 import pytest
 
@@ -137,3 +138,33 @@ def test_wait_that_times_out_advances_its_token(laptop: homestate.Device) -> Non
     token = laptop._device.get_change_token("quiet/")
     laptop.put("other", "value")
     assert laptop._device.wait_for_changes(token, 1).token == laptop._device.get_change_token("quiet/") != token
+
+
+def test_an_iterator_reads_only_the_items_that_it_yields(laptop: homestate.Device, phone: homestate.Device) -> None:
+    keys = ["seat/a", "seat/b"]
+    for key in keys:
+        assert not laptop.get(key)
+        phone.put(key, "phone")
+    phone.sync()
+    laptop.sync()
+    assert next(laptop.iterate_items("seat/")).key == "seat/a"
+    for key in keys:
+        laptop.put(key, "laptop")
+    assert [item.conflict for item in laptop.iterate_items("seat/")] == [False, True]
+    phone.put("seat/c", "phone")
+    phone.sync()
+    laptop.sync()
+    laptop.put("seat/c", "laptop")
+    assert laptop.get("seat/c").conflict
+
+
+def test_sync_and_status_report_a_lost_write(laptop: homestate.Device) -> None:
+    laptop.put("limit", "max=1000")
+    laptop.close()
+    path = Path("laptop/store.sqlite")
+    path.write_bytes(path.read_bytes().replace(b"max=1000", b"########"))
+    with homestate.Device("laptop") as device:
+        lost = device.sync().lost
+        assert lost is not None and (lost.write_count, lost.keys) == (1, ["limit"])
+        assert device.sync_for(60).report.lost is None
+        assert device.get_status().lost_writes == 1

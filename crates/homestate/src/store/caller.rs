@@ -10,6 +10,7 @@ use homestate_core::{
     Cursor, Knowledge, Version,
     contract::{self, Action, ActionId},
     item::{Basis, Item, PreparedWrite},
+    knowledge::VersionVector,
     system::is_system_key,
     token::{Coverage, Read, ReadPoint, ReadToken, Selector},
     view::ItemView,
@@ -114,6 +115,15 @@ impl Caller {
         caller
     }
 
+    /// As [`Self::new`], for a store's handle, which inherits the `unsent` writes of earlier handles.
+    pub(super) fn for_handle(capacity: usize, unsent: &VersionVector) -> Self {
+        let caller = Self::new(capacity);
+        for last in unsent.iter() {
+            caller.record_range(VersionRange { first: Version { sequence: 1, ..last }, last_sequence: last.sequence });
+        }
+        caller
+    }
+
     /// Records a read of a key, or of every item under a prefix.
     pub fn record_read(&self, token: &ReadToken) {
         match &token.read.selector {
@@ -133,7 +143,10 @@ impl Caller {
 
     pub(super) fn record_page(&self, token: &ReadToken, bounds: [Option<String>; 2]) {
         self.record_with(|table, number| {
-            table.listings.retain(|old| old.bounds != bounds || old.token.read.get_name() != token.read.get_name());
+            let is_covered = |[after_key, last_key]: &[Option<String>; 2]| {
+                *after_key == bounds[0] && (bounds[1].is_none() || (last_key.is_some() && *last_key <= bounds[1]))
+            };
+            table.listings.retain(|old| !is_covered(&old.bounds) || old.token.read.get_name() != token.read.get_name());
             if table.listings.len() >= MAX_LISTING_COUNT {
                 let oldest = table.listings.remove(0);
                 table.evicted.add_read(oldest.number, oldest.token.point.knowledge.cursor);
@@ -223,7 +236,7 @@ impl StoreTransaction<'_> {
         for write in &action.writes {
             self.record_origin(&write.key, Origin::Action { request_id: action.request_id.clone() })?;
         }
-        let Some(caller) = self.caller.as_ref().filter(|_| !action.writes.is_empty()) else { return Ok(()) };
+        let caller = self.get_caller();
         let (request_id, mut writes) = (Arc::<str>::from(action.request_id.as_str()), caller.writes.lock());
         let keys = action.writes.iter().map(|write| xxh3_64(write.key.as_bytes()));
         writes.action_writes.extend(keys.map(|key_hash| (key_hash, request_id.clone())));
@@ -262,7 +275,7 @@ impl StoreTransaction<'_> {
 
     /// Attributes `version` to this transaction's caller, which learns of it at the commit.
     pub(super) fn record_local_write(&mut self, version: Version) {
-        let (Some(caller), range) = (&self.caller, VersionRange::from_version(version)) else { return };
+        let (caller, range) = (self.caller.as_ref().unwrap_or(&self.store.caller), VersionRange::from_version(version));
         let last = self.caller_writes.last_mut();
         if !last.is_some_and(|(writer, last)| Arc::ptr_eq(writer, caller) && last.try_extend(range)) {
             self.caller_writes.push((caller.clone(), range));
@@ -276,8 +289,7 @@ impl StoreTransaction<'_> {
 
     /// Reports whether this transaction's caller caused `version` of `key`, which is a write of this device.
     fn is_own_write(&mut self, key: &str, version: Version) -> Result<bool> {
-        // The handle has the store to itself.
-        let Some(caller) = self.caller.clone() else { return Ok(true) };
+        let caller = self.caller.as_ref().unwrap_or(&self.store.caller).clone();
         if self.caller_writes.iter().any(|(writer, range)| Arc::ptr_eq(writer, &caller) && range.contains(version))
             || caller.writes.lock().ranges.iter().rev().any(|range| range.contains(version))
         {

@@ -69,6 +69,17 @@ pub struct ItemPage {
 }
 
 impl ItemPage {
+    /// Records the whole page, or `next_item`, whose predecessors are recorded.
+    fn record_read(&self, caller: &super::Caller, request: &PageRequest, next_item: Option<&Item>) {
+        if self.token.read.coverage == Coverage::Conflicts {
+            let items = next_item.map_or(&self.items[..], std::slice::from_ref);
+            items.iter().for_each(|item| caller.record_read(&self.get_item_token(item)));
+        } else {
+            let last_key = next_item.map(|item| &item.key).or(self.next_after_key.as_ref());
+            caller.record_page(&self.token, [request.after_key.clone(), last_key.cloned()]);
+        }
+    }
+
     /// Returns the token that a `get` of `item`, one of [`Self::items`], would have returned.
     pub fn get_item_token(&self, item: &Item) -> ReadToken {
         ReadToken::for_item(item, self.token.point.clone())
@@ -92,6 +103,18 @@ impl Store {
     /// Returns the items under `prefix` that have more than one live version.
     pub fn list_conflicts(&self, prefix: &str, page: &PageRequest) -> Result<ItemPage> {
         self.read_prefix(prefix, |transaction| transaction.read_page(prefix, page, RowFilter::Conflicts))
+    }
+
+    /// As [`Self::list_page`] or, with `only_conflicts`, [`Self::list_conflicts`]. It counts as a read of this handle
+    /// only as far as it is passed to [`Self::record_page_read`].
+    pub fn prefetch_page(&self, prefix: &str, page: &PageRequest, only_conflicts: bool) -> Result<ItemPage> {
+        let filter = if only_conflicts { RowFilter::Conflicts } else { RowFilter::All };
+        self.read_prefix(prefix, |transaction| transaction.find_page(prefix, page, filter))
+    }
+
+    /// Call it with the index of each item of `page` that is consumed, in order. `None` records the whole page.
+    pub fn record_page_read(&self, request: &PageRequest, page: &ItemPage, item_index: Option<usize>) {
+        page.record_read(&self.caller, request, item_index.map(|index| &page.items[index]));
     }
 
     pub fn put(&self, key: &str, value: impl AsRef<[u8]>) -> Result<Version> {
@@ -128,15 +151,19 @@ impl StoreTransaction<'_> {
     /// As [`Store::save_transaction`]. Each call replicates separately, so one disk sync can cover
     /// many transactions. If it fails, the store transaction cannot commit.
     pub fn save_transaction(&mut self, writes: &[Write]) -> Result<Vec<Version>> {
+        let versions = self.add_writes(writes)?;
+        self.run_mutation(Self::end_local_transaction).map(|()| versions)
+    }
+
+    /// As [`Self::save_transaction`], but `writes` replicate together with the writes that follow them.
+    pub fn add_writes(&mut self, writes: &[Write]) -> Result<Vec<Version>> {
         limits::validate_transaction(writes.iter().map(|write| (write.key.as_str(), write.value.as_deref())))?;
         self.run_mutation(|this| {
             let versions = writes.iter().map(|write| {
                 let prepared = this.prepare_write(write)?;
                 this.add_permitted_write(prepared)
             });
-            let versions = versions.collect::<Result<_>>()?;
-            this.end_local_transaction()?;
-            Ok(versions)
+            versions.collect()
         })
     }
 
@@ -177,6 +204,10 @@ impl StoreTransaction<'_> {
     }
 
     fn read_page(&mut self, prefix: &str, page: &PageRequest, filter: RowFilter) -> Result<ItemPage> {
+        self.find_page(prefix, page, filter).inspect(|result| result.record_read(self.get_caller(), page, None))
+    }
+
+    fn find_page(&mut self, prefix: &str, page: &PageRequest, filter: RowFilter) -> Result<ItemPage> {
         limits::validate_prefix(prefix)?;
         let limit = page.limit.unwrap_or(usize::MAX);
         if limit == 0 {
@@ -191,17 +222,7 @@ impl StoreTransaction<'_> {
             (RowFilter::All, None) => Coverage::AllItems,
             (RowFilter::All, Some(_)) => Coverage::NoItems,
         };
-        let result = ItemPage { items, token: self.get_prefix_token(prefix)?.with_coverage(coverage), next_after_key };
-        let caller = self.get_caller();
-        match filter {
-            RowFilter::All => {
-                caller.record_page(&result.token, [page.after_key.clone(), result.next_after_key.clone()])
-            }
-            RowFilter::Conflicts => {
-                result.items.iter().for_each(|item| caller.record_read(&result.get_item_token(item)))
-            }
-        }
-        Ok(result)
+        Ok(ItemPage { items, token: self.get_prefix_token(prefix)?.with_coverage(coverage), next_after_key })
     }
 
     pub(super) fn get_prefix_token(&mut self, prefix: &str) -> Result<ReadToken> {

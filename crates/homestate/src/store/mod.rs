@@ -98,7 +98,7 @@ pub struct Store {
     is_maintenance_due: AtomicBool,
     pub(crate) commits: CommitCounter,
     /// The reads of this handle.
-    caller: Caller,
+    caller: Arc<Caller>,
     principal: Principal,
     /// The default for a store that was created without credentials.
     household: HouseholdId,
@@ -192,8 +192,9 @@ impl Store {
         let principal = documents::read_document(&connection, documents::PRINCIPAL)?
             .ok_or_else(|| Error::from_corruption("it names no device"))?;
         let household = documents::read_document(&connection, documents::HOUSEHOLD)?.unwrap_or_default();
+        let state = State::load(&connection)?;
         let store = Self {
-            is_repairing: AtomicBool::new(State::load(&connection)?.is_repairing),
+            is_repairing: AtomicBool::new(state.is_repairing),
             rebuild_count: AtomicU64::new(0),
             reader: Mutex::new(None),
             low_priority_lock: Mutex::new(()),
@@ -205,7 +206,7 @@ impl Store {
             is_maintenance_due: AtomicBool::new(true),
             commits: CommitCounter::default(),
             actions: ActionRuntime::new(options),
-            caller: Caller::new(options.max_remembered_reads),
+            caller: Caller::for_handle(options.max_remembered_reads, &state.unpositioned).into(),
             principal,
             household,
             clock: options.clock.clone(),

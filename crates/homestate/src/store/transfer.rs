@@ -88,6 +88,8 @@ struct ItemImport {
     basis: Basis,
     /// If the item was in conflict before the import, its versions that no line has superseded.
     remaining_versions: Vec<LiveVersion>,
+    /// The size of the item's lines in the open transaction.
+    transaction_bytes: usize,
 }
 
 impl Store {
@@ -101,8 +103,8 @@ impl Store {
         write_lines(item, true, output)
     }
 
-    /// Saves every line of `input`, or none if one is invalid, and returns their number. Each line
-    /// replicates as a transaction of its own.
+    /// Saves every line of `input`, or none if one is invalid, and returns their number. The lines of one item
+    /// replicate as one transaction, as far as they fit one.
     pub fn import(&self, input: impl BufRead) -> Result<u64> {
         self.import_as(None, input)
     }
@@ -181,7 +183,12 @@ impl Store {
 
 impl StoreTransaction<'_> {
     fn begin_item_import(&mut self, write: &Write, is_conflict: bool, replaces_conflict: bool) -> Result<ItemImport> {
-        let mut import = ItemImport { basis: self.prepare_write(write)?.basis, remaining_versions: Vec::new() };
+        self.end_local_transaction()?;
+        let mut import = ItemImport {
+            basis: self.prepare_write(write)?.basis,
+            remaining_versions: Vec::new(),
+            transaction_bytes: 0,
+        };
         if is_conflict || replaces_conflict {
             let item = self.get_item(&write.key)?;
             if item.is_conflict() && replaces_conflict {
@@ -201,7 +208,12 @@ impl StoreTransaction<'_> {
             .extend(import.remaining_versions.extract_if(.., |live| live.value == value).map(|live| live.version));
         supersedes.sort_unstable();
         let basis = Basis { supersedes, read_position: import.basis.read_position };
-        self.add_permitted_write(PreparedWrite { key, value, basis })?;
-        self.end_local_transaction()
+        let write_bytes = key.len() + value.as_ref().map_or(0, Bytes::len) + limits::WRITE_OVERHEAD_BYTES;
+        import.transaction_bytes += write_bytes;
+        if import.transaction_bytes > limits::MAX_TRANSACTION_BYTES {
+            self.end_local_transaction()?;
+            import.transaction_bytes = write_bytes;
+        }
+        self.add_permitted_write(PreparedWrite { key, value, basis }).map(drop)
     }
 }

@@ -178,3 +178,34 @@ fn authorship_does_not_grow_with_the_puts_that_another_writer_supersedes() {
     let buckets = store.read(|transaction| transaction.list_documents::<usize>("authorship/")).unwrap();
     assert_eq!(buckets.iter().map(|(_, length)| length).sum::<usize>(), 1);
 }
+
+#[test]
+fn a_write_of_a_copy_of_the_store_is_kept() {
+    let mut network = create_network();
+    let copy = network.copy_store(LAPTOP);
+    network.replace_store(PHONE, copy);
+    let write =
+        |store: &Store| ["draft", "laptop"].into_iter().for_each(|value| _ = store.put("seat/a", value).unwrap());
+    run_race(&mut network, "seat/a", |store| drop(store.get("seat/a").unwrap()), write);
+    assert_values_everywhere(&network, "seat/a", &["laptop", "phone"]);
+}
+
+#[test]
+fn the_versions_of_an_imported_conflict_replicate_together() {
+    use homestate::core::{knowledge::VersionVector, log::Replica};
+
+    let build_lines = |key: &str, value_bytes: usize, line_count: usize| {
+        let line = serde_json::json!({ "key": key, "value": "x".repeat(value_bytes), "conflict": line_count > 1 });
+        format!("{line}\n").repeat(line_count)
+    };
+    let items = [build_lines("a", 1, 2), build_lines("b", 1, 3), build_lines("c", 1, 1), build_lines("d", 1 << 20, 9)];
+    let store = &Network::new(1).stores[0];
+    store.import(items.concat().as_bytes()).unwrap();
+    let (mut sent, mut write_counts) = (VersionVector::default(), Vec::new());
+    while let Some(batch) = store.read(|transaction| Ok(transaction.read_unpositioned(&sent, 1)?)).unwrap() {
+        sent.extend(batch.versions.iter_last_versions());
+        write_counts.push(batch.get_write_count());
+    }
+    // The versions of `d` exceed one transaction.
+    assert_eq!(write_counts, [2, 3, 1, 7, 2]);
+}

@@ -6,6 +6,7 @@
 
 **Cause:** Handlers occupied every thread of the pool that their calls of the device needed.
 
-**Fix:** Each handler gets a thread of its own.
+**Fix:** Each handler gets a thread of its own. The first version lacked the runtime's context, so `close` in a handler
+waited for itself, as `test_close_in_a_handler_returns_and_keeps_the_outcome` showed.
 
 **Test:** `foreign_handler_leaves_the_blocking_pool_free` in `crates/homestate-ffi/src/action.rs`.

@@ -213,7 +213,10 @@ impl homestate::action::EffectHandler for ForeignHandler {
             // The blocking pool is bounded, and the handler's calls of the device need it.
             let (sender, result) = tokio::sync::oneshot::channel();
             let thread = std::thread::Builder::new().name("homestate-effect".to_owned());
+            let runtime = tokio::runtime::Handle::current();
             let run_handler = move || {
+                // `Device::close` recognizes a handler's thread by this context.
+                let _context = runtime.enter();
                 let result = handler.run_effect(effect);
                 // The last reference calls the foreign runtime, which may exit once the result is sent.
                 drop(handler);

@@ -10,8 +10,8 @@ use homestate_api::{
     Action, ActionState, ActionStatus, Changes, ErrorCode, Get, GetActionStatus, Item, MAX_PAGE_ITEMS,
 };
 use homestate_core::{
-    Version,
-    token::{Coverage, Read, ReadToken, Selector},
+    Knowledge, Version,
+    token::{Coverage, Read, ReadPoint, ReadToken, Selector},
 };
 use serde_json::{Value, json};
 
@@ -149,7 +149,9 @@ impl ReadLog {
                 self.record_item_token(item.token);
             } else {
                 let read = self.get_item_token(key).or_else(|| self.get_prefix_token(key));
-                let mut token = read.unwrap_or_else(|| ReadToken::for_prefix(key, false, item.token.point.clone()));
+                // Without a read, the model has seen no write but its own.
+                let empty_point = ReadPoint { origin: item.token.point.origin, ..Knowledge::default().into() };
+                let mut token = read.unwrap_or_else(|| ReadToken::for_prefix(key, false, empty_point));
                 // The model's next write supersedes this version and those that it has seen, but no other.
                 let mut versions = get_versions(&item.token).to_vec();
                 versions.retain(|live| live == version || get_versions(&token).contains(live));

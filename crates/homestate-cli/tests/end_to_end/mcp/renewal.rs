@@ -115,3 +115,19 @@ fn an_unfinished_recall_does_not_replace_the_models_last_sight_of_a_key() {
     let action = json!({ "request_id": "1", "kind": "book", "writes": [{ "key": "note/seat", "value": "planned" }] });
     assert_eq!(agent.call_tool("submit_action", action)["reason"], "stale_read");
 }
+
+#[test]
+fn remember_is_no_read_of_the_versions_that_it_keeps() {
+    let fixture = Fixture::start();
+    let [laptop, phone, tablet] = fixture.join_owners(["laptop", "phone", "tablet"]);
+    phone.call(&["put", "cart", "already ordered"]);
+    tablet.call(&["put", "cart", "do not order"]);
+    [&phone, &tablet, &laptop].iter().for_each(|device| _ = device.call(&["sync"]));
+    let agent = Agent::connect(&laptop);
+    for value in ["milk", "bread"] {
+        assert_eq!(agent.call_tool("remember", json!({ "key": "cart", "value": value }))["conflict"], true);
+        assert_eq!(laptop.get_values("cart").len(), 3);
+        let action = json!({ "request_id": value, "kind": "book", "writes": [{ "key": "cart", "value": "done" }] });
+        assert_eq!(agent.call_tool("submit_action", action)["reason"], "stale_read");
+    }
+}

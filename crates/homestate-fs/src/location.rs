@@ -74,6 +74,12 @@ impl Location {
         Ok(bytes)
     }
 
+    /// As [`Self::read_file`], without the page cache where that is possible.
+    pub fn read_file_uncached(&self) -> io::Result<Vec<u8>> {
+        let file = self.open_file(OpenMode::Read)?;
+        Ok(file.read_uncached(0, file.get_length()? as usize)?.into())
+    }
+
     /// Creates or replaces the file, without a sync.
     pub fn write_file(&self, bytes: &[u8]) -> io::Result<File> {
         let file = self.open_file(OpenMode::Truncate)?;

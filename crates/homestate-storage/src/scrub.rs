@@ -98,15 +98,21 @@ impl Node {
         }
         // It pins nothing while it pauses, so a file may be deleted meanwhile. A failure is therefore confirmed.
         let (log, mut is_running) = (household.state.lock().written.clone(), true);
-        let result = verify_in_steps(&self.get_household_directory(&household), &log, |byte_count| {
+        let open_files = || {
+            let mut files = FileSet::new(self.get_household_directory(&household));
+            files.is_uncached = true;
+            files
+        };
+        let result = verify_in_steps(open_files(), &log, |byte_count| {
             is_running = pace(byte_count);
             is_running
         });
         if result.is_err() {
             let files = PinnedFiles::new(household.clone());
             if !is_skipped()
-                && let Err(error) = self.verify_household(&files)
+                && let Err(error) = verify_in_steps(open_files(), &files.log, |_| true)
             {
+                let error = self.report_error(household.id, error);
                 tracing::warn!(household = %household.id, %error, "cannot verify the household's files");
             }
         }
@@ -132,12 +138,12 @@ fn iter_delays(delay: Duration, mut has_burst: impl FnMut() -> bool) -> impl Ite
 
 /// Reads every checksummed byte that `log` refers to.
 pub fn verify_files(directory: &Location, log: &LogState) -> Result<()> {
-    verify_in_steps(directory, log, |_| true)
+    verify_in_steps(FileSet::new(directory.to_owned()), log, |_| true)
 }
 
 /// Calls `pace` with the bytes of each step, and stops early if that returns `false`.
-fn verify_in_steps(directory: &Location, log: &LogState, mut pace: impl FnMut(u64) -> bool) -> Result<()> {
-    let mut files = FileSet::new(directory.to_owned());
+fn verify_in_steps(mut files: FileSet, log: &LogState, mut pace: impl FnMut(u64) -> bool) -> Result<()> {
+    let directory = &files.get_directory().to_owned();
     let mut end_step = |files: &mut FileSet, min_bytes| {
         let byte_count = files.get_read_bytes();
         byte_count < min_bytes || {

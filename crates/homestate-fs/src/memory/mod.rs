@@ -46,6 +46,8 @@ struct State {
     capacity_bytes: Option<usize>,
     /// A file, and how many more of its reads fail.
     read_failures: Option<(InodeId, u32)>,
+    /// A file that only the page cache can still deliver.
+    cached_only_inode: Option<InodeId>,
     time: SystemTime,
     are_descriptors_exhausted: bool,
 }
@@ -83,6 +85,7 @@ impl MemoryFileSystem {
             is_full: false,
             capacity_bytes: None,
             read_failures: None,
+            cached_only_inode: None,
             time: SystemTime::UNIX_EPOCH + std::time::Duration::from_secs(1_800_000_000),
             are_descriptors_exhausted: false,
         })))
@@ -142,6 +145,13 @@ impl MemoryFileSystem {
 
     pub fn count_used_bytes(&self) -> usize {
         self.0.lock().count_used_bytes(ROOT)
+    }
+
+    /// Makes the reads of the file that bypass the page cache fail with `EIO`.
+    pub fn fail_uncached_reads(&self, path: &Path) -> io::Result<()> {
+        let mut state = self.0.lock();
+        state.cached_only_inode = Some(state.find_inode(path)?);
+        Ok(())
     }
 
     /// Makes the next `read_count` reads of the file fail with `EIO`.
@@ -362,6 +372,14 @@ impl FileHandle for MemoryFile {
         }
         buffer.copy_from_slice(state.get_file(self.inode)?.visible.get(range).ok_or(ErrorKind::UnexpectedEof)?);
         Ok(())
+    }
+
+    fn read_uncached(&self, offset: u64, length: usize) -> io::Result<bytes::Bytes> {
+        if self.state.lock().cached_only_inode == Some(self.inode) {
+            return Err(io::Error::from_raw_os_error(libc::EIO));
+        }
+        let mut bytes = vec![0; length];
+        self.read_exact_at(&mut bytes, offset).map(|()| bytes.into())
     }
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

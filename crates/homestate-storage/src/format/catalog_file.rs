@@ -100,7 +100,7 @@ fn split_frames<'a>(path: &Path, bytes: &'a [u8]) -> Result<Vec<&'a [u8]>> {
 /// Fails unless the file is intact and has the current version. No checkpoint may run meanwhile.
 pub fn verify_catalog(directory: &Location) -> Result<()> {
     let path = directory.join(CATALOG_FILE_NAME);
-    split_frames(&path, &path.read_file().with_path(&path)?).map(drop)
+    split_frames(&path, &path.read_file_uncached().with_path(&path)?).map(drop)
 }
 
 /// Reads the catalog and makes it durable, because the Raft log is truncated to it.

@@ -143,6 +143,8 @@ impl FileWriter {
 /// The open descriptors and cached index blocks of one household.
 pub struct FileSet {
     pub run_blocking: RunBlocking,
+    /// Every read bypasses the page cache, which may still have what the disk has lost.
+    pub is_uncached: bool,
     directory: Location,
     descriptors: FxHashMap<FileId, File>,
     blocks: FxHashMap<(FileId, u64), Bytes>,
@@ -154,7 +156,7 @@ pub struct FileSet {
 impl FileSet {
     pub fn new(directory: Location) -> Self {
         let (descriptors, blocks, tables) = Default::default();
-        Self { run_blocking: run_directly, directory, descriptors, blocks, tables, read_bytes: 0 }
+        Self { run_blocking: run_directly, is_uncached: false, directory, descriptors, blocks, tables, read_bytes: 0 }
     }
 
     pub fn get_directory(&self) -> &Location {
@@ -217,8 +219,9 @@ impl FileSet {
             return Ok(Bytes::new());
         }
         self.read_bytes += length;
+        let is_uncached = self.is_uncached || (file.kind == FileKind::Log && length >= MIN_DIRECT_BYTES);
         let (run_blocking, descriptor) = (self.run_blocking, self.open_descriptor(file)?);
-        let result = match file.kind == FileKind::Log && length >= MIN_DIRECT_BYTES {
+        let result = match is_uncached {
             true => call_blocking(run_blocking, || descriptor.read_uncached(offset, length)),
             false => read_exact(descriptor, offset, length, run_blocking).map(Bytes::from),
         };

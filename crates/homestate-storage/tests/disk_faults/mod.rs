@@ -222,6 +222,26 @@ fn full_replica_refuses_a_larger_snapshot_and_takes_one_without_the_deleted_hous
 }
 
 #[test]
+fn scrub_finds_damage_under_the_page_cache() {
+    let mut replica = Replica::create(8);
+    replica.put_items(8..9);
+    replica.storage.checkpoint().unwrap();
+    for path in replica.disk.list_files(Path::new("/storage/households")) {
+        let disk = replica.disk.copy_after_kill(1);
+        let storage = open_storage(&disk);
+        disk.fail_uncached_reads(&path).unwrap();
+        storage.scrub_files();
+        assert_eq!(storage.list_damaged_households(), [HOUSEHOLD], "{path:?}");
+    }
+
+    let path = Path::new("/storage/catalog");
+    replica.disk.fail_uncached_reads(path).unwrap();
+    replica.storage.scrub_files();
+    replica.storage.checkpoint().unwrap();
+    replica.disk.open_file(path, homestate_fs::OpenMode::Read).unwrap().read_uncached(0, 1).unwrap();
+}
+
+#[test]
 fn read_error_is_damage_only_if_it_persists() {
     let mut replica = Replica::create(8);
     replica.put_items(8..9);

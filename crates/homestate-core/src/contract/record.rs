@@ -310,19 +310,33 @@ pub(super) fn apply_submitted_writes(
 }
 
 /// Finds the action that `request_id` names for `device`: its own, or else the only one of the
-/// household with that id.
+/// household with that id. If there is none, `DEVICE:REQUEST_ID` names the action of that submitter.
 pub fn resolve_action(view: &mut dyn ItemView, request_id: &str, device: DeviceId) -> Result<(ActionId, ActionRecord)> {
+    let result = resolve_request_id(view, request_id, device);
+    if let Err(Error::NotFound(_)) = result
+        && let Some((prefix, request_id)) = request_id.split_once(':')
+        && let Some(submitter) = prefix.parse::<DeviceId>().ok().filter(|submitter| submitter.to_string() == prefix)
+        && let id = ActionId::new(request_id, submitter)
+        && let Some(record) = get_record_or_hold(view, &id)?
+    {
+        return end_orphaned_effect(view, (id, record));
+    }
+    result
+}
+
+fn resolve_request_id(view: &mut dyn ItemView, request_id: &str, device: DeviceId) -> Result<(ActionId, ActionRecord)> {
     super::action::validate_name("request_id", request_id)?;
     let own_id = ActionId::new(request_id, device);
     if let Some(record) = get_record_or_hold(view, &own_id)? {
         return end_orphaned_effect(view, (own_id, record));
     }
     let mut devices: BTreeSet<_> = find_summarized_records(view, || hash_request_id(request_id))?.into_keys().collect();
-    let items = view.list_items(&format!("{ACTION_PREFIX}{request_id}{KEY_SEPARATOR}"), None, 2)?;
+    let items = view.list_items(&format!("{ACTION_PREFIX}{request_id}{KEY_SEPARATOR}"), None, usize::MAX)?;
     devices.extend(items.iter().filter_map(|item| ActionId::parse_key(&item.key)).map(|id| id.device));
     if devices.len() > 1 {
+        let names = Vec::from_iter(devices.iter().map(|device| format!("{device}:{request_id}")));
         return Err(Error::InvalidInput(format!(
-            "several other devices have an action with request_id {request_id:?}"
+            "several other devices have an action with request_id {request_id:?}; pass one of {names:?}"
         )));
     }
     let id = ActionId::new(request_id, devices.pop_first().unwrap_or(device));

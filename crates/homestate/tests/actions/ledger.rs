@@ -270,3 +270,20 @@ fn guard_that_returns_to_a_backup_does_not_hide_what_its_successor_ran() {
     world.reopen_device(WATCH, Some(&backup));
     assert_held(&world.submit(WATCH, Action::new("second", "timer")), Reason::StoreRestored);
 }
+
+#[test]
+fn request_id_of_two_devices_is_refunded_by_its_qualified_name() {
+    let mut world = World::create();
+    world.set_budget(1000, 0);
+    for index in [LAPTOP, PHONE] {
+        assert_committed(&world.submit_and_sync(index, build_booking("payment", 400)));
+    }
+    let build_refund =
+        |request_id: &str| Request::Refund { request_id: request_id.into(), refund_id: "refund".into(), amount: 100 };
+    let name = format!("{}:payment", get_device_id(PHONE));
+    assert!(world.send_request(build_refund("payment")).unwrap_err().to_string().contains(&name));
+    (0..2).for_each(|_| drop(world.send_request(build_refund(&name)).unwrap()));
+    world.sync_all();
+    assert_eq!([LAPTOP, PHONE].map(|index| world.get_status(index, "payment").charged), [Some(400), Some(300)]);
+    assert_eq!(world.get_status(LAPTOP, &name).device, get_device_id(PHONE));
+}

@@ -16,6 +16,8 @@ const MAX_BACKOFF_MS: u64 = 60_000;
 const MAX_SUBMIT_ATTEMPTS: u32 = 64;
 /// The backoff between those requests stops doubling at 6.4 s.
 const MAX_SUBMIT_BACKOFF_INDEX: u32 = 5;
+/// Only the leader stores a `Retry-After`, so a former leader must give up soon.
+const MAX_DEFER_ATTEMPTS: u32 = 3;
 
 /// How a webhook request ended.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -76,6 +78,8 @@ enum Phase {
         token: u64,
     },
     Finishing(EffectResult),
+    /// Stores `not_before_ms` at the authority.
+    Deferring,
     /// The effect's kind has no target.
     Skipping,
 }
@@ -111,11 +115,15 @@ impl Dispatcher {
         }
     }
 
-    /// Reports whether stopping now could turn the effect into `unknown`.
+    /// Reports whether stopping now could turn the effect into `unknown`, or lose a `Retry-After`.
     pub fn is_attempt_open(&self) -> bool {
         matches!(
             self.phase,
-            Phase::Starting { .. } | Phase::Sending { .. } | Phase::Releasing { .. } | Phase::Finishing(_)
+            Phase::Starting { .. }
+                | Phase::Sending { .. }
+                | Phase::Releasing { .. }
+                | Phase::Finishing(_)
+                | Phase::Deferring
         )
     }
 
@@ -132,7 +140,13 @@ impl Dispatcher {
             (Phase::Connecting, Input::Timer) if now_ms < self.not_before_ms => Phase::Checking,
             (phase, Input::Timer) => phase,
             (_, Input::Response(Some(Response::Effect(EffectState::Ended(outcome))))) => return Command::Stop(outcome),
-            (_, Input::Response(Some(Response::Effect(EffectState::AwaitingArchive { retry_after_ms })))) => {
+            (
+                _,
+                Input::Response(Some(Response::Effect(
+                    EffectState::AwaitingArchive { retry_after_ms }
+                    | EffectState::Deferred { delay_ms: retry_after_ms },
+                ))),
+            ) => {
                 self.phase = Phase::Checking;
                 return Command::Sleep { duration_ms: retry_after_ms };
             }
@@ -175,10 +189,13 @@ impl Dispatcher {
                 Input::Delivery(Delivery::Final(result) | Delivery::Inconclusive { result, .. }),
             ) => Phase::Finishing(result),
             (Phase::Finishing(result), Input::Response(Some(_))) => return Command::Stop(Some(result.outcome)),
+            (Phase::Deferring, Input::Response(Some(_))) => Phase::Checking,
 
-            (_, Input::Response(None)) => {
+            (phase, Input::Response(None)) => {
                 self.failed_submit_count = self.failed_submit_count.saturating_add(1);
-                if self.is_attempt_open() && self.failed_submit_count >= MAX_SUBMIT_ATTEMPTS {
+                let max_count =
+                    if matches!(phase, Phase::Deferring) { MAX_DEFER_ATTEMPTS } else { MAX_SUBMIT_ATTEMPTS };
+                if self.is_attempt_open() && self.failed_submit_count >= max_count {
                     self.phase = Phase::Checking;
                 }
                 let failure_index = (self.failed_submit_count - 1).min(MAX_SUBMIT_BACKOFF_INDEX);
@@ -186,17 +203,17 @@ impl Dispatcher {
             }
             (phase, input) => panic!("a dispatcher in phase {phase:?} got {input:?}"),
         };
-        self.build_command()
+        self.build_command(now_ms)
     }
 
     fn schedule_retry(&mut self, now_ms: u64, random: u64, retry_after_ms: Option<u64>) -> Phase {
         let delay_ms = compute_backoff_ms(self.failed_attempt_count, random).max(retry_after_ms.unwrap_or(0));
         self.failed_attempt_count = self.failed_attempt_count.saturating_add(1);
         self.not_before_ms = now_ms.saturating_add(delay_ms);
-        Phase::Checking
+        if retry_after_ms > Some(0) { Phase::Deferring } else { Phase::Checking }
     }
 
-    fn build_command(&self) -> Command {
+    fn build_command(&self, now_ms: u64) -> Command {
         let (id, retry_window_ms) = (self.id.clone(), self.retry_window_ms);
         Command::Submit(match self.phase.clone() {
             Phase::Connecting => return Command::Connect,
@@ -204,6 +221,7 @@ impl Dispatcher {
             Phase::Starting { token, .. } => Request::StartAttempt { id, dispatcher: token, retry_window_ms },
             Phase::Releasing { token } => Request::ReleaseEffect { id, dispatcher: token },
             Phase::Finishing(result) => Request::FinishEffect { id, result },
+            Phase::Deferring => Request::DeferEffect { id, delay_ms: self.not_before_ms.saturating_sub(now_ms) },
             Phase::Skipping => Request::SkipEffect { id },
             Phase::Sending { .. } => unreachable!("a dispatch is sent once, by the transition that receives it"),
         })

@@ -116,6 +116,11 @@ pub enum Request {
         request_id: String,
         content_hash: ContentHash,
     },
+    /// Operator only. Stores a target's `Retry-After` for later leaders. It is never sent to another node.
+    DeferEffect {
+        id: ActionId,
+        delay_ms: u64,
+    },
 }
 
 impl Request {

@@ -14,7 +14,7 @@
 //! | `\0summaries...` | authority | what remains of old records, idempotency keys and receipts |
 //! | `\0watch...` | authority | the reads of the cloud service's recent commits |
 //! | `\0barriers` | authority | the waits for devices to synchronize |
-//! | `\0outbox`, `\0effect/...` | authority | the cloud's pending effects |
+//! | `\0outbox`, `\0effect/...`, `\0effect-retry/...` | authority | the cloud's pending effects |
 //!
 //! [`handle_request`] and [`handle_event`] are the authority's side, and [`evaluate_locally`] and
 //! [`commit_locally`] the device's. Every request is idempotent, and [`crate::request::Request::Change`] orders an owner's.
@@ -181,6 +181,7 @@ fn answer_request(context: &mut Context<'_>, request: Request) -> Result<Respons
         }
         Request::ReleaseEffect { id, dispatcher } => outbox::release_effect(context, &id, dispatcher),
         Request::RenewAttempt { id } => outbox::renew_attempt(context, &id),
+        Request::DeferEffect { id, delay_ms } => outbox::defer_effect(context, &id, delay_ms),
         Request::GetOutbox => return get_outbox(context.transaction).map(Response::Outbox),
         Request::Settle { holder, wait_ids } => settle_holder(context, holder, &wait_ids),
         Request::SetPolicy(policy) => policy::set_policy(context, policy),
@@ -224,6 +225,7 @@ fn check_request_permission(context: &Context<'_>, request: &Request) -> Result<
         | Request::CheckEffect { .. }
         | Request::ReleaseEffect { .. }
         | Request::RenewAttempt { .. }
+        | Request::DeferEffect { .. }
         | Request::StartAttempt { .. }
         | Request::FinishEffect { .. }
         | Request::SkipEffect { .. }

@@ -21,6 +21,8 @@ use crate::{
 
 pub const OUTBOX_KEY: &str = "\0outbox";
 const EFFECT_PREFIX: &str = "\0effect/";
+/// Holds the authority's time before which the target wants no further attempt.
+const RETRY_TIME_PREFIX: &str = "\0effect-retry/";
 /// No attempt has this id, so none can take the start record back.
 const SEVERAL_ATTEMPTS: u64 = 0;
 /// An effect that has waited this long for the archive says so in its status, which costs a write.
@@ -107,6 +109,10 @@ pub enum EffectState {
     Started(Box<Dispatch>),
     /// The outbox no longer has the effect. It has the outcome if this request ended it.
     Ended(Option<Outcome>),
+    /// The target's `Retry-After` has not passed. The next check is due after `delay_ms`.
+    Deferred {
+        delay_ms: u64,
+    },
 }
 
 pub type Outbox = BTreeMap<ActionId, OutboxEntry>;
@@ -193,7 +199,12 @@ pub(super) fn advance_effect(
     }
     let Some(attempt) = attempt else {
         let remaining_ms = get_duration_ms(context.now_ms, stored.expires_at_ms).min(remaining_window_ms);
-        return Ok(EffectState::Pending { remaining_ms });
+        let retry_at_ms = system::read_value(context.transaction, &id.build_key(RETRY_TIME_PREFIX), i64::max)?;
+        return Ok(match retry_at_ms.map_or(0, |retry_at_ms| get_duration_ms(context.now_ms, retry_at_ms)) {
+            0 => EffectState::Pending { remaining_ms },
+            // The check after `remaining_ms` ends the effect.
+            delay_ms => EffectState::Deferred { delay_ms: delay_ms.min(remaining_ms + 1) },
+        });
     };
     let start = Some(match entry.start {
         Some((starter, started_at_ms)) => (if starter == attempt { starter } else { SEVERAL_ATTEMPTS }, started_at_ms),
@@ -226,6 +237,14 @@ pub(super) fn renew_attempt(context: &mut Context<'_>, id: &ActionId) -> Result<
     let Some((_, started_at_ms)) = outbox.get_mut(id).and_then(|entry| entry.start.as_mut()) else { return Ok(()) };
     *started_at_ms = context.now_ms.max(*started_at_ms + 1);
     system::write_value(context.transaction, OUTBOX_KEY, &outbox)
+}
+
+pub(super) fn defer_effect(context: &mut Context<'_>, id: &ActionId, delay_ms: u64) -> Result<()> {
+    if !get_outbox(context.transaction)?.contains_key(id) {
+        return Ok(());
+    }
+    let retry_at_ms = context.now_ms.saturating_add_unsigned(delay_ms);
+    system::write_value(context.transaction, &id.build_key(RETRY_TIME_PREFIX), &retry_at_ms)
 }
 
 /// Ends an effect that may have been sent.
@@ -270,6 +289,10 @@ fn remove_effect(context: &mut Context<'_>, id: &ActionId) -> Result<()> {
     if outbox.remove(id).is_some() {
         system::write_value(context.transaction, OUTBOX_KEY, &outbox)?;
         system::delete_value(context.transaction, &id.build_key(EFFECT_PREFIX))?;
+        let retry_time_key = id.build_key(RETRY_TIME_PREFIX);
+        if !context.transaction.get_item(&retry_time_key)?.is_absent() {
+            system::delete_value(context.transaction, &retry_time_key)?;
+        }
     }
     credit_action(context, id)
 }

@@ -29,10 +29,13 @@ impl OutboxAuthority for NodeAuthority {
     ) -> BoxFuture<'_, Result<contract::Response>> {
         Box::pin(async move {
             use contract::EffectState::{AwaitingArchive, Pending, Started};
-            use contract::Request::{FinishEffect, GetOutbox, ReleaseEffect, RenewAttempt};
+            use contract::Request::{DeferEffect, FinishEffect, GetOutbox, ReleaseEffect, RenewAttempt};
             // The end of an attempt is recorded through whichever node leads. Only the leader starts one.
             let is_outcome = matches!(request, FinishEffect { .. } | ReleaseEffect { .. } | RenewAttempt { .. });
-            ensure!(is_outcome || request == GetOutbox || !self.0.is_outbox_paused(), "the outbox is paused");
+            ensure!(
+                is_outcome || matches!(request, GetOutbox | DeferEffect { .. }) || !self.0.is_outbox_paused(),
+                "the outbox is paused"
+            );
             let (operator, request) = (Principal::for_cloud(Role::Owner), Request::Contract(request));
             let response = match is_outcome {
                 true => self.0.submit_request(household, operator, request).await?,

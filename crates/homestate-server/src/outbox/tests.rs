@@ -196,3 +196,21 @@ async fn credentials_in_the_url_are_sent_as_basic_authentication() {
         assert_eq!(headers.get("authorization").map(|value| value.to_str().unwrap()), expected);
     }
 }
+
+#[tokio::test]
+async fn new_leader_waits_for_the_retry_after_that_its_predecessor_received() {
+    let (receiver, household) = (Receiver::start(&[(429, "")], Some(3600)).await, Household::create());
+    *receiver.retry_after.lock() = Some("600");
+    // The steps are: list, check, start and one more request, each applied and then answered.
+    run_until_crash(&household, &receiver, 7).await;
+    let id = ActionId::new("trip", homestate_core::DeviceId::CLOUD);
+    for (now_ms, expected) in [(100_000, Command::Sleep { duration_ms: 500_000 }), (600_000, Command::Connect)] {
+        household.now_ms.store(now_ms, Ordering::Relaxed);
+        let terms = homestate_core::contract::TargetTerms { retry_window_ms: Some(3_570_000) };
+        let mut successor = Dispatcher::new(id.clone(), Some(terms));
+        let Command::Submit(check) = successor.handle_input(Input::Timer, 0, 0) else { panic!("expected a check") };
+        assert_eq!(successor.handle_input(Input::Response(Some(household.submit(check))), 0, 0), expected);
+    }
+    run_until_idle(&receiver.build_outbox(), Link::new(&household, None, None)).await;
+    assert_eq!((receiver.get_request_count(), household.get_status().outcome), (2, Some(Outcome::Succeeded)));
+}

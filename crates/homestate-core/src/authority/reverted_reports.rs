@@ -1,6 +1,6 @@
 //! Undoes the outcome reports of removed devices, also where another device has copied one by rewriting the record.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +10,7 @@ use crate::{
     batch::WriteHeader,
     contract::{self, ActionId, ActionRecord, ContentHash},
     system,
+    view::ItemView,
 };
 
 /// Holds the [`ReportVersions`] of an action, because a copy may be uploaded after the revert.
@@ -59,10 +60,42 @@ impl ReportVersions {
     }
 }
 
+/// Derives the record before a report from the `value` that has the report, because an upload may omit superseded writes.
+fn infer_previous_record(value: &[u8]) -> Option<ActionRecord> {
+    let mut record = system::decode_value::<ActionRecord>(value).ok()?;
+    record.get_commit_mut()?.clear_report().then_some(record)
+}
+
+/// A batch's writes of one action's record that have no report of a removed device.
+#[derive(Default)]
+struct AllowedWrites {
+    live_records: Vec<(Version, ActionRecord)>,
+    superseded_versions: BTreeSet<Version>,
+}
+
+impl AllowedWrites {
+    fn add_write(&mut self, header: &WriteHeader<'_>, value: &[u8]) {
+        let Ok(record) = system::decode_value(value) else { return };
+        self.live_records.retain(|(version, _)| !header.supersedes.contains(version));
+        self.live_records.push((header.version, record));
+        self.superseded_versions.extend(&header.supersedes);
+    }
+
+    /// Returns the decided record that `overlay` would have after only these writes.
+    fn compute_record(&self, overlay: &mut Overlay<'_>, id: &ActionId) -> Result<Option<ActionRecord>> {
+        let versions = overlay.get_item(&id.build_key(contract::ACTION_PREFIX))?.get_version_ids();
+        let is_superseded = !versions.is_empty() && versions.iter().all(|old| self.superseded_versions.contains(old));
+        let stored = contract::get_record(overlay, id)?.filter(|_| !is_superseded);
+        let records = stored.into_iter().chain(self.live_records.iter().map(|(_, record)| record.clone()));
+        Ok(ActionRecord::merge_in_order(records).filter(|record| !record.is_held()))
+    }
+}
+
 /// The reports of removed devices in one uploaded batch.
 #[derive(Default)]
 pub(super) struct UploadedReports {
     versions: BTreeMap<ActionId, ReportVersions>,
+    allowed_writes: BTreeMap<ActionId, AllowedWrites>,
     previous_records: BTreeMap<ActionId, ActionRecord>,
 }
 
@@ -76,14 +109,22 @@ impl UploadedReports {
         removed_devices: &[DeviceId],
     ) -> Result<()> {
         let is_author_removed = removed_devices.contains(&header.device);
-        if removed_devices.is_empty() || !is_author_removed && header.supersedes.is_empty() {
+        if removed_devices.is_empty() {
             return Ok(());
         }
         let Some(id) = ActionId::parse_key(header.key) else { return Ok(()) };
+        let allowed_writes = self.allowed_writes.entry(id.clone()).or_default();
+        if !is_author_removed && header.supersedes.is_empty() {
+            allowed_writes.add_write(header, value);
+            return Ok(());
+        }
         let mut versions = self.versions.remove(&id).map_or_else(|| ReportVersions::load(overlay, &id), Ok)?;
         if versions.add_write(header, value, is_author_removed) {
-            let record = ignore_invalid_item(contract::get_record(overlay, &id))?;
+            let record = ignore_invalid_item(allowed_writes.compute_record(overlay, &id))?;
+            let record = record.or_else(|| infer_previous_record(value));
             self.previous_records.extend(record.map(|record| (id.clone(), record)));
+        } else {
+            allowed_writes.add_write(header, value);
         }
         self.versions.insert(id, versions);
         Ok(())

@@ -313,6 +313,17 @@ impl Commit {
         self.outcome.filter(|_| self.report_hash.is_none_or(|hash| self.is_void() && has_confirmation_tag(hash)))
     }
 
+    /// Clears all that a report may have set. Returns `false`, without a change, if the authority has credited this state.
+    pub(crate) fn clear_report(&mut self) -> bool {
+        if self.charge.as_ref().is_some_and(|charge| charge.credit_count > 0) && self.find_due_credit().is_none() {
+            return false;
+        }
+        self.outcome = self.get_executor_outcome().or((self.executor != Executor::None).then_some(Outcome::Unknown));
+        (self.result, self.report_hash) = (None, None);
+        self.charge.iter_mut().for_each(|charge| charge.reported = None);
+        true
+    }
+
     /// Keeps the origin of the outcome visible beside a report, if the outcome is `executor_outcome` and can lose a merge.
     fn mark_executor_outcome(&mut self, executor_outcome: Option<Outcome>) {
         if self.is_void() && self.outcome == executor_outcome {

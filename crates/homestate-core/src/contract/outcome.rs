@@ -188,6 +188,11 @@ impl PreparedReport {
 }
 
 impl ActionRecord {
+    /// Merges concurrent versions, which `records` has in the order of the log.
+    pub(crate) fn merge_in_order(records: impl Iterator<Item = Self>) -> Option<Self> {
+        records.reduce(Self::merge_later)
+    }
+
     /// Undoes what the reports of removed devices have changed in an upload that followed this state of the record, and
     /// returns whether they had. The authority cannot tell whether such a report preceded the removal.
     pub(crate) fn revert_reports(

@@ -100,3 +100,107 @@ fn report_is_not_applied_through_a_record_that_its_relay_has_marked_as_contested
         assert!(world.get_status(PHONE, "trip").contested);
     }
 }
+
+/// Uploads the watch's writes: directly, or after a cloud restore whose reports arrive in `order`.
+fn upload_relayed_writes(world: &mut ArchivedWorld, order: Option<[usize; 2]>) {
+    if let Some(order) = order {
+        world.get_store(WATCH).compact().unwrap();
+        world.restore();
+        order.into_iter().for_each(|index| world.sync(index));
+    }
+    [WATCH, PHONE].into_iter().for_each(|index| world.activate(index));
+}
+
+#[test]
+fn report_that_is_uploaded_with_the_commit_or_the_outcome_is_not_applied() {
+    let mut failed_cases = Vec::new();
+    let orders = [None, Some([PHONE, WATCH]), Some([WATCH, PHONE])];
+    for (order, is_removal_archived) in orders.into_iter().flat_map(|order| [(order, false), (order, true)]) {
+        for (executor, outcome) in [(Executor::None, None), (Executor::Device, Some(Outcome::Unknown))] {
+            let mut world = ArchivedWorld::new(World::create_with_shares([0, 0, 100]));
+            world.effect_outcome = outcome;
+            world.put_from_cloud("note", "lost");
+            world.sync(WATCH);
+            world.start_call(build_removal(LAPTOP));
+            if is_removal_archived {
+                world.advance_archive();
+            }
+            world.sync(PHONE);
+            assert_committed(&world.submit(WATCH, Action { executor, ..build_purchase("lunch", 80) }));
+            world.run_effects(WATCH);
+            world.sync_peers(LAPTOP, WATCH);
+            world.get_store(LAPTOP).report_outcome("lunch", Outcome::Failed.into()).unwrap();
+            world.sync_peers(LAPTOP, WATCH);
+            upload_relayed_writes(&mut world, order);
+            let status = world.get_status(PHONE, "lunch");
+            let actual = (status.outcome, status.reason, world.get_budget().spent);
+            if actual != (outcome, Some(Reason::Conflict), 80) {
+                failed_cases.push((order, is_removal_archived, executor, actual));
+            }
+            world.get_store(PHONE).report_outcome("lunch", Outcome::Failed.into()).unwrap();
+            world.sync(PHONE);
+            assert_eq!(world.get_budget().spent, 0);
+        }
+    }
+    assert_eq!(failed_cases, []);
+}
+
+#[test]
+fn overcharge_that_is_uploaded_with_the_removed_devices_own_commit_is_not_applied() {
+    for order in [None, Some([PHONE, WATCH]), Some([WATCH, PHONE])] {
+        let mut world = ArchivedWorld::new(World::create_with_shares([100; 3]));
+        world.put_from_cloud("note", "lost");
+        world.sync(WATCH);
+        world.start_call(build_removal(LAPTOP));
+        world.sync(PHONE);
+        assert_committed(&world.submit(LAPTOP, build_purchase("lunch", 80)));
+        let report = contract::Report { charged: Some(900), ..Outcome::Succeeded.into() };
+        world.get_store(LAPTOP).report_outcome("lunch", report).unwrap();
+        world.sync_peers(LAPTOP, WATCH);
+        upload_relayed_writes(&mut world, order);
+        let status = world.get_status(PHONE, "lunch");
+        let actual = (status.outcome, status.reason, status.charged, world.get_budget().spent);
+        assert_eq!(actual, (None, Some(Reason::Conflict), Some(80), 80), "{order:?}");
+    }
+}
+
+#[test]
+fn revert_keeps_an_allowed_report_of_the_same_batch() {
+    let mut world = ArchivedWorld::new(World::create_with_shares([0; 3]));
+    let build_report = |charged, result| contract::Report {
+        charged,
+        result: Some(serde_json::from_str(result).unwrap()),
+        ..Outcome::Succeeded.into()
+    };
+    world.submit_and_sync(WATCH, build_booking("trip", 800));
+    world.get_store(WATCH).report_outcome("trip", build_report(None, "1")).unwrap();
+    (0..2).for_each(|_| world.sync_all());
+    world.start_call(build_removal(LAPTOP));
+    let allowed = build_report(Some(700), "2");
+    world.get_store(WATCH).report_outcome("trip", allowed.clone()).unwrap();
+    world.sync_peers(LAPTOP, WATCH);
+    world.get_store(LAPTOP).report_outcome("trip", build_report(None, "3")).unwrap();
+    world.sync_peers(LAPTOP, WATCH);
+    upload_relayed_writes(&mut world, None);
+    assert_booking(&mut world, Outcome::Succeeded, 700, ());
+    assert_eq!(world.get_status(PHONE, "trip").result, allowed.result);
+}
+
+#[test]
+fn report_is_not_applied_if_a_reupload_omits_the_commit_that_it_supersedes() {
+    let mut world = ArchivedWorld::new(World::create_with_shares([0, 0, 100]));
+    let relay = world.copy_device(PHONE);
+    world.start_call(build_removal(LAPTOP));
+    world.advance_archive();
+    assert_committed(&world.submit(WATCH, build_purchase("lunch", 80)));
+    world.sync_peers(LAPTOP, WATCH);
+    world.sync(WATCH);
+    world.get_store(LAPTOP).report_outcome("lunch", Outcome::Failed.into()).unwrap();
+    world.sync_peers(LAPTOP, relay);
+    world.sync_peers(relay, WATCH);
+    world.devices.pop();
+    assert_eq!(world.get_status(WATCH, "lunch").outcome, Some(Outcome::Failed));
+    upload_relayed_writes(&mut world, Some([WATCH, PHONE]));
+    let status = world.get_status(PHONE, "lunch");
+    assert_eq!((status.outcome, status.reason, world.get_budget().spent), (None, Some(Reason::Conflict), 80));
+}

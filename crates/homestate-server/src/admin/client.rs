@@ -255,14 +255,21 @@ impl AdminClient {
     /// Sends an idempotent request to any node, and retries while the cluster is unavailable.
     /// `()` is an empty body.
     pub async fn call<T: DeserializeOwned>(&self, method: Method, path: &str, body: &impl Serialize) -> Result<T> {
-        let (body, deadline) = (encode_json(body)?, Instant::now() + self.retry_timeout);
+        let (body, mut deadline) = (encode_json(body)?, Instant::now() + self.retry_timeout);
         let (mut unreachable_count, mut unauthenticated_count) = (0, 0);
+        let mut untried_count = self.nodes.len();
         loop {
+            let attempt_start = Instant::now();
             let error = match self.send_to_preferred(method.clone(), path, body.clone(), ATTEMPT_TIMEOUT).await {
                 Ok(response) => return decode_json(&response),
                 Err(error) => error,
             };
             unreachable_count = if matches!(error, AdminError::Unreachable { .. }) { unreachable_count + 1 } else { 0 };
+            untried_count = untried_count.saturating_sub(1);
+            // Unresponsive nodes must not use up `retry_timeout` before every node has been tried.
+            if unreachable_count > 0 && untried_count > 0 {
+                deadline += attempt_start.elapsed();
+            }
             unauthenticated_count += usize::from(error.is_unauthenticated());
             let may_retry =
                 error.is_transient() || error.is_unauthenticated() && unauthenticated_count < self.nodes.len();
@@ -356,4 +363,24 @@ fn decode_json<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
 
 fn build_document_error(error: impl std::fmt::Display) -> AdminError {
     AdminError::InvalidDocument(error.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::{Json, Router, routing::get};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn unresponsive_node_does_not_use_up_the_retry_timeout() {
+        let unresponsive = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let responsive = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let addresses = [&unresponsive, &responsive].map(|listener| listener.local_addr().unwrap().to_string());
+        tokio::spawn(axum::serve(responsive, Router::new().route("/", get(async || Json(7)))).into_future());
+        let client = AdminClient::new((1..).zip(addresses).collect(), "token", None).unwrap();
+        client.preferred_index.store(0, Ordering::Relaxed);
+        let response = client.with_retry_timeout(ATTEMPT_TIMEOUT).call::<u32>(Method::GET, "/", &()).await;
+        assert_eq!(response.unwrap(), 7);
+    }
 }

@@ -7,8 +7,9 @@ minutes.
 
 **Cause:** Nothing bounded the running handlers.
 
-**Fix:** The capacity of `--exec` is 256, or a quarter of the descriptor limit: see queued-effect-outlives-permit.md.
+**Fix:** The capacity of `--exec` is 256, or an eighth of the descriptor limit: see queued-effect-outlives-permit.md.
 Cost: a large backlog of slow handlers takes longer.
 
 **Test:** `sync_runs_a_backlog_that_exceeds_its_descriptor_limit` in
 `crates/homestate-cli/tests/end_to_end/effect_stream/capacity.rs`.
+It failed in 5 of 48 runs with a quarter of the limit, which left no descriptor for the process itself.

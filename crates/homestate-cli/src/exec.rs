@@ -14,8 +14,8 @@ const FAILED_EXIT_CODE: i32 = 10;
 /// The exit code of `sh` for a command that it cannot find.
 const NOT_FOUND_EXIT_CODE: i32 = 127;
 const MAX_RUNNING_HANDLERS: u64 = 256;
-/// The input pipe, the process handle, a connection to the daemon, and a share of what the process needs otherwise.
-const DESCRIPTORS_PER_HANDLER: u64 = 4;
+/// The input pipe, the output, the process handle, a connection to the daemon, and as many for the process itself.
+const DESCRIPTORS_PER_HANDLER: u64 = 8;
 
 #[derive(Args, Clone)]
 pub struct ExecArgs {

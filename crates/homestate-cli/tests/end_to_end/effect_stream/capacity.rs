@@ -64,8 +64,9 @@ fn sync_runs_a_backlog_that_exceeds_its_descriptor_limit() {
         }
         let _daemon = uses_daemon.then_some(daemon);
         let script = format!("ulimit -n 64; exec {PROGRAM} sync --timeout=300 --exec 'sleep 0.2; {RECORDING_HANDLER}'");
-        assert!(hub.build_command("sh").args(["-c", &script]).output().unwrap().status.success());
-        assert_eq!(fixture.read_effects().len(), ACTION_COUNT);
+        let output = hub.build_command("sh").args(["-c", &script]).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        assert_eq!(fixture.read_effects().len(), ACTION_COUNT, "uses_daemon {uses_daemon}: {output:?}");
     }
 }
 

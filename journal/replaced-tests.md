@@ -20,10 +20,10 @@ the author had not listed the change.
 | `held_actions_that_become_due_together_may_exceed_an_entry` | A `Settle` releases the 5 actions, because a removal refuses them | Accepted: same sizes and assertions |
 | `concurrent_revocations_leave_every_shard_its_quorum` | It required exactly one revocation, but both were safe in 9 of 120 runs. It asserts the quorums | Accepted |
 | `written_off_holder_that_returns_is_not_charged_twice` | It expects 100 and not 400, because the report replaces the write-off | Accepted: the docs already said so |
-| `put_that_the_service_repeats_during_the_hold_is_stored_once`, and its counterpart in `summaries.rs` | Undeclared at first. They override the hold, because the repeated put gets 503 during it | Not as strict: the promise of writes during a hold is narrower. `docs/restore.md` states the exception, and `repeated_put_waits_for_the_report_of_its_first_version` tests it |
+| `put_that_the_service_repeats_during_the_hold_is_stored_once`, and its counterpart in `summaries.rs` | Undeclared at first. They override the hold, because the repeated put gets 503 during it | Partly restored: both run in the hold again, require the original version, and have an override variant. Still not as strict: they expect 503 first, so the promise of writes during a hold is narrower. `docs/restore.md` states the exception, and `repeated_put_waits_for_the_report_of_its_first_version` tests it |
 | `the_wait_ends_when_the_author_has_lost_the_dependency_too` | The wait also lasts while a third store has the dependency, so the test damages that store too | Accepted: one more assertion, same final state |
 | `snapshot_replaces_an_outdated_copy_that_leaves_no_room_for_it` | It asserted the deletion of a live household. Two tests require the refusal, and that only deleted households are freed | Accepted: every item must survive, also a power loss. The import needs free space |
-| The script `lost-rotation-blocks-token-rotation` | `forced_rotation_revokes_both_tokens_of_a_lost_directory` replaces it, because the cluster cannot tell a lost directory from a live one | Stricter on the result: both tokens get 401. It needs `--force`, so the script still fails |
+| The script `lost-rotation-blocks-token-rotation` | `forced_rotation_revokes_both_tokens_of_a_lost_directory` replaces it, because the cluster cannot tell a lost directory from a live one | Stricter on the result: both tokens get 401. Restored: `tokens_of_all_started_rotations_work_until_the_newest_is_finished` needs no `--force` |
 | `stop_archive` in the backup model | Undeclared. It moved to `Node` | Accepted: same steps and random draws |
 | `a_caller_that_the_daemon_has_forgotten_supersedes_only_its_own_writes` | Undeclared. It also covers the writes of actions and reports | Accepted: stricter |
 
@@ -37,7 +37,7 @@ the author had not listed the change.
 | Unlisted losses | Undeclared. An incomplete report may omit what the cloud lacks | Too broad: an intact store may have it | A write that an intact store had at the damage must be in every final state |
 | `Damaged` in a session | Undeclared. A repair ends its sessions to start a reupload | Too broad: any number and cause | Two restarts for each repair and restore, and the sessions that were open then |
 | `Unavailable` for the operator or the service | Undeclared at first. Retried, because a hold answers with it | Not conditional on a hold | Retried only in a hold |
-| `record_sync_times` | Undeclared. Other devices write until a waiting repair ends, as the command line does after a sync | Not as strict: an idle library device makes no such write | None. Without it, the repair in seed 816 never ends |
+| `record_sync_times` | Undeclared. Other devices write until a waiting repair ends, as the command line does after a sync | Not as strict: an idle library device makes no such write | Restored: it is removed, and [the repair asks for the write](bugs/repair-awaits-idle-device.md) |
 | Tokens after a repair | The workload also drops them after an incomplete report that counts no write, because the store may refuse them (seed 101210) | Accepted: the refusal is documented | |
 | `record_repair_loss` | Undeclared. A repair that reports a loss waives its store's report | Accepted: that fault combination is new | |
 | `has_foreign_disk` in the consensus simulation | Undeclared. Exempts a node with another cluster's disk | Accepted: opt-in, and it panics if that node names a leader | |
@@ -50,9 +50,9 @@ A model that did not write the corrections read them:
 | Detail of a `policy` refusal | Accepted: only an absent detail is tolerated, and a test of the checker shows that a changed one fails |
 | `is_lost_by_gate` | Accepted: stricter. A write without a version is not waived |
 | Unlisted losses | Accepted: stricter, with a test of both cases. A store that is repaired at any time does not count as intact |
-| `Damaged` in a session | Accepted: it limits the cause and the count |
+| `Damaged` in a session | Accepted: it limits the cause and the count. The count was raised later, see below |
 | `Unavailable` for the operator or the service | Accepted: it needs a hold at the request or at the response. Within a hold, any cause is retried |
-| Tokens after a repair | Not as strict: it narrows the workload, which uses no earlier token after such a report and so does not check its refusal |
+| Tokens after a repair | It narrowed the workload. Restored: the tokens stay, and a transaction whose token names a lost write must be refused |
 
 The tests' seeds pass with the corrections. These other seeds failed with the change of e1171e8, before its rebase:
 
@@ -77,7 +77,7 @@ The tests' seeds pass with the corrections. These other seeds failed with the ch
 | `submit_runs_only_its_own_effect_and_sync_finishes_the_others_after_its_timeout`, `sync_leaves_no_effect_unknown_that_it_has_not_run` | They could pass without an effect. They double the timeout until the effect runs, and assert exact outcomes | Accepted: stricter. A failed assertion is not retried, and they fail if no attempt reaches the case |
 | `commands_fail_while_the_daemon_is_stopped` | It waits until each thread has stopped, which is later than `kill` returns | Accepted: same assertions |
 | `test_close_ends_a_watch_and_releases_the_store` | `pytest.raises` ran in a thread, where it could not fail the test | Accepted: stricter |
-| `backup_refuses_the_empty_mount_point_of_its_archive_under_any_name`, and the other users of `unmount` | It once found an entry in the mount point. From reading, a write in progress at the unmount creates one, and is not confirmed. The tests clear the mount point, and require that their commands then leave it empty | Not as strict: an entry that only the first attempt or the leader change creates is cleared unseen. The refusals are still asserted, and an entry from every attempt fails. The old assertion was wrong: `check_mounted` allows for that race |
+| `backup_refuses_the_empty_mount_point_of_its_archive_under_any_name`, and the other users of `unmount` | It once found an entry in the mount point. From reading, a write in progress at the unmount creates one, and is not confirmed. The tests clear the mount point, and require that their commands then leave it empty | It hid [a bug](bugs/write-races-with-unmount.md). Restored: no test clears the mount point, and `mount` asserts that it is empty |
 | `add_node_takes_its_id_from_the_cluster_and_may_be_repeated_beside_a_dead_node` | Its random port once equalled that of a member that had not started. It excludes the members' ports | Accepted: same assertion, and only the id can cause the refusal |
 | `terminated_leader_records_the_outcome_of_its_running_webhook` | It [terminated the wrong node](bugs/drain-test-terminates-wrong-node.md) after a leader change. It terminates the node that has the webhook's connection, with the same assertions | No second model has checked it |
 
@@ -86,3 +86,28 @@ The other changes to tests between e1171e8 and 4034252 add tests or their suppor
 The script of `staged-restart-expires-new-invite` needs an invite to be created while cluster time lags, which the fix refuses.
 `escrow_spends_and_new_invites_do_not_use_a_cluster_time_that_is_behind` replaces it. A second model accepted that: an invite that
 is never issued cannot expire early. The test lags by one slow clock of three, where the script started three nodes of six.
+
+## Changes from 315b835 to f665926
+
+These verdicts come from the diff alone. Changes that only add tests or move their support are omitted.
+
+| Test or check | Change and reason | Verdict |
+|---|---|---|
+| `write_off_is_reverted_only_within_the_escrow_cap` | It asserted the bug, and expects `spent` 0 | As strict: exact, with the same cap and share |
+| `forks_of_any_length_add_up_in_either_order` | Forks of 31 or more histories also get `add_overlap`, as in the product | Not as strict: the test's ranges alone give the expected overdraft, so for those forks it catches only a merge that counts too much. The merge now promises only a lower bound |
+| `one_of_two_concurrent_rotations_is_refused` | Undeclared. It became `concurrent_rotations_write_only_accepted_tokens`, because both may succeed | As strict on the promise: each written token is accepted, and the count is exact. It requires no refusal |
+| `forced_rotation_revokes_both_tokens_of_a_lost_directory` | Undeclared. The refusal without `--force` was the bug | As strict: it adds a 401 before `--finish`, and another test has the refusal at 8 tokens |
+| `store_that_lost_a_commit_leaves_its_cancellation_to_the_gate` | Undeclared. The reply is lost, because the guard now lists a received commit | Same assertion, but not as strict: it no longer cancels a commit whose reply had arrived |
+| `repeated_shard_restore_refuses_a_node_that_missed_only_the_end_of_a_rotation` | Undeclared. A third run uses a copy of the directory | Stricter |
+| `superseded_values_stay_until_a_restore_hold_ends`, `record_last_request`, the outbox's `Link` | Undeclared. Shared setup, a shared proxy, and a term and pause that default to the old behavior | As strict |
+| The users of `unmount`, the service's repeated puts, `record_sync_times`, tokens after a repair | Undeclared. See their rows above | Stricter |
+| `record_repair_restart` | Undeclared. The limit of 2 became 2 for each store that reuploads | Not as strict: a limit that seeds 930015934 and 930043005 exceeded was raised, whether or not another store brought anything back |
+| Unlisted losses: `destroyed_versions`, `check_surviving_writes` | Undeclared. An intact row is not waived, and a live one must return | Stricter. It trusts the product's `list_salvaged_versions` for what is intact |
+| Unlisted losses: `iter_replaced_logs` | Undeclared. It also reads a replaced cluster that still runs | The same rule on complete input, which waives more writes |
+| Unlisted losses: `destroyed_actions` | Undeclared. The missing writes of an action that lost a document are waived | Not as strict: any reported loss suffices, and the report need not name the action. It also applies if only the progress is destroyed, where the writes may have to return |
+| `has_copy`, `resolve_copies` | Undeclared. A destroyed write that returns as a copy counts as lost without a report, and the copy is read as the original | Not as strict: a new waiver, though only if the current log has the copy's version |
+| The scripts `combined-losses-drop-put`, `lost-action-commits-again`, `two-repairs-lose-replaced-value`, `two-repairs-need-override` | Undeclared. Removed with their fixes, which have Rust tests | Not as strict: seeds 1275, 920004740, 930027959 and 930002537 are not in `failed-seeds.txt` |
+| The script `python-handler-timeout` | Undeclared. `foreign_handler_that_runs_for_a_year_keeps_its_outcome` replaces it | Not as strict: it covers the cause, and not Python's `close` after 300 s |
+| The other removed scripts | Their bugs are fixed, and each file in `bugs/` names a Rust test | Not compared assertion by assertion |
+| The scripts `upgrade-refuses-exact-export`, `lost-local-commit-cannot-be-settled` | Undeclared. Renamed and changed to show what their fixes left | Accepted: still expected failures, and Rust tests have the fixed cases |
+| `RACE_SCRIPT_NAMES` | Undeclared. The new script `commands-fail-beside-silent-zone` may pass or fail | As strict for every earlier script. That one detects no fix |

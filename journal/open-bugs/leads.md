@@ -44,3 +44,8 @@ known issues, and `../bugs/` the limits of each fix.
 - Not tried on the real programs: power loss, tombstone purges, S3 under faults, Kotlin and Swift under faults.
 - `../replaced-tests.md` lists the checks that are not yet as strict as they should be.
 - The scripts of the device's read errors covered SQLite's own reads, which the Rust tests do not reach. CI keeps one of them.
+
+## Removed devices
+- An outcome or overcharge that a removed device's own executor records still applies if a peer relays it.
+- An allowed report that follows a removed device's report on a relay inherits its outcome and charge.
+- The check of a removal that is reported late after a restore does not handle an upload that omits every earlier version.

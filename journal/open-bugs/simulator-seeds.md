@@ -52,3 +52,20 @@ and its repair reported an incomplete loss and uploaded the older put. After an 
 | 930060570, 930080759 | The replaced cluster is still running. They pass with the experiment |
 | 930084846 | It resembles 100263: only the replaced cluster's log has the action's write, and the report is incomplete |
 | 930061734, 930071163 | Not traced. They list a store as incomplete |
+
+# Simulator seeds that fail at fcba0d3
+
+Of 100,000 consecutive seeds from 940000000, these 12 fail. None is traced, so each may be an error of the product or of the checker.
+
+- `seed 940017630: P2: read of Prefix("") on Device(1) at 7496000001 ns neither shows nor supersedes the put of "note/6" (version e8cbbb5f24cc8d81:1, by Cloud at 3826000002 ns)`
+- `seed 940043274: P3: no serial order of the 3 gate commits with current declared reads exists`
+- `seed 940044149: the log lacks the write 32da817c288239be:3 of "note/0", which was intact in the damaged store 0`
+- `seed 940058221: P1: read of Key("rule/0") on Device(3) at 4032000001 ns returned "rule/0": no client wrote Version { actor: 2240902562233047421, sequence: 1 }`
+- `seed 940060143: the repair of store 1 restarted 3 times in generation 2`
+- `seed 940061743: the log lacks the write 8a72c39f944b1376:5 of "rule/0", which was intact in the damaged store 1`
+- `seed 940071099: the repair of store 1 restarted 3 times in generation 4`
+- `seed 940074109: an action that expires at 1801656011545 was decided at 1799064017676: ActionStatus { request_id: "52", device: 0000000000000001, kind: "buy", state: Refused, reason: Some(Policy), detail: Some("`
+- `seed 940081720: timed out waiting for a sync of all devices; held actions: [("40", Some(CloudRestored)), ("11", Some(CloudRestored)), ("14", Some(CloudRestored)), ("26", Some(CloudRestored)), ("35", Some(CloudR`
+- `seed 940090112: P3: no serial order of the 5 gate commits with current declared reads exists`
+- `seed 940095630: Ok(None): the final status is wrong for an action with has_effect false: ActionStatus { request_id: "3", device: 0000000000000001, kind: "print", state: Held, reason: Some(CloudRestored), detail`
+- `seed 940098314: the repair of store 1 restarted 3 times in generation 3`

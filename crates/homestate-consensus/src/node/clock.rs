@@ -4,6 +4,9 @@
 //! Every packet and every WAL write carries the time, and a node adopts any later time that it receives or loads. A
 //! quorum therefore holds a time no earlier than that of each committed entry, and a new leader has heard from it.
 //!
+//! The peers that a node has heard may all belong to a wrong minority. So a step ahead goes no further than the clocks of
+//! half of all members.
+//!
 //! After a stop of all nodes only the wall clocks know the downtime, and a step cannot be undone. So the time steps to
 //! the earliest clock among a majority of all members, which a minority of wrong clocks cannot put ahead. If that is
 //! short of the median, a node that has not heard the limiting clock needs every member for a further step. The
@@ -15,6 +18,8 @@ use super::{Header, Time};
 
 /// The largest forward step of the median that is followed without confirmation.
 const MAX_STEP_MS: i64 = 600_000;
+/// The largest step ahead that needs no clocks but the peers'.
+const MAX_LOCAL_STEP_MS: i64 = 1_000;
 /// No monotonic clock measures the time for which all nodes were stopped, so that step may be this large.
 const MAX_DOWNTIME_MS: i64 = 35 * 86_400_000;
 /// A median that is further behind is wrong. The time falls back to a closer one by running at `SLOW_RATE_PERCENT`.
@@ -36,6 +41,16 @@ pub(super) struct MemberClocks {
     pub offsets_ms: Vec<Option<i64>>,
     /// The members that have not been heard, and that the cluster or the operator has given up.
     pub lost_count: usize,
+}
+
+impl MemberClocks {
+    /// The highest offset that half of the members reach, which include one with a right clock.
+    fn find_supported_offset_ms(&self) -> Option<i64> {
+        let required_count = (self.offsets_ms.len() - self.lost_count).div_ceil(2).max(1);
+        let mut heard_ms: Vec<_> = self.offsets_ms.iter().flatten().copied().collect();
+        heard_ms.sort_unstable();
+        heard_ms.into_iter().nth_back(required_count - 1)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,6 +80,8 @@ pub struct ClusterClock {
     error_ms: Option<i64>,
     /// The time has followed some clocks after a downtime, and fewer than half of all members have agreed with it.
     has_partial_step: bool,
+    /// The median is ahead of the time, and of the clocks of too many other members.
+    has_unsupported_step: bool,
     /// How far a member's clock or the median is ahead, while that may be a downtime that the time lacks.
     possible_lag_ms: Option<i64>,
     /// A clock has agreed with the time during this downtime. Its last offset limits each step until it is corrected.
@@ -137,9 +154,9 @@ impl ClusterClock {
         self.has_partial_step
     }
 
-    /// Whether the end of a downtime waits for the clocks of further members.
+    /// Whether a step or the end of a downtime waits for the clocks of further members.
     pub(super) fn needs_member_clocks(&self) -> bool {
-        self.has_partial_step || self.source == Source::Stored && self.error_ms.is_some()
+        self.has_unsupported_step || self.has_partial_step || self.source == Source::Stored && self.error_ms.is_some()
     }
 
     /// Adopts the time of a peer. It also learns from the peer whether the downtime has ended.
@@ -213,7 +230,11 @@ impl ClusterClock {
         let middle_index = (offsets_ms.len() - 1) / 2;
         let median_ms = *offsets_ms.select_nth_unstable(middle_index).1;
         let may_follow_downtime = self.is_downtime_open();
-        let members = if may_follow_downtime { list_member_clocks() } else { MemberClocks::default() };
+        let is_median_ahead = self.get_time_ms(time.monotonic_ms).is_some_and(|time_ms| {
+            median_ms.saturating_sub(time_ms as i64 - time.monotonic_ms as i64) > MAX_LOCAL_STEP_MS
+        });
+        let members =
+            if may_follow_downtime || is_median_ahead { list_member_clocks() } else { MemberClocks::default() };
         if may_follow_downtime && median_ms.saturating_sub(self.highest_offset_ms) > MAX_STEP_MS {
             self.step_to_earliest_clock(&members.offsets_ms, time.monotonic_ms);
         }
@@ -231,8 +252,14 @@ impl ClusterClock {
             (Some(_), None) => tracing::info!("cluster time follows the median wall clock again"),
             _ => {}
         }
+        self.has_unsupported_step = false;
         if error_ms.is_none() {
-            self.set_offset(median_ms, Source::Median, time.monotonic_ms);
+            let mut offset_ms = median_ms;
+            if is_median_ahead && is_plausible && !(is_confirmed && may_follow_downtime) {
+                offset_ms = members.find_supported_offset_ms().unwrap_or(i64::MIN).max(self.offset_ms).min(median_ms);
+                self.has_unsupported_step = median_ms.saturating_sub(offset_ms) > MAX_LOCAL_STEP_MS;
+            }
+            self.set_offset(offset_ms, Source::Median, time.monotonic_ms);
             self.has_partial_step = may_follow_downtime;
         }
         self.possible_lag_ms = None;

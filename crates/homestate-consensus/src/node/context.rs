@@ -144,9 +144,14 @@ impl Context {
             MemberClocks { offsets_ms: clocks.into_values().collect(), lost_count }
         };
         self.clock.follow_median(offsets_ms, list_member_clocks, is_leader, self.time);
+        if self.clock.has_followed_median() && !self.clock.needs_member_clocks() {
+            // Nothing renews the other samples, so they must not support a later step.
+            let (node, table) = (self.node, &self.peers.table);
+            self.peers.clock_offsets_ms.retain(|member, _| *member == node || table.contains_key(member));
+        }
     }
 
-    /// Queries the members whose clocks the end of a downtime needs. The metadata leader queries all, and any other
+    /// Queries the members whose clocks a step or a downtime needs. The metadata leader queries all, and any other
     /// node one at a time, so that a large cluster does not connect every node to every other.
     pub fn request_clock_samples(&mut self) {
         if !self.clock.needs_member_clocks() {

@@ -47,7 +47,7 @@ pub(super) fn get_peer_bit(node: NodeId) -> u64 {
 
 pub(super) struct Peers {
     pub table: BTreeMap<NodeId, Peer>,
-    /// The last [`Peer::clock_offset_ms`] of every node that was heard in this boot, and this node's own.
+    /// The last [`Peer::clock_offset_ms`] of this node and its peers, and of earlier peers while a step needs them.
     pub clock_offsets_ms: BTreeMap<NodeId, i64>,
     /// The nodes to whose client port this node cannot connect.
     pub closed_port_nodes: BTreeSet<NodeId>,

@@ -354,3 +354,44 @@ fn time_follows_a_suspension_of_every_node() {
     assert_time(&mut world, 3 * DAY_MS, false);
     assert_waiting(&mut world, false);
 }
+
+#[test]
+fn minority_that_is_minutes_ahead_does_not_move_the_time_when_it_hears_only_itself() {
+    for (node_count, shard_count, wrong_count) in [(5, 1, 2), (5, 8, 2), (9, 1, 4), (30, 30, 14)] {
+        let map = ClusterMap::new((1..=node_count).map(build_node_info).collect(), shard_count, 3).unwrap();
+        let mut world = World::new(1, map, Options::default());
+        let mut nodes = world.list_nodes();
+        set_clocks(&mut world, &nodes, 0);
+        world.wait_until_settled();
+        let voters = world.map.get_layout().get_targets(0).to_vec();
+        nodes.sort_by_key(|node| !voters.contains(node));
+        let (wrong_nodes, right_nodes) = nodes.split_at(wrong_count);
+        set_clocks(&mut world, wrong_nodes, 540_000);
+        assert_time(&mut world, 0, false);
+        for (&wrong, &right) in wrong_nodes.iter().flat_map(|wrong| right_nodes.iter().map(move |right| (wrong, right)))
+        {
+            world.network.blocked.extend([(wrong, right), (right, wrong)]);
+        }
+        world.kill_node(wrong_nodes[0]);
+        world.start_node(wrong_nodes[0]);
+        world.run_for(5_000);
+        world.network.blocked.clear();
+        world.wait_until_settled();
+        assert_time(&mut world, 0, false);
+
+        set_clocks(&mut world, right_nodes, 540_000);
+        world.run_for(5_000);
+        assert_time(&mut world, 540_000, false);
+    }
+}
+
+#[test]
+fn minority_that_is_minutes_ahead_and_starts_first_does_not_move_the_time() {
+    let (mut world, voters) = create_stopped_world(5);
+    let nodes = world.list_nodes();
+    set_clocks(&mut world, &nodes, 60_000);
+    set_clocks(&mut world, &voters[..2], 540_000);
+    start_nodes(&mut world, &voters);
+    start_nodes(&mut world, &nodes);
+    assert_time(&mut world, 60_000, false);
+}

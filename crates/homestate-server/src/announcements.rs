@@ -111,7 +111,10 @@ pub(crate) async fn announce_addresses(node: Arc<Node>) {
         let is_alone =
             status.is_ok_and(|status| status.nodes.iter().all(|other| other.id == configured.id || !other.up));
         if is_alone && has_moved(&current) && Instant::now() >= deadline {
-            tracing::error!("this node has new addresses and reaches no other node; move one node at a time");
+            tracing::error!(
+                "this node has new addresses and reaches no other node; move one node at a time, and with an empty \
+                 disk put the current addresses into cluster.initial_nodes"
+            );
             return node.consensus.stop().await;
         }
         tokio::time::sleep(RETRY_INTERVAL).await;

@@ -246,7 +246,13 @@ impl ClusterDirectory {
     }
 
     fn build_config(&self, node: &NodeAddresses) -> Config {
-        let options = &self.manifest.options;
+        let (options, mut cluster) = (&self.manifest.options, self.manifest.bootstrap.clone());
+        // An empty disk has no other addresses. The zones and weights stay, because they decide the initial voters.
+        for initial in &mut cluster.initial_nodes {
+            if let Some(current) = [node].into_iter().chain(&options.nodes).find(|member| member.id == initial.id) {
+                *initial = NodeAddresses { zone: initial.zone.clone(), weight: initial.weight, ..current.clone() };
+            }
+        }
         Config {
             webhooks: Default::default(),
             format_version: CONFIG_FORMAT_VERSION,
@@ -260,7 +266,7 @@ impl ClusterDirectory {
             store_idle_timeout_s: options.store_idle_timeout_s,
             test_controls_file: options.enable_test_controls.then(|| TEST_CONTROLS_FILE.into()),
             node: node.clone(),
-            cluster: self.manifest.bootstrap.clone(),
+            cluster,
             admission: options.admission.clone(),
             storage: Default::default(),
             consensus: options.consensus.clone(),

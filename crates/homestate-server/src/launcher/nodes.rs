@@ -10,7 +10,7 @@ use super::{ClusterDirectory, ClusterOptions, check_addresses};
 use crate::{
     NodeId,
     admin::{AdminClient, ClusterConfiguration, Done, Method, WebhookTargets},
-    config::{Config, NodeAddresses},
+    config::{BootstrapConfig, Config, NodeAddresses},
     credentials::{self, Api, ClusterSecrets},
     files,
 };
@@ -81,7 +81,9 @@ impl ClusterDirectory {
                     *webhook = own.clone();
                 }
             }
-            config = Config { node: config.node, webhooks, public_addresses: config.public_addresses, ..local };
+            let Config { node, cluster, public_addresses, .. } = config;
+            let cluster = BootstrapConfig { initial_nodes: cluster.initial_nodes, ..local.cluster };
+            config = Config { node, cluster, webhooks, public_addresses, ..local };
         }
         let directory = self.get_credentials_directory(id);
         let running_generation = configuration.node_generations.get(&id).copied().unwrap_or(0);

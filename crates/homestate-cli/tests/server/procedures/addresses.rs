@@ -102,6 +102,38 @@ async fn former_host_of_a_moved_node_exits_and_changes_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backup_is_restored_on_emptied_disks_after_every_node_has_moved() {
+    let mut cluster = Cluster::start().await;
+    let (root, household) = (tempfile::tempdir().unwrap(), cluster.create_household().await);
+    let location = format!("--location {}", root.path().display());
+    expect_success(&format!("cluster backup {location}"), cluster.get_path()).await;
+    let mut moved_nodes = Vec::new();
+    for node in 1..=3 {
+        let host = choose_host("127.0.0.1");
+        moved_nodes.push(parse_node_addresses(node, &format!("zone-{node}"), &host).unwrap());
+        cluster.processes.kill_node(node).unwrap();
+        expect_success(&format!("cluster reissue-node --node {node} --host {host}"), cluster.get_path()).await;
+        cluster.processes.start_node(node).unwrap();
+        reload_directory(&mut cluster);
+        cluster.processes.wait_until_healthy().await.unwrap();
+        let is_announced = async || cluster.admin.get_configuration().await.unwrap().nodes.starts_with(&moved_nodes);
+        wait_until("the map has the address", is_announced).await;
+    }
+    for node in 1..=3 {
+        cluster.processes.kill_node(node).unwrap();
+        std::fs::remove_dir_all(cluster.processes.get_directory().get_data_directory(node)).unwrap();
+    }
+    (1..=3).for_each(|node| cluster.processes.start_node(node).unwrap());
+    cluster.processes.wait_until_healthy().await.unwrap();
+    expect_success(&format!("cluster restore {location}"), cluster.get_path()).await;
+    let has_addresses = async || cluster.admin.get_configuration().await.unwrap().nodes == moved_nodes;
+    wait_until("the map has every address", has_addresses).await;
+    let device_directory = tempfile::tempdir().unwrap();
+    let device = crate::effects::join_device(&cluster.admin, household, device_directory.path()).await;
+    device.sync().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn backup_is_restored_on_hosts_with_new_addresses() {
     let mut cluster = Cluster::start_with(|options| options.http_tls = true).await;
     let (root, household) = (tempfile::tempdir().unwrap(), cluster.create_household().await);

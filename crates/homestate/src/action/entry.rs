@@ -74,6 +74,8 @@ pub(super) struct Entry {
     pub is_live: bool,
     /// `Some(true)` from a wait for the handler's capacity until the gate's answer, and `Some(false)` afterwards.
     pub awaits_capacity: Option<bool>,
+    /// It must not be held unsent, so its next request does not wait for the handler's capacity.
+    pub must_send: bool,
     /// Created by the first [`Self::watch_progress`].
     pub progress_changes: OnceLock<watch::Sender<()>>,
 }
@@ -153,6 +155,7 @@ impl Entry {
             revision: 0,
             is_live: false,
             awaits_capacity: None,
+            must_send: false,
             progress_changes: OnceLock::new(),
         })
     }

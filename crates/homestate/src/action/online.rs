@@ -5,7 +5,7 @@ use std::{panic::AssertUnwindSafe, sync::Arc, time::Duration};
 use futures::FutureExt;
 use homestate_core::{
     self as core, DeviceId,
-    contract::{self, Action, ActionState, ActionStatus, Outcome, Policy, Reason, Report},
+    contract::{self, Action, ActionState, ActionStatus, OnUnavailable, Outcome, Policy, Reason, Report},
     escrow::{BudgetDefinition, PeriodLength},
     request::{ChangeId, Request, Response},
 };
@@ -86,6 +86,17 @@ impl Device {
         query_actions(&self.context, move |store| get_wait(&store.actions.lock()).is_some()).await
     }
 
+    /// Returns once a submission of `action` would not be refused for the handler's capacity.
+    async fn wait_until_sendable(&self, action: &Action) -> Result<()> {
+        let mut changes = self.watch_actions();
+        loop {
+            let (device, action) = (self.clone(), action.clone());
+            if !run_blocking(move || device.lacks_capacity(&action)).await? || changes.changed().await.is_err() {
+                return Ok(());
+            }
+        }
+    }
+
     async fn wait_for_effect(&self, request_id: &str) -> bool {
         let request_id = request_id.to_owned();
         self.wait_while(move |coordinator| coordinator.running.contains_key(&request_id)).await
@@ -153,13 +164,18 @@ impl Device {
                     Reason::Policy | Reason::MissingRead | Reason::MissingSpend | Reason::NoGrant | Reason::Unavailable
                 )
             );
+        let may_be_unavailable = preview.state == ActionState::Held && action.on_unavailable == OnUnavailable::Refuse;
         let (mut connection, mut prepared) = (None, None);
-        if is_refusal_premature {
-            let (device, caller, action) = (self.clone(), caller.clone(), action.clone());
-            prepared = Some(run_blocking(move || device.prepare_action_writes(caller, &action)).await?);
+        if is_refusal_premature || may_be_unavailable {
+            let (device, caller, unprepared) = (self.clone(), caller.clone(), action.clone());
+            prepared = Some(run_blocking(move || device.prepare_action_writes(caller, &unprepared)).await?);
             connection = Some(self.hold_connection());
             let mut states = self.watch_sync_state();
-            let _ = timeout(time_limit.min(CONNECT_TIMEOUT), states.wait_for(|state| state.is_connected())).await;
+            let wait_until_available = async {
+                let _ = states.wait_for(|state| state.is_connected()).await;
+                self.wait_until_sendable(&action).await
+            };
+            let _ = timeout(time_limit.min(CONNECT_TIMEOUT), wait_until_available).await;
         }
         let (device, submitted) = (self.clone(), action.clone());
         let mut status = run_blocking(move || device.save_action(caller, &submitted, prepared)).await?;
@@ -357,7 +373,7 @@ fn is_action_answered(store: &Store, request_id: &str, requires_writes: bool) ->
             return Ok(true);
         };
         Ok(match &entry.progress.phase {
-            Phase::Sent(cause) => matches!(cause.reason, Reason::FreshFrom | Reason::CloudRestored | Reason::QueueFull),
+            Phase::Sent(_) => entry.progress.phase.is_held_by_gate(),
             Phase::Unsent(_) | Phase::Cancelling(_) => false,
             Phase::Decided { record, is_replicated, .. } => {
                 let has_writes = record.get_commit().is_some_and(|commit| commit.writes.is_some());

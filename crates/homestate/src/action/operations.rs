@@ -25,12 +25,16 @@ const MAX_TRANSFER_ID_BYTES: usize = 128;
 impl Store {
     /// Returns the status of this device's action, or else of the household's only action with that id.
     pub fn get_action_status(&self, request_id: &str) -> Result<ActionStatus> {
-        self.actions.lock().run_query(self, |step, entries| read_status(step, entries, request_id))
+        self.actions.lock().run_query(self, |step, entries| {
+            let request_id = strip_own_device(step, entries, request_id)?;
+            read_status(step, entries, request_id)
+        })
     }
 
     /// Also returns a receiver of the changes to the action's entry, if the replica does not show its decision yet.
     pub(super) fn watch_action_status(&self, request_id: &str) -> Result<(ActionStatus, Option<watch::Receiver<()>>)> {
         self.actions.lock().run_query(self, |step, entries| {
+            let request_id = strip_own_device(step, entries, request_id)?;
             let entry = find_entry(entries, request_id).map(|index| &entries[index]);
             let changes = entry.filter(|entry| !entry.progress.phase.is_replicated()).map(Entry::watch_progress);
             Ok((read_status(step, entries, request_id)?, changes))
@@ -62,6 +66,7 @@ impl Store {
     /// A commit that stands has the reason `not_cancelled`. Only the submitter can cancel an action.
     pub fn cancel_action(&self, request_id: &str) -> Result<ActionStatus> {
         self.actions.lock().run_step(self, |step, entries| {
+            let request_id = strip_own_device(step, entries, request_id)?;
             let id = ActionId::new(request_id, step.principal.device);
             if find_entry(entries, request_id).is_none()
                 && let Some(submission) = contract::get_held_submission(step.transaction, &id)?
@@ -119,6 +124,7 @@ impl Store {
     ) -> Result<ActionStatus> {
         self.actions.lock().run_step(self, |step, entries| {
             caller.into_iter().for_each(|caller| step.transaction.set_caller(caller));
+            let request_id = strip_own_device(step, entries, request_id)?;
             let is_lost = find_entry(entries, request_id).is_none() && is_lost_commit(step, request_id)?;
             let decided = (!is_lost).then(|| resolve_decided_action(step, entries, request_id)).transpose()?;
             step.transaction.check_report_quota(report)?;
@@ -282,6 +288,19 @@ fn get_spending_holder(step: &mut Step<'_, '_>) -> Result<Option<HolderId>> {
 
 pub(super) fn find_entry(entries: &[Entry], request_id: &str) -> Option<usize> {
     entries.iter().rposition(|entry| entry.submission.request_id == request_id)
+}
+
+/// Returns the request id if `name` is `DEVICE:REQUEST_ID` of this device's action, and is no request id itself.
+fn strip_own_device<'a>(step: &mut Step<'_, '_>, entries: &[Entry], name: &'a str) -> Result<&'a str> {
+    let device = step.principal.device;
+    let Some(request_id) = name.strip_prefix(&format!("{device}:")) else { return Ok(name) };
+    let mut find_status = |request_id| match read_status(step, entries, request_id) {
+        Ok(status) => Ok(Some(status).filter(|status| status.request_id == request_id)),
+        Err(Error::Core(homestate_core::Error::NotFound(_) | homestate_core::Error::InvalidInput(_))) => Ok(None),
+        Err(error) => Err(error),
+    };
+    let is_own = find_status(name)?.is_none() && find_status(request_id)?.is_some_and(|status| status.device == device);
+    Ok(if is_own { request_id } else { name })
 }
 
 fn resolve_decided_action(

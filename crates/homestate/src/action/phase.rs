@@ -104,6 +104,11 @@ impl Phase {
         }
     }
 
+    /// Whether the gate has the action, and holds it for a cause that may last.
+    pub fn is_held_by_gate(&self) -> bool {
+        matches!(self, Self::Sent(cause) if matches!(cause.reason, Reason::FreshFrom | Reason::CloudRestored | Reason::QueueFull))
+    }
+
     pub fn is_replicated(&self) -> bool {
         matches!(self, Self::Decided { is_replicated: true, .. })
     }

@@ -18,6 +18,7 @@ use super::{
     entry::{Entry, Progress},
     operations::find_entry,
     phase::{EffectPhase, Event, Phase},
+    progress::awaits_permit,
 };
 use crate::{Caller, Error, Result, Store};
 
@@ -42,7 +43,7 @@ pub(super) struct PreparedWrites {
 }
 
 impl Store {
-    /// Returns what [`Self::submit_action`] would return now, without side effects.
+    /// Returns what [`Self::submit_action`] would return now if the handler has capacity, without side effects.
     pub fn explain_action(&self, action: &Action) -> Result<ActionStatus> {
         self.actions.lock().run_query(self, |step, entries| {
             let (submission, decision) = match evaluate_action(step, entries, action)? {
@@ -51,7 +52,7 @@ impl Store {
                 Evaluation::New(submission, decision) => (submission, decision),
             };
             let build_status = |state| ActionStatus::for_submission(&submission, step.principal.device, state);
-            Ok(match apply_availability(step, action, &submission, decision) {
+            Ok(match apply_availability(step, action, &submission, decision, true) {
                 LocalDecision::Commit(class) => {
                     step.transaction.check_record_quota()?;
                     step.transaction.check_quota(&submission.writes)?;
@@ -59,6 +60,20 @@ impl Store {
                 }
                 LocalDecision::Refuse(cause) => build_status(ActionState::Refused).with_cause(cause),
                 LocalDecision::Hold { cause, .. } => build_status(ActionState::Held).with_cause(cause),
+            })
+        })
+    }
+
+    /// Reports whether `action` would be refused now, because the handler has no capacity for it.
+    pub(super) fn lacks_capacity(&self, action: &Action) -> Result<bool> {
+        self.actions.lock().run_query(self, |step, entries| {
+            Ok(match evaluate_action(step, entries, action)? {
+                Evaluation::New(submission, LocalDecision::Hold { .. }) => {
+                    action.on_unavailable == OnUnavailable::Refuse
+                        && step.can_execute(&submission)
+                        && !has_free_slot(step, entries, &submission)?
+                }
+                _ => false,
             })
         })
     }
@@ -119,7 +134,9 @@ impl Store {
             {
                 escrow::record_demand(step.transaction, step.process.holder, spend)?;
             }
-            let record = match apply_availability(step, action, &submission, decision) {
+            let has_capacity =
+                !matches!(decision, LocalDecision::Hold { .. }) || has_free_slot(step, entries, &submission)?;
+            let record = match apply_availability(step, action, &submission, decision, has_capacity) {
                 LocalDecision::Hold { cause, expiry_ms } => {
                     // Another instance of a restored store may have sent it.
                     let phase = if step.holder.is_restored { Phase::Sent(cause) } else { Phase::Unsent(cause) };
@@ -131,6 +148,7 @@ impl Store {
                         phase,
                         expiry_ms,
                     )?;
+                    entry.must_send = action.on_unavailable == OnUnavailable::Refuse;
                     return step.publish_status(entry);
                 }
                 // A refusal would tell the caller that no effect ran.
@@ -250,14 +268,36 @@ fn apply_availability(
     action: &Action,
     submission: &Submission,
     decision: LocalDecision,
+    has_capacity: bool,
 ) -> LocalDecision {
     let LocalDecision::Hold { cause, expiry_ms } = decision else { return decision };
     let cause = if step.can_execute(submission) { cause } else { contract::build_no_handler_cause() };
-    if action.on_unavailable == OnUnavailable::Hold || (step.is_connected && step.can_execute(submission)) {
+    let is_reachable = step.is_connected && step.can_execute(submission);
+    if action.on_unavailable == OnUnavailable::Hold || (is_reachable && has_capacity) {
         return LocalDecision::Hold { cause, expiry_ms };
     }
-    let detail = format!("the action cannot be sent to the gate now, and {}", cause.detail);
+    let obstacle = if is_reachable { "the handler has no capacity for another effect" } else { &cause.detail };
+    let detail = format!("the action cannot be sent to the gate now, and {obstacle}");
     LocalDecision::Refuse(Cause::new(Reason::Unavailable, detail))
+}
+
+/// Reports whether the handler could start the effect of `submission`, beside those that get their permits first.
+fn has_free_slot(step: &mut Step<'_, '_>, entries: &[Entry], submission: &Submission) -> Result<bool> {
+    if submission.executor != Executor::Device || !step.is_connected {
+        return Ok(true);
+    }
+    let mut take_slot = step.get_capacity();
+    for entry in entries.iter().filter(|entry| entry.submission.executor == Executor::Device) {
+        let goes_first = match &entry.progress.phase {
+            Phase::Unsent(_) => entry.is_live,
+            phase @ Phase::Sent(_) => !phase.is_held_by_gate(),
+            _ => awaits_permit(step, entry)?,
+        };
+        if goes_first && step.can_execute(&entry.submission) {
+            take_slot(&entry.submission.request_id, &entry.submission.kind);
+        }
+    }
+    Ok(take_slot(&submission.request_id, &submission.kind))
 }
 
 /// Adds the entry of an action that was already sent to the gate.
@@ -292,7 +332,8 @@ fn insert_entry<'a>(
         )));
     }
     let is_live = is_held && step.is_connected && step.can_execute(&submission);
-    if is_live {
+    let is_sent_next = is_live && has_free_slot(step, entries, &submission)?;
+    if is_sent_next {
         // The release is uploaded just before the request, and shares the guard's write with it.
         if let Some(spend) = submission.spend.as_ref().filter(|_| !step.holder.is_restored) {
             escrow::release_for_spend(step.transaction, step.process.holder, spend)?;
@@ -300,12 +341,12 @@ fn insert_entry<'a>(
         step.holder.record_send(step.transaction, &submission)?;
     }
     let progress = Progress {
-        // The session sends a live action next, and so needs no write of its own.
-        phase: if is_live { phase.apply(Event::Send) } else { phase },
+        // The session then needs no write of its own.
+        phase: if is_sent_next { phase.apply(Event::Send) } else { phase },
         submitted_at: step.now,
         not_before_ms: step.holder.document.clock_reading.map(|reading| reading.cloud_ms),
         expiry_ms,
-        senders: Some(is_live.then_some(step.process.nonce).into_iter().collect()),
+        senders: Some(is_sent_next.then_some(step.process.nonce).into_iter().collect()),
     };
     let id = entries.last().map_or(0, |entry| entry.id + 1);
     entries.push(Entry {

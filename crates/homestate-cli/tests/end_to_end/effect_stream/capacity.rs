@@ -102,3 +102,46 @@ fn an_mcp_explanation_counts_the_handler_and_runs_nothing() {
         assert!(fixture.read_effects().is_empty());
     }
 }
+
+#[test]
+fn an_action_without_capacity_is_refused_if_it_must_not_be_held_and_is_otherwise_unsent() {
+    let fixture = Fixture::start();
+    let [hub] = fixture.join_owners(["hub"]);
+    hub.submit_action(&build_action("first"), &["--offline"]).expect_json(3);
+    let daemon = hub.start_daemon(&[]);
+    let client = HttpClient::for_daemon(&daemon);
+    let mut effects = client.open_stream("effect/stream");
+    let effect_id = effects.read_event("effect").data["effect_id"].take();
+    let submit_action = |request_id, on_unavailable: &str, timeout_s: u64| {
+        let mut action = build_action(request_id);
+        action["on_unavailable"] = on_unavailable.into();
+        client.post("action/submit", json!({ "action": action, "timeout_s": timeout_s }))
+    };
+    let status = submit_action("unlock", "refuse", 1);
+    assert_eq!([&status["state"], &status["reason"]], ["refused", "unavailable"]);
+
+    assert_eq!(submit_action("mail", "hold", 1)["state"], "held");
+    let device = client.post("status", json!({}))["device"].take();
+    let name = format!("{}:mail", device.as_str().unwrap());
+    assert_eq!(client.post("action/status", json!({ "request_id": name }))["state"], "held");
+    let status = client.post("action/cancel", json!({ "request_id": name }));
+    assert_eq!([&status["state"], &status["reason"]], ["refused", "cancelled"]);
+    assert!(status["decided_at_ms"].is_null(), "the gate was asked: {status}");
+
+    client.post("effect/finish", json!({ "effect_id": effect_id, "outcome": "succeeded" }));
+    std::thread::scope(|scope| {
+        scope.spawn(|| assert_eq!(submit_action("unlock-2", "refuse", 100)["outcome"], "succeeded"));
+        let effect_id = effects.read_event("effect").data["effect_id"].take();
+        client.post("effect/finish", json!({ "effect_id": effect_id, "outcome": "succeeded" }));
+    });
+}
+
+#[test]
+fn a_cancellation_by_the_qualified_name_applies_to_a_commit() {
+    let fixture = Fixture::start();
+    let [hub] = fixture.join_owners(["hub"]);
+    hub.submit_action(&build_action("call"), &["--timeout=100", "--exec", RECORDING_HANDLER]).expect_json(0);
+    let name = format!("{}:call", hub.call(&["status"])["device"].as_str().unwrap());
+    hub.run(&["action", "cancel", &name]);
+    assert_eq!(hub.call(&["action", "status", "call"])["reason"], "not_cancelled");
+}

@@ -108,7 +108,8 @@ impl ActionSession {
                     step.output.needs_session |= entry.awaits_capacity.as_mut().is_some_and(std::mem::take);
                     continue;
                 }
-                if claims_permit(step, entry) && !take_slot(request_id, &entry.submission.kind) {
+                let must_send = std::mem::take(&mut entry.must_send);
+                if claims_permit(step, entry) && !take_slot(request_id, &entry.submission.kind) && !must_send {
                     entry.awaits_capacity = Some(true);
                     continue;
                 }

@@ -5,6 +5,8 @@
 //! store transaction, so any number of them costs one disk sync, and nothing that it returns is
 //! visible to the other side before it is durable.
 
+mod admission;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use homestate_core::{
@@ -83,6 +85,8 @@ pub struct Exchange {
     is_restored: bool,
     /// How often the store had been rebuilt at the first step.
     rebuild_count: u64,
+    /// Present while the store's rebuild waits for the other side's answer. See [`admission`].
+    messages_before_rebuild: Option<Vec<Message>>,
     /// Present while salvaged writes may wait. See [`Store::finish_repair`].
     repair_knowledge: Option<Knowledge>,
     is_welcomed: bool,
@@ -127,6 +131,7 @@ impl Exchange {
             started_at: None,
             is_restored: false,
             rebuild_count: 0,
+            messages_before_rebuild: None,
             repair_knowledge: None,
             is_welcomed: false,
             is_synchronized: false,
@@ -219,28 +224,19 @@ impl Exchange {
     pub(crate) fn run_streaming_step(
         &mut self,
         store: &Store,
-        mut incoming: Vec<Message>,
+        incoming: Vec<Message>,
         mut following_messages: impl Iterator<Item = Message>,
         max_output_bytes: usize,
     ) -> Step {
         let (mut step, _deferral) = (Step::default(), store.commits.defer_notifications());
         let now = store.get_clock().get_boot_time();
-        // A rebuilt store shows nothing, so a peer that cannot refill it must not start the rebuild.
-        if self.started_at.is_none()
-            && store.has_found_damage()
-            && let Err(error @ Error::Core(_)) = store.read(|transaction| self.check_peer(transaction, &mut step))
-        {
-            return Step { error: Some(error), ..step };
+        let mut incoming = match self.repair_store(store, now, incoming, &mut step) {
+            Ok(Some(incoming)) => incoming,
+            result => return Step { error: result.err(), handled_commit_count: store.commits.get_count(), ..step },
+        };
+        if self.started_at.is_none() {
+            self.start_session(store, now);
         }
-        match store.start_repair() {
-            Ok(rebuild_count) if self.started_at.is_none() => self.rebuild_count = rebuild_count,
-            Ok(_) => {}
-            Err(error) => return Step { error: Some(error), ..step },
-        }
-        if self.started_at.is_none() && self.is_cloud() {
-            self.session.set_holder(store.find_holder_id());
-        }
-        self.started_at.get_or_insert(now);
         self.session.set_time_ms(now.uptime_ms);
         self.start_actions(store);
         if self.is_sync_requested {
@@ -272,6 +268,15 @@ impl Exchange {
             .err();
         store.wait_for_guard();
         step
+    }
+
+    fn start_session(&mut self, store: &Store, now: BootTime) {
+        self.rebuild_count = store.get_rebuild_count();
+        if self.is_cloud() {
+            self.session.set_holder(store.find_holder_id());
+        }
+        self.session.set_time_ms(now.uptime_ms);
+        self.started_at = Some(now);
     }
 
     /// Notes which pending writes a peer may have from now on. A store that cannot write still hands them over.

@@ -537,22 +537,36 @@ impl Session {
         self.next_id
     }
 
+    /// Starts the session of a replica that will be empty at the next call, and returns its first messages.
+    pub fn start_without_replica(&mut self) -> Result<Vec<Message>> {
+        self.queue_hello(Hello::default())?;
+        Ok(self.control_messages.drain(..).collect())
+    }
+
     fn start_exchange(&mut self, replica: &mut (impl Replica + ?Sized)) -> Result<()> {
-        let clock_request_count = self.submission_ages.record_hello(self.next_id, self.now_ms, self.round_trip_ms);
-        let hello = Hello {
-            features: Features::SUPPORTED,
+        self.queue_hello(Hello {
             knowledge: replica.get_knowledge()?,
             staged: replica.get_staged()?,
             staged_required_writes: replica.get_staged_required_writes()?,
+            reupload: replica.get_reupload_actors()?,
+            restore_id: restore::get_restore_id(replica)?,
+            ..Hello::default()
+        })
+    }
+
+    /// `replica_fields` has the fields that describe the replica.
+    fn queue_hello(&mut self, replica_fields: Hello) -> Result<()> {
+        let clock_request_count = self.submission_ages.record_hello(self.next_id, self.now_ms, self.round_trip_ms);
+        let hello = Hello {
+            features: Features::SUPPORTED,
             partial: self.fragment_receiver.describe_partial(),
             request_count: self.unanswered.values().filter(|message| matches!(message, Message::Request { .. })).count()
                 as u32
                 + clock_request_count,
             round_trip_ms: self.round_trip_ms.try_into().unwrap_or(u32::MAX),
             is_paced: self.fragment_receiver.is_paced,
-            reupload: replica.get_reupload_actors()?,
             holder: self.holder,
-            restore_id: restore::get_restore_id(replica)?,
+            ..replica_fields
         };
         self.log_receiver = LogReceiver::new(self.kind, hello.staged);
         self.log_receiver.record_shared(hello.knowledge.cursor);

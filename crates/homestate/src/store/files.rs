@@ -27,7 +27,7 @@ use crate::{Error, Options, Result};
 pub(super) const DATABASE_FILE: &str = "store.sqlite";
 pub(super) const WAL_FILE: &str = "store.sqlite-wal";
 /// A replacement of the database while it is built, and once it is complete.
-const TEMPORARY_FILE: &str = "store.tmp";
+pub(super) const TEMPORARY_FILE: &str = "store.tmp";
 const REPLACEMENT_FILE: &str = "store.next";
 pub(super) const BULK_CACHE_KIB: u32 = 2048;
 pub(super) const SQLITE_MAGIC: &[u8] = b"SQLite format 3\0";
@@ -176,7 +176,14 @@ impl Files {
     /// No connection may be open.
     pub fn rebuild_database(&self) -> Result<Connection> {
         *self.database.lock() = None;
+        install_replacement(&self.directory, &self.monitor)?;
         integrity::rebuild_files(&self.directory, &self.monitor)?;
+        self.open_database_checked()
+    }
+
+    /// Opens the database that a failed rebuild has left. No connection may be open.
+    pub fn reopen_database(&self) -> Result<Connection> {
+        install_replacement(&self.directory, &self.monitor)?;
         self.open_database_checked()
     }
 

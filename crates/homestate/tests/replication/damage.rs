@@ -286,6 +286,24 @@ fn a_database_that_is_emptied_while_open_is_damage_and_keeps_its_wal() {
     assert_eq!(read_values(&network.stores[LAPTOP], "late"), ["unsent"]);
 }
 
+#[test]
+fn a_peer_that_lacks_a_part_of_the_log_causes_no_rebuild() {
+    let scenario = Scenario::build();
+    let mut files = scenario.files[1].clone();
+    let value = &scenario.items["unsent/4/0"][0][4000..4016];
+    let database = files.get_mut(DATABASE).unwrap();
+    let offset = database.windows(value.len()).position(|window| window == value).unwrap();
+    database[offset..][..value.len()].fill(0);
+    let directory = write_files(&files);
+    let mut network = scenario.open_network(directory.path());
+    assert_eq!(network.stores[LAPTOP].verify().unwrap().repair, Some(Repair::Download));
+    assert!(matches!(network.try_sync(LAPTOP, Some(PHONE)), Err(Error::Damaged(_))));
+    assert_eq!(network.stores[LAPTOP].list("synced/").unwrap().items.len(), 120);
+    network.sync_cloud(PHONE);
+    network.try_sync(LAPTOP, Some(PHONE)).unwrap();
+    assert_eq!(network.stores[LAPTOP].get_losses().unwrap().write_count, 1);
+}
+
 /// Replaces the replica `index` with one whose copy of `text` is overwritten.
 fn damage_text(network: &mut Network, index: usize, text: &str) {
     let options = network.build_options();

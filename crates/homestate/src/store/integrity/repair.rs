@@ -1,9 +1,12 @@
 //! Verifies an open store, and takes a damaged one through its repair.
 
+#[cfg(test)]
+mod tests;
+
 use std::{collections::BTreeSet, os::unix::fs::FileExt, sync::atomic::Ordering::SeqCst};
 
 use homestate_core::{
-    Knowledge, Version,
+    Knowledge, Position, Version,
     damage::{Losses, Repair, Verification},
 };
 use rusqlite::Connection;
@@ -21,6 +24,7 @@ use crate::{
     store::{
         database, documents,
         files::{BULK_CACHE_KIB, Files},
+        state::State,
         writer::Writer,
     },
 };
@@ -56,6 +60,26 @@ pub(in crate::store) fn has_damaged_page(files: &Files) -> Result<bool> {
 /// Moves the WAL's pages to the database file, which checks them. Returns whether one is damaged.
 fn empty_wal(writer: &Writer) -> bool {
     matches!(writer.get_idle_connection().and_then(database::truncate_wal), Err(Error::Damaged(_)))
+}
+
+/// See [`Store::correct_pages`]. No other connection may be in use.
+fn correct_pages(files: &Files, writer: &Writer) -> Result<bool> {
+    if empty_wal(writer) {
+        return Ok(true);
+    }
+    let database = files.open_database()?;
+    let image = Image::load(database.as_ref(), &files.get_wal_path(), &files.monitor)?;
+    let (Scan { corrected_pages, damaged_count: 0 }, Some(database)) = (scan_image(&image)?, &*database) else {
+        return Ok(image.confirm_damage().map(|()| true)?);
+    };
+    for page_number in corrected_pages {
+        let mut page = image.read_page(page_number)?.0;
+        page::seal_page(&mut page, page_number);
+        database.write_all_at(&page, get_page_offset(page_number))?;
+    }
+    database.sync_all()?;
+    files.monitor.set_damaged(false);
+    Ok(false)
 }
 
 impl Store {
@@ -141,46 +165,46 @@ impl Store {
         })
     }
 
-    /// Repairs the files if damage was found. A session calls it first, so a store that cannot reach
-    /// another replica keeps answering from its intact pages. Returns the number of rebuilds since the open.
-    pub(crate) fn start_repair(&self) -> Result<u64> {
-        if let Some(files) = self.files.as_ref().filter(|files| files.monitor.is_damaged())
-            && self.repair_files(files)?
-        {
-            self.commits.record_commit();
-        }
-        Ok(self.get_rebuild_count())
-    }
-
     pub(crate) fn get_rebuild_count(&self) -> u64 {
         self.rebuild_count.load(SeqCst)
     }
 
-    /// Returns whether the database was rebuilt.
-    fn repair_files(&self, files: &Files) -> Result<bool> {
+    /// Returns the end of the log at the last confirmed commit. It reads no page.
+    pub(crate) fn get_confirmed_head(&self) -> Position {
+        self.files.as_ref().and_then(|files| files.monitor.get_witness()).map_or(0, |witness| witness.head)
+    }
+
+    /// Rewrites the pages whose damage can be corrected. Returns whether the store needs a rebuild instead.
+    pub(crate) fn correct_pages(&self) -> Result<bool> {
+        let Some(files) = &self.files else { return Ok(false) };
+        let _excluded_snapshots = self.snapshot_lock.write();
+        let (writer, _excluded_reader) = (self.writer.lock(), self.reader.lock());
+        correct_pages(files, &writer)
+    }
+
+    /// Rebuilds the store, which then shows nothing until a sync has fetched its log. Returns the new number of rebuilds
+    /// since the open. Fails if that is no longer `rebuild_count`, or if the damage has ended.
+    pub(crate) fn rebuild_files(&self, rebuild_count: u64) -> Result<u64> {
         let mut compaction = self.compaction.lock();
         let _excluded_snapshots = self.snapshot_lock.write();
         let (mut writer, mut reader) = (self.writer.lock(), self.reader.lock());
-        if !empty_wal(&writer) {
-            let database = files.open_database()?;
-            let image = Image::load(database.as_ref(), &files.get_wal_path(), &files.monitor)?;
-            if let (Scan { corrected_pages, damaged_count: 0 }, Some(database)) = (scan_image(&image)?, &*database) {
-                for page_number in corrected_pages {
-                    let mut page = image.read_page(page_number)?.0;
-                    page::seal_page(&mut page, page_number);
-                    database.write_all_at(&page, get_page_offset(page_number))?;
-                }
-                database.sync_all()?;
-                files.monitor.set_damaged(false);
-                return Ok(false);
-            }
-            image.confirm_damage()?;
-        }
+        let files = match &self.files {
+            Some(files) if self.get_rebuild_count() == rebuild_count && correct_pages(files, &writer)? => files,
+            _ => return Err(Error::Damaged("it was repaired during this session".to_owned())),
+        };
         (*compaction, *reader) = (None, None);
         self.rebuild_count.fetch_add(1, SeqCst);
-        writer.replace_connection(|| files.rebuild_database())?;
+        if let Err(error) = writer.replace_connection(|| files.rebuild_database()) {
+            // The failure has left either the old database or the new one.
+            if writer.replace_connection(|| files.reopen_database()).is_ok() {
+                self.is_repairing.store(State::load(writer.get_idle_connection()?)?.is_repairing, SeqCst);
+            }
+            return Err(error);
+        }
         self.is_repairing.store(true, SeqCst);
-        Ok(true)
+        drop((writer, reader));
+        self.commits.record_commit();
+        Ok(rebuild_count + 1)
     }
 
     pub(crate) fn has_found_damage(&self) -> bool {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use homestate_core::{HouseholdId, membership::directory::is_directory, restore::Generation};
+use homestate_storage::Storage;
 
 use crate::{
     BackupError, BackupId, BackupSummary, ClusterId, ReplayOptions, Repository, Result,
@@ -46,6 +47,24 @@ impl Repository {
             }
         }
         Ok(false)
+    }
+
+    /// Returns the owner if it is the location's first, and has backed up a household that was created in the cluster of
+    /// `storage`. Household ids are random, so it is then that cluster.
+    pub async fn identify_cluster(&self, storage: &Storage) -> Result<Option<ClusterId>> {
+        let (1, Some(owner)) = self.read_owner().await? else { return Ok(None) };
+        for shard in 0..self.count_shards().await? {
+            // A restore may have brought households from another cluster.
+            if storage.get_shard_status(shard).highest_generation > Generation(0) {
+                continue;
+            }
+            let Some(manifest) = self.read_newest_manifest(shard).await? else { continue };
+            let mut ids = manifest.households.iter().map(|backup| backup.id).chain(manifest.deleted_households);
+            if ids.any(|id| !is_directory(id) && (storage.get_household(id).is_some() || storage.is_deleted(id))) {
+                return Ok(Some(owner));
+            }
+        }
+        Ok(None)
     }
 
     /// Reports whether `cluster` calls [`Self::answer_ping`] on this location within `timeout`.

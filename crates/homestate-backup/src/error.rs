@@ -22,6 +22,8 @@ pub enum BackupError {
          another location, or restore without it by --allow-gaps"
     )]
     MissingShard(u32),
+    #[error("{0}; name the archive's previous location with --location, or accept the loss with --allow-gaps")]
+    OutdatedBackup(String),
     #[error(
         "the backup location has no exact state of household {household} at Unix time {time_ms} ms: its archive was \
          stopped or behind, or the commit times are lost; choose another time, such as {base_time_ms} for the \
@@ -96,6 +98,7 @@ impl Gaps {
             BackupError::MissingShard(shard) if self.is_allowed => {
                 format!("the location has no backup of shard {shard}")
             }
+            BackupError::OutdatedBackup(description) if self.is_allowed => description.clone(),
             BackupError::Damaged { .. } | BackupError::Gap { .. } if self.is_allowed => error.to_string(),
             _ => return Err(error),
         };

@@ -77,7 +77,10 @@ pub(crate) struct ReplayedHousehold {
     /// As in the [`Base`] of the replay.
     pub session: Option<ArchiveSession>,
     pub is_session_open: bool,
+    pub is_copy: bool,
     pub base_time_ms: u64,
+    /// A later session lists the household as deleted, and no segment connects `image` to that deletion.
+    pub is_deletion_disconnected: bool,
     /// The first manifest that was finished after the replay's time.
     pub next_manifest: Option<Manifest>,
 }
@@ -298,7 +301,7 @@ impl Repository {
         let (shard, scope) =
             (household.shard, ReplayScope { household: Some(household), until_ms, adds_fences: false });
         let (mut history, mut replayed_session) = (self.open_history(shard, options).await?, None);
-        let (mut gaps, mut has_base) = (Vec::new(), false);
+        let (mut gaps, mut has_base, mut has_later_deletion) = (Vec::new(), false, false);
         // The household may have returned after a manifest that lists it as deleted, and have been deleted again.
         let is_sufficient = |manifest: &Manifest| !manifest.deleted_households.contains(&household);
         while let Some(base) = history.find_base(until_ms.unwrap_or(u64::MAX), is_sufficient).await? {
@@ -306,6 +309,7 @@ impl Repository {
             let has_unread_segments =
                 session.is_some() && *session != std::mem::replace(&mut replayed_session, *session);
             has_base = true;
+            let (is_copy, has_deletion) = (base.is_copy(), session.is_some() && !is_sufficient(&base.manifest));
             if has_unread_segments || households.iter().any(|backup| backup.id == household) {
                 let (session, is_session_open, base_time_ms) =
                     (*session, base.is_session_open, base.manifest.finished_at_ms);
@@ -315,6 +319,8 @@ impl Repository {
                 if let Some(household_image) = image.households.remove(&household) {
                     let (image, coverage, next_manifest) = (household_image, image.coverage, history.next_manifest);
                     return Ok(ReplayedHousehold {
+                        is_deletion_disconnected: has_later_deletion && !coverage.is_deleted,
+                        is_copy,
                         image,
                         gaps,
                         coverage,
@@ -325,6 +331,7 @@ impl Repository {
                     });
                 }
             }
+            has_later_deletion |= has_deletion;
         }
         Err(match until_ms.filter(|_| !has_base) {
             Some(time_ms) => BackupError::TooEarly { shard, time_ms },

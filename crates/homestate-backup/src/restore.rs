@@ -16,7 +16,8 @@ use homestate_core::{
 use homestate_storage::{HouseholdHandle, RestoreEntry, RestoreStep, ShardChange, ShardPhase, Storage};
 
 use crate::{
-    LedShard, ReplayOptions, Repository, Result, ShardEntry,
+    BackupError, LedShard, ReplayOptions, Repository, Result, ShardEntry,
+    history::Base,
     image::HouseholdImage,
     replay::{ReplayScope, ReplayedHousehold, ShardImage},
     repository::run_blocking,
@@ -60,11 +61,10 @@ impl Repository {
         }
         let is_rolled_back =
             matches!(status.phase, ShardPhase::RolledBack | ShardPhase::Restoring { is_rolled_back: true });
-        let known_session = storage.get_established_session(shard).filter(|_| is_rolled_back);
         let replica_index = storage.get_applied_index(shard);
         if status.phase == ShardPhase::RolledBack {
             // No generation is claimed at a location that lacks the shard, because the operator will name another.
-            self.read_base(shard, options, known_session).await?;
+            self.read_restore_base(target, options, is_rolled_back).await?;
         }
         let generation = match status.phase {
             ShardPhase::Restoring { .. } => status.generation,
@@ -72,7 +72,7 @@ impl Repository {
         };
         target.commit_entry(ShardEntry::Change(ShardChange::BeginRestore(generation))).await?;
         let scope = ReplayScope { adds_fences: true, ..ReplayScope::default() };
-        let base = self.read_base(shard, options, known_session).await?;
+        let base = self.read_restore_base(target, options, is_rolled_back).await?;
         let mut image = self.replay_shard(shard, base, scope, Some(storage), target.get_spool_directory()).await?;
         if is_rolled_back {
             merge_deletions(&mut image, storage, shard, replica_index);
@@ -81,6 +81,30 @@ impl Repository {
             image.deleted_households.retain(|id| storage.get_household(*id).is_none());
         }
         self.apply_image(target, image, generation).await
+    }
+
+    /// As [`Self::read_base`]. For a shard that was rolled back, it is also a gap if the archive that runs here never
+    /// had the shard, and another location may have a later state than the base.
+    async fn read_restore_base(
+        &self,
+        target: &impl LedShard,
+        options: ReplayOptions,
+        is_rolled_back: bool,
+    ) -> Result<Base> {
+        let shard = target.get_shard();
+        let known_session = target.get_storage().get_established_session(shard).filter(|_| is_rolled_back);
+        let mut base = self.read_base(shard, options, known_session).await?;
+        let has_manifest = base.manifest.finished_at_ms > 0;
+        if is_rolled_back
+            && has_manifest
+            && (base.is_copy() || target.has_multiple_locations())
+            && self.find_running_archive(target.get_cluster_id()).await?
+                > base.manifest.session.map(|session| session.archive_id)
+        {
+            let description = format!("the location's backup of shard {shard} is older than its running archive");
+            base.gaps.tolerate_error(BackupError::OutdatedBackup(description))?;
+        }
+        Ok(base)
     }
 
     async fn has_own_manifest(&self, target: &impl LedShard) -> Result<bool> {
@@ -151,8 +175,15 @@ impl Repository {
         if storage.get_household(household).is_some() {
             report.existing_count = 1;
         } else {
-            let ReplayedHousehold { image, gaps, .. } =
+            let ReplayedHousehold { image, mut gaps, is_copy, is_deletion_disconnected, .. } =
                 self.replay_household(household, options, None, target.get_spool_directory()).await?;
+            if is_deletion_disconnected && (is_copy || target.has_multiple_locations()) {
+                let description = format!("the location's backup of household {household} ends before its deletion");
+                if !options.allows_gaps {
+                    return Err(BackupError::OutdatedBackup(description));
+                }
+                gaps.push(description);
+            }
             report.gaps = gaps;
             let known_generation = get_generation_bound(target)?;
             let generation = self.claim_generation(target.get_cluster_id(), shard, known_generation, Some(household));

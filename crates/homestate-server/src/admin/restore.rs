@@ -330,6 +330,9 @@ pub async fn recover_shard(
         if !matches!(phase, ShardPhase::RolledBack | ShardPhase::Restoring { is_rolled_back: true }) {
             return Ok(BackupProgress::default());
         }
+        if let Some(location) = &body.location {
+            node.recover_cluster_id(location).await?;
+        }
         let target = NodeShard::acquire(node, shard).await?;
         let archive = node.reconcile_archive_setting(body.location.as_deref()).await?;
         let options = ReplayOptions { backup: body.backup, allows_gaps: body.allow_gaps };

@@ -38,6 +38,10 @@ impl LedShard for NodeShard {
         self.shard
     }
 
+    fn has_multiple_locations(&self) -> bool {
+        self.node.list_backup_locations().len() > 1
+    }
+
     fn get_cluster_id(&self) -> ClusterId {
         self.cluster
     }

@@ -134,6 +134,17 @@ impl Node {
         record.ok_or_else(|| NodeError::from_unavailable("the cluster map has no readable cluster id"))
     }
 
+    /// Takes the cluster's id from `location`, if the cluster map is that of a survivor that missed the first backup.
+    pub(crate) async fn recover_cluster_id(&self, location: &str) -> NodeResult<()> {
+        if !self.consensus.change_cluster(ClusterChange::Read).await?.records.contains_key(ARCHIVE_RECORD)
+            && let Some(id) = open_repository(location).await?.identify_cluster(&self.storage).await?
+        {
+            tracing::warn!(id, location, "continuing with a cluster id that the cluster map lacked");
+            self.set_setting(CLUSTER_ID_RECORD, &ClusterIdRecord(id)).await?;
+        }
+        Ok(())
+    }
+
     /// Returns this node's copy, which may be outdated.
     pub(crate) fn get_archive_setting(&self) -> Option<ArchiveSetting> {
         self.get_setting(ARCHIVE_RECORD)

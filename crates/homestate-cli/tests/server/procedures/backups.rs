@@ -3,6 +3,7 @@
 mod exports;
 mod incomplete_archives;
 mod location_faults;
+mod missed_archives;
 mod repeated_restores;
 mod replaced_clusters;
 

@@ -1,0 +1,82 @@
+//! Restores by a location or a survivor that missed a part of the cluster's archive.
+
+use super::*;
+
+/// Leaves a copy, or else a stopped archive, at `outdated`. The archive then runs at `current`.
+async fn create_outdated_backup(cluster: &Cluster, outdated: &Location, current: &Location, is_copy: bool) {
+    if is_copy {
+        current.back_up(cluster).await;
+    }
+    outdated.back_up(cluster).await;
+    expect_success(&format!("cluster move-archive {}", current.option), cluster.get_path()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn household_restore_refuses_a_backup_that_ends_before_the_deletion() {
+    for is_copy in [true, false] {
+        let (cluster, [outdated, current]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+        let households = [cluster.create_household().await, cluster.create_household().await];
+        create_outdated_backup(&cluster, &outdated, &current, is_copy).await;
+        for household in households {
+            expect_success(&format!("household delete --household {household} --yes"), cluster.get_path()).await;
+        }
+        expect_success(&format!("cluster move-archive {}", outdated.option), cluster.get_path()).await;
+        let [first, second] = households.map(|household| format!("cluster restore --household {household}"));
+        expect_refusal(&first, cluster.get_path(), "ends before its deletion").await;
+        let restore = expect_success(&format!("{first} --allow-gaps"), cluster.get_path()).await;
+        assert!(restore["gaps"][0].as_str().unwrap().contains("ends before its deletion"), "{restore}");
+        let restore = expect_success(&format!("{second} {}", current.option), cluster.get_path()).await;
+        assert_eq!(restore["restored_count"], 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn shard_restore_refuses_a_backup_that_is_older_than_the_running_archive() {
+    for is_copy in [true, false] {
+        let (mut cluster, [outdated, current]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+        cluster.create_household().await;
+        create_outdated_backup(&cluster, &outdated, &current, is_copy).await;
+        // A dangling link fails every write, so the move misses the shard.
+        let (manifests, saved) = (outdated.path.join("homestate-v2/shards/0/manifests"), outdated.path.join("saved"));
+        fs::rename(&manifests, &saved).unwrap();
+        std::os::unix::fs::symlink("missing", &manifests).unwrap();
+        let request = json!({"location": outdated.path, "full": false, "move_archive": true});
+        cluster.admin.call::<Value>(Method::POST, "/v1/admin/backups/start", &request).await.unwrap();
+        // It returns once every node has the cluster map, and so the archive's setting.
+        expect_success("cluster resume-outbox", cluster.get_path()).await;
+        erase_disks(&mut cluster, &[1, 2]);
+        fs::remove_file(&manifests).unwrap();
+        fs::rename(&saved, &manifests).unwrap();
+
+        expect_refusal("cluster restore --stalled-shards", cluster.get_path(), "older than its running archive").await;
+        let arguments = format!("cluster restore --stalled-shards {}", current.option);
+        assert_eq!(expect_success(&arguments, cluster.get_path()).await["restored_count"], 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn survivor_that_missed_the_first_backup_restores_only_from_its_own_cluster() {
+    let (mut cluster, foreign_cluster) = tokio::join!(start_single_shard(), start_single_shard());
+    let [own, foreign] = [(); 2].map(|()| Location::create());
+    foreign_cluster.create_household().await;
+    foreign.back_up(&foreign_cluster).await;
+    // Without node 1, every commit needs node 3.
+    let household = cluster.create_household().await;
+    cluster.processes.kill_node(1).unwrap();
+    put_rule(&cluster, 3, household, "old").await;
+    cluster.processes.start_node(1).unwrap();
+    cluster.processes.wait_until_healthy().await.unwrap();
+    cluster.processes.kill_node(3).unwrap();
+    wait_for_success(&cluster, &format!("cluster backup {}", own.option)).await;
+    cluster.create_household().await;
+    own.back_up(&cluster).await;
+    erase_disks(&mut cluster, &[1, 2]);
+    cluster.processes.start_node(3).unwrap();
+    wait_until("node 3 answers", async || cluster.admin.get_node_status(3).await.is_ok()).await;
+
+    let format_restore = |location: &Location| format!("cluster restore --stalled-shards {}", location.option);
+    expect_refusal(&format_restore(&foreign), cluster.get_path(), "another cluster").await;
+    let restore = expect_success(&format_restore(&own), cluster.get_path()).await;
+    assert_eq!((&restore["restored_count"], &restore["snapshot_count"]), (&json!(2), &json!(0)));
+    assert_eq!(own.back_up(&cluster).await["archived"], true);
+}

@@ -20,8 +20,3 @@ The checker may not model the new superseding, but a real loss was not ruled out
 
 With `--kinds device-damage restore-cycle`, 8 of 12,000 seeds fail at 7a9cc03. With the patch, 108210 of those still fails, and so do
 119155, 121477 and 123891 of 12,000 others. None of the four is traced, and each may be a real loss. Other seeds may pass only through the waivers.
-
-## Restores after a missed archive
-
-`missed-archives-attempt.patch` fixes both restores from an older copy, and `survivor-missed-first-backup` with `--location`.
-Its three tests fail without it. They, the three scripts and the backup tests pass with it. Clippy and the other tests were not run.

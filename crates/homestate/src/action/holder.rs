@@ -17,7 +17,7 @@ use super::{
     clock_history::ClockHistory,
     download_count::DownloadCount,
     entry::count_held_actions,
-    guard::{Candidates, GuardLocation, Search},
+    guard::{Candidates, GuardLocation, GuardWrite, Search},
     report,
 };
 use crate::{BootTime, Error, Result, Store, StoreTransaction};
@@ -77,6 +77,8 @@ pub(super) struct Holder {
     pub is_restored: bool,
     /// The transaction in progress must be mirrored in the guard.
     is_guard_due: bool,
+    /// It holds the guard's lock across the store's commit.
+    prepared_write: Option<GuardWrite>,
     /// The stored guard lists commits that `guarded` has dropped.
     has_dropped_commits: bool,
 }
@@ -136,6 +138,7 @@ impl Holder {
             replaced,
             is_restored,
             is_guard_due,
+            prepared_write: None,
             has_dropped_commits: false,
         };
         holder.save(transaction)?;
@@ -259,9 +262,22 @@ impl Holder {
         Ok(contract::get_lost_commit(view, id)?.or_else(|| Fingerprint::find(&self.guarded.commits, &id.request_id)))
     }
 
+    /// Call it last in a transaction, which must not commit if a copy of the store has used the guard since the load.
+    pub fn prepare_guard(&mut self, store: &Store, configured: &dyn RollbackGuard) -> Result<()> {
+        if self.is_guard_due {
+            let (holder, directory) = (self.document.id, store.get_directory());
+            self.prepared_write =
+                self.location.with_guard(configured, |guard| guard.prepare_state(holder, directory, &self.guarded))?;
+        }
+        Ok(())
+    }
+
     /// Mirrors the transaction that has just committed.
     pub fn write_guard(&mut self, store: &Store, configured: &dyn RollbackGuard) -> Result<()> {
-        if std::mem::take(&mut self.is_guard_due) {
+        let is_guard_due = std::mem::take(&mut self.is_guard_due);
+        if let Some(write) = self.prepared_write.take() {
+            write()?;
+        } else if is_guard_due {
             let (holder, directory) = (self.document.id, store.get_directory());
             self.location.with_guard(configured, |guard| guard.store_state(holder, directory, &self.guarded))?;
         }

@@ -60,7 +60,7 @@ pub(crate) use self::{
     coordinator::ActionRuntime, entry::count_held_actions, session::ActionSession, version_1::migrate_actions,
 };
 pub use self::{
-    guard::{FileGuard, GuardStatus, MemoryGuard, RollbackGuard, UnavailableGuard},
+    guard::{FileGuard, GuardStatus, GuardWrite, MemoryGuard, RollbackGuard, UnavailableGuard},
     handler::{EffectCapacity, EffectHandler, StartedEffect},
     plan::Plan,
     session::PERMIT_LIFETIME_MS,

@@ -101,3 +101,31 @@ fn damaged_guard_never_lets_a_share_be_spent_twice() {
     }
     assert!(lost_count > 0);
 }
+
+#[test]
+fn two_open_copies_with_one_guard_spend_the_share_once() {
+    for is_concurrent in [false].into_iter().chain([true; 20]) {
+        let directory = tempfile::tempdir().unwrap();
+        let (store, options, _) = create_store_with_guard_file(directory.path());
+        let copy = store.copy_to_memory(&options).unwrap();
+        let stores = [(store, "milk"), (copy, "bread")];
+        stores.iter().for_each(|(store, _)| assert_eq!(store.get_budget(BUDGET).unwrap().local_share, 400));
+        let barrier = &std::sync::Barrier::new(if is_concurrent { 2 } else { 1 });
+        std::thread::scope(|scope| {
+            for (store, request_id) in &stores {
+                let thread = scope.spawn(move || {
+                    barrier.wait();
+                    drop(store.submit_action(build_purchase(request_id, 400)));
+                });
+                if !is_concurrent {
+                    thread.join().unwrap();
+                }
+            }
+        });
+        let mut statuses =
+            stores.map(|(store, request_id)| store.submit_action(build_purchase(request_id, 400)).unwrap());
+        statuses.sort_by_key(|status| status.reason.is_some());
+        assert_committed(&statuses[0]);
+        assert_held(&statuses[1], homestate::core::contract::Reason::StoreRestored);
+    }
+}

@@ -10,7 +10,7 @@ use std::{
 use homestate_core::escrow::{GuardState, HolderId};
 
 use super::{
-    RollbackGuard, check_sequence,
+    GuardWrite, RollbackGuard, check_sequence,
     slots::{Contents, Slot, read_contents, read_download_count, write_download_count, write_slot},
 };
 
@@ -23,9 +23,9 @@ pub struct FileGuard {
 }
 
 /// Closing a file does not release a lock that a forked child shares.
-struct UnlockGuard<'a>(&'a File);
+struct LockedFile(File);
 
-impl Drop for UnlockGuard<'_> {
+impl Drop for LockedFile {
     fn drop(&mut self) {
         let _ = self.0.unlock();
     }
@@ -49,6 +49,16 @@ impl FileGuard {
         may_create: bool,
         access: impl FnOnce(&File, Contents) -> io::Result<T>,
     ) -> io::Result<T> {
+        let (file, contents) = self.lock_file(holder, may_create)?;
+        access(&file.0, contents).map_err(self.build_error_mapper(holder)?)
+    }
+
+    fn build_error_mapper(&self, holder: HolderId) -> io::Result<impl FnOnce(io::Error) -> io::Error + use<>> {
+        let path = self.get_directory()?.join(holder.to_string());
+        Ok(move |error: io::Error| io::Error::new(error.kind(), format!("rollback guard {}: {error}", path.display())))
+    }
+
+    fn lock_file(&self, holder: HolderId, may_create: bool) -> io::Result<(LockedFile, Contents)> {
         let directory = self.get_directory()?;
         let path = directory.join(holder.to_string());
         let run = || {
@@ -56,9 +66,8 @@ impl FileGuard {
             if is_new {
                 fs::DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
             }
-            let file = File::options().read(true).write(true).create(is_new).truncate(false).open(&path)?;
-            file.lock()?;
-            let _unlock = UnlockGuard(&file);
+            let file = LockedFile(File::options().read(true).write(true).create(is_new).truncate(false).open(&path)?);
+            file.0.lock()?;
             if is_new {
                 // The directory and up to two of its parents may be new too.
                 directory
@@ -67,9 +76,9 @@ impl FileGuard {
                     .filter_map(|path| File::open(path).ok())
                     .try_for_each(|parent| parent.sync_all())?;
             }
-            access(&file, read_contents(&file)?)
+            read_contents(&file.0).map(|contents| (file, contents))
         };
-        run().map_err(|error| io::Error::new(error.kind(), format!("rollback guard {}: {error}", path.display())))
+        run().map_err(self.build_error_mapper(holder)?)
     }
 }
 
@@ -139,6 +148,20 @@ impl RollbackGuard for FileGuard {
             check_sequence(slot.as_ref().map(|slot| &slot.state), state)?;
             write_state(file, slot.as_ref(), directory, state.clone())
         })
+    }
+
+    fn prepare_state(
+        &self,
+        holder: HolderId,
+        directory: Option<&Path>,
+        state: &GuardState,
+    ) -> io::Result<Option<GuardWrite>> {
+        // `store_state` creates a missing file, and reports any other error.
+        let Ok((file, Contents { slot, .. })) = self.lock_file(holder, false) else { return Ok(None) };
+        check_sequence(slot.as_ref().map(|slot| &slot.state), state)?;
+        let (directory, state, map_error) =
+            (encode_directory(directory), state.clone(), self.build_error_mapper(holder)?);
+        Ok(Some(Box::new(move || write_state(&file.0, slot.as_ref(), directory?, state).map_err(map_error))))
     }
 
     fn load_download_count(&self, holder: HolderId, _directory: Option<&Path>) -> io::Result<u64> {

@@ -21,6 +21,9 @@ use parking_lot::Mutex;
 pub(super) use self::location::{Candidates, GuardLocation, Search};
 pub use self::{file::FileGuard, status::GuardStatus};
 
+/// Durably stores the state that [`RollbackGuard::prepare_state`] has checked.
+pub type GuardWrite = Box<dyn FnOnce() -> io::Result<()> + Send>;
+
 /// Storage outside the store directory and outside backups, ideally a hardware counter.
 ///
 /// `directory` is the store's, or `None` for a store in memory.
@@ -45,6 +48,17 @@ pub trait RollbackGuard: Debug + Send + Sync {
 
     /// Stores `state` durably. Fails unless its sequence exceeds the stored one.
     fn store_state(&self, holder: HolderId, directory: Option<&Path>, state: &GuardState) -> io::Result<()>;
+
+    /// Precedes the store's commit, and fails if a copy of the store has advanced the guard to the sequence of `state`.
+    /// A guard that can exclude other processes until the write returns that write. Otherwise [`Self::store_state`] follows.
+    fn prepare_state(
+        &self,
+        holder: HolderId,
+        directory: Option<&Path>,
+        state: &GuardState,
+    ) -> io::Result<Option<GuardWrite>> {
+        check_sequence(self.load_state(holder, directory).ok().flatten().as_ref(), state).map(|()| None)
+    }
 
     /// Returns the last count that [`Self::store_download_count`] has stored, or 0. Errors are as in [`Self::load_state`].
     fn load_download_count(&self, holder: HolderId, directory: Option<&Path>) -> io::Result<u64> {

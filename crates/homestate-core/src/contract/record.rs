@@ -313,7 +313,9 @@ pub(super) fn apply_submitted_writes(
 /// household with that id. If there is none, `DEVICE:REQUEST_ID` names the action of that submitter.
 pub fn resolve_action(view: &mut dyn ItemView, request_id: &str, device: DeviceId) -> Result<(ActionId, ActionRecord)> {
     let result = resolve_request_id(view, request_id, device);
-    if let Err(Error::NotFound(_)) = result
+    // The prefix may take a valid request id beyond the limit of its length.
+    let is_too_long = super::action::validate_name("request_id", request_id).is_err();
+    if (is_too_long || matches!(result, Err(Error::NotFound(_))))
         && let Some((prefix, request_id)) = request_id.split_once(':')
         && let Some(submitter) = prefix.parse::<DeviceId>().ok().filter(|submitter| submitter.to_string() == prefix)
         && let id = ActionId::new(request_id, submitter)

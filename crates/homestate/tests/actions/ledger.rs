@@ -287,3 +287,15 @@ fn request_id_of_two_devices_is_refunded_by_its_qualified_name() {
     assert_eq!([LAPTOP, PHONE].map(|index| world.get_status(index, "payment").charged), [Some(400), Some(300)]);
     assert_eq!(world.get_status(LAPTOP, &name).device, get_device_id(PHONE));
 }
+
+#[test]
+fn request_id_of_the_maximum_length_has_a_qualified_name() {
+    let (mut world, request_id) = (World::create(), "r".repeat(256));
+    for index in [LAPTOP, PHONE] {
+        assert_committed(&world.submit_and_sync(index, Action::new(&request_id, "note")));
+    }
+    world.sync_all();
+    let name = format!("{}:{request_id}", get_device_id(PHONE));
+    assert_eq!(world.get_status(WATCH, &name).device, get_device_id(PHONE));
+    world.send_request(Request::GetStatus { request_id: name }).unwrap();
+}

@@ -11,7 +11,7 @@ use super::{
     ActionId, Cause, ContentHash, Decision, Submission, action::compute_hash, get_record_or_hold, outbox,
     suspension::find_suspension, sync_wait::SyncWaits,
 };
-use crate::{Principal, Result, request::Context, system, view::ItemView};
+use crate::{DeviceId, Principal, Result, escrow, request::Context, system, view::ItemView};
 
 const INDEX_KEY: &str = "\0holds";
 const CONTENT_PREFIX: &str = "\0held/";
@@ -41,6 +41,11 @@ pub(super) enum Condition {
 impl Condition {
     pub fn for_suspension(cause: &Cause) -> Result<Self> {
         Ok(Self::Suspension { cause_hash: compute_hash(cause)? })
+    }
+
+    /// Reports whether the ledger keeps the action's amount free although it has no reservation.
+    fn holds_amount(self) -> bool {
+        matches!(self, Self::Devices { .. } | Self::OutboxRoom)
     }
 }
 
@@ -105,14 +110,21 @@ impl HoldIndex {
         self.0.iter().filter(|(_, entry)| is_abandoned(entry)).map(|(id, _)| id.clone()).collect()
     }
 
-    /// Returns the amounts that the actions which wait for devices or for the outbox will debit from `budget`.
-    pub fn list_held_amounts(&self, view: &mut dyn ItemView, budget: &str, now_ms: i64) -> Result<Vec<u64>> {
+    /// Returns the amounts that the actions which wait for devices or for the outbox will debit from `budget`, each with
+    /// its submitter.
+    pub fn list_held_amounts(
+        &self,
+        view: &mut dyn ItemView,
+        budget: &str,
+        now_ms: i64,
+    ) -> Result<Vec<(DeviceId, u64)>> {
         let mut amounts = Vec::new();
         for (id, entry) in self.0.iter().filter(|(_, entry)| now_ms < entry.expires_at_ms) {
-            if matches!(entry.condition, Condition::Devices { .. } | Condition::OutboxRoom)
+            if entry.condition.holds_amount()
                 && let Some(Decision::Held(hold)) = get_record_or_hold(view, id)?.map(|record| record.decision)
             {
-                amounts.extend(hold.spend.filter(|spend| spend.budget == budget).map(|spend| spend.amount));
+                amounts
+                    .extend(hold.spend.filter(|spend| spend.budget == budget).map(|spend| (id.device, spend.amount)));
             }
         }
         Ok(amounts)
@@ -157,16 +169,20 @@ pub fn count_free_hold_slots(view: &mut dyn ItemView) -> Result<usize> {
     Ok(MAX_HELD_ACTIONS.saturating_sub(HoldIndex::load(view)?.0.len()))
 }
 
-/// Adds, replaces or with `None` removes the index entry of `id`. Writes nothing if nothing changes.
+/// Adds, replaces or with `None` removes the index entry of `id`. Writes nothing if nothing changes. The record of
+/// `id` must be up to date, because the shares follow its held amount.
 pub(super) fn set_index_entry(context: &mut Context<'_>, id: &ActionId, entry: Option<IndexEntry>) -> Result<()> {
     let mut index = HoldIndex::load(context.transaction)?;
+    let [held_before, holds_now] =
+        [index.get_entry(id), entry].map(|entry| entry.is_some_and(|entry| entry.condition.holds_amount()));
     match (index.0.iter().position(|(known, _)| known == id), entry) {
         (Some(offset), Some(entry)) if index.0[offset].1 != entry => index.0[offset].1 = entry,
         (Some(offset), None) => drop(index.0.remove(offset)),
         (None, Some(entry)) => index.0.push((id.clone(), entry)),
         _ => return Ok(()),
     }
-    system::write_value(context.transaction, INDEX_KEY, &index)
+    system::write_value(context.transaction, INDEX_KEY, &index)?;
+    if held_before == holds_now { Ok(()) } else { escrow::reconcile_ledgers(context, None) }
 }
 
 /// Returns the submission that the gate holds. Its payload is present only for the cloud executor.

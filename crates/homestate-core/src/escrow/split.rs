@@ -4,6 +4,8 @@
 //! taken back. Any holder may be asked to release. The result is a fixed point: a second call with
 //! the same counters changes nothing, so an idle reconnect writes nothing.
 
+use std::collections::BTreeMap;
+
 use super::{Ledger, holders::Holders, received::ReceivedTransfers};
 use crate::DeviceId;
 
@@ -18,8 +20,8 @@ pub(super) struct SplitInputs<'a> {
     pub connected_devices: &'a [DeviceId],
     pub is_revoked_fleet_wide: bool,
     pub holders: &'a Holders,
-    /// Of the gated spends that wait without a reservation. Their submitters have released money for them.
-    pub held_amounts: Vec<u64>,
+    /// Of the gated spends that wait without a reservation, each with its submitter, whose share must make room for it.
+    pub held_amounts: Vec<(DeviceId, u64)>,
 }
 
 /// Recalls the shares that exceed their targets, and grants what is safely available to the rest.
@@ -48,9 +50,10 @@ pub(super) fn rebalance_shares(ledger: &mut Ledger, inputs: &SplitInputs<'_>, tr
     // Each connected holder is asked for all that the waiting spends lack, so that the fastest ones decide them.
     let shortfall = reserved.saturating_sub(ledger.get_available());
     let is_over_ceiling = ledger.get_outstanding() > ceiling;
+    let (unclaimed, held_shortfalls) = subtract_held_amounts(inputs, unspent, ledger.get_outstanding());
 
-    // For each account: the share to grant up to, and the share above which to recall.
-    let bounds: Vec<(u64, u64)> = indexes
+    // For each account: the share to grant up to, the share above which to recall, and what its held spends need of it.
+    let bounds: Vec<(u64, u64, u64)> = indexes
         .map(|index| {
             let fair_target = scale_down(get_request(index), ceiling, requested);
             let account = &ledger.accounts[index];
@@ -59,24 +62,27 @@ pub(super) fn rebalance_shares(ledger: &mut Ledger, inputs: &SplitInputs<'_>, tr
             let may_retain = is_active(index) && is_eligible && !is_over_ceiling;
             let excess = if may_retain { account.share.saturating_sub(fair_target) } else { 0 };
             let fair_share = fair_target + transfers.limit_retained(account.holder, excess);
+            let held_shortfall = held_shortfalls.get(&account.device).filter(|_| is_active(index));
+            let held_shortfall = held_shortfall.map_or(0, |amount| account.share.min(*amount));
             if !is_connected(index) {
-                return (0, fair_share);
+                return (0, fair_share, held_shortfall);
             }
             let target = scale_down(get_request(index), reachable_ceiling, connected_requested);
             let kept = if is_over_limit { target } else { target.max(fair_share) };
             (
                 target,
                 if shortfall > 0 { kept.min(ledger.accounts[index].share.saturating_sub(shortfall)) } else { kept },
+                held_shortfall,
             )
         })
         .collect();
 
     let is_tolerant = ledger.targets.is_none() && !is_over_ceiling;
-    let unclaimed = inputs.held_amounts.iter().fold(unspent, |rest, amount| rest.checked_sub(*amount).unwrap_or(rest));
     let mut grantable = ceiling.min(unclaimed).saturating_sub(ledger.get_outstanding());
-    for (account, (target, kept)) in ledger.accounts.iter_mut().zip(bounds) {
+    for (account, (target, kept, shortfall)) in ledger.accounts.iter_mut().zip(bounds) {
         let tolerance = if is_tolerant { kept / RECALL_TOLERANCE_DIVISOR } else { 0 };
-        account.recall_to = (account.share > kept + tolerance).then_some(kept);
+        let recall_to = (account.share > kept + tolerance).then_some(kept);
+        account.recall_to = recall_to.into_iter().chain((shortfall > 0).then_some(account.share - shortfall)).min();
         // A holder in debt would absorb a grant without a rise in the outstanding total.
         let is_in_debt = inputs.holders.get_balance(account, &ledger.name) < 0;
         let grant = target.saturating_sub(account.share).min(grantable);
@@ -87,6 +93,19 @@ pub(super) fn rebalance_shares(ledger: &mut Ledger, inputs: &SplitInputs<'_>, tr
             grantable -= grant;
         }
     }
+}
+
+/// Returns what the held spends leave of `unspent`, and by submitter what the free pool lacks for them. They count in
+/// their order, as far as the limit covers them.
+fn subtract_held_amounts(inputs: &SplitInputs<'_>, unspent: u64, outstanding: u64) -> (u64, BTreeMap<DeviceId, u64>) {
+    let (mut unclaimed, mut shortfalls) = (unspent, BTreeMap::new());
+    for &(device, amount) in &inputs.held_amounts {
+        if amount <= unclaimed {
+            *shortfalls.entry(device).or_default() += amount.saturating_sub(unclaimed.saturating_sub(outstanding));
+            unclaimed -= amount;
+        }
+    }
+    (unclaimed, shortfalls)
 }
 
 /// Returns what the replaced holders of `device` have, which counts against its target. Otherwise a

@@ -1,8 +1,9 @@
 //! Refunds, write-offs and transfers that are settled after the ledger has moved on.
 
 use homestate::{
+    RandomSource, SeededRandom,
     action::{Action, BudgetDefinition, PeriodLength},
-    core::contract::Request,
+    core::{contract::Request, escrow::Period},
 };
 
 use crate::world::*;
@@ -78,6 +79,70 @@ fn release_for_a_spend_that_awaits_fresh_from_is_not_granted_again() {
         } else {
             [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
             assert_committed(&world.get_status(LAPTOP, "trip"));
+        }
+    }
+}
+
+#[test]
+fn release_that_reaches_the_gate_a_round_before_its_held_spend_is_recalled_again() {
+    for amount in [410, 700] {
+        let mut world = World::create_with_shares([500, 100, 0]);
+        world.connect(LAPTOP);
+        let action = Action { fresh_from: vec![get_device_id(PHONE)], ..build_booking("trip", amount) };
+        world.get_store(LAPTOP).submit_action(action).unwrap();
+        let TestDevice { store, link: Some(link), .. } = &mut world.devices[LAPTOP] else { unreachable!() };
+        let (session, messages) = (link.session, link.exchange.run_step(store, Vec::new(), usize::MAX).messages);
+        for message in messages {
+            world.authority.receive(session, message);
+            world.run_rounds();
+        }
+        world.deliver_messages();
+        world.disconnect(LAPTOP);
+        assert_eq!(world.get_budget().available, amount);
+        [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+        assert_committed(&world.get_status(LAPTOP, "trip"));
+    }
+}
+
+#[test]
+fn connected_device_gets_its_share_back_when_its_held_spend_is_cancelled() {
+    let mut world = World::create_with_shares([500, 100, 0]);
+    world.connect(LAPTOP);
+    world.submit(LAPTOP, Action { fresh_from: vec![get_device_id(PHONE)], ..build_booking("trip", 700) });
+    assert_eq!(world.get_share(LAPTOP), 200);
+    world.get_store(LAPTOP).cancel_action("trip").unwrap();
+    world.deliver_messages();
+    assert_eq!(world.get_share(LAPTOP), 500);
+}
+
+#[test]
+fn spent_is_the_sum_of_the_overlapping_periods_after_any_changes_of_the_period() {
+    for seed in 0..30 {
+        let (mut world, random) = (World::create_with_shares([0; 3]), SeededRandom::new(seed));
+        let mut length = PeriodLength::Week;
+        let find_period = |time_ms, length| Period::find_containing(time_ms, length, "Europe/Berlin").unwrap();
+        // Each charge has the end of the ledger's period, once that has ended.
+        let (mut period, mut charges) = (find_period(world.now_ms, length), Vec::<(Option<i64>, u64)>::new());
+        world.split_budget([0, 0, 100]);
+        for step in 0..25 {
+            world.advance_time((random.generate_u64() % 4) as i64 * DAY_MS);
+            if world.now_ms >= period.end_ms {
+                charges.iter_mut().for_each(|(end_ms, _)| _ = end_ms.get_or_insert(period.end_ms));
+                let next = find_period(world.now_ms, length);
+                period = Period { start_ms: next.start_ms.max(period.end_ms), ..next };
+            }
+            let (request_id, amount) = (step.to_string(), 1 + random.generate_u64() % 30);
+            let build_action = [build_booking, build_purchase][(random.generate_u64() % 2) as usize];
+            world.sync(WATCH);
+            assert_committed(&world.submit_and_sync(WATCH, build_action(&request_id, amount)));
+            charges.push((None, amount));
+            length = [PeriodLength::Day, PeriodLength::Week, PeriodLength::Month][(random.generate_u64() % 3) as usize];
+            let definition = BudgetDefinition { limit: 1000, currency: "EUR".into(), period: length, escrow: 600 };
+            world.send_request(Request::SetBudget { name: BUDGET.into(), definition }).unwrap();
+            let calendar = find_period(world.now_ms, length);
+            period.end_ms = calendar.end_ms;
+            let counted = charges.iter().filter(|(end_ms, _)| end_ms.is_none_or(|end_ms| end_ms > calendar.start_ms));
+            assert_eq!(world.get_budget().spent, counted.map(|(_, amount)| amount).sum::<u64>(), "{seed} {step}");
         }
     }
 }

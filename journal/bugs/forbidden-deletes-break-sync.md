@@ -31,7 +31,7 @@ transaction, because it applies as a whole.
 | A device's compaction | [compaction-drops-transaction-boundary](compaction-drops-transaction-boundary.md) |
 | A resumed upload | [stale-partial-upload-blocks-sync](stale-partial-upload-blocks-sync.md) |
 | A device's step over many actions | One transaction for each action |
-| The last round of a reupload (a key for each flagged or duplicate write), outcomes and credits at the end of a hold, the list of contested ids | Not bounded. Such a record replicates, but its round fails above 32 MiB after compression. By the code that takes hundreds of thousands of entries of ordinary size |
+| The last round of a reupload (a key for each flagged or duplicate write), outcomes and credits at the end of a hold, the list of contested ids | [end-of-hold-exceeds-entry](end-of-hold-exceeds-entry.md) |
 
 **Rejected.** Cutting a finished round into several entries: a leader change between them would lose the steps at the round's
 end, such as `contested`. Storing the round first and applying it later: its values contain positions, which would shift.

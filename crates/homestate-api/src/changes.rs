@@ -57,6 +57,7 @@ pub fn list_changes(log: &mut dyn LogSource, request: &Changes) -> Result<Change
     let seen = since.point.resolve_knowledge(log)?;
     if seen.cursor.position < get_change_horizon(log)?
         || !has_seen(log, &seen)?
+        || !since.is_last_page_covered_by(log)?
         || !previous_page.map_or(Ok(true), |page| page.point.is_covered_by(log))?
     {
         return Ok(ChangePage { reset: true, ..page });

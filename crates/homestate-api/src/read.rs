@@ -8,7 +8,7 @@ use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 pub use homestate_core::limits::MAX_PAGE_VALUE_BYTES;
 use homestate_core::{
     item, limits,
-    token::{Coverage, ReadPoint, ReadToken, Selector},
+    token::{Coverage, ReadPoint, ReadSet, ReadToken, Selector},
     view::ItemView,
 };
 use schemars::JsonSchema;
@@ -114,6 +114,9 @@ pub fn list_items(view: &mut dyn ItemView, request: &List) -> Result<ItemPage> {
             page.push(item, &point);
         }
         if is_exhausted {
+            if token.point != point && token.point.origin.is_some() && has_changed(view, &token)? {
+                token.last_page_point = Some(Box::new(point));
+            }
             return Ok(ItemPage {
                 items: page.items,
                 token: Some(token.with_coverage(Coverage::AllItems)),
@@ -122,6 +125,10 @@ pub fn list_items(view: &mut dyn ItemView, request: &List) -> Result<ItemPage> {
         }
         after_key = page.items.last().map(|item| item.key.clone());
     }
+}
+
+fn has_changed(view: &mut dyn ItemView, token: &ReadToken) -> Result<bool> {
+    Ok(!ReadSet::from_tokens(view, std::slice::from_ref(token))?.find_stale_keys(view)?.is_empty())
 }
 
 struct PageBuilder {

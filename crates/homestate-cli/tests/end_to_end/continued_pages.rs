@@ -67,6 +67,30 @@ fn store_restore_between_two_pages_resets_a_mirror() {
 }
 
 #[test]
+fn store_restore_after_the_last_page_resets_a_mirror() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let call = |operation: &str, request: Value| {
+        let daemon = laptop.start_daemon(&["--offline"]);
+        HttpClient::for_daemon(&daemon).post(operation, request)
+    };
+    put_keys(&laptop, &["a", "b"], "old");
+    laptop.call(&["sync"]);
+    let restore_store = back_up_store(&fixture, &laptop);
+    let first_page = call("list", json!({ "limit": 1 }));
+    put_keys(&laptop, &["b"], "unsynced");
+    let last_page = call("list", json!({ "limit": 1, "page": first_page["next_page"] }));
+    assert_eq!(last_page["items"][0]["versions"][0]["value"], "unsynced");
+    let changes = call("changes", json!({ "after": last_page["token"] }));
+    assert_eq!((&changes["reset"], &changes["items"][0]["key"]), (&json!(false), &json!("b")));
+    call("put", json!({ "key": "a", "value": "new", "replaces": last_page["token"] }));
+    assert_eq!(laptop.get_values("a"), ["new"]);
+
+    restore_store();
+    assert_eq!(call("changes", json!({ "after": last_page["token"] }))["reset"], true);
+}
+
+#[test]
 fn model_keeps_writing_after_a_store_restore_has_lost_its_held_action() {
     let fixture = Fixture::start();
     let [laptop] = fixture.join_owners(["laptop"]);

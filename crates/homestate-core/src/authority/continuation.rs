@@ -3,29 +3,39 @@
 //! | Step | What the log keeps of the rest |
 //! |---|---|
 //! | The writes of the commits that a restore lost | The devices' reports |
-//! | Marking the cloud service's actions that a round contests | A private item with their request ids |
+//! | Marking the cloud service's actions that a round contests | A private item with the positions of their watches |
+//! | The outcomes and credits at the end of a restore hold, or after a late report | A system item, and the action records |
 //! | The charges that arrived while the time may have been behind | A system item, and the action records |
 //!
 //! Such a step stops only in a full round, and each later round begins with its rest. So the authority evaluates no
 //! message and no held action in between, and a new leader continues.
 
-use std::collections::BTreeSet;
+use bytes::Bytes;
+use roaring::RoaringTreemap;
 
 use super::{Household, overlay::Overlay, round::Evaluator};
-use crate::{DeviceId, Principal, Result, Role, contract, escrow, system, view::ItemView};
+use crate::{
+    DeviceId, Error, Principal, Result, Role,
+    contract::{self, ContestedWatches},
+    escrow, system,
+    view::ItemView,
+    wire::{decode_positions, encode_positions},
+};
 
 const CONTESTED_KEY: &str = "\0contested";
 /// Even a full round marks this many actions. The record of one has about 20 KiB at most.
 const MIN_CONTESTED_PER_ROUND: usize = 64;
 
-#[derive(Default, serde::Serialize, serde::Deserialize)]
-struct ContestedIds(BTreeSet<String>);
+/// From [`encode_positions`], so an action takes a few bytes whatever its request id.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct WatchPositions(Bytes);
 
-impl system::SystemValue for ContestedIds {}
+impl system::SystemValue for WatchPositions {}
 
 pub(super) fn has_unfinished_step(overlay: &mut Overlay<'_>, may_time_be_behind: bool) -> Result<bool> {
     Ok(!overlay.get_item(CONTESTED_KEY)?.is_absent()
         || contract::has_due_reported_writes(overlay)?
+        || contract::has_due_settlement(overlay)?
         || (!may_time_be_behind && escrow::get_deferral(overlay)?.is_some()))
 }
 
@@ -45,26 +55,49 @@ impl Evaluator<'_> {
             return Ok(());
         }
         self.run_step(&Principal::for_cloud(Role::Owner), contract::apply_reported_writes)?;
+        self.run_step(&Principal::for_cloud(Role::Owner), contract::continue_settlement)?;
         self.run_step(&Principal::for_cloud(Role::Owner), contract::apply_deferred_charges)?;
-        self.mark_contested_actions()?;
-        self.contest_actions(BTreeSet::new())
+        self.contest_actions(ContestedWatches::new())?;
+        self.mark_contested_actions()
     }
 
-    /// Marks the service's actions `request_ids` and those that earlier rounds left, and stores the ids that do not fit.
-    pub fn contest_actions(&mut self, mut request_ids: BTreeSet<String>) -> Result<()> {
-        let stored = system::read_value::<ContestedIds>(&mut self.overlay, CONTESTED_KEY, |first, _| first)?;
-        request_ids.append(&mut stored.unwrap_or_default().0);
+    /// Marks the service's actions of `watches` and those that earlier rounds left, and stores those that do not fit.
+    pub fn contest_actions(&mut self, mut watches: ContestedWatches) -> Result<()> {
+        let stored = system::read_value::<WatchPositions>(&mut self.overlay, CONTESTED_KEY, |first, _| first)?;
+        let mut positions = stored.map(|stored| decode_positions(&stored.0)).transpose()?.unwrap_or_default();
+        positions.extend(watches.keys().copied());
         self.overlay.run_transaction(DeviceId::CLOUD, |overlay| {
             let mut marked_count = 0;
             while (marked_count < MIN_CONTESTED_PER_ROUND || overlay.has_room())
-                && let Some(request_id) = request_ids.pop_first()
+                && let Some(position) = positions.min()
             {
-                contract::contest_action(overlay, &request_id)?;
+                if !watches.contains_key(&position) {
+                    read_watches(overlay, &positions, &mut watches)?;
+                }
+                positions.remove(position);
+                watches
+                    .remove(&position)
+                    .map_or(Ok(()), |request_id| contract::contest_action(overlay, &request_id))?;
                 marked_count += 1;
             }
             Ok(())
         })?;
-        let value = (!request_ids.is_empty()).then(|| system::encode_value(&ContestedIds(request_ids))).transpose()?;
-        self.overlay.replace_private_item(CONTESTED_KEY, value)
+        let encode = || system::encode_value(&WatchPositions(encode_positions(&positions)));
+        self.overlay.replace_private_item(CONTESTED_KEY, (!positions.is_empty()).then(encode).transpose()?)
     }
+}
+
+/// Adds to `watches` those at `positions` in the committed record that has the first of them.
+fn read_watches(overlay: &mut Overlay<'_>, positions: &RoaringTreemap, watches: &mut ContestedWatches) -> Result<()> {
+    let records = overlay.log.read_records(positions.min().unwrap_or_default().saturating_sub(1), 1)?;
+    records.iter().try_for_each(|record| {
+        record.visit_selected_writes::<Error>(
+            |position, _| positions.contains(position),
+            |position, _, value| {
+                // A decoding error would repeat in each round, and block the household.
+                watches.extend(contract::decode_watched_id(value).ok().map(|request_id| (position, request_id)));
+                Ok(())
+            },
+        )
+    })
 }

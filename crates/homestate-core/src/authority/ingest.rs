@@ -112,6 +112,10 @@ pub(super) fn ingest_batch(
         Ok::<_, Error>(())
     })?;
     let repeated_writes = repetitions.list_writes(overlay, &batch, &rules.positioned_versions)?;
+    // The log has already judged the original of a repetition that changes nothing.
+    let harmless_writes = repeated_writes.iter().filter(|write| write.is_harmless());
+    let harmless_versions: FxHashSet<_> = harmless_writes.map(|write| write.version).collect();
+    candidates.retain(|candidate| !harmless_versions.contains(&candidate.version));
     if !append_with_markers(overlay, batch, &candidates, copied_versions)? {
         return Ok(None);
     }
@@ -119,11 +123,9 @@ pub(super) fn ingest_batch(
     if !repeated_writes.is_empty() {
         let marked_versions: FxHashSet<_> = candidates.iter().map(|candidate| candidate.version).collect();
         let start_position = overlay.get_head_position();
-        // A repetition that has a marker, or that the round has no room for, stays as a conflict.
-        for write in repeated_writes.iter().filter(|write| !marked_versions.contains(&write.version)) {
-            if overlay.has_room()
-                && let Some(version) = write.find_redundant_version(overlay)?
-            {
+        // A retirement is about as large as the key of its repetition, so even a full round takes those of one batch.
+        for write in &repeated_writes {
+            if let Some(version) = write.find_redundant_version(overlay, marked_versions.contains(&write.version))? {
                 overlay.run_transaction(DeviceId::CLOUD, |overlay| overlay.retire(&write.key, version))?;
             }
         }

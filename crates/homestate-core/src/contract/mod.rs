@@ -10,6 +10,7 @@
 //! | `\0lost-report/<request id>\x01<device>` | device | the reports on such a commit |
 //! | `\0copies/<device>/<holder>` | device | when that store of a copied device last synchronized |
 //! | `\0reported/<request id>\x01<device>` | device | the writes of a commit that a cloud restore may have lost |
+//! | `\0settlement` | authority | that later rounds continue the outcomes and credits which follow a restore |
 //! | `\0receipt/<hash>` | authority or device | the versions of a transaction that has a [`WriteId`], or of a report |
 //! | `\0summaries...` | authority | what remains of old records, idempotency keys and receipts |
 //! | `\0watch...` | authority | the reads of the cloud service's recent commits |
@@ -57,11 +58,13 @@ pub(crate) use self::{
     hold::HoldIndex,
     policy::StoredPolicy,
     record::{find_charges, find_repeated_charges},
-    restore::{apply_deferred_charges, apply_reported_writes, has_due_reported_writes},
+    restore::{
+        apply_deferred_charges, apply_reported_writes, continue_settlement, has_due_reported_writes, has_due_settlement,
+    },
     resume::{Answer, DeferredRequest, postpone_action, resume_action},
     summary::SummaryPass,
     sync_wait::get_version_1_restore_hold,
-    watch::{ReuploadWatches, ServiceWatches, contest_action},
+    watch::{ContestedWatches, ReuploadWatches, ServiceWatches, contest_action, decode_watched_id},
     write::{RepeatedTransaction, save_writes},
 };
 pub use self::{
@@ -288,7 +291,7 @@ pub fn handle_event(context: &mut Context<'_>, event: Event) -> Result<()> {
         }
         Event::RestoreBegan => outbox::abandon_effects(context, None),
         Event::RestoreEnded => restore::finish_restore(context),
-        Event::LateReport => restore::merge_reports(context),
+        Event::LateReport => restore::merge_reports(context, false),
         Event::DeviceRemoved(device) => {
             resume::resume_actions_of(context, device)?;
             restore::handle_removal(context, device)

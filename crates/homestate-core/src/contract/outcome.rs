@@ -27,6 +27,9 @@ use crate::{
     view::{ItemView, Transaction},
 };
 
+/// Even a full transaction takes this many writes of a step that continues in the next. Each has about 24 KiB at most.
+const MIN_STEP_WRITES: u64 = 32;
+
 /// What an executor observed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct EffectResult {
@@ -265,21 +268,44 @@ pub(super) fn credit_action(context: &mut Context<'_>, id: &ActionId) -> Result<
     }
 }
 
-/// As [`credit_action`], for the actions that have no item. The summaries from two logs may merge into an unsettled one.
-pub(super) fn credit_summarized_actions(context: &mut Context<'_>) -> Result<()> {
+/// Calls `step` for each of `items`, until the transaction is full and these calls have made [`MIN_STEP_WRITES`] writes.
+/// Returns whether it has reached the end.
+pub(super) fn apply_while_room<T>(
+    context: &mut Context<'_>,
+    items: impl IntoIterator<Item = T>,
+    mut step: impl FnMut(&mut Context<'_>, T) -> Result<()>,
+) -> Result<bool> {
+    let min_position = context.transaction.get_knowledge()?.cursor.position + MIN_STEP_WRITES;
+    for item in items {
+        if !context.transaction.has_room() && context.transaction.get_knowledge()?.cursor.position >= min_position {
+            return Ok(false);
+        }
+        step(context, item)?;
+    }
+    Ok(true)
+}
+
+/// As [`credit_action`], for every action. Returns whether the transaction had room for all.
+pub(super) fn credit_actions(context: &mut Context<'_>) -> Result<bool> {
+    let unsettled =
+        find_records(context.transaction, |_, commit| commit.is_void() || commit.find_due_credit().is_some())?;
+    Ok(apply_while_room(context, unsettled, |context, (id, _)| credit_action(context, &id))?
+        && credit_summarized_actions(context)?)
+}
+
+/// As [`credit_actions`], for those that have no item. The summaries from two logs may merge into an unsettled one.
+fn credit_summarized_actions(context: &mut Context<'_>) -> Result<bool> {
     let mut unsettled = find_summarized_commits(context.transaction, |commit| commit.charge.is_some())?;
     unsettled.retain(|_, record| record.get_commit().and_then(Commit::find_due_credit).is_some());
     if !unsettled.is_empty() {
         let stored = find_records(context.transaction, |id, _| unsettled.contains_key(&ActionHash::new(id)))?;
         stored.iter().for_each(|(id, _)| _ = unsettled.remove(&ActionHash::new(id)));
     }
-    for (action, mut record) in unsettled {
-        if let Some(credit) = apply_credit(context, &record)? {
-            record.decision.apply(credit)?;
-            store_summary(context.transaction, action, record)?;
-        }
-    }
-    Ok(())
+    apply_while_room(context, unsettled, |context, (action, mut record)| {
+        let Some(credit) = apply_credit(context, &record)? else { return Ok(()) };
+        record.decision.apply(credit)?;
+        store_summary(context.transaction, action, record)
+    })
 }
 
 /// Credits what is due to the ledger, and returns the transition that notes it in `record`.

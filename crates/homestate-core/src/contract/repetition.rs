@@ -5,6 +5,8 @@
 
 use std::collections::BTreeMap;
 
+use rustc_hash::FxHashSet;
+
 use super::{
     is_same_content,
     summary::receipts::find_summarized_receipt,
@@ -34,6 +36,8 @@ pub(crate) struct RepeatedWrite {
     original_version: Version,
     /// It supersedes a version that was live, and that may be newer than the original.
     replaces_version: bool,
+    /// The log has a live version of the item, or the original is in the same batch.
+    has_other_version: bool,
 }
 
 impl Repetitions {
@@ -65,9 +69,10 @@ impl Repetitions {
         batch: &Batch,
         compared_versions: &VersionVector,
     ) -> Result<Vec<RepeatedWrite>> {
-        let mut writes = Vec::new();
+        let (mut writes, mut batch_versions) = (Vec::new(), FxHashSet::default());
         for header in batch.iter_entries().take_while(|_| !self.original_versions.is_empty()).map(|entry| entry.header)
         {
+            batch_versions.insert(header.version);
             if let Some(&original_version) = self.original_versions.get(&header.version)
                 && original_version != header.version
                 && !system::is_system_key(header.key)
@@ -79,7 +84,8 @@ impl Repetitions {
                         || version.sequence > view.get_highest_sequence(version.actor)?;
                 }
                 let (key, version) = (header.key.to_owned(), header.version);
-                writes.push(RepeatedWrite { key, version, original_version, replaces_version });
+                let has_other_version = !live_versions.is_empty() || batch_versions.contains(&original_version);
+                writes.push(RepeatedWrite { key, version, original_version, replaces_version, has_other_version });
             }
         }
         Ok(writes)
@@ -98,15 +104,22 @@ fn find_first_receipt(view: &mut dyn ItemView, key: &str) -> Result<Option<Recei
 }
 
 impl RepeatedWrite {
+    /// Reports whether the item has the values that it would have without this write, once a copy is retired.
+    pub fn is_harmless(&self) -> bool {
+        self.has_other_version && !self.replaces_version
+    }
+
     /// Returns the copy to retire, once `view` has the batch: the newer of two live ones, or the one whose counterpart is
     /// overwritten. A repetition that has replaced a version stays beside the overwrite of its original.
-    pub fn find_redundant_version(&self, view: &mut dyn ItemView) -> Result<Option<Version>> {
+    /// If it `is_marked`, a copy is redundant only beside the other.
+    pub fn find_redundant_version(&self, view: &mut dyn ItemView, is_marked: bool) -> Result<Option<Version>> {
         let item = view.get_item(&self.key)?;
         let find_copy = |version| item.versions.iter().find(|live| live.version == version);
         let redundant = match (find_copy(self.original_version), find_copy(self.version)) {
             (Some(original), Some(repetition)) => {
                 [original, repetition].into_iter().max_by_key(|live| (live.timestamp_ms, live.version))
             }
+            _ if is_marked => None,
             (None, repetition) => repetition.filter(|_| !self.replaces_version),
             (original, None) => original,
         };

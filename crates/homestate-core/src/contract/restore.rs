@@ -9,17 +9,23 @@ use super::{
     get_record,
     idempotency::{build_idempotency_key, take_idempotency_key},
     outbox,
-    outcome::{credit_action, credit_summarized_actions, record_outcome},
+    outcome::{apply_while_room, credit_actions, record_outcome},
     record::{apply_submitted_writes, find_records},
     sync_wait::{Subject, refuse_waiting_action, update_sync_waits},
     write_record,
 };
 use crate::{
-    Cursor, DeviceId, Position, Result, escrow, item::PreparedWrite, request::Context, restore, system,
-    token::SelectorSet, view::Transaction,
+    Cursor, DeviceId, Position, Result, escrow,
+    item::PreparedWrite,
+    request::Context,
+    restore::{self, RestoreId},
+    system,
+    token::SelectorSet,
+    view::Transaction,
 };
 
 pub(super) const REPORTED_WRITES_PREFIX: &str = "\0reported/";
+const SETTLEMENT_KEY: &str = "\0settlement";
 
 /// The writes of a commit, from a submitter that received the decision and not the log.
 #[derive(Serialize, Deserialize)]
@@ -31,24 +37,58 @@ struct ReportedWrites {
 
 impl system::SystemValue for ReportedWrites {}
 
+/// Exists while the outcomes and credits that follow the restore `id` take further rounds.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Settlement {
+    id: RestoreId,
+    ends_effects: bool,
+}
+
+impl system::SystemValue for Settlement {}
+
 /// Ends the hold. Pending effects become `unknown`, because the lost log may have started them.
 pub(super) fn finish_restore(context: &mut Context<'_>) -> Result<()> {
     outbox::abandon_effects(context, None)?;
-    mark_effects_unknown(context.transaction, |_, commit| {
-        commit.class == Consistency::Gated && commit.executor != Executor::None
-    })?;
-    merge_reports(context)?;
+    merge_reports(context, true)?;
     update_sync_waits(context, |_, _| Ok(()))
 }
 
 /// Derives the commits' writes and the ledgers from the union of the restored log and the reports. It is idempotent.
-pub(super) fn merge_reports(context: &mut Context<'_>) -> Result<()> {
+pub(super) fn merge_reports(context: &mut Context<'_>, ends_effects: bool) -> Result<()> {
+    let has_due_effects = ends_effects && !end_gated_effects(context)?;
     apply_reported_writes(context)?;
     escrow::rebuild_ledgers(context)?;
-    let unsettled =
-        find_records(context.transaction, |_, commit| commit.is_void() || commit.find_due_credit().is_some())?;
-    unsettled.iter().try_for_each(|(id, _)| credit_action(context, id))?;
-    credit_summarized_actions(context)
+    if credit_actions(context)? && !has_due_effects {
+        return Ok(());
+    }
+    let settlement = Settlement { id: restore::get_restore_id(context.transaction)?, ends_effects: has_due_effects };
+    let stored = system::read_value(context.transaction, SETTLEMENT_KEY, Settlement::max)?;
+    system::write_value(context.transaction, SETTLEMENT_KEY, &stored.into_iter().fold(settlement, Settlement::max))
+}
+
+pub(crate) fn has_due_settlement(transaction: &mut dyn Transaction) -> Result<bool> {
+    Ok(!transaction.get_item(SETTLEMENT_KEY)?.is_absent())
+}
+
+/// Continues the outcomes and credits for which [`merge_reports`] had no room.
+pub(crate) fn continue_settlement(context: &mut Context<'_>) -> Result<()> {
+    let Some(settlement) = system::read_value(context.transaction, SETTLEMENT_KEY, Settlement::max)? else {
+        return Ok(());
+    };
+    // The end of a later restore's hold takes every step again.
+    let is_complete = settlement.id != restore::get_restore_id(context.transaction)?
+        || ((!settlement.ends_effects || end_gated_effects(context)?) && credit_actions(context)?);
+    if is_complete { system::delete_value(context.transaction, SETTLEMENT_KEY) } else { Ok(()) }
+}
+
+/// Records `unknown` for the pending effects of gated commits. Returns whether the transaction had room for all.
+fn end_gated_effects(context: &mut Context<'_>) -> Result<bool> {
+    let pending = find_records(context.transaction, |_, commit| {
+        commit.outcome.is_none() && commit.class == Consistency::Gated && commit.executor != Executor::None
+    })?;
+    apply_while_room(context, pending, |context, (id, record)| {
+        record_outcome(context.transaction, &id, record, Outcome::Unknown.into()).map(drop)
+    })
 }
 
 /// Charges what arrived while the time may have been behind. What the transaction has no room for stays due.
@@ -63,13 +103,9 @@ pub(crate) fn apply_deferred_charges(context: &mut Context<'_>) -> Result<()> {
             escrow::Deferral::Rebuild => escrow::rebuild_ledgers(context)?,
         }
         update_sync_waits(context, |_, _| Ok(()))?;
-        for (id, _) in find_records(context.transaction, |_, commit| commit.find_due_credit().is_some())? {
-            credit_action(context, &id)?;
-            if !context.transaction.has_room() {
-                return Ok(());
-            }
+        if !credit_actions(context)? {
+            return Ok(());
         }
-        credit_summarized_actions(context)?;
     }
     escrow::delete_deferral(context)
 }

@@ -4,7 +4,7 @@
 //! slot and a new leader finds them. The authority compares them with the headers of the devices' writes.
 //! A watch that loses its slot before it expires moves to a queue, which only a write with an older read scans.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +12,7 @@ use super::{ActionId, Transition, apply_transition, get_record};
 use crate::{
     DeviceId, Position, Result,
     batch::{Operation, WriteHeader},
-    item::Item,
+    item::{Item, LiveVersion},
     request::Context,
     system,
     token::{Read, ReadSet, Selector, SelectorSet, is_under_prefix},
@@ -43,6 +43,14 @@ struct Watch {
 }
 
 impl system::SystemValue for Watch {}
+
+/// The request ids of contested actions, each by the position of its watch's write.
+pub(crate) type ContestedWatches = BTreeMap<Position, String>;
+
+/// Returns the request id in the `value` of a watch's write.
+pub(crate) fn decode_watched_id(value: &[u8]) -> Result<String> {
+    system::decode_value::<Watch>(value).map(|watch| watch.request_id)
+}
 
 impl Watch {
     fn is_expired(&self, now_ms: i64) -> bool {
@@ -95,10 +103,10 @@ fn read_watches(view: &mut dyn ItemView, key: &str) -> Result<Vec<Watch>> {
     Ok(decode_watches(&view.get_item(key)?)?.into_iter().map(|(_, watch)| watch).collect())
 }
 
-/// Returns each watch with the position of its write.
-fn decode_watches(item: &Item) -> Result<Vec<(Option<Position>, Watch)>> {
-    let puts = item.versions.iter().filter_map(|live| Some((live.position, live.value.as_ref()?)));
-    puts.map(|(position, value)| Ok((position, system::decode_value(value)?))).collect()
+/// Returns each watch with its write.
+fn decode_watches(item: &Item) -> Result<Vec<(LiveVersion, Watch)>> {
+    let puts = item.versions.iter().filter_map(|live| Some((live, live.value.as_ref()?)));
+    puts.map(|(live, value)| Ok((live.clone(), system::decode_value(value)?))).collect()
 }
 
 impl Read {
@@ -183,7 +191,8 @@ impl ServiceWatches {
             }
             let mut expired_count = 0;
             for sequence in (first_sequence.max(std::mem::replace(&mut self.loaded_count, count))..count).rev() {
-                for (position, watch) in decode_watches(&view.get_item(&build_slot_key(sequence))?)? {
+                for (LiveVersion { position, .. }, watch) in decode_watches(&view.get_item(&build_slot_key(sequence))?)?
+                {
                     // The slot is written with the commit. After a restore, only its position belongs to this log.
                     let watch = Watch { position: position.map_or(watch.position, |position| position - 1), ..watch };
                     expired_count += usize::from(watch.is_expired(now_ms));
@@ -211,21 +220,23 @@ impl ServiceWatches {
         oldest_read: Position,
         now_ms: i64,
         visit_writes: impl Fn(&T, &SelectorSet<'_>, &mut dyn FnMut(&WriteHeader<'_>)),
-    ) -> Result<BTreeSet<String>> {
+    ) -> Result<ContestedWatches> {
         let is_unseen = |watch: &Watch| watch.position >= oldest_read && !watch.is_expired(now_ms);
-        let find_contested = |transaction: &T, mut watches: Vec<&Watch>| {
-            let mut request_ids = BTreeSet::new();
-            let selectors = SelectorSet::for_reads(watches.iter().flat_map(|watch| &watch.reads));
+        let find_contested = |transaction: &T, mut watches: Vec<(Position, &Watch)>| {
+            let mut contested = ContestedWatches::new();
+            let selectors = SelectorSet::for_reads(watches.iter().flat_map(|&(_, watch)| &watch.reads));
             visit_writes(transaction, &selectors, &mut |write| {
-                let is_contested =
-                    |watch: &mut &Watch| write.contests(DeviceId::CLOUD, &watch.reads, watch.position + 1);
-                request_ids.extend(watches.extract_if(.., is_contested).map(|watch| watch.request_id.clone()));
+                let is_contested = |(_, watch): &mut (Position, &Watch)| {
+                    write.contests(DeviceId::CLOUD, &watch.reads, watch.position + 1)
+                };
+                let found = watches.extract_if(.., is_contested);
+                contested.extend(found.map(|(position, watch)| (position, watch.request_id.clone())));
             });
-            request_ids
+            contested
         };
         let unseen = self.watches.iter().map(|(_, watch)| watch).filter(|watch| is_unseen(watch));
-        let mut request_ids = find_contested(transaction, unseen.collect());
-        self.watches.retain(|(_, watch)| !request_ids.contains(&watch.request_id));
+        let mut contested = find_contested(transaction, unseen.map(|watch| (watch.position + 1, watch)).collect());
+        self.watches.retain(|(_, watch)| !contested.contains_key(&(watch.position + 1)));
         // Newest first, up to the first watch that every writer had seen.
         let mut indexes = (self.overflow.first_index..self.overflow.end_index).rev();
         let mut has_more = self.has_overflow(now_ms);
@@ -234,23 +245,34 @@ impl ServiceWatches {
             while has_more && page.len() < OVERFLOW_PAGE_LENGTH {
                 let previous_length = page.len();
                 if let Some(index) = indexes.next() {
-                    page.extend(read_watches(transaction, &Overflow::build_key(index))?.into_iter().filter(is_unseen));
+                    let watches = decode_watches(&transaction.get_item(&Overflow::build_key(index))?)?.into_iter();
+                    page.extend(watches.filter(|(_, watch)| is_unseen(watch)));
                 }
                 has_more = page.len() > previous_length;
             }
-            request_ids.extend(find_contested(transaction, page.iter().collect()));
+            let watches = page.iter().map(|(live, watch)| (live.position.unwrap_or_default(), watch));
+            contested.extend(find_contested(transaction, watches.collect()));
         }
-        Ok(request_ids)
+        Ok(contested)
     }
 }
 
 /// Compares the watches with the writes that a reupload brings, and the watches that it brings with earlier writes.
 #[derive(Debug)]
 pub(crate) struct ReuploadWatches {
-    /// Each with whether the upload has brought its commit.
-    watches: Vec<(Watch, bool)>,
+    /// Each with the position of its write.
+    watches: Vec<(Position, Watch, CommitOrigin)>,
     upload_position: Position,
-    pub contested_ids: BTreeSet<String>,
+    pub contested: ContestedWatches,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum CommitOrigin {
+    /// The uploader's log had the commit, or an earlier reupload has brought it.
+    Earlier,
+    Upload,
+    /// This log decided it after the fork, so no author of the upload has seen it.
+    RestoredLog,
 }
 
 impl ReuploadWatches {
@@ -260,22 +282,38 @@ impl ReuploadWatches {
         for key in [WATCH_COUNT_KEY, OVERFLOW_KEY] {
             let items = view.list_items(&format!("{key}/"), None, usize::MAX)?;
             // A decoding error would repeat in each round, and block the household.
-            for (position, watch) in items.iter().filter_map(|item| decode_watches(item).ok()).flatten() {
-                let is_uploaded = position > Some(upload_position) && watch.position >= fork;
-                watches.extend((!watch.is_expired(now_ms)).then_some((watch, is_uploaded)));
+            let decoded = items.iter().filter_map(|item| decode_watches(item).ok()).flatten();
+            for (live, watch) in decoded.filter(|(_, watch)| !watch.is_expired(now_ms)) {
+                let origin = if watch.position < fork {
+                    CommitOrigin::Earlier
+                } else if live.position > Some(upload_position) {
+                    CommitOrigin::Upload
+                } else if view.is_requested_write(live.version, live.device, live.position)? {
+                    CommitOrigin::RestoredLog
+                } else {
+                    CommitOrigin::Earlier
+                };
+                watches.push((live.position.unwrap_or_default(), watch, origin));
             }
         }
-        Ok(Self { watches, upload_position, contested_ids: BTreeSet::new() })
+        Ok(Self { watches, upload_position, contested: ContestedWatches::new() })
     }
 
-    /// `write` follows the fork, and had no position in the uploader's log.
-    pub fn check_write(&mut self, position: Position, write: &WriteHeader<'_>) {
-        let is_contested = |(watch, is_uploaded): &mut (Watch, bool)| match position > self.upload_position {
-            true => write.contests(DeviceId::CLOUD, &watch.reads, watch.position + 1),
-            // An author that had seen the commit would have uploaded it first.
-            false => *is_uploaded && write.contests(DeviceId::CLOUD, &watch.reads, Position::MAX),
+    /// `write` follows the fork. If it `was_positioned` in the uploader's log, that log has compared it with its commits.
+    pub fn check_write(&mut self, position: Position, write: &WriteHeader<'_>, was_positioned: bool) {
+        let is_contested = |(_, watch, origin): &mut (Position, Watch, CommitOrigin)| {
+            let commit_position = match (position > self.upload_position, *origin) {
+                (true, CommitOrigin::RestoredLog) => Position::MAX,
+                _ if was_positioned => return false,
+                (true, _) => watch.position + 1,
+                // An author that had seen the commit would have uploaded it first.
+                (false, CommitOrigin::Upload) => Position::MAX,
+                (false, _) => return false,
+            };
+            write.contests(DeviceId::CLOUD, &watch.reads, commit_position)
         };
-        self.contested_ids.extend(self.watches.extract_if(.., is_contested).map(|(watch, _)| watch.request_id));
+        let found = self.watches.extract_if(.., is_contested);
+        self.contested.extend(found.map(|(position, watch, _)| (position, watch.request_id)));
     }
 }
 

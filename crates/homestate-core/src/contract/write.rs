@@ -163,10 +163,11 @@ fn list_service_receipts(view: &mut dyn ItemView, hash: u64) -> Result<Vec<Store
 
 impl WriteId {
     /// Returns the transactions whose receipt was uploaded after `position`, and that had another by then. It marks the
-    /// uploaded receipts as dropped, so no transaction is returned twice.
+    /// uploaded receipts as dropped, so no transaction is returned twice. It stops once they have more than `max_write_count` writes.
     pub(crate) fn take_repeated_transactions(
         transaction: &mut dyn Transaction,
         position: Position,
+        max_write_count: usize,
         is_seen_by_uploader: impl Fn(Version) -> bool,
     ) -> Result<Vec<RepeatedTransaction>> {
         let selectors = SelectorSet { prefixes: vec![RECEIPT_PREFIX], ..Default::default() };
@@ -178,7 +179,11 @@ impl WriteId {
             stored.position <= Some(position)
                 || !stored.receipt.versions.iter().all(|version| is_seen_by_uploader(*version))
         };
+        let mut write_count = 0;
         for hash in hashes {
+            if write_count > max_write_count {
+                break;
+            }
             let (earlier, uploaded): (Vec<_>, Vec<_>) =
                 list_service_receipts(transaction, hash)?.into_iter().partition(is_earlier);
             let Some(repetition) = earlier.last() else { continue };
@@ -195,6 +200,7 @@ impl WriteId {
                 // A repetition directly precedes its receipt. Where a summary's was is unknown.
                 let end_position = repetition.position.filter(|_| repetition.item.is_some()).unwrap_or(0);
                 let start_position = end_position.saturating_sub(version_pairs.len() as Position + 1);
+                write_count += version_pairs.len() + 1;
                 transactions.push(RepeatedTransaction { uploaded_receipt: item, start_position, version_pairs });
                 known.push(receipt.versions.clone());
                 dropped.push((hash, receipt));

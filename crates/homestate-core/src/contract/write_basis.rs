@@ -52,7 +52,7 @@ pub(super) fn resolve_listed_writes(view: &mut dyn ItemView, submission: &Submis
         let prefix_reads = reads.iter().filter(|read| matches!(read.selector, Selector::Prefix(_))).cloned();
         let translated = translate_lost_cursor(view, knowledge)?;
         let build_point = || ReadPoint::new(view.get_household(), translated.as_ref().unwrap_or(knowledge).clone());
-        listings.extend(prefix_reads.map(|read| ReadToken { read, point: build_point() }));
+        listings.extend(prefix_reads.map(|read| ReadToken::new(read, build_point())));
     }
     for write in &mut writes {
         if let Some(basis) = find_read_basis(view, &write.key, &listings)? {

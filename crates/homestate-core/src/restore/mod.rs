@@ -13,12 +13,14 @@
 //! | `\0activations` | [`Activations`]. Private to the authority |
 //! | `\0replaced-stores` | [`ReplacedStores`]. Private to the authority |
 //! | `\0incomplete/<device>/<holder>` | The last [`RestoreId`] whose hold awaited the store after it had lost data |
+//! | `\0reuploads` | [`Reuploads`] |
 //! | `\0skipped/<actor>` | That actor's part of the [`SkippedWrites`] |
 
 mod activation;
 mod archive;
 mod history;
 mod incomplete;
+mod reuploads;
 mod skipped;
 mod state;
 
@@ -35,6 +37,7 @@ pub use self::{
     archive::{ArchiveProgress, DEFAULT_STORE_IDLE_TIMEOUT_MS},
     history::list_retained_positions,
     incomplete::{list_incomplete_reports, record_incomplete_report},
+    reuploads::Reuploads,
     skipped::{SkippedWrites, get_copy_version, may_be_copy_version},
     state::{Generation, Input, RestoreId, RestoreSource, StoreId},
 };
@@ -66,6 +69,12 @@ pub(crate) fn get_state(view: &mut (impl ItemView + ?Sized)) -> Result<RestoreSt
 /// Returns the last restore that `view` shows. A store rejects every cluster of a lower generation.
 pub fn get_restore_id(view: &mut (impl ItemView + ?Sized)) -> Result<RestoreId> {
     Ok(get_state(view)?.id)
+}
+
+/// Returns the end of the log that the last restore kept, or `None` before the first.
+pub fn get_restore_position(view: &mut dyn ItemView) -> Result<Option<Position>> {
+    let state = get_state(view)?;
+    Ok((state.id != RestoreId::default()).then_some(state.start_position))
 }
 
 /// Returns the devices whose reports the household awaits, or `None` if it is not held.

@@ -59,7 +59,7 @@ pub(crate) struct RestoreState {
     /// Never lists a removed device.
     missing_reports: BTreeMap<StoreId, MissingReport>,
     /// Present after a restore from a snapshot, which may lack enrollments. An enrolled device that is not listed here
-    /// becomes awaited.
+    /// becomes awaited, unless an override has ended the hold.
     known_devices: Option<BTreeSet<DeviceId>>,
 }
 
@@ -91,6 +91,12 @@ pub enum Input {
 impl RestoreState {
     /// Returns the next state. `devices` is the household's current membership.
     pub fn apply(mut self, input: Input, devices: &[DeviceRecord]) -> Self {
+        // The operator has waived what an overridden store knew, which includes the devices that it reveals.
+        let is_waived = match input {
+            Input::Begin { .. } => false,
+            Input::Override => true,
+            _ => !self.is_held() && !self.missing_reports.is_empty(),
+        };
         match input {
             Input::Begin { id, source, position, now_ms, active_stores } => {
                 assert!(id > self.id, "restore {id:?} does not follow {:?}", self.id);
@@ -114,7 +120,8 @@ impl RestoreState {
             if record.is_removed() {
                 self.missing_reports.retain(|store, _| store.device != record.device);
             } else if self.known_devices.as_mut().is_some_and(|known| known.insert(record.device)) {
-                self.missing_reports.insert(StoreId { device: record.device, holder: None }, MissingReport::Awaited);
+                let report = if is_waived { MissingReport::Overridden } else { MissingReport::Awaited };
+                self.missing_reports.insert(StoreId { device: record.device, holder: None }, report);
             }
         }
         self
@@ -155,11 +162,6 @@ impl RestoreState {
         let mut devices: Vec<_> = self.iter_awaited_stores().map(|store| store.device).collect();
         devices.dedup();
         devices
-    }
-
-    /// Includes the devices that an override has waived.
-    pub fn list_unreported_devices(&self) -> Vec<DeviceId> {
-        self.missing_reports.keys().map(|store| store.device).collect()
     }
 
     pub fn is_overridden(&self, store: StoreId) -> bool {

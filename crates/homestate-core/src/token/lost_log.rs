@@ -1,27 +1,25 @@
 //! Translates a cursor of a log that a cloud restore has lost.
 //!
-//! The lost writes return at other positions, and keep their versions. So a store that rewinds notes in a system item
-//! which versions its last positions had, and any replica can then tell what a reader at such a cursor had seen.
-
-use std::collections::VecDeque;
+//! The lost writes return at other positions, and keep their versions. So a store that rewinds notes in system items
+//! which versions its lost positions had, and any replica can then tell what a reader at such a cursor had seen.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cursor, DeviceId, Knowledge, Position, Result, Version,
+    Cursor, DeviceId, Error, Knowledge, Position, Result, Version,
     knowledge::{EpochHistory, VersionVector},
-    restore, system,
+    system,
     view::{ItemView, Transaction},
 };
 
 const LOST_LOG_PREFIX: &str = "\0lost-log/";
-/// These bound the item to about 50 KiB. A cursor that it does not cover stays part of no log.
+/// These bound an item to about 20 KiB.
 const MAX_RUNS: usize = 1024;
 const MAX_EPOCHS: usize = 64;
-const MAX_BASE_ACTORS: usize = 1024;
+const PAGE_ITEM_COUNT: usize = 64;
 
 /// Writes with consecutive positions and sequences.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Run {
     first_position: Position,
     first_version: Version,
@@ -38,25 +36,32 @@ impl Run {
 
 /// The part of a store's log after a fork. A superseded write may be missing: a reader that saw it live then lacks the
 /// write that superseded it, and so is stale.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub struct LostLog {
     fork: Cursor,
     head_position: Position,
     epochs: EpochHistory,
-    /// `base_versions` are the writes after the fork and through this position, and `runs` the later ones.
-    base_position: Position,
-    base_versions: VersionVector,
-    runs: VecDeque<Run>,
+    runs: Vec<Run>,
 }
 
-impl system::SystemValue for LostLog {}
+/// One item of a [`LostLog`]. Its key has the device and its index.
+#[derive(Debug, Serialize, Deserialize)]
+struct Segment {
+    fork: Cursor,
+    /// The end of the previous segment.
+    predecessor: Option<Cursor>,
+    /// It describes the positions from `base_position` through `head_position`.
+    base_position: Position,
+    head_position: Position,
+    epochs: EpochHistory,
+    runs: Vec<Run>,
+}
+
+impl system::SystemValue for Segment {}
 
 impl LostLog {
-    pub fn new(mut epochs: EpochHistory, fork_position: Position, head_position: Position) -> Self {
-        let fork = epochs.get_cursor(fork_position);
-        epochs.retain_recent(head_position, MAX_EPOCHS);
-        let (base_versions, runs) = Default::default();
-        Self { fork, head_position, epochs, base_position: fork_position, base_versions, runs }
+    pub fn new(epochs: EpochHistory, fork_position: Position, head_position: Position) -> Self {
+        Self { fork: epochs.get_cursor(fork_position), head_position, epochs, runs: Vec::new() }
     }
 
     /// Call it in the order of the positions.
@@ -65,45 +70,80 @@ impl LostLog {
             let next_version = Version { sequence: run.first_version.sequence + run.write_count, ..run.first_version };
             (run.first_position + run.write_count, next_version) == (position, version)
         };
-        match self.runs.back_mut().filter(is_continued) {
+        match self.runs.last_mut().filter(is_continued) {
             Some(run) => run.write_count += 1,
-            None => self.runs.push_back(Run { first_position: position, first_version: version, write_count: 1 }),
-        }
-        if self.runs.len() > MAX_RUNS
-            && let Some(oldest) = self.runs.pop_front()
-        {
-            self.base_position = oldest.first_position + oldest.write_count - 1;
-            self.base_versions.extend(oldest.find_version(Position::MAX));
+            None => self.runs.push(Run { first_position: position, first_version: version, write_count: 1 }),
         }
     }
 
-    /// Replaces the item of an earlier rewind of `device`.
-    pub fn store(&self, transaction: &mut dyn Transaction, device: DeviceId) -> Result<()> {
-        match self.base_versions.iter().count() <= MAX_BASE_ACTORS {
-            true => system::write_value(transaction, &format!("{LOST_LOG_PREFIX}{device}"), self),
-            false => Ok(()),
+    fn split_segments(&self) -> Vec<Segment> {
+        let (mut segments, mut runs, mut base_position) = (Vec::new(), &self.runs[..], self.fork.position);
+        while base_position <= self.head_position {
+            let later_epochs = self.epochs.get_range(base_position, self.head_position);
+            let limits = [
+                runs.get(MAX_RUNS).map(|run| run.first_position),
+                later_epochs.get(MAX_EPOCHS - 1).map(|epoch| epoch.first_position),
+            ];
+            let head_position = limits.into_iter().flatten().min().map_or(self.head_position, |limit| limit - 1);
+            let own_runs = runs.split_off(..runs.partition_point(|run| run.first_position <= head_position));
+            let mut epochs = self.epochs.clone();
+            epochs.retain_recent(head_position, MAX_EPOCHS);
+            let runs = own_runs.unwrap_or_default().to_vec();
+            let predecessor = (!segments.is_empty()).then(|| self.epochs.get_cursor(base_position - 1));
+            segments.push(Segment { fork: self.fork, predecessor, base_position, head_position, epochs, runs });
+            base_position = head_position + 1;
         }
+        segments
     }
 
-    /// Returns the devices that may yet upload a write whose `read_position` is of a lost log.
-    pub fn list_unreported_devices(view: &mut dyn ItemView) -> Result<Vec<DeviceId>> {
-        let (mut devices, incomplete) =
-            (restore::get_state(view)?.list_unreported_devices(), restore::list_incomplete_reports(view)?);
-        devices.retain(|device| !incomplete.contains(device));
-        Ok(devices)
+    /// Replaces the items of an earlier rewind of `device`. `end_transaction` follows each write.
+    pub fn store<T: Transaction, E: From<Error>>(
+        &self,
+        transaction: &mut T,
+        device: DeviceId,
+        end_transaction: impl Fn(&mut T) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let mut segments = self.split_segments().into_iter();
+        for key in (0..).map(|index: u32| format!("{LOST_LOG_PREFIX}{device}/{index:08x}")) {
+            match segments.next() {
+                Some(segment) => system::write_value(transaction, &key, &segment)?,
+                None if transaction.get_item(&key)?.is_absent() => break,
+                None => system::delete_value(transaction, &key)?,
+            }
+            end_transaction(transaction)?;
+        }
+        Ok(())
     }
+}
 
-    fn translate(&self, knowledge: &Knowledge) -> Option<Knowledge> {
-        let position = knowledge.cursor.position;
-        if !(self.base_position..=self.head_position).contains(&position)
-            || self.epochs.get_cursor(position) != knowledge.cursor
-        {
+/// Follows the segments of each lost log up to the one that has a cursor.
+struct Translation {
+    cursor: Cursor,
+    /// By the fork and the end of the segments so far, their versions.
+    prefixes: Vec<((Cursor, Cursor), VersionVector)>,
+}
+
+impl Translation {
+    /// Call it in the order of the keys. Returns the versions after the fork that the cursor covers, if `segment` has it.
+    fn add_segment(&mut self, segment: &Segment) -> Option<VersionVector> {
+        let position = self.cursor.position;
+        let get_cursor = |position| segment.epochs.get_cursor(position);
+        if position < segment.base_position {
             return None;
         }
-        let mut unpositioned = knowledge.unpositioned.clone();
-        unpositioned.extend(self.base_versions.iter());
-        unpositioned.extend(self.runs.iter().filter_map(|run| run.find_version(position)));
-        Some(Knowledge { cursor: self.fork, unpositioned })
+        let mut versions = match segment.predecessor {
+            None => VersionVector::default(),
+            Some(end) => {
+                let index = self.prefixes.iter().rposition(|(known, _)| *known == (segment.fork, end))?;
+                self.prefixes.remove(index).1
+            }
+        };
+        versions.extend(segment.runs.iter().filter_map(|run| run.find_version(position)));
+        if position > segment.head_position {
+            self.prefixes.push(((segment.fork, get_cursor(segment.head_position)), versions));
+            return None;
+        }
+        (get_cursor(position) == self.cursor).then_some(versions)
     }
 }
 
@@ -115,15 +155,21 @@ pub(crate) fn translate_lost_cursor(
     if view.contains_cursor(knowledge.cursor)? {
         return Ok(None);
     }
-    for item in view.list_items(LOST_LOG_PREFIX, None, usize::MAX)? {
-        let logs = item.iter_values().filter_map(|value| system::decode_value::<LostLog>(value).ok());
-        for translated in logs.filter_map(|log| log.translate(knowledge)) {
-            if view.contains_cursor(translated.cursor)? {
-                return Ok(Some(translated));
+    let (mut translation, mut after_key) = (Translation { cursor: knowledge.cursor, prefixes: Vec::new() }, None);
+    loop {
+        let mut items = view.list_items(LOST_LOG_PREFIX, after_key.as_deref(), PAGE_ITEM_COUNT)?;
+        let values = items.iter().flat_map(|item| item.iter_values());
+        for segment in values.filter_map(|value| system::decode_value::<Segment>(value).ok()) {
+            if let Some(mut unpositioned) = translation.add_segment(&segment)
+                && view.contains_cursor(segment.fork)?
+            {
+                unpositioned.extend(knowledge.unpositioned.iter());
+                return Ok(Some(Knowledge { cursor: segment.fork, unpositioned }));
             }
         }
+        let Some(last) = items.pop() else { return Ok(None) };
+        after_key = Some(last.key);
     }
-    Ok(None)
 }
 
 #[cfg(test)]
@@ -132,26 +178,35 @@ mod tests {
     use crate::{ActorId, EpochId, knowledge::Epoch};
 
     #[test]
-    fn cursor_covers_exactly_its_prefix_unless_its_run_was_dropped() {
-        let (mut epochs, head_position) = (EpochHistory::default(), 10 + 4 * MAX_RUNS as u64);
-        epochs.push(Epoch { id: EpochId(7), first_position: 1 });
-        // Two actors take turns with two writes each.
-        let get_version = |position: u64| {
-            let index = position - 11;
-            Version { actor: ActorId(index / 2 % 2), sequence: index / 4 * 2 + index % 2 + 1 }
-        };
-        let mut log = LostLog::new(epochs, 10, head_position);
-        (11..=head_position).for_each(|position| log.add_write(position, get_version(position)));
-        let translate = |epoch, position| {
-            log.translate(&Knowledge { cursor: Cursor { epoch: EpochId(epoch), position }, ..Knowledge::default() })
-        };
-        let base_position = head_position - 2 * MAX_RUNS as u64;
-        for position in [base_position, base_position + 1, head_position - 1, head_position] {
-            let cursor = Cursor { epoch: EpochId(7), position: 10 };
-            let unpositioned = (11..=position).map(get_version).collect();
-            assert_eq!(translate(7, position), Some(Knowledge { cursor, unpositioned }));
+    fn cursor_covers_exactly_its_prefix_in_every_segment() {
+        let head_position = 10 + 6 * MAX_RUNS as u64;
+        // With 3 positions in an epoch, the epochs end the segments, and some runs span two of those.
+        for epoch_length in [3, head_position] {
+            let mut epochs = EpochHistory::default();
+            for first_position in (1..=head_position).step_by(epoch_length as usize) {
+                epochs.push(Epoch { id: EpochId(first_position), first_position });
+            }
+            // Two actors take turns with two writes each.
+            let get_version = |position: u64| {
+                let index = position - 11;
+                Version { actor: ActorId(index / 2 % 2), sequence: index / 4 * 2 + index % 2 + 1 }
+            };
+            let mut log = LostLog::new(epochs.clone(), 10, head_position);
+            (11..=head_position).for_each(|position| log.add_write(position, get_version(position)));
+            let segments = log.split_segments();
+            assert!(segments.len() >= 3 && segments.iter().all(|segment| segment.runs.len() <= MAX_RUNS));
+            let translate = |cursor| {
+                let mut translation = Translation { cursor, prefixes: Vec::new() };
+                segments.iter().find_map(|segment| translation.add_segment(segment))
+            };
+            let mut expected = VersionVector::default();
+            for position in 11..=head_position {
+                expected.insert(get_version(position));
+                assert_eq!(translate(epochs.get_cursor(position)).as_ref(), Some(&expected), "position {position}");
+            }
+            let other_epoch = Cursor { epoch: EpochId(u64::MAX), position: head_position };
+            let uncovered = [epochs.get_cursor(9), epochs.get_cursor(head_position + 1), other_epoch].map(translate);
+            assert_eq!(uncovered, [None, None, None]);
         }
-        let uncovered = [translate(7, base_position - 1), translate(7, head_position + 1), translate(8, head_position)];
-        assert_eq!(uncovered, [None, None, None]);
     }
 }

@@ -82,20 +82,28 @@ impl Read {
 pub struct ReadToken {
     pub read: Read,
     pub point: ReadPoint,
+    /// Where the last page of a list was read, if the prefix had changed since `point`. Its pages may show those changes.
+    pub last_page_point: Option<Box<ReadPoint>>,
 }
 
 impl ReadToken {
+    pub fn new(read: Read, point: ReadPoint) -> Self {
+        Self { read, point, last_page_point: None }
+    }
+
+    /// Reports whether `view` has every write that the last page of this list may have shown.
+    pub fn is_last_page_covered_by(&self, view: &mut (impl ItemView + ?Sized)) -> Result<bool> {
+        self.last_page_point.as_ref().map_or(Ok(true), |point| point.is_covered_by(view))
+    }
+
     pub fn for_item(item: &Item, point: impl Into<ReadPoint>) -> Self {
         let versions = item.versions.iter().map(|live| live.version).collect();
         let selector = Selector::Key { key: item.key.clone(), versions, is_absent: item.is_absent() };
-        Self {
-            read: Read { selector, is_flagged: item.is_conflict(), coverage: Coverage::AllItems },
-            point: point.into(),
-        }
+        Self::new(Read { selector, is_flagged: item.is_conflict(), coverage: Coverage::AllItems }, point.into())
     }
 
     pub fn for_prefix(prefix: &str, is_flagged: bool, point: impl Into<ReadPoint>) -> Self {
-        Self { read: Read::for_prefix(prefix, is_flagged), point: point.into() }
+        Self::new(Read::for_prefix(prefix, is_flagged), point.into())
     }
 
     pub fn with_coverage(mut self, coverage: Coverage) -> Self {

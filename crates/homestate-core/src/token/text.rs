@@ -33,13 +33,16 @@ impl<'de> Deserialize<'de> for Read {
 
 impl fmt::Display for ReadToken {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { read, point: ReadPoint { origin, knowledge, journal_range } } = self;
+        let Self { read, point: ReadPoint { origin, knowledge, journal_range }, last_page_point } = self;
         let buffer = Vec::with_capacity(TYPICAL_DOCUMENT_BYTES);
         let (prefix, document) = match origin {
             None => (VERSION_1_PREFIX, postcard::to_extend(&(read, knowledge), buffer)),
             Some(origin) => (VERSION_2_PREFIX, postcard::to_extend(&(origin, read, knowledge, journal_range), buffer)),
         };
         let mut bytes = document.map_err(|_| fmt::Error)?;
+        if let Some(point) = last_page_point {
+            bytes = postcard::to_extend(&(&point.knowledge, point.journal_range), bytes).map_err(|_| fmt::Error)?;
+        }
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         write!(formatter, "{prefix}{}", URL_SAFE_NO_PAD.encode(bytes))
     }
@@ -50,14 +53,17 @@ fn decode_token(text: &str) -> Option<ReadToken> {
     let bytes = URL_SAFE_NO_PAD.decode(encoded).ok()?;
     let (document, checksum) = bytes.split_last_chunk()?;
     (crc32fast::hash(document) == u32::from_le_bytes(*checksum)).then_some(())?;
-    let (origin, read, knowledge, journal_range) = match prefix {
-        VERSION_1_PREFIX => decode_exactly(document).map(|(read, knowledge)| (None, read, knowledge, None))?,
+    let ((origin, read, knowledge, journal_range), rest) = match prefix {
+        VERSION_1_PREFIX => (decode_exactly(document).map(|(read, knowledge)| (None, read, knowledge, None))?, &[][..]),
         VERSION_2_PREFIX => {
-            decode_exactly(document).map(|(origin, read, knowledge, range)| (Some(origin), read, knowledge, range))?
+            let ((origin, read, knowledge, range), rest) = postcard::take_from_bytes(document).ok()?;
+            ((Some(origin), read, knowledge, range), rest)
         }
         _ => return None,
     };
-    Some(ReadToken { read, point: ReadPoint { origin, knowledge, journal_range } })
+    let build_point = |(knowledge, journal_range)| ReadPoint { origin, knowledge, journal_range };
+    let last_page_point = if rest.is_empty() { None } else { Some(Box::new(build_point(decode_exactly(rest)?))) };
+    Some(ReadToken { read, point: build_point((knowledge, journal_range)), last_page_point })
 }
 
 fn decode_exactly<T: de::DeserializeOwned>(document: &[u8]) -> Option<T> {

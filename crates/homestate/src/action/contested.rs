@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use homestate_core::{
     DeviceId, Knowledge, Position, Version,
     batch::WriteHeader,
-    contract::{ACTION_PREFIX, ActionId, ActionRecord, Submission},
+    contract::{ACTION_PREFIX, ActionId, ActionRecord, Submission, get_record},
     knowledge::VersionVector,
-    token::{LostLog, Read, Selector},
+    restore::{self, Reuploads},
+    token::{Read, Selector},
     view::ItemView,
 };
 use rustc_hash::FxHashSet;
@@ -20,7 +21,7 @@ use super::{
     entry::LocalTime,
     watch_index::{SelectorId, Watch, WatchIndex, list_watches, read_watch, set_watch_position, visit_unseen_watches},
 };
-use crate::{Result, StoreTransaction};
+use crate::{Result, StoreTransaction, store::Rewind};
 
 const CHECKED_POSITION_DOCUMENT: &str = "action/checked-position";
 const MOVED_COMMITS_DOCUMENT: &str = "action/moved-commits";
@@ -41,19 +42,20 @@ pub(super) struct Watches {
     new_gated_watches: Vec<Watch>,
 }
 
-/// Where the gated commits that the last rewind moved are visible. A `read_position` does not say which log it belongs to,
-/// but only a device that had yet to report can still upload one of the lost log.
+/// Where the commits that the last restore moved were visible in the lost log, which left this one after `fork`.
 #[derive(Default, Serialize, Deserialize)]
 struct MovedCommits {
-    unreported_devices: Vec<DeviceId>,
-    /// By request id, the commit's position for those devices, and for all others.
-    positions: BTreeMap<String, (Position, Position)>,
+    fork: Position,
+    /// By request id.
+    lost_positions: BTreeMap<String, Position>,
 }
 
 impl MovedCommits {
-    fn find_position(&self, watch: &Watch, author: DeviceId) -> Option<Position> {
-        let &(lost_position, restored_position) = self.positions.get(&watch.request_id)?;
-        Some(if self.unreported_devices.contains(&author) { lost_position } else { restored_position })
+    /// Returns where the commit of `watch` is visible in the log that the author of `change` had read. In this log it is
+    /// from `commit_position` on.
+    fn translate_position(&self, watch: &Watch, commit_position: Position, change: &Change) -> Position {
+        let Some(fork) = change.fork.filter(|fork| *fork < commit_position) else { return commit_position };
+        self.lost_positions.get(&watch.request_id).filter(|_| fork == self.fork).map_or(Position::MAX, |lost| *lost)
     }
 }
 
@@ -63,6 +65,8 @@ struct Change {
     /// Its `key` is empty.
     header: WriteHeader<'static>,
     position: Option<Position>,
+    /// Present if a reupload brought it. A greater `read_position` is then of a lost log.
+    fork: Option<Position>,
 }
 
 impl Watches {
@@ -123,11 +127,12 @@ impl Watches {
             return Ok(contested);
         }
         self.index.remove_expired(transaction, now)?;
-        if let Some((fork, rewound)) = transaction.take_rewind()?.filter(|_| !self.index.is_empty()) {
+        if let Some(rewind) = self.take_rewind(transaction)? {
+            let (fork, rewound) = (rewind.fork, &rewind.versions);
             (self.checked_position, self.received_position) = (self.checked_position.min(fork), cursor.position);
             let (mut changes, _) = self.collect_changes(transaction, cursor.position, false)?;
             changes.retain(|change| change.get_sort_position() <= fork || !rewound.contains(change.header.version));
-            contested = self.move_lost_watches(transaction, fork, &changes, now)?;
+            contested = self.move_lost_watches(transaction, rewind, &changes, now)?;
             contested.extend(self.remove_contested(transaction, &changes, now)?);
             has_changes = true;
         } else if !self.index.is_empty() {
@@ -148,12 +153,36 @@ impl Watches {
         Ok(contested)
     }
 
-    /// Moves the watches whose commits followed `fork` in a lost log to the restored one. Returns the request ids of the
+    /// Returns the restore that has lost positions of the watches since the last check. A store that knew a commit only
+    /// from the gate's reply may have had no log to rewind.
+    fn take_rewind(&self, transaction: &mut StoreTransaction<'_>) -> Result<Option<Rewind>> {
+        let rewind = transaction.take_rewind()?;
+        if self.index.is_empty() || rewind.is_some() {
+            return Ok(rewind.filter(|_| !self.index.is_empty()));
+        }
+        let Some(fork) = restore::get_restore_position(transaction)?.filter(|fork| self.checked_position <= *fork)
+        else {
+            return Ok(None);
+        };
+        let device = transaction.get_store().get_principal().device;
+        // The gate commits nothing during a hold, whatever the clocks say.
+        let is_held = restore::get_awaited_devices(transaction)?.is_some();
+        for (_, watch) in list_watches(transaction)?.into_iter().filter(|(_, watch)| watch.position >= fork) {
+            if let Some(record) = get_record(transaction, &ActionId::new(&watch.request_id, device))?
+                && ((watch.is_gated && is_held) || record.precedes_restore(transaction)?)
+            {
+                return Ok(Some(Rewind { fork, ..Rewind::default() }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Moves the watches whose commits followed the fork in a lost log to the restored one. Returns the request ids of the
     /// gated ones that `changes` contest, and removes those.
     fn move_lost_watches(
         &mut self,
         transaction: &mut StoreTransaction<'_>,
-        fork: Position,
+        Rewind { fork, record_positions: lost_positions, .. }: Rewind,
         changes: &[Change],
         now: LocalTime,
     ) -> Result<Vec<String>> {
@@ -163,28 +192,27 @@ impl Watches {
         transaction.scan_headers(fork, &knowledge.unpositioned, is_record, |header, position| {
             record_positions.entry(header.key.to_owned()).or_insert(position.unwrap_or(Position::MAX));
         })?;
-        let unreported_devices = LostLog::list_unreported_devices(transaction)?;
-        let mut moved = MovedCommits { unreported_devices, positions: BTreeMap::new() };
+        let (mut moved, head) = (MovedCommits { fork, lost_positions }, knowledge.cursor.position);
         for (id, watch) in list_watches(transaction)?.into_iter().filter(|(_, watch)| watch.position >= fork) {
-            let record_position =
-                record_positions.get(&ActionId::new(&watch.request_id, device).build_key(ACTION_PREFIX));
-            let is_contested_by = |change: &Change| {
-                // An author that had seen the commit would have uploaded it first.
-                let follows_record = record_position.is_some_and(|position| change.get_sort_position() > *position);
-                let commit_position = if follows_record { watch.position + 1 } else { Position::MAX };
-                change.get_sort_position() > fork && change.contests(device, &watch, commit_position)
-            };
-            let max_position = if watch.is_gated { knowledge.cursor.position.saturating_sub(1) } else { fork };
-            if watch.is_gated && !watch.is_expired(now) && changes.iter().any(is_contested_by) {
-                self.index.remove_watch(transaction, id, &watch)?;
-                contested.push(watch.request_id);
-                continue;
-            }
-            let mut position = watch.position.min(max_position);
+            let mut position = fork;
             if watch.is_gated {
-                let restored_position = record_position.map_or(Position::MAX, |record| *record).min(max_position + 2);
-                moved.positions.insert(watch.request_id.clone(), (position + 1, restored_position));
-                position = position.max(restored_position - 1);
+                let key = ActionId::new(&watch.request_id, device).build_key(ACTION_PREFIX);
+                let commit_position = record_positions.get(&key).map_or(head + 1, |position| (head + 1).min(*position));
+                moved.lost_positions.insert(watch.request_id.clone(), watch.position + 1);
+                let is_contested_by = |change: &Change| {
+                    let seen_position = match change.fork.is_none() && change.get_sort_position() < commit_position {
+                        // An author that had seen the commit would have uploaded it first.
+                        true => Position::MAX,
+                        false => moved.translate_position(&watch, commit_position, change),
+                    };
+                    change.get_sort_position() > fork && change.contests(device, &watch, seen_position)
+                };
+                if !watch.is_expired(now) && changes.iter().any(is_contested_by) {
+                    self.index.remove_watch(transaction, id, &watch)?;
+                    contested.push(watch.request_id);
+                    continue;
+                }
+                position = commit_position - 1;
             }
             if position != watch.position {
                 set_watch_position(transaction, id, watch, position)?;
@@ -209,7 +237,8 @@ impl Watches {
         }
         let mut candidates = BTreeMap::<u64, Vec<&[&Change]>>::new();
         for (&selector, group) in &groups {
-            let oldest_read = group.iter().map(|change| change.header.read_position).fold(Position::MAX, Position::min);
+            let read_positions = group.iter().flat_map(|change| [Some(change.header.read_position), change.fork]);
+            let oldest_read = read_positions.flatten().fold(Position::MAX, Position::min);
             let last_position = group.iter().map(|change| change.get_sort_position()).fold(0, Position::max);
             visit_unseen_watches(transaction, selector, oldest_read, last_position, |_, id| {
                 candidates.entry(id).or_default().push(group);
@@ -250,9 +279,15 @@ impl Watches {
                 if header.device != device || includes_own {
                     let changes = if header.device == device { &mut own_changes } else { &mut changes };
                     let copy = WriteHeader { key: "", supersedes: header.supersedes.clone(), ..*header };
-                    changes.push(Change { key: header.key.to_owned(), header: copy, position });
+                    changes.push(Change { key: header.key.to_owned(), header: copy, position, fork: None });
                 }
             })?;
+        if !changes.is_empty() {
+            let reuploads = Reuploads::load(transaction)?;
+            for change in &mut changes {
+                change.fork = change.position.and_then(|position| reuploads.find_fork(position));
+            }
+        }
         if write_count != head.saturating_sub(after) {
             let is_new = |change: &&mut Change| change.position > Some(self.received_position);
             mark_omitted_versions(transaction, changes.iter_mut().filter(is_new).collect())?;
@@ -359,7 +394,7 @@ fn is_contested<'a>(
             commit_position = commit_position.min(position.unwrap_or(Position::MAX));
         })?;
     }
-    Ok(changes.filter(|change| change.get_sort_position() > watch.position).any(|change| {
-        change.contests(device, watch, moved.find_position(watch, change.header.device).unwrap_or(commit_position))
-    }))
+    Ok(changes
+        .filter(|change| change.get_sort_position() > watch.position)
+        .any(|change| change.contests(device, watch, moved.translate_position(watch, commit_position, change))))
 }

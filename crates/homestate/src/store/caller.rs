@@ -218,7 +218,7 @@ impl EvictedReads {
 
 fn build_token(selector: Selector, cursor: Cursor) -> ReadToken {
     let point = ReadPoint::from(Knowledge { cursor, ..Knowledge::default() });
-    ReadToken { read: Read { selector, is_flagged: false, coverage: Coverage::AllItems }, point }
+    ReadToken::new(Read { selector, is_flagged: false, coverage: Coverage::AllItems }, point)
 }
 
 impl StoreTransaction<'_> {

@@ -59,6 +59,7 @@ impl Store {
             let seen = since.point.resolve_knowledge(transaction)?;
             if seen.cursor.position < system::get_change_horizon(transaction)?.min(transaction.state.head.position)
                 || !token::has_seen(transaction, &seen)?
+                || !since.is_last_page_covered_by(transaction)?
             {
                 return Ok(ChangePage { is_reset: true, ..page });
             }

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, ops::ControlFlow};
 
 use homestate_core::{
     Cursor, Position, Version,
+    contract::{ACTION_PREFIX, ActionId},
     knowledge::VersionVector,
     log::{ActorEntry, LogSource},
     token::LostLog,
@@ -24,6 +25,17 @@ use crate::Result;
 const LOST_POSITIONS_DOCUMENT: &str = "lost_positions";
 /// Holds the fork of the rewinds that [`StoreTransaction::take_rewind`] has yet to return, and the writes after it.
 const REWIND_DOCUMENT: &str = "action/rewind";
+/// Holds [`Rewind::record_positions`] for as long.
+const RECORD_POSITIONS_DOCUMENT: &str = "action/lost-record-positions";
+
+#[derive(Default)]
+pub(crate) struct Rewind {
+    pub fork: Position,
+    /// The writes that have lost their positions.
+    pub versions: VersionVector,
+    /// By request id, the first lost position of the record of each of this device's actions.
+    pub record_positions: BTreeMap<String, Position>,
+}
 
 impl StoreTransaction<'_> {
     /// Moves the head back to `fork` or before it, and the live writes after that to the front of the pending table.
@@ -36,6 +48,7 @@ impl StoreTransaction<'_> {
         self.end_local_transaction()?;
         let lost_log = self.describe_lost_log(fork)?;
         let fork = self.find_rewind_position(fork)?;
+        self.save_record_positions(fork)?;
         let live_positions = self.get_live_positions()?;
         let id_offset = pending::get_first_id(self.connection)? - head as i64 - 1;
         let (mut first_sequences, mut read_positions) = (FxHashMap::default(), FxHashMap::default());
@@ -94,8 +107,7 @@ impl StoreTransaction<'_> {
         self.reapply_pending_writes()?;
         if let Some(lost_log) = lost_log {
             let device = self.get_store().get_principal().device;
-            lost_log.store(self, device)?;
-            self.end_local_transaction()?;
+            lost_log.store(self, device, |transaction| transaction.end_local_transaction())?;
         }
         Ok(())
     }
@@ -117,18 +129,32 @@ impl StoreTransaction<'_> {
         Ok(Some(lost_log))
     }
 
+    fn save_record_positions(&mut self, fork: Position) -> Result<()> {
+        let mut positions: BTreeMap<String, Position> =
+            self.read_document(RECORD_POSITIONS_DOCUMENT)?.unwrap_or_default();
+        let (device, is_record) =
+            (self.get_store().get_principal().device, |key: &[u8]| key.starts_with(ACTION_PREFIX.as_bytes()));
+        self.scan_headers(fork, &self.state.unpositioned, is_record, |header, position| {
+            if let Some((id, position)) = ActionId::parse_key(header.key).filter(|id| id.device == device).zip(position)
+            {
+                positions.entry(id.request_id).or_insert(position);
+            }
+        })?;
+        self.write_document(RECORD_POSITIONS_DOCUMENT, &positions)
+    }
+
     /// Reports whether the store was rewound, and has yet to download the restored log.
     pub(crate) fn is_reuploading(&self) -> bool {
         self.state.is_reuploading
     }
 
-    /// Returns, once after a rewind, its fork and the writes that have lost their positions.
-    pub(crate) fn take_rewind(&self) -> Result<Option<(Position, VersionVector)>> {
-        let rewind = self.read_document(REWIND_DOCUMENT)?;
-        if rewind.is_some() {
-            self.delete_document(REWIND_DOCUMENT)?;
-        }
-        Ok(rewind)
+    /// Returns each rewind once.
+    pub(crate) fn take_rewind(&self) -> Result<Option<Rewind>> {
+        let Some((fork, versions)) = self.read_document(REWIND_DOCUMENT)? else { return Ok(None) };
+        let record_positions = self.read_document(RECORD_POSITIONS_DOCUMENT)?.unwrap_or_default();
+        self.delete_document(REWIND_DOCUMENT)?;
+        self.delete_document(RECORD_POSITIONS_DOCUMENT)?;
+        Ok(Some(Rewind { fork, versions, record_positions }))
     }
 
     /// Returns `fork`, or the position before a delete that a rewound put conflicts with and seems to have read.

@@ -111,3 +111,39 @@ fn change_feed_of_a_peer_is_reset_when_the_cloud_drops_the_repetition() {
     let page = world.get_store(LAPTOP).read_changes(&page.token, 100).unwrap();
     assert_eq!((page.is_reset, page.changes.len()), (false, 1));
 }
+
+#[test]
+fn repetition_is_dropped_if_its_upload_fills_the_round() {
+    let mut world = World::create();
+    repeat_put(&mut world, |world| world.sync(PHONE));
+    world.authority.set_max_round_bytes(1);
+    assert_only_value(&mut world, "retried", ());
+}
+
+#[test]
+fn repetition_from_below_the_purge_horizon_is_dropped_without_a_marker() {
+    let mut world = World::create();
+    repeat_put(&mut world, |world| {
+        world.sync(PHONE);
+        world
+            .get_store(LAPTOP)
+            .save_transaction(&[Write { key: "other".into(), value: None, replaces: None }])
+            .unwrap();
+        world.sync(LAPTOP);
+        world.log.retained_tombstone_count = Some(0);
+        world.authority.request_evaluation();
+        world.run_rounds();
+        assert!(homestate::core::system::get_purge_horizon(&mut world.log).unwrap() > 0);
+    });
+    assert_only_value(&mut world, "retried", ());
+}
+
+#[test]
+fn repetition_of_a_put_that_has_since_been_forbidden_is_dropped_without_a_marker() {
+    let mut world = World::create();
+    repeat_put(&mut world, |world| {
+        world.sync(PHONE);
+        world.set_policy(r#"{"writers": {"note": {"members": ["kim"]}}}"#);
+    });
+    assert_only_value(&mut world, "retried", ());
+}

@@ -7,6 +7,7 @@ mod manifests;
 mod network;
 mod oversized;
 mod properties;
+mod purged_deletes;
 mod reference;
 mod restores;
 mod resumption;

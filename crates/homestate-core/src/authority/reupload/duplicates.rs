@@ -8,21 +8,24 @@ use crate::{
     Position, Result, Version,
     authority::overlay::Overlay,
     contract::{RepeatedTransaction, WriteId},
+    limits::MAX_KEY_BYTES,
     token::SelectorSet,
     view::ItemView,
 };
 
 /// `restore_position` is where the restore began, and the upload that `repair` has applied follows `upload_position`.
+/// Returns `false` if a later round must call it again.
 pub(super) fn retire_duplicate_writes(
     overlay: &mut Overlay<'_>,
     repair: &Repair,
     restore_position: Position,
     upload_position: Position,
-) -> Result<()> {
-    let transactions =
-        WriteId::take_repeated_transactions(overlay, upload_position, |version| repair.is_seen_on_device(version))?;
+) -> Result<bool> {
+    let max_write_count = overlay.count_free_bytes() as usize / MAX_KEY_BYTES;
+    let is_seen = |version| repair.is_seen_on_device(version);
+    let transactions = WriteId::take_repeated_transactions(overlay, upload_position, max_write_count, is_seen)?;
     if transactions.is_empty() {
-        return Ok(());
+        return Ok(true);
     }
     let (user_keys, mut keys) = (SelectorSet { prefixes: vec![""], ..Default::default() }, BTreeMap::new());
     // A repetition may precede the last restore if an earlier hold was overridden.
@@ -52,7 +55,7 @@ pub(super) fn retire_duplicate_writes(
             }
         }
     }
-    overlay.record_retirement()
+    overlay.record_retirement().map(|()| false)
 }
 
 fn read_supersedes(overlay: &mut Overlay<'_>, position: Position) -> Result<Option<Vec<Version>>> {

@@ -27,7 +27,7 @@ use crate::{
     DeviceId, Error, Position, Principal, Result, Role,
     batch::Batch,
     contract, membership,
-    restore::Input,
+    restore::{Input, Reuploads},
     system::{self, PURGE_HORIZON_KEY, REPAIR_HORIZON_KEY},
     view::ItemView,
 };
@@ -97,14 +97,20 @@ impl Evaluator<'_> {
             Some(current) => current,
             None => Box::new(Repair::start(&mut self.overlay, &reupload, &self.household.restore)?),
         };
-        if !current.run_step(&mut self.overlay)? {
+        let restore_position = self.household.restore.start_position;
+        let is_repaired = current.run_step(&mut self.overlay)?
+            && self.overlay.run_transaction(DeviceId::CLOUD, |overlay| {
+                duplicates::retire_duplicate_writes(overlay, &current, restore_position, reupload.start_position)
+            })?;
+        if !is_repaired {
             *repair = Some(current);
             return Ok(());
         }
-        let restore_position = self.household.restore.start_position;
         let removed_devices = membership::list_devices_removed_after(&mut self.overlay, reupload.start_position)?;
         self.overlay.run_transaction(DeviceId::CLOUD, |overlay| {
-            duplicates::retire_duplicate_writes(overlay, &current, restore_position, reupload.start_position)?;
+            if reupload.batch_count > 0 {
+                Reuploads::record_range(overlay, reupload.start_position, reupload.fork)?;
+            }
             let head = overlay.get_head_position();
             if let Some(lost_horizon) = current.get_lost_purge_horizon() {
                 // Above the fork, a position of the lost log means nothing in this one.
@@ -122,7 +128,7 @@ impl Evaluator<'_> {
             self.handle_event(&Principal::for_cloud(Role::Owner), contract::Event::DeviceRemoved(device))?;
         }
         self.apply_restore_input(Input::Upload)?;
-        self.contest_actions(current.watches.contested_ids)?;
+        self.contest_actions(current.watches.contested)?;
         self.household.deadline_ms = contract::get_next_deadline_ms(&mut self.overlay)?;
         Ok(())
     }

@@ -143,8 +143,9 @@ impl Repair {
             if is_retired {
                 retired_writes.push((header.key, header.version));
             }
-            if position > self.fork && !is_system_key(header.key) && !self.was_positioned_on_device(header.version) {
-                self.watches.check_write(position, &header);
+            if position > self.fork && !is_system_key(header.key) {
+                let was_positioned = self.was_positioned_on_device(header.version);
+                self.watches.check_write(position, &header, was_positioned);
             }
             if self.lost_purge_horizon.is_none() || is_system_key(header.key) {
                 continue;

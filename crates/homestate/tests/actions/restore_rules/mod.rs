@@ -7,6 +7,7 @@ mod effects;
 mod membership_changes;
 mod overrides;
 mod reports;
+mod round_sizes;
 
 use homestate::{
     CloseReason, Error, Role, Version,

@@ -134,3 +134,23 @@ fn late_report_ends_only_the_webhooks_of_the_lost_log() {
     let response = world.send_request(contract::Request::StartAttempt { id, dispatcher: 1, retry_window_ms: None });
     assert!(matches!(response, Ok(Response::Contract(contract::Response::Effect(EffectState::Started(_))))));
 }
+
+#[test]
+fn device_that_a_late_report_reveals_is_covered_by_the_override() {
+    let mut world = World::create_with_devices(2);
+    world.set_budget(1000, 0);
+    let backup = world.log.clone();
+    let watch = world.enroll_device();
+    world.sync(PHONE);
+    assert_committed(&world.submit_and_sync(watch, build_booking("lost", 300)));
+    world.restore_snapshot(backup);
+    world.sync(LAPTOP);
+    world.send_as_operator(OVERRIDE).unwrap();
+    world.send_request(contract::Request::SubmitAction(build_webhook())).unwrap();
+    for index in [PHONE, watch] {
+        world.sync(index);
+        assert_eq!(restore::get_awaited_devices(&mut world.log).unwrap(), None);
+        assert_eq!(world.get_status(index, "webhook").outcome, None);
+    }
+    assert_eq!(world.get_budget().spent, 300);
+}

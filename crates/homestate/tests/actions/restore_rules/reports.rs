@@ -184,9 +184,41 @@ fn put_that_the_service_repeats_during_the_hold_is_stored_once() {
         let overwrite = is_overwritten.then(|| vec![world.get_store(PHONE).put("note", "later").unwrap()]);
         world.sync(PHONE);
         world.restore();
+        let head = world.get_head();
         assert!(matches!(send_note(&mut world), Err(core::Error::Unavailable(_))));
+        assert_eq!(world.get_head(), head, "the refused put has changed the log");
+        world.put_from_cloud("other", "a put without a request id");
+        world.sync(PHONE);
+        assert_eq!((put_note(&mut world), world.list_awaited()), (versions.clone(), vec![LAPTOP]));
         world.sync_all();
         assert!(world.list_awaited().is_empty());
+        assert_eq!(put_note(&mut world), versions);
+        let expected = overwrite.unwrap_or(versions);
+        assert_eq!(world.log.get_item("note").unwrap().get_version_ids(), expected);
+        assert_eq!(world.get_store(PHONE).get("note").unwrap().item.get_version_ids(), expected);
+    }
+}
+
+#[test]
+fn put_that_the_service_has_repeated_is_stored_once_if_the_original_is_reported_during_a_hold() {
+    for is_overwritten in [false, true] {
+        let mut world = ArchivedWorld::create();
+        world.put_from_cloud("note", "archived");
+        world.advance_archive();
+        put_note(&mut world);
+        world.sync(PHONE);
+        let overwrite = is_overwritten.then(|| vec![world.get_store(PHONE).put("note", "later").unwrap()]);
+        world.sync(PHONE);
+        world.restore();
+        world.sync(LAPTOP);
+        world.start_call(OVERRIDE);
+        let versions = put_note(&mut world);
+        world.advance_archive();
+        world.restore();
+        assert_eq!(put_note(&mut world), versions);
+        world.activate(PHONE);
+        assert_eq!((put_note(&mut world), world.list_awaited()), (versions.clone(), vec![LAPTOP]));
+        world.sync_all();
         assert_eq!(put_note(&mut world), versions);
         let expected = overwrite.unwrap_or(versions);
         assert_eq!(world.log.get_item("note").unwrap().get_version_ids(), expected);

@@ -4,6 +4,12 @@ use super::*;
 
 /// The laptop and the cloud service each commit an action that has read the phone's rule. None of it is archived.
 fn commit_actions() -> ArchivedWorld {
+    let mut world = prepare_logs();
+    submit_actions(&mut world);
+    world
+}
+
+fn prepare_logs() -> ArchivedWorld {
     let mut world = ArchivedWorld::create();
     world.get_store(PHONE).put("rule/seat", "aisle").unwrap();
     world.sync(PHONE);
@@ -12,12 +18,15 @@ fn commit_actions() -> ArchivedWorld {
         world.get_store(LAPTOP).put("note", index.to_string()).unwrap();
         world.sync(LAPTOP);
     }
+    world
+}
+
+fn submit_actions(world: &mut ArchivedWorld) {
     let action =
         Action { reads: vec![world.get_store(LAPTOP).list("rule/").unwrap().token], ..Action::new("trip", "book") };
     assert_committed(&world.submit_and_sync(LAPTOP, action.clone()));
     world.send_request(contract::Request::SubmitAction(Action { request_id: "service".into(), ..action })).unwrap();
     world.sync(LAPTOP);
-    world
 }
 
 fn list_contested_flags(world: &mut ArchivedWorld) -> [bool; 2] {
@@ -82,4 +91,113 @@ fn write_whose_author_saw_the_commit_in_the_lost_log_does_not_contest_in_a_longe
     (0..100).for_each(|index| world.put_from_cloud(&format!("note/{index}"), "text"));
     world.sync(LAPTOP);
     assert_eq!(list_contested_flags(&mut world), [false; 2]);
+}
+
+#[test]
+fn write_after_a_sync_that_was_cut_before_its_report_contests() {
+    let mut world = commit_actions();
+    world.restore();
+    (0..100).for_each(|index| world.put_from_cloud(&format!("note/{index}"), "text"));
+    let head = world.get_head();
+    world.open_link(PHONE);
+    // The step that completes the download sends the report, which no round evaluates.
+    while world.get_store(PHONE).get("note/99").unwrap().token.point.knowledge.cursor.position < head {
+        let messages = world.take_cloud_messages(PHONE);
+        world.step_device(PHONE, messages);
+    }
+    world.disconnect(PHONE);
+    world.get_store(PHONE).put("rule/seat", "window").unwrap();
+    world.sync(LAPTOP);
+    assert_eq!(world.list_awaited(), [PHONE]);
+    assert_eq!(list_contested_flags(&mut world), [true; 2]);
+}
+
+#[test]
+fn write_whose_author_read_the_lost_log_until_just_before_the_commit_contests_in_a_shorter_one() {
+    for first in [LAPTOP, PHONE] {
+        let mut world = prepare_logs();
+        world.sync(PHONE);
+        submit_actions(&mut world);
+        world.get_store(PHONE).put("rule/seat", "window").unwrap();
+        world.restore();
+        world.sync(first);
+        assert_eq!(list_contested_flags(&mut world), [true; 2], "store {first} reports first");
+    }
+}
+
+#[test]
+fn write_whose_author_saw_the_commit_in_the_restored_log_does_not_contest_before_its_submitter_reports() {
+    let mut world = commit_actions();
+    world.sync(PHONE);
+    world.restore();
+    world.sync(PHONE);
+    world.get_store(PHONE).put("rule/seat", "window").unwrap();
+    world.sync(PHONE);
+    assert_eq!(list_contested_flags(&mut world), [false; 2]);
+}
+
+#[test]
+fn late_report_contests_the_commits_that_followed_an_override() {
+    for was_confirmed in [false, true] {
+        let mut world = ArchivedWorld::create();
+        for index in 0..60 {
+            world.get_store(PHONE).put("note", index.to_string()).unwrap();
+            world.sync(PHONE);
+        }
+        world.get_store(PHONE).put("rule/seat", "window").unwrap();
+        if was_confirmed {
+            world.sync(PHONE);
+        }
+        world.restore();
+        world.sync(LAPTOP);
+        world.start_call(OVERRIDE);
+        world.advance_archive();
+        world.sync(LAPTOP);
+        submit_actions(&mut world);
+        world.activate(PHONE);
+        assert_eq!(list_contested_flags(&mut world), [true; 2], "was_confirmed is {was_confirmed}");
+    }
+}
+
+#[test]
+fn commit_that_its_store_knows_only_from_the_reply_is_contested_as_any_other() {
+    for is_concurrent in [true, false] {
+        let mut world = ArchivedWorld::create();
+        world.sync(LAPTOP);
+        (0..100).for_each(|index| world.put_from_cloud(&format!("note/{index}"), "text"));
+        let reads = vec![world.get_store(LAPTOP).list("rule/").unwrap().token];
+        world.submit(LAPTOP, Action { reads, ..Action::new("trip", "book") });
+        world.open_link(LAPTOP);
+        world.step_device(LAPTOP, Vec::new());
+        let mut replies = world.take_cloud_messages(LAPTOP);
+        replies.retain(|message| !message.is_download());
+        world.step_device(LAPTOP, replies);
+        assert_committed(&world.get_status(LAPTOP, "trip"));
+        world.restore();
+        world.sync(LAPTOP);
+        if !is_concurrent {
+            world.sync(PHONE);
+        }
+        world.get_store(PHONE).put("rule/seat", "window").unwrap();
+        (0..2).for_each(|_| world.sync_all());
+        assert_eq!(world.get_status(LAPTOP, "trip").contested, is_concurrent);
+    }
+}
+
+#[test]
+fn local_commit_is_compared_with_its_position_in_the_log_that_the_author_read() {
+    for (is_concurrent, restored_write_count) in [(true, 0), (false, 0), (true, 100), (false, 100)] {
+        let mut world = prepare_logs();
+        world.sync(PHONE);
+        let reads = vec![world.get_store(LAPTOP).list("rule/").unwrap().token];
+        assert_committed(&world.submit_and_sync(LAPTOP, Action { reads, ..Action::new("alarm", "timer") }));
+        if !is_concurrent {
+            world.sync(PHONE);
+        }
+        world.get_store(PHONE).put("rule/seat", "window").unwrap();
+        world.restore();
+        (0..restored_write_count).for_each(|index| world.put_from_cloud(&format!("note/{index}"), "text"));
+        (0..2).for_each(|_| world.sync_all());
+        assert_eq!(world.get_status(LAPTOP, "alarm").contested, is_concurrent, "{restored_write_count} writes");
+    }
 }

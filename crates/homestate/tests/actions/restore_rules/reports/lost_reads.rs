@@ -67,3 +67,26 @@ fn read_of_a_write_that_no_store_had_is_stale() {
     let action = Action { reads: vec![token], ..Action::new("trip", "book") };
     assert_refused(&world.submit_and_sync(LAPTOP, action), Reason::StaleRead);
 }
+
+#[test]
+fn read_that_precedes_thousands_of_lost_writes_is_stale_only_if_its_prefix_changed() {
+    for is_changed in [false, true] {
+        let mut world = ArchivedWorld::create();
+        let action = plan_trip(&mut world);
+        // The phone and the cloud service take turns, so each write is a run of its own.
+        for index in 0..1_100 {
+            let key = if is_changed && index == 0 { "rule/new".to_owned() } else { format!("note/{index}") };
+            world.get_store(PHONE).put(&key, "text").unwrap();
+            world.sync(PHONE);
+            world.put_from_cloud(&format!("mail/{index}"), "text");
+        }
+        world.sync_all();
+        world.restore();
+        world.sync_all();
+        let status = world.submit_and_sync(LAPTOP, action);
+        match is_changed {
+            true => assert_eq!(status.changed_keys, ["rule/new"]),
+            false => assert_committed(&status),
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! The steps of a restore whose writes have no bound take several rounds, and any new leader continues them.
+
+use homestate::{
+    action::Report,
+    core::{
+        EpochId,
+        authority::{Authority, Round},
+        log::LogSource,
+    },
+};
+
+use super::*;
+
+const MAX_ROUND_BYTES: u64 = 16 << 10;
+/// A full round still rewrites some records.
+const MAX_ROUND_WRITE_COUNT: u64 = 200;
+const ITEM_COUNT: usize = 600;
+
+/// Runs rounds until no work is left, each under a new leader, and asserts that each has few writes.
+fn run_small_rounds(world: &mut World) {
+    world.authority.set_max_round_bytes(MAX_ROUND_BYTES);
+    for leader_index in 0.. {
+        let start_position = world.get_head();
+        let Some(Round::Append(append)) = world.authority.prepare_round(&mut world.log, world.now_ms).unwrap() else {
+            break;
+        };
+        assert!(world.log.apply(&append).unwrap());
+        let write_count = world.get_head() - start_position;
+        assert!(write_count <= MAX_ROUND_WRITE_COUNT, "round {leader_index} has {write_count} writes");
+        world.authority = Authority::new(EpochId((1 << 50) + leader_index));
+        world.authority.set_max_round_bytes(MAX_ROUND_BYTES);
+        world.authority.request_evaluation();
+    }
+}
+
+fn queue_override(world: &mut World) {
+    world.authority.open_session(0, homestate::Principal::for_cloud(Role::Owner));
+    world.authority.receive(0, Message::Request { id: 0, request: OVERRIDE });
+}
+
+#[test]
+fn credits_at_the_end_of_a_hold_may_exceed_an_entry() {
+    const ACTION_COUNT: u64 = 1_100;
+    let mut world = ArchivedWorld::create();
+    world.set_budget(10 * ACTION_COUNT, 0);
+    for index in 0..ACTION_COUNT {
+        let action = Action { executor: Executor::None, ..build_booking(&index.to_string(), 10) };
+        assert_committed(&world.submit_and_sync(PHONE, action));
+    }
+    world.advance_archive();
+    world.restore();
+    let report = serde_json::json!({"outcome": "succeeded", "charged": 1, "result": "r".repeat(16_000)}).to_string();
+    for index in 0..ACTION_COUNT {
+        let report: Report = serde_json::from_str(&report).unwrap();
+        world.get_store(PHONE).report_outcome(&index.to_string(), report).unwrap();
+    }
+    [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+    assert!(world.log.read_records(0, usize::MAX).unwrap().iter().all(|record| !record.is_oversized()));
+    assert_eq!((world.list_awaited(), world.get_budget().spent), (Vec::new(), ACTION_COUNT));
+}
+
+#[test]
+fn new_leaders_continue_to_end_the_pending_effects_and_to_credit() {
+    let mut world = ArchivedWorld::create();
+    world.set_budget(10_000, 0);
+    world.effect_outcome = None;
+    for index in 0..ITEM_COUNT {
+        let effect = Action { executor: Executor::Device, ..Action::new(format!("effect/{index}"), "book") };
+        let booking = Action { executor: Executor::None, ..build_booking(&format!("booking/{index}"), 10) };
+        [effect, booking].into_iter().for_each(|action| assert_committed(&world.submit_and_sync(PHONE, action)));
+    }
+    world.advance_archive();
+    world.restore();
+    for index in 0..ITEM_COUNT {
+        world.get_store(PHONE).report_outcome(&format!("booking/{index}"), Outcome::Failed.into()).unwrap();
+    }
+    world.sync(PHONE);
+    queue_override(&mut world);
+    run_small_rounds(&mut world);
+    assert_eq!(world.get_budget().spent, 0);
+    for index in 0..ITEM_COUNT {
+        let status = contract::get_action_status(&mut world.log, &format!("effect/{index}"), get_device_id(PHONE));
+        assert_eq!(status.unwrap().outcome, Some(Outcome::Unknown));
+    }
+}
+
+#[test]
+fn late_report_drops_many_repeated_puts_in_several_rounds() {
+    let mut world = ArchivedWorld::create();
+    let put_notes = |world: &mut ArchivedWorld| {
+        let put_note = |index| {
+            let write =
+                PreparedWrite { key: format!("note/{index}"), value: Some("text".into()), basis: Basis::default() };
+            let id = contract::WriteId::new(format!("put/{index}"), &()).unwrap();
+            world.send_as_operator(Request::WriteOnce(id, vec![write])).unwrap()
+        };
+        Vec::from_iter((0..ITEM_COUNT).map(put_note))
+    };
+    put_notes(&mut world);
+    world.sync(PHONE);
+    world.restore();
+    world.start_call(OVERRIDE);
+    let responses = put_notes(&mut world);
+    world.authority.set_max_round_bytes(MAX_ROUND_BYTES);
+    let start_position = world.get_head();
+    world.activate(PHONE);
+    for record in world.log.read_records(start_position, usize::MAX).unwrap() {
+        let is_retirement = |entry: &core::batch::Entry<'_>| entry.header.operation == core::batch::Operation::Retire;
+        let retirement_count = record.batch.iter_entries().filter(is_retirement).count() as u64;
+        assert!(retirement_count <= MAX_ROUND_WRITE_COUNT, "a record retires {retirement_count} versions");
+    }
+    for (index, response) in responses.iter().enumerate() {
+        assert_eq!(
+            Response::Written(world.log.get_item(&format!("note/{index}")).unwrap().get_version_ids()),
+            *response
+        );
+    }
+    assert_eq!(put_notes(&mut world), responses);
+}
+
+#[test]
+fn actions_that_remain_to_be_contested_take_a_few_bytes_each() {
+    // Some of the watches have left the ring.
+    let request_ids = Vec::from_iter((0..contract::MAX_WATCHED_ACTIONS + 200).map(|index| format!("{index:0200}")));
+    let mut world = ArchivedWorld::create();
+    let reads = vec![world.get_store(PHONE).get("rule").unwrap().token];
+    for request_id in &request_ids {
+        let action = Action { reads: reads.clone(), executor: Executor::None, ..Action::new(request_id, "book") };
+        world.send_request(contract::Request::SubmitAction(action)).unwrap();
+    }
+    world.authority.set_max_round_bytes(MAX_ROUND_BYTES);
+    let start_position = world.get_head();
+    world.get_store(PHONE).put("rule", "no red-eye flights").unwrap();
+    world.sync(PHONE);
+    for record in world.log.read_records(start_position, usize::MAX).unwrap() {
+        let check_size = |value: &[u8]| {
+            assert!(value.len() <= 4 * request_ids.len(), "a value has {} bytes", value.len());
+            Ok::<_, core::Error>(())
+        };
+        record.batch.visit_writes(|_, value| check_size(value)).unwrap();
+    }
+    for request_id in &request_ids {
+        assert!(contract::get_action_status(&mut world.log, request_id, DeviceId::CLOUD).unwrap().contested);
+    }
+}

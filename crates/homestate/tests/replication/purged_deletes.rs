@@ -1,0 +1,42 @@
+//! A purge hides no delete from a write that names no read.
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use crate::{network::Network, scenarios::read_values};
+
+const STORE_COUNT: usize = 3;
+const STEP_COUNT: usize = 14;
+const SEED_COUNT: u64 = 500;
+
+/// Returns the final values of one item after the trace of `seed`.
+fn run_trace(seed: u64, retained_tombstone_count: Option<usize>) -> Vec<String> {
+    let (mut network, mut random) = (Network::new(STORE_COUNT), StdRng::seed_from_u64(seed));
+    network.log.retained_tombstone_count = retained_tombstone_count;
+    network.stores[0].put("note", "first").unwrap();
+    network.sync_all();
+    for step in 0..STEP_COUNT {
+        let index = random.random_range(0..STORE_COUNT);
+        match random.random_range(0..8) {
+            0..2 => _ = network.stores[index].put("note", step.to_string()).unwrap(),
+            2..4 => _ = network.stores[index].delete("note").unwrap(),
+            4..7 => (0..2).for_each(|_| network.sync_cloud(index)),
+            _ => network.try_sync(index, Some((index + 1) % STORE_COUNT)).unwrap(),
+        }
+    }
+    network.sync_all();
+    read_values(&network.stores[0], "note")
+}
+
+#[test]
+fn item_that_conflicts_with_a_delete_does_so_too_if_tombstones_are_purged() {
+    let mut conflict_count = 0;
+    for seed in 0..SEED_COUNT {
+        let [kept, purged] = [None, Some(0)].map(|count| run_trace(seed, count));
+        let has_delete = |values: &[String]| values.iter().any(|value| value == "deleted");
+        if has_delete(&kept) && kept.iter().any(|value| value != "deleted") {
+            conflict_count += 1;
+            assert!(has_delete(&purged), "seed {seed} ends with {kept:?}, and after purges with {purged:?}");
+        }
+    }
+    assert!(conflict_count >= SEED_COUNT / 10, "only {conflict_count} traces have a conflict");
+}

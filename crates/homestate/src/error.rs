@@ -4,6 +4,8 @@ use std::{io, path::PathBuf};
 
 use homestate_core::wire::CloseReason;
 
+const CORRUPTION_SUFFIX: &str = "; a sync repairs it";
+
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Debug, thiserror::Error)]
@@ -86,7 +88,12 @@ impl Error {
     }
 
     pub(crate) fn from_corruption(cause: impl std::fmt::Display) -> Self {
-        Self::Damaged(format!("{cause}; a sync repairs it"))
+        Self::Damaged(format!("{cause}{CORRUPTION_SUFFIX}"))
+    }
+
+    /// Reports whether [`Self::from_corruption`] has built it.
+    pub(crate) fn is_corruption(&self) -> bool {
+        matches!(self, Self::Damaged(cause) if cause.ends_with(CORRUPTION_SUFFIX))
     }
 }
 

@@ -95,7 +95,9 @@ impl Store {
         read: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>,
     ) -> Result<T> {
         let _scope = ReadScope::begin(connection)?;
-        read(&mut StoreTransaction::new(self, connection, &mut Default::default(), State::load(connection)?, None))
+        let mut item_cache = Default::default();
+        let mut transaction = StoreTransaction::new(self, connection, &mut item_cache, State::load(connection)?, None);
+        read(&mut transaction).inspect_err(|error| self.record_error(&transaction.state, error))
     }
 }
 

@@ -80,7 +80,7 @@ impl Writer {
     pub fn read<T>(&mut self, store: &Store, read: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>) -> Result<T> {
         let (state, initial_change_count) = (self.begin_transaction()?, self.connection.total_changes());
         let mut transaction = StoreTransaction::new(store, &self.connection, &mut self.item_cache, state, None);
-        let result = read(&mut transaction);
+        let result = read(&mut transaction).inspect_err(|error| store.record_error(&transaction.state, error));
         if self.connection.total_changes() == initial_change_count {
             self.state = Some(transaction.state);
         }
@@ -120,6 +120,7 @@ impl Writer {
             *state = Some(std::mem::take(&mut transaction.state));
             Ok((value, has_changed))
         });
+        let result = result.inspect_err(|error| store.record_error(&initial_state, error));
         if result.is_ok() || transaction.last_local_version == initial_version {
             *last_local_version = transaction.last_local_version;
         }

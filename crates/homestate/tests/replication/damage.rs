@@ -2,6 +2,7 @@
 
 mod commits;
 mod dependencies;
+mod outdated_pages;
 mod restored_cloud;
 
 use std::{
@@ -92,13 +93,7 @@ impl Scenario {
     }
 
     fn open_network(&self, directory: &Path) -> Network {
-        let mut network = Network::new(2);
-        // The random source must not repeat the actors and epochs of `build`.
-        (0..100).for_each(|_| drop(network.build_options()));
-        network.restart_cloud(Some(self.log.clone()));
-        let store = Store::open(directory, &build_options(&mut network)).unwrap();
-        network.replace_store(LAPTOP, store);
-        network
+        open_network(&self.log, directory)
     }
 
     /// Opens `files`, syncs, and checks every answer. Returns the repair that `verify` named, and the losses.
@@ -137,6 +132,17 @@ impl Scenario {
     fn count_transactions(&self, losses: &Losses) -> usize {
         losses.writes.iter().map(|write| self.unsent[&write.version].1).collect::<BTreeSet<_>>().len()
     }
+}
+
+/// Opens the laptop's store in `directory`, beside a cloud that has `log`.
+fn open_network(log: &MemoryLog, directory: &Path) -> Network {
+    let mut network = Network::new(2);
+    // The random source must not repeat the actors and epochs in `log`.
+    (0..100).for_each(|_| drop(network.build_options()));
+    network.restart_cloud(Some(log.clone()));
+    let store = Store::open(directory, &build_options(&mut network)).unwrap();
+    network.replace_store(LAPTOP, store);
+    network
 }
 
 /// A session that finds damage ends, and the next one repairs it.

@@ -2,9 +2,12 @@
 
 use std::{collections::BTreeMap, fs::File, io, path::Path};
 
+use parking_lot::RwLock;
+
 use super::{
     Monitor,
     page::{self, Condition, LOCK_PAGE_NUMBER, PAGE_BYTES, Page, USABLE_BYTES},
+    page_table::PageTable,
     read_errors::{FailedReads, read_bytes_at},
     wal::{self, Frame, Salt, Wal},
     witness::WalStatus,
@@ -30,10 +33,16 @@ pub(super) trait PageSource {
 
     /// Calls `visit` with the committed pages, the oldest writes first.
     fn visit_pages(&self, visit: &mut dyn FnMut(&Page, Condition) -> Result<()>) -> Result<()>;
+
+    /// Calls `visit` with the content of each outdated page. The other methods take such a page for destroyed.
+    fn visit_outdated_pages(&self, _visit: &mut dyn FnMut(&Page) -> Result<()>) -> Result<()> {
+        Ok(())
+    }
 }
 
 pub(super) struct Image<'a> {
     database: Option<&'a File>,
+    page_table: Option<&'a RwLock<PageTable>>,
     failed_reads: FailedReads,
     pub wal: Wal,
     /// The number of frames that are part of the image.
@@ -42,6 +51,8 @@ pub(super) struct Image<'a> {
     pub max_confirmed_count: usize,
     /// A confirmed frame is damaged or missing, or the WAL extends another database. A page may then be outdated.
     pub is_wal_damaged: bool,
+    /// Intact pages have contradicted each other, so an unknown one is outdated.
+    pub is_inconsistent: bool,
     /// The newest valid selected frame of each page that has one.
     frame_indexes: BTreeMap<u32, usize>,
     pub page_count: u32,
@@ -72,6 +83,8 @@ impl<'a> Image<'a> {
         let (wal, frame_indexes) = (wal.unwrap_or_default(), BTreeMap::new());
         Ok(Self {
             database,
+            page_table: None,
+            is_inconsistent: false,
             failed_reads: FailedReads::default(),
             wal,
             selected_count: 0,
@@ -83,11 +96,12 @@ impl<'a> Image<'a> {
     }
 
     /// Returns the image of the last confirmed commit.
-    pub fn load(database: Option<&'a File>, wal_path: &Path, monitor: &Monitor) -> Result<Self> {
+    pub fn load(database: Option<&'a File>, wal_path: &Path, monitor: &'a Monitor) -> Result<Self> {
         let record = monitor.get_record().unwrap_or_default();
         let expected_salt = if let Some(WalStatus::Required(end)) = record.wal { Some(end.salt) } else { None };
         let mut image = Self::open(database, wal_path, expected_salt)?;
         image.is_wal_damaged = image.select_confirmed_frames(&record)?;
+        (image.page_table, image.is_inconsistent) = (Some(&monitor.page_table), record.is_inconsistent);
         let frames = &image.wal.frames[..image.selected_count];
         let last_commit = frames.iter().rposition(|frame| frame.is_valid && frame.is_commit());
         let page_count = match (last_commit, image.read_page(1)?) {
@@ -135,6 +149,19 @@ impl<'a> Image<'a> {
         if self.is_wal_damaged { invalid_count.max(1) } else { 0 }
     }
 
+    /// Reads the page from the database file. Also returns whether it is outdated.
+    fn read_file_page(&self, page_number: u32) -> io::Result<(Page, Condition, bool)> {
+        let mut page = [0; PAGE_BYTES];
+        self.failed_reads.read_bytes_at(self.database, &mut page, get_page_offset(page_number))?;
+        let condition = page::check_page(&mut page, page_number);
+        let is_outdated = self.page_table.is_some_and(|table| table.read().is_outdated(page_number, &page, condition));
+        Ok((page, condition, is_outdated))
+    }
+
+    fn iter_file_page_numbers(&self) -> impl Iterator<Item = u32> {
+        self.iter_page_numbers().filter(|page_number| !self.frame_indexes.contains_key(page_number))
+    }
+
     fn read_frame(&self, frame: &Frame) -> io::Result<(Page, Condition)> {
         let condition = if frame.is_valid { Condition::Intact } else { Condition::Damaged };
         let mut page = [0; PAGE_BYTES];
@@ -145,12 +172,12 @@ impl<'a> Image<'a> {
 
 impl PageSource for Image<'_> {
     fn is_current(&self) -> bool {
-        !self.is_wal_damaged
+        !self.is_wal_damaged && !self.is_inconsistent
     }
 
     /// For a damaged frame, it visits both the frame and the page's previous version.
     fn visit_pages(&self, visit: &mut dyn FnMut(&Page, Condition) -> Result<()>) -> Result<()> {
-        for page_number in self.iter_page_numbers().filter(|number| !self.frame_indexes.contains_key(number)) {
+        for page_number in self.iter_file_page_numbers() {
             let (page, condition) = self.read_page(page_number)?;
             visit(&page, condition)?;
         }
@@ -164,6 +191,13 @@ impl PageSource for Image<'_> {
         Ok(())
     }
 
+    fn visit_outdated_pages(&self, visit: &mut dyn FnMut(&Page) -> Result<()>) -> Result<()> {
+        self.iter_file_page_numbers().try_for_each(|page_number| match self.read_file_page(page_number)? {
+            (page, _, true) => visit(&page),
+            _ => Ok(()),
+        })
+    }
+
     fn get_usable_bytes(&self) -> usize {
         USABLE_BYTES
     }
@@ -172,10 +206,8 @@ impl PageSource for Image<'_> {
         if let Some(&index) = self.frame_indexes.get(&page_number) {
             return self.read_frame(&self.wal.frames[index]);
         }
-        let mut page = [0; PAGE_BYTES];
-        self.failed_reads.read_bytes_at(self.database, &mut page, get_page_offset(page_number))?;
-        let condition = page::check_page(&mut page, page_number);
-        Ok((page, condition))
+        let (page, condition, is_outdated) = self.read_file_page(page_number)?;
+        Ok(if is_outdated { ([0; PAGE_BYTES], Condition::Damaged) } else { (page, condition) })
     }
 }
 

@@ -4,6 +4,8 @@
 //! |---|---|---|
 //! | One bit of a page | the [`vfs`], at each read | corrected in memory at once, and on disk by the next sync |
 //! | More of a page | the same | a rebuild |
+//! | An outdated page | the same, from the [`page_table`] | a rebuild |
+//! | Pages that contradict each other | the transaction that fails on them | a rebuild |
 //! | A damaged, truncated or missing WAL or database | the [`witness`] and [`recovery`], at open | a rebuild |
 //!
 //! A rebuild [`salvage`]s the documents, the pending writes and the [`former_log`] into a new database
@@ -18,6 +20,7 @@ mod image;
 mod lost_log;
 mod monitor;
 pub(super) mod page;
+mod page_table;
 mod read_errors;
 mod recovery;
 mod repair;

@@ -7,9 +7,10 @@ use std::{
     sync::atomic::{AtomicBool, Ordering::SeqCst},
 };
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use super::{
+    page_table::PageTable,
     wal::WalEnd,
     wal_frames::WalFrames,
     witness::{COPY_FILE, CommitRecord, WalStatus, Witness},
@@ -37,6 +38,8 @@ pub struct Monitor {
     is_damaged: AtomicBool,
     has_failed_read: AtomicBool,
     pub(super) wal_frames: Mutex<WalFrames>,
+    pub(super) page_table: RwLock<PageTable>,
+    first_page_lock: Mutex<()>,
 }
 
 impl Monitor {
@@ -59,6 +62,8 @@ impl Monitor {
             commits: Mutex::new(Commits { confirmed, ..Commits::default() }),
             has_failed_read: false.into(),
             wal_frames: Mutex::default(),
+            first_page_lock: Mutex::new(()),
+            page_table: RwLock::new(PageTable::new(&std::path::absolute(directory)?)),
         })
     }
 
@@ -96,6 +101,7 @@ impl Monitor {
 
     /// Records that the database file is synced and has every commit. If that fails, the WAL must stay.
     pub(super) fn confirm_checkpoint(&self) -> io::Result<()> {
+        self.store_page_table()?;
         self.store_record(&mut self.commits.lock(), None, WalStatus::Obsolete)
     }
 
@@ -124,8 +130,14 @@ impl Monitor {
             WalStatus::Required(end) => self.wal_frames.lock().compute_digest(end.frame_count),
             WalStatus::Obsolete => 0,
         };
-        let record =
-            CommitRecord { witness, wal: Some(wal), wal_digest, replaced_salt: None, is_damaged: self.is_damaged() };
+        let record = CommitRecord {
+            witness,
+            wal: Some(wal),
+            wal_digest,
+            replaced_salt: None,
+            is_damaged: self.is_damaged(),
+            is_inconsistent: previous.is_inconsistent,
+        };
         if let Err(error) = record.write_file(&self.lock_file, self.is_sync_enabled()) {
             commits.is_file_outdated = true;
             let _ = self.rewrite_outdated_file(commits);
@@ -155,6 +167,14 @@ impl Monitor {
         self.set_damaged(true);
     }
 
+    /// Takes the `error` of a transaction. Corruption that no check of a page has found also needs a rebuild.
+    pub fn record_error(&self, error: &Error) {
+        if error.is_corruption() && !self.is_damaged() {
+            self.commits.lock().confirmed.iter_mut().for_each(|record| record.is_inconsistent = true);
+            self.set_damaged(true);
+        }
+    }
+
     /// SQLite reports `EIO` as corruption.
     pub fn has_failed_read(&self) -> bool {
         self.has_failed_read.load(SeqCst)
@@ -175,11 +195,36 @@ impl Monitor {
         }
     }
 
+    /// Excludes other accesses to the page. A new connection reads the first page before it takes the WAL's locks, so a
+    /// checkpoint may write it meanwhile. SQLite's locks protect the other pages.
+    pub(super) fn lock_page(&self, page_number: u32) -> Option<MutexGuard<'_, ()>> {
+        (page_number == 1).then(|| self.first_page_lock.lock())
+    }
+
+    /// The store works without the table's file, so a failure only removes it.
+    fn store_page_table(&self) -> io::Result<()> {
+        let commit_count = self.get_witness().map_or(0, |witness| witness.commit_count);
+        let file = self.page_table.write().write_file(commit_count);
+        file.and_then(|file| if self.is_sync_enabled() { file.sync_data() } else { Ok(()) }).or_else(|error| {
+            tracing::debug!(%error, "cannot store the page table");
+            self.page_table.write().remove_file()
+        })
+    }
+
+    pub(super) fn clear_page_table(&self) -> io::Result<()> {
+        let mut table = self.page_table.write();
+        table.clear_entries();
+        table.remove_file()
+    }
+
     /// Durably forgets the files, which are closed and about to be replaced.
     pub fn reset_files(&self) -> Result<()> {
         *self.wal_frames.lock() = WalFrames::default();
+        self.clear_page_table()?;
         self.is_damaged.store(false, SeqCst);
-        Ok(self.store_record(&mut self.commits.lock(), Some(Witness::default()), WalStatus::Obsolete)?)
+        let mut commits = self.commits.lock();
+        commits.confirmed.iter_mut().for_each(|record| record.is_inconsistent = false);
+        Ok(self.store_record(&mut commits, Some(Witness::default()), WalStatus::Obsolete)?)
     }
 }
 

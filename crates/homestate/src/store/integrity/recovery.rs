@@ -63,6 +63,22 @@ impl Image<'_> {
         Ok(is_damaged)
     }
 
+    /// Loads the stored page table if it is that of the database file, and otherwise removes it. It may deselect the frames.
+    fn load_page_table(&mut self, monitor: &Monitor) -> Result<()> {
+        let frame_count = self.selected_count;
+        // An earlier release changes the database without the table.
+        let has_wal_status = monitor.get_record().is_some_and(|record| record.wal.is_some());
+        let stored_count = monitor.page_table.write().load_file().filter(|_| has_wal_status);
+        // This also compares the page of the state with its entry.
+        if stored_count.is_none() || self.read_commit_count(0)? != stored_count {
+            return Ok(monitor.clear_page_table()?);
+        }
+        // An interrupted checkpoint may have written these pages.
+        let mut table = monitor.page_table.write();
+        self.wal.frames[..frame_count].iter().for_each(|frame| table.record_page(frame.page_number, None));
+        Ok(())
+    }
+
     /// Reports whether the first `end` frames can follow a database file that has `file_count` commits.
     fn may_extend(&mut self, end: usize, file_count: u64) -> Result<bool> {
         let added_count = self.wal.frames[..end].iter().filter(|frame| frame.is_commit()).count() as u64;
@@ -119,7 +135,8 @@ fn count_damaged_commit_frames(frames: &[Frame]) -> usize {
 /// [`Error::Damaged`] and changes nothing. Returns their end, if the WAL has any.
 pub fn prepare_wal(directory: &Path, monitor: &Monitor) -> Result<Option<WalEnd>> {
     let database = open_existing(&directory.join(DATABASE_FILE))?;
-    let image = Image::load(database.as_ref(), &directory.join(WAL_FILE), monitor)?;
+    monitor.page_table.write().clear_entries();
+    let mut image = Image::load(database.as_ref(), &directory.join(WAL_FILE), monitor)?;
     if image.has_failed_read() {
         return Err(Error::Io(rustix::io::Errno::IO.into()));
     }
@@ -127,6 +144,7 @@ pub fn prepare_wal(directory: &Path, monitor: &Monitor) -> Result<Option<WalEnd>
         return Err(Error::from_corruption(format!("{WAL_FILE} is damaged, missing or not that of {DATABASE_FILE}")));
     }
     let frame_count = image.selected_count;
+    image.load_page_table(monitor)?;
     // SQLite's recovery reads past the last commit, and fails at a frame that cannot be read.
     if find_recoverable_end(&image.wal.frames) > frame_count || !image.wal.failed_reads.is_empty() {
         image.wal.truncate_frames(frame_count)?;

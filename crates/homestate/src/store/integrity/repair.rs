@@ -45,6 +45,7 @@ fn scan_image(image: &Image<'_>) -> Result<Scan> {
             Condition::Damaged => scan.damaged_count += 1,
         }
     }
+    scan.damaged_count = scan.damaged_count.max(image.is_inconsistent.into());
     Ok(scan)
 }
 
@@ -205,6 +206,13 @@ impl Store {
         drop((writer, reader));
         self.commits.record_commit();
         Ok(rebuild_count + 1)
+    }
+
+    /// Takes the `error` of a transaction that began at `state`. A store under repair refuses reads with such errors.
+    pub(in crate::store) fn record_error(&self, state: &State, error: &Error) {
+        if let Some(files) = self.files.as_ref().filter(|_| !state.is_repairing) {
+            files.monitor.record_error(error);
+        }
     }
 
     pub(crate) fn has_found_damage(&self) -> bool {

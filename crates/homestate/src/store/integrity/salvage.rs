@@ -129,6 +129,18 @@ impl Collector<'_> {
         row.insert_salvaged(self.target)
     }
 
+    /// Takes a `row` of an outdated page if it is a write that is still pending. Only those never change.
+    fn collect_outdated_row(&mut self, Row { id, columns, .. }: Row<'_>) -> Result<()> {
+        let (Some(state), Some((row, true))) = (&self.state, id.and_then(|id| PendingRow::parse_columns(id, columns)))
+        else {
+            return Ok(());
+        };
+        let is_pending = columns[0] == Null
+            && state.unpositioned.contains(row.version)
+            && !self.salvage.confirmed.contains(row.version);
+        if is_pending { self.collect_write(row, false) } else { Ok(()) }
+    }
+
     fn finish(self, source: Option<&dyn PageSource>, witness: Option<Witness>, spare: spare::Documents) -> Result<()> {
         let counts = self.state.as_ref().zip(witness.as_ref());
         let is_behind = counts.is_none_or(|(state, witness)| state.commit_count < witness.commit_count);
@@ -257,6 +269,9 @@ fn create_target(
         let mut collector =
             Collector { target, salvage, state, document_names, arrivals, earlier_versions, unchecked_devices };
         cells::scan_rows(source, |row| collector.collect_row(row))?;
+        source.visit_outdated_pages(&mut |page| {
+            cells::visit_rows(source, page, Condition::Intact, |row| collector.collect_outdated_row(row))
+        })?;
         collector.finish((scope == Scope::Rebuild).then_some(source), witness, spare)
     })
 }

@@ -192,13 +192,18 @@ unsafe extern "C" fn read_file(file: *mut sqlite3_file, buffer: *mut c_void, len
         monitor.wal_frames.lock().check_page(index, unsafe { std::slice::from_raw_parts_mut(buffer.cast(), length) })
     } else {
         let (mut page, start) = ([0; PAGE_BYTES], offset as usize % PAGE_BYTES);
+        let page_number = get_page_number(offset);
+        let _lock = monitor.as_ref().and_then(|monitor| monitor.lock_page(page_number));
         let code = read(page.as_mut_ptr().cast(), PAGE_BYTES, offset - start as u64);
         if code != SQLITE_OK && code != SQLITE_IOERR_SHORT_READ {
             return code;
         }
         let is_new_file = code == SQLITE_IOERR_SHORT_READ && offset < PAGE_BYTES as u64 && page == [0; PAGE_BYTES];
-        let condition =
-            if is_new_file { Condition::Intact } else { page::check_page(&mut page, get_page_number(offset)) };
+        let mut condition = if is_new_file { Condition::Intact } else { page::check_page(&mut page, page_number) };
+        if monitor.as_ref().is_some_and(|monitor| monitor.page_table.read().is_outdated(page_number, &page, condition))
+        {
+            condition = Condition::Damaged;
+        }
         let Some(bytes) = page.get(start..start + length) else { return ffi::SQLITE_IOERR_READ };
         unsafe { buffer.copy_from_nonoverlapping(bytes.as_ptr().cast(), length) };
         condition
@@ -236,8 +241,14 @@ unsafe extern "C" fn write_file(file: *mut sqlite3_file, buffer: *const c_void, 
     }
     match Page::try_from(bytes) {
         Ok(mut page) if offset > 0 || usize::from(page[RESERVED_BYTES_OFFSET]) == RESERVED_BYTES => {
-            page::seal_page(&mut page, get_page_number(offset as u64));
-            write(&page)
+            let page_number = get_page_number(offset as u64);
+            page::seal_page(&mut page, page_number);
+            let _lock = monitor.as_ref().and_then(|monitor| monitor.lock_page(page_number));
+            let code = write(&page);
+            if let Some(monitor) = &*monitor {
+                monitor.page_table.write().record_page(page_number, (code == SQLITE_OK).then_some(&page));
+            }
+            code
         }
         _ => ffi::SQLITE_IOERR_WRITE,
     }

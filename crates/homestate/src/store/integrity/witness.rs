@@ -25,6 +25,8 @@ pub(super) const COPY_FILE: &str = "store.commit";
 const RECORD_BYTES: usize = 512;
 /// Of [`CommitRecord::wal`] and its digest, which have their own checksum because an earlier release writes zeros there.
 const WAL_STATUS_OFFSET: usize = 472;
+/// Of [`CommitRecord::is_inconsistent`], which has its own checksum for the same reason.
+const INCONSISTENCY_OFFSET: usize = 460;
 
 /// A summary of the last commit.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -54,6 +56,8 @@ pub(super) struct CommitRecord {
     pub replaced_salt: Option<Salt>,
     /// A page has failed its check since the last repair.
     pub is_damaged: bool,
+    /// Pages that pass their checks have contradicted each other since the last rebuild.
+    pub is_inconsistent: bool,
 }
 
 impl CommitRecord {
@@ -81,13 +85,17 @@ impl CommitRecord {
         let mut bytes = [0; RECORD_BYTES];
         read_bytes_at(file, &mut bytes, 0)?;
         let (wal, wal_digest) = super::decode_checked(&bytes[WAL_STATUS_OFFSET..]).unwrap_or_default();
-        let build_record = |(witness, is_damaged)| Self { witness, wal, wal_digest, replaced_salt: None, is_damaged };
+        let is_inconsistent = super::decode_checked(&bytes[INCONSISTENCY_OFFSET..]).unwrap_or(false);
+        let build_record =
+            |(witness, is_damaged)| Self { witness, wal, wal_digest, replaced_salt: None, is_damaged, is_inconsistent };
         Ok(super::decode_checked(&bytes).map(build_record))
     }
 
     pub fn write_file(&self, file: &File, sync_to_disk: bool) -> io::Result<()> {
         let mut bytes = super::encode_checked(&(&self.witness, self.is_damaged)).map_err(io::Error::other)?;
-        assert!(bytes.len() <= WAL_STATUS_OFFSET, "a witness of at most 17 actors has {} bytes", bytes.len());
+        assert!(bytes.len() <= INCONSISTENCY_OFFSET, "a witness of at most 17 actors has {} bytes", bytes.len());
+        bytes.resize(INCONSISTENCY_OFFSET, 0);
+        bytes.extend(super::encode_checked(&self.is_inconsistent).map_err(io::Error::other)?);
         bytes.resize(WAL_STATUS_OFFSET, 0);
         bytes.extend(super::encode_checked(&(self.wal, self.wal_digest)).map_err(io::Error::other)?);
         bytes.resize(RECORD_BYTES, 0);

@@ -98,16 +98,21 @@ impl Device {
     /// Waits for running effects, ends the connections and releases the store. In an effect handler it
     /// returns at once, and the rest follows the handler's return. In a forked child it does nothing.
     pub fn shut_down(&self) {
-        if !self.process.is_current() {
-            return;
-        }
-        let handle = self.handle.clone();
-        let start_closing =
-            || self.process.runtime.spawn(async move { handle.close().await }).map(drop).boxed().shared();
-        let closing = self.closing.lock().get_or_insert_with(start_closing).clone();
+        self.start_shut_down();
         // Only the library's own threads, on which handlers run, are inside a runtime.
-        if Handle::try_current().is_err() {
+        if self.process.is_current() && Handle::try_current().is_err() {
+            let closing = self.closing.lock().clone().expect("started above");
             self.process.runtime.block_on(closing);
+        }
+    }
+
+    /// As `shut_down`, and returns at once. For a thread for which an effect handler waits.
+    pub fn start_shut_down(&self) {
+        if self.process.is_current() {
+            let handle = self.handle.clone();
+            let start_closing =
+                || self.process.runtime.spawn(async move { handle.close().await }).map(drop).boxed().shared();
+            self.closing.lock().get_or_insert_with(start_closing);
         }
     }
 

@@ -15,7 +15,7 @@ from typing import Any, Literal
 import msgpack
 
 from ._buffer import install_buffer_writer
-from ._effects import Effect, EffectHandler
+from ._effects import Effect, EffectHandler, is_in_handler
 from ._errors import ResetError, translate_errors
 from ._ffi import homestate_ffi as ffi
 from ._json import encode_json
@@ -123,7 +123,10 @@ class Device:
 
         In an effect handler it returns at once, and the rest follows the handler's return.
         """
-        self._device.shut_down()
+        if is_in_handler.get():
+            self._device.start_shut_down()
+        else:
+            self._device.shut_down()
 
     def __enter__(self) -> Device:
         return self

@@ -4,6 +4,8 @@ import asyncio
 import inspect
 import logging
 from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextvars import ContextVar, copy_context
 from dataclasses import dataclass
 from typing import Any
 
@@ -13,6 +15,7 @@ from ._json import decode_json, encode_result
 from ._types import Spend
 
 _logger = logging.getLogger("homestate")
+is_in_handler = ContextVar("is_in_handler", default=False)
 
 
 @dataclass(frozen=True)
@@ -51,9 +54,12 @@ def _convert_effect(effect: ffi.Effect) -> Effect:
 async def _await_result(awaitable: Awaitable[Any]) -> Any:
     loop = asyncio.get_running_loop()
     run_in_executor = loop.run_in_executor
+    is_in_handler.set(True)
 
     def run_in_executor_or_inline(executor: Any, function: Callable[..., Any], *arguments: Any) -> Any:
         """During the exit, thread pools accept no work. The loop serves only this handler, so it may block."""
+        if executor is None or isinstance(executor, ThreadPoolExecutor):
+            function, arguments = copy_context().run, (function, *arguments)
         try:
             return run_in_executor(executor, function, *arguments)
         except RuntimeError as error:

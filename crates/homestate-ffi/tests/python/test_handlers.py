@@ -61,6 +61,20 @@ def test_close_in_a_handler_returns_and_keeps_the_outcome(laptop: Device) -> Non
         assert reopened.get_action_status("1").outcome is Outcome.SUCCEEDED
 
 
+@pytest.mark.parametrize("call", ["to_thread(device.close)", "get_running_loop().run_in_executor(None, device.close)"])
+def test_close_on_a_thread_of_a_coroutine_handler_returns(laptop: Device, call: str) -> None:
+    script = f"""
+import asyncio
+async def run_effect(effect):
+    await asyncio.{call}
+device.set_effect_handler(run_effect)
+device.submit_action(action)
+"""
+    run_script(laptop, script)
+    with Device("laptop") as reopened:
+        assert reopened.get_action_status("1").outcome is Outcome.SUCCEEDED
+
+
 def test_coroutine_handler_resolves_a_name_during_the_exit(laptop: Device) -> None:
     script = """
 import asyncio, atexit

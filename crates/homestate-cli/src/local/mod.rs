@@ -361,7 +361,9 @@ impl LocalBackend {
 
     async fn cancel_action(&self, request_id: &str) -> Result<ActionStatus, Failure> {
         let status = block_in_place(|| self.device.cancel_action(request_id))?;
-        if status.state == ActionState::Held || (status.state == ActionState::Committed && status.outcome.is_none()) {
+        // The `unknown` of a commit that a restore has lost may hide a pending effect.
+        let may_be_pending = status.outcome.is_none_or(|outcome| outcome == homestate::action::Outcome::Unknown);
+        if status.state == ActionState::Held || (status.state == ActionState::Committed && may_be_pending) {
             // The action was sent, so the gate decides. If it is unreachable, the cancellation stays held.
             self.try_sync().await;
         }

@@ -28,6 +28,16 @@ struct StoreRecord {
 
 impl system::SystemValue for StoreRecord {}
 
+impl StoreRecord {
+    fn is_active(&self, time_ms: i64) -> bool {
+        time_ms < self.synced_at_ms.saturating_add_unsigned(DEFAULT_STORE_IDLE_TIMEOUT_MS + REFRESH_INTERVAL_MS)
+    }
+}
+
+fn build_prefix(device: DeviceId) -> String {
+    format!("\0copies/{device}/")
+}
+
 /// The records of one device, as one of its stores reads them.
 struct DeviceStores {
     own_key: String,
@@ -38,7 +48,7 @@ struct DeviceStores {
 
 impl DeviceStores {
     fn load(view: &mut dyn ItemView, device: DeviceId, holder: HolderId) -> Result<Self> {
-        let prefix = format!("\0copies/{device}/");
+        let prefix = build_prefix(device);
         let mut stores = Self { own_key: format!("{prefix}{holder}"), own: None, others: Vec::new() };
         for item in view.list_items(&prefix, None, usize::MAX)? {
             match system::decode_item(&item, StoreRecord::max)? {
@@ -75,6 +85,16 @@ pub fn record_store_sync(
     Ok(is_due)
 }
 
+/// Reports whether `device` has several stores that are not idle.
+pub(super) fn has_coexisting_stores(view: &mut dyn ItemView, device: DeviceId, now_ms: i64) -> Result<bool> {
+    let mut active_count = 0;
+    for item in view.list_items(&build_prefix(device), None, usize::MAX)? {
+        let record = system::decode_item(&item, StoreRecord::max)?;
+        active_count += usize::from(record.is_some_and(|record| record.is_active(now_ms)));
+    }
+    Ok(active_count > 1)
+}
+
 /// Returns the end of the log at which `holder` replaced the other stores of `device`.
 pub(super) fn find_replacement_position(
     view: &mut dyn ItemView,
@@ -85,21 +105,24 @@ pub(super) fn find_replacement_position(
 }
 
 /// Returns the ids of the sync waits that `holder` may return for `device`. The wait of an action needs the answer of each
-/// coexisting store that is not idle, so each records its own, and the last one returns the id.
-pub fn answer_sync_waits(transaction: &mut dyn Transaction, device: DeviceId, holder: HolderId) -> Result<Vec<i64>> {
+/// coexisting store that is not idle, so each records its own, and the last one returns the id. Also returns whether it has
+/// recorded an answer, which the current sync must upload.
+pub fn answer_sync_waits(
+    transaction: &mut dyn Transaction,
+    device: DeviceId,
+    holder: HolderId,
+) -> Result<(Vec<i64>, bool)> {
     let waits = SyncWaits::load(transaction)?.list_waits_for(device);
-    let Some(last_wait_id) = waits.iter().map(|(wait_id, _)| *wait_id).max() else { return Ok(Vec::new()) };
+    let Some(last_wait_id) = waits.iter().map(|(wait_id, _)| *wait_id).max() else { return Ok(Default::default()) };
     let stores = DeviceStores::load(transaction, device, holder)?;
-    if let Some(own) = stores.own.filter(|own| !stores.others.is_empty() && own.answered_wait_id < last_wait_id) {
+    let outdated = stores.own.filter(|own| !stores.others.is_empty() && own.answered_wait_id < last_wait_id);
+    if let Some(own) = outdated {
         system::write_value(transaction, &stores.own_key, &StoreRecord { answered_wait_id: last_wait_id, ..own })?;
     }
     // The id of a wait is at least the authority's clock at its start.
-    let is_awaited = |other: &StoreRecord, wait_id: i64| {
-        other.answered_wait_id < wait_id
-            && wait_id < other.synced_at_ms.saturating_add_unsigned(DEFAULT_STORE_IDLE_TIMEOUT_MS + REFRESH_INTERVAL_MS)
-    };
+    let is_awaited = |other: &StoreRecord, wait_id: i64| other.answered_wait_id < wait_id && other.is_active(wait_id);
     let is_answered = |&(wait_id, is_action): &(i64, bool)| {
         !is_action || !stores.others.iter().any(|(_, other)| is_awaited(other, wait_id))
     };
-    Ok(waits.into_iter().filter(is_answered).map(|(wait_id, _)| wait_id).collect())
+    Ok((waits.into_iter().filter(is_answered).map(|(wait_id, _)| wait_id).collect(), outdated.is_some()))
 }

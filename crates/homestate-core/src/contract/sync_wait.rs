@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     ActionId, ActionRecord, ActionState, ActionStatus, Cause, ContentHash, Policy, Reason,
     checks::build_expiry_cause,
+    copies::has_coexisting_stores,
     get_policy, get_record_or_hold,
     hold::{Condition, HoldIndex},
     resume::refuse_action,
@@ -142,9 +143,12 @@ impl SyncWaits {
         if let Some(cause) = find_member_without_device(members, &enrolled) {
             return Ok(Some(cause));
         }
-        let awaited = select_devices(&enrolled, |record| {
-            record.device != action.id.device && (devices.contains(&record.device) || members.contains(&record.member))
-        });
+        let mut awaited =
+            select_devices(&enrolled, |record| devices.contains(&record.device) || members.contains(&record.member));
+        let submitter = action.id.device;
+        if awaited.contains(&submitter) && !has_coexisting_stores(context.transaction, submitter, context.now_ms)? {
+            awaited.remove(&submitter);
+        }
         if awaited.is_empty() {
             return Ok(None);
         }
@@ -251,7 +255,8 @@ pub(super) fn extend_waits(context: &mut Context<'_>, next_policy: &Policy) -> R
         for wait in &mut waits.open {
             let Subject::Action(action) = &wait.subject else { continue };
             let content = super::hold::get_content(context.transaction, &action.id)?;
-            for record in enrolled.iter().filter(|record| record.device != action.id.device) {
+            let has_other_store = has_coexisting_stores(context.transaction, action.id.device, context.now_ms)?;
+            for record in enrolled.iter().filter(|record| record.device != action.id.device || has_other_store) {
                 let is_named = |policy: &Policy| {
                     policy.get_kind(&action.kind).is_some_and(|terms| terms.fresh_from.contains(&record.member))
                 };

@@ -37,6 +37,7 @@ mod entry;
 mod guard;
 mod handler;
 mod holder;
+mod lost_cancellations;
 mod online;
 mod operations;
 mod phase;

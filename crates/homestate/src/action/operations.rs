@@ -13,6 +13,7 @@ use super::{
     EffectHandler, StartedEffect,
     coordinator::Step,
     entry::Entry,
+    lost_cancellations::{read_lost_status, save_cancellation},
     progress::{advance_actions, advance_entries, cancel_entry, record_late_cancellation},
     submission::track_submission,
 };
@@ -78,6 +79,7 @@ impl Store {
             }
             let record = match find_entry(entries, request_id) {
                 Some(index) => entries[index].get_record(step.transaction)?,
+                None if is_lost_commit(step, request_id)? => return save_cancellation(step, request_id),
                 None => contract::get_record(step.transaction, &id)?,
             };
             record.map(|record| record_late_cancellation(step, &id, record)).transpose().map(drop)
@@ -339,7 +341,7 @@ fn read_status(step: &mut Step<'_, '_>, entries: &[Entry], request_id: &str) -> 
     }
     let id = ActionId::new(request_id, step.principal.device);
     if is_lost_commit(step, request_id)? {
-        return Ok(contract::get_lost_commit_status(step.transaction, &id, "")?);
+        return read_lost_status(step, &id, "");
     }
     Ok(contract::get_action_status(step.transaction, request_id, id.device)?)
 }

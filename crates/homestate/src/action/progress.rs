@@ -48,10 +48,13 @@ pub(super) fn advance_entries(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>)
 /// Also releases recalled shares, answers another store's repair and marks contested actions, which only sync can cause.
 pub(super) fn advance_actions(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>) -> Result<()> {
     advance_entries(step, entries)?;
+    super::lost_cancellations::apply_cancellations(step)?;
     if !step.holder.is_restored && escrow::release_shares(step.transaction, step.process.holder)? {
         step.holder.record_guarded_change(step.transaction)?;
         step.output.needs_session = true;
     }
+    // A connected store may download its replacement, and be offline before its next confirmation.
+    step.output.needs_session |= !step.holder.is_restored && step.holder.record_store_sync(step.transaction)?;
     step.output.needs_session |= answer_sync_request(step.transaction, step.principal.device)?;
     step.transaction.end_local_transaction()?;
     for request_id in step.watches.take_contested(step.transaction, step.now)? {

@@ -16,6 +16,7 @@ use homestate_core::{
 use super::{
     coordinator::Step,
     entry::{Entry, Progress},
+    lost_cancellations::read_lost_status,
     operations::find_entry,
     phase::{EffectPhase, Event, Phase},
     progress::awaits_permit,
@@ -229,16 +230,17 @@ fn evaluate_action(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) 
             Evaluation::Known(status)
         });
     }
-    if let Some(lost) = step.holder.find_lost_commit(step.transaction, &id)? {
+    let get_lost_status =
+        |step: &mut Step<'_, '_>| Ok(Evaluation::Known(read_lost_status(step, &id, &action.kind)?.into()));
+    let lost_commit = step.holder.find_lost_commit(step.transaction, &id)?;
+    if let Some(lost) = lost_commit {
         let is_by_gate = lost == Fingerprint::for_gate_commit(&submission);
         if !is_by_gate && lost != Fingerprint::new(&submission) {
             return Err(id.build_content_error().into());
         }
         // A restored store holds the action, and its next sync usually delivers the gate's record.
         if !(is_by_gate && step.holder.is_restored) {
-            return Ok(Evaluation::Known(
-                contract::get_lost_commit_status(step.transaction, &id, &action.kind)?.into(),
-            ));
+            return get_lost_status(step);
         }
     }
     if let Some(reason) = step.holder.find_lost_refusal(step.transaction, &id)? {
@@ -259,6 +261,9 @@ fn evaluate_action(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) 
         let context = step.get_local_context(&submission);
         contract::evaluate_locally(step.transaction, &context, &submission)?
     };
+    if lost_commit.is_some() && matches!(decision, LocalDecision::Refuse(_)) {
+        return get_lost_status(step);
+    }
     Ok(Evaluation::New(submission.into(), decision))
 }
 

@@ -1,5 +1,7 @@
 //! Restored and copied stores, and a restored cloud.
 
+mod coexisting_stores;
+mod lost_gate_commits;
 mod lost_state;
 
 use std::sync::Arc;

@@ -70,7 +70,8 @@ impl ActionSession {
         let is_held = restore::get_awaited_devices(step.transaction)?.is_some();
         let budget_count = if is_held { 0 } else { escrow::count_budgets(step.transaction)? };
         self.settled_budget_count = self.settled_budget_count.min(budget_count);
-        let mut wait_ids = contract::answer_sync_waits(step.transaction, step.principal.device, step.process.holder)?;
+        let (mut wait_ids, has_recorded_answer) =
+            contract::answer_sync_waits(step.transaction, step.principal.device, step.process.holder)?;
         self.answered_waits.retain(|_, position| *position > cursor_position);
         wait_ids.retain(|wait_id| !self.answered_waits.contains_key(wait_id));
         self.answered_waits.extend(wait_ids.iter().map(|&wait_id| (wait_id, Position::MAX)));
@@ -78,7 +79,7 @@ impl ActionSession {
         let is_reading_due = !is_held && (lacks_reading || step.holder.clock_history.is_reading_due(sent_at));
         let needs_reading = !std::mem::replace(&mut self.has_requested_clock, is_reading_due) && is_reading_due;
         let (settlement_index, mut has_released) = (requests.len(), false);
-        if budget_count > self.settled_budget_count || !wait_ids.is_empty() || needs_reading {
+        if budget_count > self.settled_budget_count || !wait_ids.is_empty() || has_recorded_answer || needs_reading {
             self.settled_budget_count = budget_count;
             let sent = SentRequest { is_settlement: true, ..SentRequest::for_store(sent_at) };
             requests

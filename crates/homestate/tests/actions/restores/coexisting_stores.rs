@@ -1,0 +1,51 @@
+//! Which stores of one device `fresh_from` awaits.
+
+use homestate::action::{Action, Reason};
+
+use crate::world::*;
+
+fn build_booking_after_rules(world: &World, index: usize) -> Action {
+    let reads = vec![world.get_store(index).list("rule/").unwrap().token];
+    Action { reads, fresh_from: vec![get_device_id(PHONE)], ..Action::new("trip", "book") }
+}
+
+#[test]
+fn store_that_was_connected_during_its_replacement_is_awaited() {
+    let mut world = World::create();
+    let copy = world.copy_device(PHONE);
+    world.connect(PHONE);
+    world.sync(copy);
+    world.deliver_messages();
+    world.disconnect(PHONE);
+    world.get_store(PHONE).put("rule/red-eye", "no").unwrap();
+    world.sync(LAPTOP);
+    assert_held(&world.submit_and_sync(LAPTOP, build_booking_after_rules(&world, LAPTOP)), Reason::FreshFrom);
+    [copy, LAPTOP, PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+    assert_refused(&world.get_status(LAPTOP, "trip"), Reason::StaleRead);
+}
+
+#[test]
+fn other_store_of_the_submitter_is_awaited() {
+    for has_unsent_rule in [true, false] {
+        let mut world = World::create();
+        let copy = world.copy_device(PHONE);
+        [copy, PHONE, copy, PHONE].into_iter().for_each(|index| world.sync(index));
+        if has_unsent_rule {
+            world.get_store(copy).put("rule/red-eye", "no").unwrap();
+        }
+        assert_held(&world.submit_and_sync(PHONE, build_booking_after_rules(&world, PHONE)), Reason::FreshFrom);
+        [PHONE, copy, PHONE].into_iter().for_each(|index| world.sync(index));
+        match has_unsent_rule {
+            true => assert_refused(&world.get_status(PHONE, "trip"), Reason::StaleRead),
+            false => assert_committed(&world.get_status(PHONE, "trip")),
+        }
+    }
+}
+
+#[test]
+fn submitter_with_one_store_does_not_await_itself() {
+    let mut world = World::create();
+    let copy = world.copy_device(PHONE);
+    world.sync(copy);
+    assert_committed(&world.submit_and_sync(copy, build_booking_after_rules(&world, copy)));
+}

@@ -4,12 +4,13 @@
 use rustc_hash::FxHashMap;
 
 use crate::history::{ActionState, Consistency, RefusalReason, Replica, Selector};
-use crate::household::{ActionRecord, Author, GATE, Household, Status};
+use crate::household::{ActionRecord, Author, GATE, GatePeriod, Household, Status};
 use crate::registers::Registers;
 use crate::report::{Category, Report};
 
 pub fn check_actions(registers: &Registers, report: &mut Report) {
     let household = registers.household;
+    let periods = household.list_gate_periods();
     let mut actions_by_key = FxHashMap::<u64, Vec<&ActionRecord>>::default();
     for record in &household.actions {
         if let Some(key) = record.action.idempotency_key {
@@ -41,7 +42,7 @@ pub fn check_actions(registers: &Registers, report: &mut Report) {
         } else {
             report.coverage.commit_count += 1;
             check_commit(registers, record, report);
-            check_idempotency_key(record, same_key, report);
+            check_idempotency_key(household, &periods, record, same_key, report);
         }
     }
 }
@@ -66,13 +67,20 @@ fn check_effects(household: &Household, record: &ActionRecord, report: &mut Repo
     }
 }
 
-fn check_idempotency_key(record: &ActionRecord, same_key: &[&ActionRecord], report: &mut Report) {
-    // An action that failed or did not run releases its key.
-    let keeps_key = |record: &ActionRecord| record.is_certainly_charged() && record.refunded_amount == 0;
-    if keeps_key(record)
-        && let Some(first) = same_key.iter().find(|other| keeps_key(other))
-        && first.action.id != record.action.id
-    {
+fn check_idempotency_key(
+    household: &Household,
+    periods: &[GatePeriod],
+    record: &ActionRecord,
+    same_key: &[&ActionRecord],
+    report: &mut Report,
+) {
+    let find_earlier_holder = |&period: &GatePeriod| {
+        // An action that failed or did not run releases its key.
+        let keeps_key = |record: &ActionRecord| household.is_charged_in(record, period) && record.refunded_amount == 0;
+        let first = same_key.iter().find(|other| keeps_key(other))?;
+        (first.action.id != record.action.id && keeps_key(record)).then_some(first)
+    };
+    if let Some(first) = periods.iter().find_map(find_earlier_holder) {
         let message =
             format!("actions {} and {} committed with one idempotency key", first.action.id, record.action.id);
         report.add_finding(Category::P3, message);

@@ -11,7 +11,7 @@ use crate::connectivity::NEVER;
 use crate::history::{
     ActionState, BudgetIndex, Consistency, DeviceIndex, Operation, RefusalReason, Replica, SyncDirection,
 };
-use crate::household::{ActionRecord, Author, Household, Status, Transaction};
+use crate::household::{ActionRecord, Author, GatePeriod, Household, Status, Transaction};
 use crate::report::{Category, Report};
 
 #[derive(Clone, Copy)]
@@ -42,8 +42,11 @@ struct SpendRecord<'a> {
 impl SpendRecord<'_> {
     /// The part of the amount that cannot have been returned.
     fn get_certain_charge(&self) -> u128 {
-        let charge = self.amount.saturating_sub(self.record.refunded_amount.into());
-        if self.record.is_certainly_charged() { charge } else { 0 }
+        if self.record.is_certainly_charged() { self.get_net_amount() } else { 0 }
+    }
+
+    fn get_net_amount(&self) -> u128 {
+        self.amount.saturating_sub(self.record.refunded_amount.into())
     }
 
     fn is_offline_commit(&self) -> bool {
@@ -107,7 +110,9 @@ pub fn check_budgets(household: &Household, report: &mut Report) {
         }
         budget.shares.sort_by_key(|share| share.interval.end_ns);
         let check = BudgetCheck { household, index, budget, boundaries: &boundaries, uploads: &uploads };
-        check.check_period_totals(report);
+        if let Some(message) = household.list_gate_periods().into_iter().find_map(|gate| check.find_overspend(gate)) {
+            report.add_finding(Category::P4, message);
+        }
         check.check_escrow_cap(report);
         for spend_index in 0..check.budget.spends.len() {
             check.check_against_share(spend_index, report);
@@ -132,10 +137,10 @@ impl BudgetCheck<'_> {
     }
 
     /// The spends that lie entirely within consecutive periods cannot exceed those periods' limits.
-    fn check_period_totals(&self, report: &mut Report) {
+    fn find_overspend(&self, gate_period: GatePeriod) -> Option<String> {
         let mut totals = BTreeMap::<(usize, usize), u128>::new();
-        for spend in &self.budget.spends {
-            *totals.entry(self.find_periods(spend.transaction)).or_default() += spend.get_certain_charge();
+        for spend in self.budget.spends.iter().filter(|spend| self.household.is_charged_in(spend.record, gate_period)) {
+            *totals.entry(self.find_periods(spend.transaction)).or_default() += spend.get_net_amount();
         }
         for first in 0..=self.boundaries.len() {
             let mut limit = 0;
@@ -145,14 +150,14 @@ impl BudgetCheck<'_> {
                 let within = totals.iter().filter(|(periods, _)| periods.0 >= first && periods.1 <= last);
                 let total: u128 = within.map(|(_, amount)| amount).sum();
                 if total > limit {
-                    let message = format!(
+                    return Some(format!(
                         "budget {}: {total} spent in periods {first} to {last}, above the limit of {limit}",
                         self.index
-                    );
-                    return report.add_finding(Category::P4, message);
+                    ));
                 }
             }
         }
+        None
     }
 
     /// Returns the time until which the authority cannot have learned what `device` did at `from_ns`.

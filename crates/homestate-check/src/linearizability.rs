@@ -141,6 +141,7 @@ fn build_commit(registers: &Registers, record: &ActionRecord, committed: &Clock)
                 let seen = run.list_latest(&knowledge.read_clocks[index]).find(is_commit);
                 commit.seen.extend(seen.map(|write| registers.get_dot(write)));
                 let unseen = (run.list_between(&registers.find_omissible(key, item, GATE, decided_ns), committed))
+                    .filter(|write| !household.losses.may_be_absent(*write, GATE, decided_ns))
                     .find(|write| is_commit(write) && item.is_none_or(|item| !item.writes.contains(write)));
                 commit
                     .unseen

@@ -137,6 +137,9 @@ pub enum Operation {
     /// A restore removed the gate's decision on `action` from the cloud's log, and a hold ended without it after an
     /// [`Operation::ReportWaived`].
     DecisionWaived { action: ActionId },
+    /// After an [`Operation::ReportWaived`] a hold ended with the commit of `action` and without its writes, so the gate
+    /// applied them under new versions.
+    WritesReapplied { action: ActionId },
 }
 
 /// A put or a delete.

@@ -64,6 +64,8 @@ impl<'a> Household<'a> {
         for (read, items) in read_items.into_iter().enumerate() {
             household.reads[read].items = resolver.resolve_items(&mut household, read, items, report);
         }
+        // A repair may list a write whose version only a read has shown.
+        household.losses = Losses::build(&household);
         report.coverage.write_count = household.writes.len() as u64;
         household
     }
@@ -236,6 +238,7 @@ impl<'a> Builder<'a, '_> {
                     fresh_from: Vec::new(),
                     has_lost_commit: false,
                     is_waived: false,
+                    has_reapplied_writes: false,
                     transaction: 0,
                 });
                 actions.len() - 1
@@ -263,13 +266,15 @@ impl<'a> Builder<'a, '_> {
         for event in events {
             let (Operation::FreshFrom { action, .. }
             | Operation::CommitLost { action }
-            | Operation::DecisionWaived { action }) = event.operation
+            | Operation::DecisionWaived { action }
+            | Operation::WritesReapplied { action }) = event.operation
             else {
                 continue;
             };
             match (indexes.get(&action).map(|&index| &mut actions[index]), &event.operation) {
                 (Some(record), Operation::FreshFrom { device, .. }) => record.fresh_from.push(*device),
                 (Some(record), Operation::CommitLost { .. }) => record.has_lost_commit = true,
+                (Some(record), Operation::WritesReapplied { .. }) => record.has_reapplied_writes = true,
                 (Some(record), _) => record.is_waived = true,
                 (None, _) => self.report_invalid(format!("{:?} has no submission", event.operation)),
             }
@@ -311,7 +316,7 @@ impl<'a> Builder<'a, '_> {
         let writes = self.add_writes(&record.action.writes, record.submitted_ns, &record.reads);
         let action = Some(index);
         self.household.transactions.push(Transaction { client, author, status, start_ns, end_ns, writes, action });
-        if record.is_waived {
+        if record.is_waived || record.has_reapplied_writes {
             self.add_second_commits(record, start_ns);
         }
     }

@@ -104,6 +104,8 @@ pub struct ActionRecord<'a> {
     pub has_lost_commit: bool,
     /// The gate may have decided it twice, and others without knowing of it. See [`Operation::DecisionWaived`].
     pub is_waived: bool,
+    /// See [`Operation::WritesReapplied`].
+    pub has_reapplied_writes: bool,
     pub transaction: usize,
 }
 
@@ -120,10 +122,20 @@ impl<'a> ActionRecord<'a> {
 
     /// Returns true if the action committed, and cannot have been refunded for not running or forgotten by the gate.
     pub fn is_certainly_charged(&self) -> bool {
-        matches!(self.find_decision(), Some((_, ActionState::Committed)))
-            && !self.is_waived
-            && (!self.action.has_executor || !self.effect_times_ns.is_empty())
+        !self.is_waived && self.was_charged_before(NEVER)
     }
+
+    fn was_charged_before(&self, time_ns: u64) -> bool {
+        matches!(self.find_decision(), Some((decided_ns, ActionState::Committed)) if decided_ns < time_ns)
+            && (!self.action.has_executor || self.effect_times_ns.iter().any(|effect_ns| *effect_ns < time_ns))
+    }
+}
+
+/// A time range in which only one cluster's gate decided actions.
+#[derive(Clone, Copy)]
+pub struct GatePeriod {
+    start_ns: u64,
+    end_ns: u64,
 }
 
 pub struct Household<'a> {
@@ -222,6 +234,26 @@ impl Household<'_> {
             restore_ns <= *end_ns && next_restore_ns.is_none_or(|next_ns| *start_ns < next_ns)
         });
         running.map_or(restore_ns, |[_, end_ns]| *end_ns)
+    }
+
+    /// Returns the period of each replaced cluster, and an empty one after all events.
+    pub fn list_gate_periods(&self) -> Vec<GatePeriod> {
+        let mut restores_ns = Vec::from_iter(self.lost_intervals_ns.iter().map(|[_, restore_ns]| *restore_ns));
+        restores_ns.sort_unstable();
+        let (mut periods, mut start_ns) = (Vec::new(), 0);
+        for end_ns in restores_ns {
+            periods.push(GatePeriod { start_ns, end_ns });
+            start_ns = start_ns.max(self.find_cluster_end(end_ns));
+        }
+        periods.push(GatePeriod { start_ns: NEVER, end_ns: NEVER });
+        periods
+    }
+
+    /// Returns true if `record` is certainly charged at the end of `period`. A waived commit counts only in the period
+    /// that contains it, because the later gates may not have known it.
+    pub fn is_charged_in(&self, record: &ActionRecord, period: GatePeriod) -> bool {
+        record.was_charged_before(period.end_ns)
+            && (!record.is_waived || period.start_ns <= self.transactions[record.transaction].start_ns)
     }
 
     /// Returns true if a replaced cluster may have decided `transaction`.

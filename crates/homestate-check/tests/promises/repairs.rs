@@ -131,3 +131,40 @@ fn reported_write_must_come_from_an_intact_store_that_has_it() {
     assert_eq!(run(false), []);
     assert_eq!(run(true), [P1]);
 }
+
+#[test]
+fn reported_write_of_a_lost_commit_makes_no_later_commit_stale() {
+    let run = |is_reported: bool| {
+        let mut scenario = Scenario::new();
+        let (backup_ns, lost) = (scenario.advance_time(), scenario.create_version("a", true));
+        let read = scenario.get(LAPTOP, "a", &[]);
+        let writes = vec![Write { key: "a".into(), value: lost.value, version: Some(lost.version), replaces: None }];
+        scenario.run_action(Action { writes, ..Action::default() }, ActionState::Committed);
+        scenario.restore_cloud(backup_ns);
+        record_repair(&mut scenario, LAPTOP, &[&lost][..usize::from(is_reported)]);
+        scenario.run_action(Action { reads: vec![read], ..Action::default() }, ActionState::Committed);
+        scenario.check()
+    };
+    assert_eq!(run(true), []);
+    assert_eq!(run(false), [P3]);
+}
+
+#[test]
+fn report_may_list_the_first_version_of_an_action_that_committed_twice() {
+    let run = |is_reported: bool| {
+        let mut scenario = Scenario::new();
+        let (backup_ns, first) = (scenario.advance_time(), scenario.create_version("a", true));
+        let second_version = scenario.create_version("a", true).version;
+        let writes = vec![Write { key: "a".into(), value: first.value, version: Some(second_version), replaces: None }];
+        let action = scenario.submit(Action { writes, ..Action::default() });
+        scenario.get(LAPTOP, "a", &[&first]);
+        scenario.restore_cloud(backup_ns);
+        record_repair(&mut scenario, LAPTOP, &[&first][..usize::from(is_reported)]);
+        scenario.get(LAPTOP, "a", &[]);
+        scenario.reply(action, ActionState::Committed);
+        scenario.record(Operation::DecisionWaived { action });
+        scenario.check()
+    };
+    assert_eq!(run(true), []);
+    assert_eq!(run(false), [P2]);
+}

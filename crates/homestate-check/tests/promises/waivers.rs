@@ -127,3 +127,47 @@ fn repetition_does_not_revive_a_value_that_every_store_reports_as_overwritten() 
     assert_eq!([run(false, false), run(true, true)], [[], []]);
     assert_eq!(run(true, false), [P1]);
 }
+
+#[test]
+fn waived_commits_of_one_gate_count_against_its_budget_and_idempotency_keys() {
+    let run = |count_before_restore: usize| {
+        let mut scenario = Scenario::new();
+        scenario.record(Operation::SetBudget { budget: 0, limit: 1_000, escrow_cap: 0 });
+        let backup_ns = scenario.advance_time();
+        for index in 0..2 {
+            let spend = Some(Spend { budget: 0, amount: 900 });
+            let action =
+                scenario.run_action(Action { spend, idempotency_key: Some(1), ..Action::default() }, Committed);
+            scenario.record(Operation::DecisionWaived { action });
+            if index + 1 == count_before_restore {
+                scenario.restore_cloud(backup_ns);
+            }
+        }
+        scenario.check()
+    };
+    assert_eq!(run(1), []);
+    assert_eq!(run(2), [P3, P4]);
+}
+
+#[test]
+fn reapplied_writes_excuse_a_second_version_and_no_second_commit() {
+    let run = |is_reapplied: bool, commit_count: usize| {
+        let mut scenario = Scenario::new();
+        let (backup_ns, first) = (scenario.advance_time(), scenario.create_version("a", true));
+        let writes = vec![Write { key: "a".into(), value: first.value, version: Some(first.version), replaces: None }];
+        let action = scenario.run_action(Action { writes, idempotency_key: Some(1), ..Action::default() }, Committed);
+        scenario.restore_cloud(backup_ns);
+        if is_reapplied {
+            scenario.record(Operation::WritesReapplied { action });
+        }
+        let second = Stored { value: first.value, ..scenario.create_version("a", true) };
+        scenario.get(PHONE, "a", &[&second]);
+        for _ in 1..commit_count {
+            scenario.run_action(Action { idempotency_key: Some(1), ..Action::default() }, Committed);
+        }
+        scenario.check()
+    };
+    assert_eq!(run(true, 1), []);
+    assert_eq!(run(false, 1), [P1]);
+    assert_eq!(run(true, 2), [P3]);
+}

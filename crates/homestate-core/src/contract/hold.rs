@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ActionId, Cause, ContentHash, Decision, Submission, action::compute_hash, get_record_or_hold, outbox,
-    suspension::find_suspension, sync_wait::SyncWaits,
+    record::select_records, suspension::find_suspension, sync_wait::SyncWaits,
 };
 use crate::{DeviceId, Principal, Result, escrow, request::Context, system, view::ItemView};
 
@@ -183,6 +183,23 @@ pub(super) fn set_index_entry(context: &mut Context<'_>, id: &ActionId, entry: O
     }
     system::write_value(context.transaction, INDEX_KEY, &index)?;
     if held_before == holds_now { Ok(()) } else { escrow::reconcile_ledgers(context, None) }
+}
+
+/// Gives an index entry, which is due at once, to each held record that has none. A restore and a damaged store can
+/// together lose a decision and keep the removal of its entry.
+pub(super) fn index_orphaned_holds(context: &mut Context<'_>) -> Result<()> {
+    let mut index = HoldIndex::load(context.transaction)?;
+    let orphans = select_records(context.transaction, |id, record| record.is_held() && index.get_entry(id).is_none())?;
+    if orphans.is_empty() {
+        return Ok(());
+    }
+    for (id, record) in orphans {
+        if let Decision::Held(hold) = record.decision {
+            let condition = Condition::for_suspension(&hold.cause)?;
+            index.0.push((id, IndexEntry { condition, expires_at_ms: hold.expires_at_ms }));
+        }
+    }
+    system::write_value(context.transaction, INDEX_KEY, &index)
 }
 
 /// Returns the submission that the gate holds. Its payload is present only for the cloud executor.

@@ -93,7 +93,7 @@ pub use self::{
         ACTION_PREFIX, ActionId, ActionRecord, Process, apply_transition, get_record, get_record_or_hold,
         get_record_position, list_actions, resolve_action, write_record,
     },
-    restore::{abandon_forgotten_effects, build_removal_cause, restore_decision},
+    restore::{abandon_forgotten_effects, build_removal_cause, has_reported_writes, restore_decision},
     status::{ActionState, ActionStatus, Cause, Outcome, Reason},
     sync_wait::list_sync_wait_ids,
     version_1::ActionRecordV1,

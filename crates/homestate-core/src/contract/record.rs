@@ -411,14 +411,20 @@ pub(super) fn find_records(
     view: &mut dyn ItemView,
     filter: impl Fn(&ActionId, &Commit) -> bool,
 ) -> Result<Vec<(ActionId, ActionRecord)>> {
+    select_records(view, |id, record| record.get_commit().is_some_and(|commit| filter(id, commit)))
+}
+
+/// As [`find_records`], also for refusals and holds.
+pub(super) fn select_records(
+    view: &mut dyn ItemView,
+    filter: impl Fn(&ActionId, &ActionRecord) -> bool,
+) -> Result<Vec<(ActionId, ActionRecord)>> {
     let (mut found, mut after) = (Vec::new(), None);
     loop {
         let page = list_records(view, after.as_ref(), PAGE_SIZE)?;
         let Some((last_id, _)) = page.last() else { return Ok(found) };
         after = Some(last_id.clone());
-        found.extend(
-            page.into_iter().filter(|(id, record)| record.get_commit().is_some_and(|commit| filter(id, commit))),
-        );
+        found.extend(page.into_iter().filter(|(id, record)| filter(id, record)));
     }
 }
 

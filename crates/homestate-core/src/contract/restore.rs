@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     ACTION_PREFIX, ActionId, ActionRecord, Cause, Commit, Consistency, Executor, Outcome, Process, Reason, Submission,
     get_record,
+    hold::index_orphaned_holds,
     idempotency::{build_idempotency_key, take_idempotency_key},
     outbox,
     outcome::{apply_while_room, credit_actions, record_outcome},
@@ -57,6 +58,7 @@ pub(super) fn finish_restore(context: &mut Context<'_>) -> Result<()> {
 pub(super) fn merge_reports(context: &mut Context<'_>, ends_effects: bool) -> Result<()> {
     let has_due_effects = ends_effects && !end_gated_effects(context)?;
     apply_reported_writes(context)?;
+    index_orphaned_holds(context)?;
     escrow::rebuild_ledgers(context)?;
     if credit_actions(context)? && !has_due_effects {
         return Ok(());
@@ -112,6 +114,12 @@ pub(crate) fn apply_deferred_charges(context: &mut Context<'_>) -> Result<()> {
 
 fn has_lost_writes(transaction: &mut dyn Transaction, commit: &Commit) -> Result<bool> {
     commit.writes.map_or(Ok(false), |(last, _)| Ok(transaction.get_highest_sequence(last.actor)? < last.sequence))
+}
+
+/// Reports whether the writes of the commit `id` are reported, and wait for the end of a restore hold.
+pub fn has_reported_writes(transaction: &mut dyn Transaction, id: &ActionId) -> Result<bool> {
+    Ok(transaction.may_have_items(REPORTED_WRITES_PREFIX)?
+        && !transaction.get_item(&id.build_key(REPORTED_WRITES_PREFIX))?.is_absent())
 }
 
 /// Applies the reported writes whose originals no store had. They take new versions, so this waits for the end of the

@@ -38,7 +38,7 @@ pub use self::{
     history::list_retained_positions,
     incomplete::{list_incomplete_reports, record_incomplete_report},
     reuploads::Reuploads,
-    skipped::{SkippedWrites, get_copy_version, may_be_copy_version},
+    skipped::{SkippedWrites, get_copy_version, get_relinked_copy_version, may_be_copy_version},
     state::{Generation, Input, RestoreId, RestoreSource, StoreId},
 };
 use crate::{

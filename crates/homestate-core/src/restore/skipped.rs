@@ -85,7 +85,20 @@ impl SkippedWrites {
 
 /// Returns the version under which the skipped write `original` returns.
 pub fn get_copy_version(original: Version) -> Version {
-    let digest = Sha256::digest([original.actor.0, original.sequence].map(u64::to_le_bytes).as_flattened());
+    derive_copy_version([original].iter())
+}
+
+/// Returns the version of the copy of `original` that supersedes `supersedes`. Copies that differ in that are different writes.
+pub fn get_relinked_copy_version(original: &WriteHeader<'_>, supersedes: &[Version]) -> Version {
+    match original.supersedes[..] == *supersedes {
+        true => get_copy_version(original.version),
+        false => derive_copy_version([original.version; 2].iter().chain(supersedes)),
+    }
+}
+
+fn derive_copy_version<'a>(versions: impl Iterator<Item = &'a Version>) -> Version {
+    let fields = versions.flat_map(|version| [version.actor.0, version.sequence]);
+    let digest = Sha256::digest(Vec::from_iter(fields.flat_map(u64::to_le_bytes)));
     let hash = u64::from_le_bytes(std::array::from_fn(|index| digest[index])) >> (u64::BITS - COPY_HASH_BITS);
     Version { actor: ActorId(COPY_ACTOR_TAG << COPY_HASH_BITS | hash), sequence: 1 }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Result, ensure};
 use homestate::{Error, action::ActionState::Refused};
 use homestate_check::history::Operation;
-use homestate_core::Error::NotFound;
+use homestate_core::{Error::NotFound, restore::may_be_copy_version};
 use rand::{Rng as _, rngs::SmallRng, seq::IndexedRandom};
 
 use super::{
@@ -15,7 +15,7 @@ use super::{
     household::Household,
     surviving_writes::{LoggedWrites, StoreContents},
 };
-use crate::fleet::household::{convert_version, parse_action_id};
+use crate::fleet::household::convert_version;
 
 /// Parts of the rows that have no other copy: unsent writes, actions and escrow counters.
 const TARGETS: [&[u8]; 5] = [b"rule/", b"note/", b"action/", b"\0action", b"escrow"];
@@ -52,6 +52,11 @@ impl Household {
         let (device, random) = (&mut self.devices[index], &mut self.random);
         self.history.log(format_args!("the store of {:?} is damaged", device.get_replica()));
         let contents = StoreContents::read(&device.store)?;
+        for (identity, &version) in
+            contents.pending_writes.iter().filter(|(_, version)| !may_be_copy_version(**version))
+        {
+            self.damaged_pending_writes.insert(identity.clone(), version);
+        }
         device.damage_ns = Some(self.history.read_clock_ns());
         device.forgotten_actions.extend(device.submitted.iter().map(|(_, description)| description.id));
         device.forgotten_actions.extend(device.held.keys());
@@ -74,15 +79,13 @@ impl Household {
         self.history.log(format_args!("the repair of {:?} lost {losses}", device.get_replica()));
         let mut versions = Vec::from_iter(losses.writes.iter().map(|write| convert_version(write.version)));
         let logged = LoggedWrites::read(cloud, self.id)?;
-        let destroyed_actions = device.damage.destroyed_actions.iter().filter(|_| !losses.is_empty());
-        let action_versions = BTreeSet::from_iter(
-            destroyed_actions
-                .flat_map(|request_id| self.history.outcomes.get_write_versions(parse_action_id(request_id))),
-        );
-        // A report lists no write that has returned as a copy, and names an action in place of its writes.
+        device.damage.record_repair(&device.store)?;
+        let destroyed_actions = device.damage.destroyed_actions.list_without_writes(&losses).into_iter();
+        let action_versions =
+            BTreeSet::from_iter(destroyed_actions.flat_map(|id| self.history.outcomes.get_write_versions(id)));
+        // A report names an action in place of its writes.
         versions.extend(logged.missing.keys().filter_map(|&version| {
-            let is_unlisted = device.damage.destroyed_versions.contains(&version)
-                && (losses.is_incomplete || logged.has_copy(version));
+            let is_unlisted = losses.is_incomplete && device.damage.destroyed_versions.contains(&version);
             let converted = convert_version(version);
             (is_unlisted || action_versions.contains(&converted)).then_some(converted)
         }));
@@ -103,7 +106,8 @@ impl Household {
         let submitted = device.submitted.iter().map(|(_, description)| description.id);
         for id in submitted.chain(device.held.keys().copied()).collect::<BTreeSet<_>>() {
             if let Err(Error::Core(NotFound(_))) = self.devices[index].store.get_action_status(&id.to_string()) {
-                ensure!(!losses.is_empty(), "the repair lost action {id}, and reported no loss");
+                let is_reported = self.devices[index].damage.destroyed_actions.is_reported(id, &losses);
+                ensure!(is_reported, "the repair lost action {id}, which was intact or which its report lacks");
                 self.history.count_event("device.lost_action");
                 self.build_client(cloud, index, None).resubmit_action(id)?;
                 let status = self.devices[index].store.get_action_status(&id.to_string());

@@ -202,13 +202,12 @@ impl SimulatedDevice {
         Ok(())
     }
 
-    /// A repair may end its sessions once to start a reupload, and once to download again after it. Each other of the
-    /// `store_count` stores that upload to the restored cloud may bring back what makes it repeat that.
-    pub fn record_repair_restart(&mut self, generation: u64, store_count: usize, now_ms: u64) -> Result<()> {
+    /// A repair may end its sessions once to start a reupload, and once to download again after it.
+    pub fn record_repair_restart(&mut self, generation: u64, now_ms: u64) -> Result<()> {
         self.repair_restarts.push((generation, now_ms));
         let count = self.repair_restarts.iter().filter(|(earlier, _)| *earlier == generation).count();
         ensure!(
-            count <= 2 * store_count,
+            count <= 2,
             "the repair of store {} restarted {count} times in generation {generation}",
             self.history_index
         );

@@ -1,19 +1,16 @@
 //! The checker's history, the trace hash and the event counts of one seed.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     hash::{DefaultHasher, Hasher},
 };
 
 use anyhow::{Result, bail};
 use homestate::Item;
-use homestate_check::history::{
-    ActionId, DeviceIndex, Event, HistoryWriter, Operation, ReadId, Replica, Selector, Version,
-};
-use homestate_core::{ActorId, restore::get_copy_version};
+use homestate_check::history::{ActionId, Event, HistoryWriter, Operation, ReadId, Replica, Selector, Version};
 
 use super::{Counts, outcomes::OutcomeChecker};
-use crate::fleet::household::{convert_item, convert_version};
+use crate::fleet::household::convert_item;
 
 pub struct History {
     writer: HistoryWriter,
@@ -21,8 +18,8 @@ pub struct History {
     time_ns: u64,
     pub trace: DefaultHasher,
     pub outcomes: OutcomeChecker,
-    /// By generation, the stores that have begun a reupload.
-    reuploading_stores: BTreeMap<u64, BTreeSet<DeviceIndex>>,
+    /// By the version of a copy in any log, that of its original.
+    pub original_versions: BTreeMap<Version, Version>,
     counts: Counts,
     /// The household's number in the trace, if that is printed.
     trace_label: Option<u64>,
@@ -32,20 +29,8 @@ fn convert_items(items: &[Item]) -> Vec<homestate_check::history::Item> {
     items.iter().filter(|item| !item.is_absent()).map(convert_item).collect()
 }
 
-/// Gives each copy of a write that a repair has lost the version of that write.
-fn resolve_copies(events: &mut [Event]) {
-    let mut originals = BTreeMap::new();
-    for event in events.iter() {
-        if let Operation::DeviceRepaired { lost, .. } = &event.operation {
-            let get_copy = |lost: &Version| {
-                convert_version(get_copy_version(homestate::Version {
-                    actor: ActorId(lost.actor),
-                    sequence: lost.sequence,
-                }))
-            };
-            originals.extend(lost.iter().map(|version| (get_copy(version), *version)));
-        }
-    }
+/// Gives each copy of a write the version of that write, so that the same checks apply to it.
+fn resolve_copies(events: &mut [Event], originals: &BTreeMap<Version, Version>) {
     for event in events {
         if let Operation::Read { items, .. } | Operation::FinalState { items: Some(items), .. } = &mut event.operation {
             for (version, _) in items.iter_mut().flat_map(|item| &mut item.versions) {
@@ -60,15 +45,8 @@ fn resolve_copies(events: &mut [Event]) {
 impl History {
     pub fn new(trace_label: Option<u64>) -> Self {
         let (writer, outcomes) = (HistoryWriter::create_in_memory(), OutcomeChecker::default());
-        let (trace, reuploading_stores, counts) = Default::default();
-        Self { writer, outcomes, time_ns: 0, trace, reuploading_stores, counts, trace_label }
-    }
-
-    /// Returns the number of stores that have begun a reupload in `generation`.
-    pub fn record_reupload(&mut self, generation: u64, store: DeviceIndex) -> usize {
-        let stores = self.reuploading_stores.entry(generation).or_default();
-        stores.insert(store);
-        stores.len()
+        let (trace, original_versions, counts) = Default::default();
+        Self { writer, outcomes, time_ns: 0, trace, original_versions, counts, trace_label }
     }
 
     pub fn advance_to(&mut self, time_ms: u64) {
@@ -148,7 +126,7 @@ impl History {
                 self.outcomes.complete_submission(action);
             }
         }
-        resolve_copies(&mut events);
+        resolve_copies(&mut events, &self.original_versions);
         self.trace.write(&postcard::to_stdvec(&events)?);
         let report = homestate_check::check_events("household", &events);
         if let Some(finding) = report.findings.first() {

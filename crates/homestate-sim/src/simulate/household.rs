@@ -1,10 +1,10 @@
 //! One household's devices, connections and clients, and their history.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context as _, Result, bail, ensure};
 use homestate::{
-    DeviceId,
+    DeviceId, Version,
     action::{ActionStatus, Outcome},
 };
 use homestate_check::history::{DeviceIndex, Operation, Replica};
@@ -28,6 +28,7 @@ use super::{
     outbox::Dispatchers,
     requests::PendingRequest,
     service::Service,
+    surviving_writes::Identity,
     workload::{BUDGET, Workload},
 };
 use crate::fleet::household::parse_action_id;
@@ -57,6 +58,8 @@ pub struct Household {
     /// When a restore first left a cluster running that is still running.
     pub old_cluster_start_ns: Option<u64>,
     pub holds: Holds,
+    /// The writes that were pending in a store when it was damaged, which its repair may copy.
+    pub damaged_pending_writes: BTreeMap<Identity, Version>,
     /// The log's head at the end of the previous pass of a full sync, and whether the pass before ended there too.
     synchronized_head: Option<(Cursor, bool)>,
 }
@@ -83,6 +86,7 @@ impl Household {
             rollover_ns: None,
             old_cluster_start_ns: None,
             holds: Holds::default(),
+            damaged_pending_writes: BTreeMap::new(),
             synchronized_head: None,
             random,
         }
@@ -268,6 +272,7 @@ impl Household {
         }
         self.check_servers(cloud)?;
         self.check_surviving_writes(cloud)?;
+        self.record_copies(cloud)?;
         let outcomes = self.check_outcomes();
         let result = self.history.check()?;
         outcomes.map(|()| result)
@@ -327,13 +332,18 @@ impl Household {
                 self.history.count_event(&format!("outcome.{outcome}{reason}"));
             }
         }
-        // Each period has its own total, and a restored store has lost the records of some spends.
-        if self.rollover_ns.is_none() && !self.has_lost_device_data() {
-            let (spent, charged) =
-                (store.get_budget(BUDGET)?.spent, statuses.iter().filter_map(|status| status.charged).sum::<u64>());
-            ensure!(spent == charged, "the ledger shows {spent} spent, but the actions were charged {charged}");
-            self.history.count_event("checked.ledger_count");
-        }
+        let budget = store.get_budget(BUDGET)?;
+        let charged: u64 = statuses.iter().filter_map(|status| status.charged).sum();
+        // After a rollover, only the gate's decisions show their period.
+        let is_current =
+            |status: &&ActionStatus| self.rollover_ns.is_none() || status.decided_at_ms >= Some(budget.period_start_ms);
+        let min_spent: u64 = statuses.iter().filter(is_current).filter_map(|status| status.charged).sum();
+        // The guard keeps the debit of a spend whose record its store has lost.
+        let lost_amount =
+            if self.has_lost_device_data() { self.history.outcomes.sum_unrecorded_spends(&statuses) } else { 0 };
+        let (spent, expected) = (budget.spent, min_spent..=charged + lost_amount);
+        ensure!(expected.contains(&spent), "the ledger shows {spent} spent, but the actions were charged {expected:?}");
+        self.history.count_event("checked.ledger_count");
         Ok(())
     }
 }

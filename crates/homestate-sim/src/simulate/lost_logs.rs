@@ -40,7 +40,7 @@ pub fn list_idempotency_key_holders(log: &mut MemoryLog) -> Result<BTreeSet<Acti
 
 impl Household {
     /// Prints the writes of each cluster's log, if the seed is traced.
-    fn trace_logs(&self, cloud: &Cloud) {
+    pub(super) fn trace_logs(&self, cloud: &Cloud) {
         let replaced = cloud.lost_logs.iter().map(|(generation, logs)| (*generation, &logs.replaced));
         for (generation, logs) in replaced.chain([(cloud.cluster.generation, &cloud.cluster.reference)]) {
             let appends = logs.households.get(&self.id).filter(|_| self.history.is_traced()).map(|log| &log.appends);
@@ -53,8 +53,11 @@ impl Household {
 
     /// Tells the history and the outcome checks which decisions, outcomes and refunds the restores have lost.
     pub(super) fn record_lost_records(&mut self, cloud: &mut Cloud) -> Result<()> {
-        self.trace_logs(cloud);
-        let final_statuses = list_decisions(&self.history.outcomes, cloud.cluster.reference.get_log(self.id))?;
+        let mut statuses_by_generation = BTreeMap::new();
+        let replaced = cloud.lost_logs.iter_mut().map(|(generation, logs)| (*generation, &mut logs.replaced));
+        for (generation, logs) in replaced.chain([(cloud.cluster.generation, &mut cloud.cluster.reference)]) {
+            statuses_by_generation.insert(generation, list_decisions(&self.history.outcomes, logs.get_log(self.id))?);
+        }
         for (generation, logs) in &mut cloud.lost_logs {
             let kept = list_decisions(&self.history.outcomes, logs.kept.get_log(self.id))?;
             let key_holders = list_idempotency_key_holders(logs.replaced.get_log(self.id))?;
@@ -76,20 +79,22 @@ impl Household {
                     self.history.outcomes.record_lost_write_versions(&status);
                 }
                 self.history.log(format_args!("generation {generation} lost {status:?}"));
-                // A hold that knew the decision may still have ended without its writes.
-                let is_rewritten =
-                    final_statuses.get(&id).is_some_and(|last| last.write_versions != status.write_versions);
-                let mut waivers = self.holds.waivers.range(generation + 1..);
+                let waivers = || self.holds.waivers.range(generation + 1..).map(|(_, waiver)| waiver);
                 let lacks_key =
                     |waiver: &Waiver| key_holders.contains(&action) && !waiver.known_key_holders.contains(&action);
-                if waivers.any(|(_, waiver)| is_rewritten || lacks_key(waiver) || !waiver.known_decisions.contains(&id))
-                {
+                if waivers().any(|waiver| lacks_key(waiver) || !waiver.known_decisions.contains(&id)) {
                     self.history.count_event("cloud.waived_decision");
                     self.history.record(Operation::DecisionWaived { action });
                     self.holds.denied_commits.remove(&action);
                     if self.may_have_forgotten(status.device) {
                         self.history.outcomes.record_forgotten_decision(action);
                     }
+                }
+                // A hold that knew the decision may still have ended without its writes.
+                let mut later = statuses_by_generation.range(generation + 1..).filter_map(|(_, later)| later.get(&id));
+                if waivers().next().is_some() && later.any(|later| later.write_versions != status.write_versions) {
+                    self.history.count_event("cloud.reapplied_writes");
+                    self.history.record(Operation::WritesReapplied { action });
                 }
             }
         }

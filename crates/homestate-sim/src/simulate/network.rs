@@ -156,10 +156,7 @@ impl Endpoint {
                 // `Device::sync` fails if the repair still waits.
                 Event::SyncCompleted if device.store.is_repairing() => self.exchange.request_sync(),
                 Event::SyncCompleted => self.record_sync(device, peer, context.history),
-                Event::Rewound { .. } => {
-                    context.history.count_event("sync.rewound");
-                    context.history.record_reupload(context.generation, device.history_index);
-                }
+                Event::Rewound { .. } => context.history.count_event("sync.rewound"),
                 Event::Response { id, result } => drop(self.responses.insert(id, result)),
                 _ => {}
             }
@@ -183,8 +180,7 @@ impl Endpoint {
                 if context.generation > 0 && device.store.is_repairing() && cause.contains("has yet to upload") =>
             {
                 context.history.count_event("sync.repair_reupload");
-                let store_count = context.history.record_reupload(context.generation, device.history_index);
-                device.record_repair_restart(context.generation, store_count, context.now_ms).map(|()| false)
+                device.record_repair_restart(context.generation, context.now_ms).map(|()| false)
             }
             Some(homestate::Error::Damaged(cause))
                 if device.repair_restarts.iter().any(|&(_, time_ms)| time_ms >= self.opened_ms)

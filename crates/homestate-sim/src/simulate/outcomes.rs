@@ -24,6 +24,7 @@ enum Refund {
 struct TrackedAction {
     device: DeviceId,
     fresh_from: Vec<DeviceId>,
+    amount: u64,
     refund: Option<Refund>,
     executor: Executor,
     expires_at_ms: i64,
@@ -65,6 +66,7 @@ impl OutcomeChecker {
         let tracked = TrackedAction {
             device,
             fresh_from: action.fresh_from.clone(),
+            amount: action.spend.as_ref().map_or(0, |spend| spend.amount),
             refund: None,
             executor: action.executor,
             expires_at_ms: self.now_ms + 1_000 * action.expires_in_s.expect("the workload sets it") as i64,
@@ -240,6 +242,14 @@ impl OutcomeChecker {
         };
         ensure!(is_valid, "the final charge contradicts the action's outcome and refund: {status:?}");
         Ok(())
+    }
+
+    /// Returns the total amount of the spends whose final record, if any, shows neither a charge nor a refusal.
+    pub fn sum_unrecorded_spends(&self, statuses: &[ActionStatus]) -> u64 {
+        let recorded =
+            statuses.iter().filter(|status| status.charged.is_some() || status.state == ActionState::Refused);
+        let recorded_ids: BTreeSet<_> = recorded.map(|status| parse_action_id(&status.request_id)).collect();
+        self.actions.iter().filter(|(id, _)| !recorded_ids.contains(id)).map(|(_, action)| action.amount).sum()
     }
 
     /// Adds what was unknown at the submission. Without its version the checker identifies a write by its value, which

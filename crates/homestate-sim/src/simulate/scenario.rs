@@ -39,8 +39,9 @@ pub(super) struct Scenario {
 pub fn run_scenario(seed: u64, options: &Options) -> Result<(u64, Counts)> {
     let mut scenario = Scenario::new(seed, options);
     scenario.set_up()?;
-    scenario.run_faults()?;
-    scenario.drain()?;
+    let result = scenario.run_faults().and_then(|()| scenario.drain());
+    scenario.households.iter().for_each(|household| household.trace_logs(&scenario.cloud));
+    result?;
     scenario.check()
 }
 

@@ -5,34 +5,38 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, ensure};
 use homestate::{DeviceId, HouseholdId, Store, Version};
 use homestate_core::{
-    batch::{Entry, Operation},
-    contract::Submission,
+    batch::{Entry, Operation, WriteHeader},
     log::Replica as _,
-    restore::get_copy_version,
+    restore::{get_copy_version, may_be_copy_version},
     system::is_system_key,
 };
 
-use super::{cloud::Cloud, household::Household, reference::Reference};
-
-const CONTENT_PREFIX: &str = "action/content/";
-const PROGRESS_PREFIXES: [&str; 2] = ["action/held/", "action/decided/"];
+use super::{
+    cloud::Cloud,
+    destroyed_actions::{ActionParts, DestroyedActions},
+    household::Household,
+    reference::Reference,
+};
+use crate::fleet::household::convert_version;
 
 /// What a store had when it was damaged. It is taken before the damage.
 pub struct StoreContents {
     shared_versions: BTreeSet<Version>,
     /// `None` for a store that is under repair.
     live_versions: Option<BTreeSet<Version>>,
-    unfinished_actions: BTreeSet<String>,
+    actions: ActionParts,
+    pub pending_writes: BTreeMap<Identity, Version>,
 }
 
 #[derive(Default)]
 pub struct DamageRecord {
     /// The writes that the store had seen, and of which no intact row remains. Its own unsent ones are not listed.
     pub destroyed_versions: BTreeSet<Version>,
-    /// The request ids of the unfinished actions that have lost one of their documents.
-    pub destroyed_actions: BTreeSet<String>,
+    pub destroyed_actions: DestroyedActions,
     /// The writes that were live in the store, and whose rows are intact.
     surviving_versions: BTreeSet<Version>,
+    /// The live writes at the end of the repair.
+    repaired_versions: BTreeMap<Content, Version>,
 }
 
 /// Lists the writes that `store` has seen, except those of its own device that never had a position.
@@ -52,17 +56,15 @@ fn list_shared_versions(store: &Store) -> Result<BTreeSet<Version>> {
     Ok(versions)
 }
 
-/// Lists the request ids of the actions of which `store` has both the content and the progress.
-fn list_unfinished_actions(store: &Store) -> Result<BTreeSet<String>> {
-    Ok(store.read(|transaction| {
-        let mut request_ids = BTreeSet::new();
-        for (name, submission) in transaction.list_documents::<Submission>(CONTENT_PREFIX)? {
-            for progress_name in PROGRESS_PREFIXES.map(|prefix| name.replace(CONTENT_PREFIX, prefix)) {
-                request_ids.extend(transaction.read_document(&progress_name)?.map(|()| submission.request_id.clone()));
-            }
-        }
-        Ok(request_ids)
-    })?)
+fn list_pending_writes(store: &Store) -> Result<BTreeMap<Identity, Version>> {
+    let mut writes = BTreeMap::new();
+    if let Some(batch) = store.read(|replica| Ok(replica.read_unpositioned(&Default::default(), usize::MAX)?))? {
+        batch.visit_writes(|Entry { header, .. }, value| {
+            writes.insert((build_content(&header, value), header.timestamp_ms), header.version);
+            anyhow::Ok(())
+        })?;
+    }
+    Ok(writes)
 }
 
 impl StoreContents {
@@ -71,7 +73,8 @@ impl StoreContents {
         Ok(Self {
             shared_versions: list_shared_versions(store)?,
             live_versions: items.map(|items| items.iter().flat_map(|item| item.get_version_ids()).collect()),
-            unfinished_actions: list_unfinished_actions(store)?,
+            actions: ActionParts::read(store)?,
+            pending_writes: list_pending_writes(store)?,
         })
     }
 }
@@ -85,7 +88,15 @@ impl DamageRecord {
         }
         self.surviving_versions.retain(|version| intact_versions.contains(version));
         self.destroyed_versions.extend(&contents.shared_versions - &intact_versions);
-        self.destroyed_actions.extend(&contents.unfinished_actions - &list_unfinished_actions(salvaged)?);
+        self.destroyed_actions.add_damage(contents.actions, salvaged, &intact_versions)
+    }
+
+    pub fn record_repair(&mut self, repaired: &Store) -> Result<()> {
+        for item in repaired.list("")?.items {
+            for live in item.versions {
+                self.repaired_versions.insert((item.key.clone(), live.device, live.value.map(Vec::from)), live.version);
+            }
+        }
         Ok(())
     }
 }
@@ -93,12 +104,21 @@ impl DamageRecord {
 /// The key, the author and the value of a put or a delete. A repair keeps them if it gives the write a new version.
 type Content = (String, DeviceId, Option<Vec<u8>>);
 
+/// With the timestamp, which a copy keeps too.
+pub type Identity = (Content, i64);
+
+fn build_content(header: &WriteHeader<'_>, value: &[u8]) -> Content {
+    (header.key.to_owned(), header.device, (header.operation == Operation::Put).then(|| value.to_vec()))
+}
+
 /// The writes of a household's current log, and those that a restore has lost and no store has brought back.
 #[derive(Default)]
 pub struct LoggedWrites {
     current: BTreeMap<Version, Content>,
     pub missing: BTreeMap<Version, Content>,
     superseded: BTreeSet<Version>,
+    /// Of any log.
+    copies: BTreeMap<Version, Identity>,
 }
 
 impl LoggedWrites {
@@ -119,8 +139,10 @@ impl LoggedWrites {
         for record in appends.flat_map(|append| &append.records) {
             record.batch.visit_writes(|Entry { header, .. }, value| {
                 if !is_system_key(header.key) {
-                    let value = (header.operation == Operation::Put).then(|| value.to_vec());
-                    writes.insert(header.version, (header.key.to_owned(), header.device, value));
+                    writes.insert(header.version, build_content(&header, value));
+                    if may_be_copy_version(header.version) && header.operation != Operation::Retire {
+                        self.copies.insert(header.version, (build_content(&header, value), header.timestamp_ms));
+                    }
                     self.superseded.extend(header.supersedes);
                 }
                 anyhow::Ok(())
@@ -132,22 +154,35 @@ impl LoggedWrites {
     fn has_other_version(&self, version: Version, content: &Content) -> bool {
         self.current.iter().chain(&self.missing).any(|other| *other.0 != version && other.1 == content)
     }
-
-    pub fn has_copy(&self, version: Version) -> bool {
-        self.current.contains_key(&get_copy_version(version))
-    }
 }
 
 impl Household {
+    /// Tells the history which write each copy stands for.
+    pub(super) fn record_copies(&mut self, cloud: &Cloud) -> Result<()> {
+        let logged = LoggedWrites::read(cloud, self.id)?;
+        let originals = logged.current.keys().chain(logged.missing.keys()).chain(self.damaged_pending_writes.values());
+        let unchanged = originals.map(|&original| (get_copy_version(original), original));
+        let relinked = logged.copies.iter().filter_map(|(&copy, identity)| {
+            Some((copy, *self.damaged_pending_writes.get(identity).filter(|original| **original != copy)?))
+        });
+        let pairs =
+            relinked.chain(unchanged).map(|(copy, original)| (convert_version(copy), convert_version(original)));
+        self.history.original_versions.extend(pairs);
+        Ok(())
+    }
+
     /// A write that a restore has lost returns if it was live and intact in a damaged store, whatever a repair reported.
     pub(super) fn check_surviving_writes(&self, cloud: &Cloud) -> Result<()> {
         let logged = LoggedWrites::read(cloud, self.id)?;
         for device in &self.devices {
             for (version, content) in &logged.missing {
+                // The upload of its new version omits the value if it also has an overwrite.
+                let new_version = device.damage.repaired_versions.get(content);
                 ensure!(
                     !device.damage.surviving_versions.contains(version)
                         || logged.superseded.contains(version)
-                        || logged.has_other_version(*version, content),
+                        || logged.has_other_version(*version, content)
+                        || new_version.is_some_and(|new_version| logged.current.contains_key(new_version)),
                     "the log lacks the write {version} of {:?}, which was intact in the damaged store {}",
                     content.0,
                     device.history_index

@@ -208,6 +208,9 @@ impl Coordinator {
             transaction.check_complete()?;
             let holder = Holder::load(transaction, guard)?;
             let mut entries = Entry::load_all(transaction)?;
+            if holder.is_salvaged && !transaction.read_losses()?.is_empty() {
+                entries.iter_mut().try_for_each(|entry| entry.apply(transaction, Event::Unreplicate))?;
+            }
             for entry in entries.iter_mut().filter(|_| holder.is_restored) {
                 entry.record_restore(transaction)?;
                 if holder.has_cancelled(&entry.submission) {

@@ -75,6 +75,8 @@ pub(super) struct Holder {
     replaced: Option<ReplacedHolder>,
     /// The guard is ahead of the store, or the store is a copy, until a sync merges the guard.
     pub is_restored: bool,
+    /// This is the first load after a repair.
+    pub is_salvaged: bool,
     /// The transaction in progress must be mirrored in the guard.
     is_guard_due: bool,
     /// It holds the guard's lock across the store's commit.
@@ -95,9 +97,8 @@ impl Holder {
         let mut saved: Option<HolderDocument> = transaction.read_document(DOCUMENT_NAME)?;
         let mut salvaged_sequence = None;
         // A salvaged store may have lost any counter or start record. Behind its guard, it counts as restored.
-        if transaction.take_salvage_marker()?
-            && let Some(document) = &mut saved
-        {
+        let is_salvaged = transaction.take_salvage_marker()?;
+        if is_salvaged && let Some(document) = &mut saved {
             salvaged_sequence = Some(std::mem::take(&mut document.sequence));
             // An entry that the last audit found may be lost too.
             document.audited_position = Some(0);
@@ -137,6 +138,7 @@ impl Holder {
             guarded,
             replaced,
             is_restored,
+            is_salvaged,
             is_guard_due,
             prepared_write: None,
             has_dropped_commits: false,

@@ -50,6 +50,8 @@ pub(super) enum Event {
     /// A reply or the log has delivered the record of a decision.
     Decide(ActionRecord),
     Replicate,
+    /// Damage may have destroyed what the replica showed.
+    Unreplicate,
     Start {
         nonce: u64,
     },
@@ -78,6 +80,7 @@ impl Phase {
             (Self::Decided { record, is_replicated, effect }, event) => match (effect, event) {
                 (_, Event::Decide(newer)) => Self::Decided { record: record.merge(newer), is_replicated, effect },
                 (_, Event::Replicate) => Self::Decided { record, is_replicated: true, effect },
+                (_, Event::Unreplicate) => Self::Decided { record, is_replicated: false, effect },
                 (EffectPhase::Pending, Event::Cancel) => {
                     Self::Decided { record, is_replicated, effect: EffectPhase::Cancelling }
                 }

@@ -101,13 +101,17 @@ fn advance_entry(step: &mut Step<'_, '_>, entry: &mut Entry, is_removed: bool) -
     }
     let is_replicated = replicate_decision(step, entry, &record)?;
     let Some(commit) = record.get_commit() else { return Ok(is_replicated) };
+    // The entry stays as a second copy of the writes that a restore has lost, until the authority has applied them.
+    let is_applied = is_replicated
+        && !(commit.writes.is_some()
+            && contract::has_reported_writes(step.transaction, &entry.get_action_id(step.principal.device))?);
     match commit.executor {
-        Executor::None | Executor::Default => Ok(is_replicated),
-        Executor::Cloud if is_replicated && commit.outcome.is_some() => step.publish_status(entry).map(|_| true),
+        Executor::None | Executor::Default => Ok(is_applied),
+        Executor::Cloud if is_applied && commit.outcome.is_some() => step.publish_status(entry).map(|_| true),
         Executor::Cloud => Ok(false),
         Executor::Device => {
             end_abandoned_effect(step, entry, &record)?;
-            Ok(is_replicated && entry.progress.phase.get_effect() == Some(EffectPhase::Finished))
+            Ok(is_applied && entry.progress.phase.get_effect() == Some(EffectPhase::Finished))
         }
     }
 }

@@ -351,6 +351,7 @@ fn a_write_that_supersedes_a_lost_relayed_one_leaves_all_replicas_equal() {
     // The write waits for the lost one's author. If that has lost it too, only the hub delivers it, and late.
     for (is_lost_by_author, expected) in [(false, vec!["max=2000"]), (true, vec!["max=1000", "max=2000"])] {
         let mut network = Network::new(3);
+        network.enroll_devices();
         network.sync_all();
         let phone_backup = network.copy_store(PHONE);
         let versions = [("limit", "max=1000"), ("seat", "aisle")]

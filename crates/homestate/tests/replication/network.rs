@@ -100,6 +100,22 @@ impl Network {
         network
     }
 
+    /// Lists each store's device in the household, so that a repair knows which devices it can ask.
+    pub fn enroll_devices(&mut self) {
+        self.authority.open_session(0, Principal::for_cloud(Role::Owner));
+        for Principal { device, member, role } in (0..self.stores.len()).map(build_principal) {
+            let (secret_hash, name) = ([device.0 as u8; 32], device.to_string());
+            for request in [
+                membership::Request::CreateInvite { secret_hash, member, role, lifetime_ms: 1 },
+                membership::Request::Enroll { secret_hash, device, name, key_hash: secret_hash },
+            ] {
+                self.authority.receive(0, Message::Request { id: 0, request: Request::Membership(request) });
+            }
+        }
+        self.run_rounds();
+        self.authority.close_session(0);
+    }
+
     fn generate_id(&mut self) -> u64 {
         self.last_id += 1;
         self.last_id

@@ -67,23 +67,31 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
         io: &impl HostIo<Connection = Connection, Charge = Charge>,
     ) -> NodeResult<()> {
         assert!(self.keepalive_start_ms.take().is_some(), "household {} requested no permit", self.household);
-        // An upload whose permit arrives during a round is admitted too: gate traffic cannot starve it.
-        let classes = self.sessions.iter().enumerate().filter_map(|(index, session)| {
-            let class =
-                if session.has_upload() { Class::Upload } else { self.get_bulk_class(io.get_limits(), session)? };
-            Some((class, index))
-        });
-        let Some((class, index)) = classes.min() else { return Ok(()) };
-        self.sessions[index..].rotate_left(1);
-        let session = self.sessions.last_mut().expect("the index is valid");
-        if class == Class::Upload {
-            session.admit_upload(&mut self.authority);
-            session.read_messages(io, &mut self.authority, true);
-        } else {
+        while let Some((class, index)) = self.select_bulk_session(io.get_limits()) {
+            self.sessions[index..].rotate_left(1);
+            let session = self.sessions.last_mut().expect("the index is valid");
+            if class == Class::Upload {
+                session.admit_upload(&mut self.authority);
+                session.read_messages(io, &mut self.authority, true);
+                break;
+            }
             let max_bytes = io.get_limits().max_download_step_bytes;
             io.with_log(|log| session.queue_chunks(io, &mut self.authority, log, max_bytes))?;
-            session.flush_output(io);
+            // Each round makes a download with a full window due again, so it must not use up the permit.
+            if session.is_log_pending || !session.connection.is_flushed() {
+                session.flush_output(io);
+                break;
+            }
         }
         Ok(())
+    }
+
+    /// An upload whose permit arrives during a round is admitted too: gate traffic cannot starve it.
+    fn select_bulk_session(&self, limits: &Limits) -> Option<(Class, usize)> {
+        let classes = self.sessions.iter().enumerate().filter_map(|(index, session)| {
+            let class = if session.has_upload() { Class::Upload } else { self.get_bulk_class(limits, session)? };
+            Some((class, index))
+        });
+        classes.min()
     }
 }

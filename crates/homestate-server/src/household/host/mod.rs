@@ -16,6 +16,8 @@ mod keepalive;
 mod limits;
 mod round;
 mod session;
+#[cfg(test)]
+mod tests;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 

@@ -8,7 +8,7 @@ use homestate_core::{
 use rusqlite::Connection;
 
 use super::{
-    arrivals::{self, Arrivals},
+    arrivals::{self, ANY_PEER, Arrivals},
     former_log::{self, FormerLog},
     replay::Replay,
     salvage::{self, Salvage},
@@ -35,7 +35,15 @@ pub(super) enum RepairProgress {
 /// Returns what the repair of `device` loses if no other replica has it.
 pub(super) fn predict_losses(connection: &Connection, device: DeviceId) -> Result<Losses> {
     let salvage: Salvage = documents::read_document(connection, salvage::DOCUMENT_NAME)?.unwrap_or_default();
-    let replay = Replay::plan(connection, device, &salvage, &Arrivals::default(), salvage.confirmed.clone(), |_| true)?;
+    let replay = Replay::plan(
+        connection,
+        device,
+        &salvage,
+        &Arrivals::default(),
+        salvage.confirmed.clone(),
+        &[ANY_PEER],
+        |_| true,
+    )?;
     Ok(replay.losses)
 }
 
@@ -80,6 +88,12 @@ impl StoreTransaction<'_> {
             }
             if lost.needs_reupload() {
                 self.start_reupload(&log, &lost, fork)?;
+                // An unsent write may supersede a destroyed one that nothing lists, so no replica may see the reupload alone.
+                if log.was_reuploading && !log.has_all_records {
+                    let mut replay = self.plan_replay(&salvage, &arrivals)?;
+                    replay.fork = Some(fork);
+                    self.replay_independent_writes(&replay)?;
+                }
                 log.lost_writes.append(&mut lost.damaged_writes);
                 log.has_uncertain_item |= lost.has_uncertain_item;
                 log.uncertain_sequences = lost.uncertain_sequences;

@@ -219,14 +219,15 @@ impl LostLog {
         self.superseded_versions.extend(superseded);
     }
 
-    /// The superseded writes count as seen, but a sequence passes a damaged write only for an intact one.
+    /// The superseded writes count as seen. A sequence ends before its actor's last damaged writes, and passes the others,
+    /// so that their return from another store needs no second reupload.
     fn find_sequences(&self, liveness: &Liveness<'_>) -> VersionVector {
         let find_superseded_end = |last: Version| {
-            let first_damaged = self.damaged_writes.range(Version { sequence: 0, ..last }..=last).next();
-            first_damaged.map_or(last, |(version, _)| Version { sequence: version.sequence - 1, ..last })
+            let mut versions = (1..=last.sequence).rev().map(|sequence| Version { sequence, ..last });
+            versions.find(|version| !self.damaged_writes.contains_key(version))
         };
         let superseded_ends =
-            liveness.log.positioned.iter().filter(|_| !self.has_unknown_damage).map(find_superseded_end);
+            liveness.log.positioned.iter().filter(|_| !self.has_unknown_damage).filter_map(find_superseded_end);
         // A write that arrived after its successor would be live on some replicas only.
         let predecessors = liveness.superseded_versions.keys().copied();
         superseded_ends.chain(predecessors).chain(self.intact_writes.iter().map(|(_, version)| *version)).collect()
@@ -242,11 +243,8 @@ impl LostLog {
             };
             let uncertain =
                 RoaringTreemap::from_iter((held.get_sequence(last.actor) + 1..=last.sequence).filter(is_uncertain));
-            for version in uncertain.iter().map(|sequence| Version { sequence, ..last }) {
-                if self.has_unknown_damage || self.has_unlisted_writes || self.damaged_writes.contains_key(&version) {
-                    self.skipped_writes.insert(version);
-                }
-            }
+            // Any of them may be the predecessor of a damaged write, and so be live in a store that lacks that write.
+            uncertain.iter().for_each(|sequence| self.skipped_writes.insert(Version { sequence, ..last }));
             if !uncertain.is_empty() {
                 self.uncertain_sequences.insert(last.actor, encode_positions(&uncertain));
             }

@@ -12,8 +12,10 @@ use homestate_core::{
     DeviceId, Position, Version,
     batch::{Operation, WriteHeader},
     damage::Losses,
-    item::{Basis, PreparedWrite},
+    item::{Basis, LiveVersion, PreparedWrite},
     knowledge::VersionVector,
+    membership,
+    restore::get_relinked_copy_version,
     view::ItemView,
 };
 use rusqlite::Connection;
@@ -34,6 +36,8 @@ enum Disposition {
     Independent,
     KeepsVersions,
     TakesNewVersions,
+    /// It is another device's, and lacks a predecessor that no device can deliver.
+    Copied,
     Deferred,
 }
 
@@ -53,13 +57,15 @@ pub(super) struct Replay {
 impl Replay {
     /// `held` covers the store's writes. `is_drained` selects the devices that deliver no lost write.
     ///
-    /// The writes of `device` that lack a predecessor get new versions. Another device's are left to their author.
+    /// The writes of `device` that lack a predecessor get new versions. Another device's wait for the
+    /// originals while any of `undrained_devices` can deliver those, and are then copied.
     pub fn plan(
         connection: &Connection,
         device: DeviceId,
         salvage: &Salvage,
         arrivals: &Arrivals,
         mut held: VersionVector,
+        undrained_devices: &[DeviceId],
         is_drained: impl Fn(DeviceId) -> bool,
     ) -> Result<Self> {
         let (mut pending, mut keys) = (salvage.pending.clone(), salvage.keys.clone());
@@ -77,6 +83,8 @@ impl Replay {
         let (mut dispositions, mut awaited_devices) = (BTreeMap::new(), BTreeSet::new());
         // The devices that can deliver a write which is missing so far.
         let (mut holders, mut follows_gap) = (BTreeSet::new(), false);
+        // The devices that can deliver the original of a write to be copied. No other write waits for them.
+        let mut original_holders = BTreeSet::new();
         scan_transactions(connection, |rows, is_intact| {
             let headers = rows.iter().filter(|row| !held.contains(row.version)).map(PendingRow::decode_header);
             let headers = headers.collect::<Result<Vec<_>>>()?;
@@ -90,20 +98,20 @@ impl Replay {
             }
             let authors = BTreeSet::from_iter(headers.iter().map(|header| header.device));
             // Its author has whatever it depends on.
+            let is_continuous = has_predecessors(&headers, &held);
+            follows_gap |= !is_continuous;
             holders.extend(authors.iter().filter(|author| follows_gap && !is_drained(**author)));
             let disposition = if !holders.is_empty() {
                 awaited_devices.extend(holders.iter().filter(|_| authors.contains(&device)));
                 Disposition::Deferred
-            } else if has_predecessors(&headers, &held) {
+            } else if is_continuous {
                 held.extend(headers.iter().map(|header| header.version));
                 if follows_gap { Disposition::KeepsVersions } else { Disposition::Independent }
             } else if authors == BTreeSet::from([device]) {
-                follows_gap = true;
                 Disposition::TakesNewVersions
             } else {
-                follows_gap = true;
-                holders.extend(authors.iter().filter(|author| !is_drained(**author)));
-                return Ok(());
+                original_holders.extend(undrained_devices);
+                if original_holders.is_empty() { Disposition::Copied } else { Disposition::Deferred }
             };
             dispositions.insert(rows[0].id, disposition);
             for header in headers.iter().filter(|_| disposition != Disposition::Deferred) {
@@ -114,6 +122,7 @@ impl Replay {
             Ok(())
         })?;
         pending.iter().for_each(|last| add_losses(&seen, &keys, Version { sequence: last.sequence + 1, ..last }));
+        holders.append(&mut original_holders);
         Ok(Self { dispositions, awaited_devices, holders, losses, fork: None })
     }
 
@@ -131,7 +140,9 @@ impl StoreTransaction<'_> {
             Ok(())
         })?;
         let (held, drained) = (self.read_sequences(versions.iter())?, self.list_drained_devices(arrivals)?);
-        Replay::plan(connection, device, salvage, &self.resolve_unknown_peers(arrivals)?, held, |author| {
+        let enrolled = membership::list_devices(self)?.into_iter().map(|record| record.device);
+        let undrained = Vec::from_iter(enrolled.filter(|device| !drained.contains(device)));
+        Replay::plan(connection, device, salvage, &self.resolve_unknown_peers(arrivals)?, held, &undrained, |author| {
             drained.contains(&author)
         })
     }
@@ -147,6 +158,7 @@ impl StoreTransaction<'_> {
     /// Puts the writes back, and keeps only the salvaged rows of deferred ones. Returns whether there are none.
     pub(super) fn replay_writes(&mut self, replay: &Replay) -> Result<bool> {
         let (connection, mut new_versions) = (self.connection, BTreeMap::new());
+        let rewritten_keys = self.list_keys_rewritten_by_author(replay)?;
         scan_transactions(connection, |rows, _| {
             match replay.dispositions.get(&rows[0].id) {
                 Some(Disposition::Independent | Disposition::KeepsVersions) => {
@@ -154,6 +166,9 @@ impl StoreTransaction<'_> {
                 }
                 Some(Disposition::TakesNewVersions) => {
                     self.rewrite_salvaged_writes(rows, replay.fork, &mut new_versions)?
+                }
+                Some(Disposition::Copied) => {
+                    self.copy_salvaged_writes(rows, replay.fork, &rewritten_keys, &mut new_versions)?
                 }
                 Some(Disposition::Deferred) if replay.fork.is_none() => return Ok(()),
                 Some(Disposition::Deferred) => {
@@ -195,14 +210,77 @@ impl StoreTransaction<'_> {
                 continue;
             }
             let mut basis = Basis { read_position: header.read_position, ..Basis::default() };
-            for old in header.supersedes {
-                basis.supersedes.extend(new_versions.get(&old).copied().or(self.has_write(old)?.then_some(old)));
-            }
+            basis.supersedes.extend(self.map_predecessors(&header, new_versions)?);
             let value = (header.operation == Operation::Put).then(|| Bytes::copy_from_slice(&row.value));
             let write = PreparedWrite { key: header.key.to_owned(), value, basis };
             new_versions.insert(row.version, self.add_local_write(&write)?);
         }
         self.end_local_transaction()
+    }
+
+    /// Returns the versions under which the store has the writes that `header` supersedes.
+    fn map_predecessors(
+        &mut self,
+        header: &WriteHeader<'_>,
+        new_versions: &BTreeMap<Version, Version>,
+    ) -> Result<Vec<Version>> {
+        let mut versions = Vec::new();
+        for &old in &header.supersedes {
+            versions.extend(new_versions.get(&old).copied().or(self.has_write(old)?.then_some(old)));
+        }
+        Ok(versions)
+    }
+
+    /// Returns each key and author for which the store has the last write to be copied under another version, as after
+    /// the author's own repair.
+    fn list_keys_rewritten_by_author(&mut self, replay: &Replay) -> Result<BTreeSet<(String, DeviceId)>> {
+        let mut rewritten = BTreeSet::new();
+        scan_transactions(self.connection, |rows, _| {
+            for row in rows.iter().filter(|_| replay.dispositions.get(&rows[0].id) == Some(&Disposition::Copied)) {
+                let header = row.decode_header()?;
+                let value = (header.operation == Operation::Put).then_some(&row.value[..]);
+                let is_rewrite = |live: &LiveVersion| {
+                    (live.device, live.value.as_deref()) == (header.device, value)
+                        && live.timestamp_ms >= header.timestamp_ms
+                        && live.version.actor != header.version.actor
+                };
+                match self.get_item(header.key)?.versions.iter().any(is_rewrite) {
+                    true => rewritten.insert((header.key.to_owned(), header.device)),
+                    false => rewritten.remove(&(header.key.to_owned(), header.device)),
+                };
+            }
+            Ok(())
+        })?;
+        Ok(rewritten)
+    }
+
+    /// Adds a copy of each write, with its author, unless `rewritten_keys` has its key.
+    fn copy_salvaged_writes(
+        &mut self,
+        rows: &[PendingRow<'_>],
+        fork: Option<Position>,
+        rewritten_keys: &BTreeSet<(String, DeviceId)>,
+        new_versions: &mut BTreeMap<Version, Version>,
+    ) -> Result<()> {
+        let mut last_id = None;
+        for row in rows {
+            let header = decode_salvaged_header(row, fork)?;
+            if header.operation == Operation::Retire
+                || self.has_write(row.version)?
+                || rewritten_keys.contains(&(header.key.to_owned(), header.device))
+            {
+                continue;
+            }
+            let supersedes = self.map_predecessors(&header, new_versions)?;
+            let version = get_relinked_copy_version(&header, &supersedes);
+            new_versions.insert(row.version, version);
+            if !self.has_write(version)? {
+                let supersedes = supersedes.into_iter().collect();
+                let copy = WriteHeader { version, supersedes, ends_transaction: false, ..header };
+                last_id = Some(self.add_pending_write(&copy, &row.value)?);
+            }
+        }
+        last_id.map_or(Ok(()), |id| pending::end_transaction(self.connection, id))
     }
 }
 

@@ -201,7 +201,7 @@ fn destroy_record_page(page: &mut [u8]) {
 }
 
 /// The phone has only the gate's reply to a commit with a write when the cloud is restored.
-fn lose_replied_commit(is_record_uploaded: bool) -> ArchivedWorld {
+fn restore_after_reply(is_record_uploaded: bool) -> ArchivedWorld {
     let mut world = ArchivedWorld::create();
     let writes = vec![homestate::action::ActionWrite { key: "booking".into(), value: Some("booked".into()) }];
     world.submit(PHONE, Action { writes, ..build_payment("trip") });
@@ -216,6 +216,11 @@ fn lose_replied_commit(is_record_uploaded: bool) -> ArchivedWorld {
     }
     assert_committed(&world.get_status(PHONE, "trip"));
     world.restore();
+    world
+}
+
+fn lose_replied_commit(is_record_uploaded: bool) -> ArchivedWorld {
+    let mut world = restore_after_reply(is_record_uploaded);
     damage_text(&mut world, PHONE, "action/decided/");
     repair_store(&mut world, PHONE);
     world.sync_all();
@@ -260,9 +265,15 @@ fn lose_overwrites() -> ArchivedWorld {
 }
 
 fn damage_overwrite(world: &mut ArchivedWorld, index: usize, key: &str) {
-    let value = build_value(key);
+    damage_values(world, index, &[key]);
+}
+
+/// Destroys each row that has the `build_value` of one of `keys`.
+fn damage_values(world: &mut ArchivedWorld, index: usize, keys: &[&str]) {
+    let values = Vec::from_iter(keys.iter().map(|key| build_value(key)));
     world.damage_device(index, |bytes| {
-        let offsets = Vec::from_iter((0..bytes.len()).filter(|offset| bytes[*offset..].starts_with(&value[..32])));
+        let is_match = |offset: &usize| values.iter().any(|value| bytes[*offset..].starts_with(&value[..32]));
+        let offsets = Vec::from_iter((0..bytes.len()).filter(is_match));
         offsets.into_iter().for_each(|offset| bytes[offset] ^= 0xff);
     });
 }
@@ -373,4 +384,89 @@ fn write_waits_for_every_device_if_the_holders_of_its_damaged_dependency_are_unk
         [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
         assert!(["document", "reference"].iter().all(|key| !world.log.get_item(key).unwrap().is_absent()));
     }
+}
+
+#[test]
+fn predecessor_of_a_destroyed_write_returns_from_a_store_in_which_it_is_live() {
+    let mut world = ArchivedWorld::new(World::create());
+    OVERWRITTEN_KEYS.iter().for_each(|key| _ = world.get_store(PHONE).put(key, "old").unwrap());
+    [PHONE, LAPTOP, WATCH].into_iter().for_each(|index| world.sync(index));
+    world.advance_archive();
+    world.get_store(PHONE).put("first", build_value("predecessor")).unwrap();
+    [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+    for key in ["first", "last"] {
+        world.get_store(PHONE).put(key, build_value(key)).unwrap();
+        world.sync(PHONE);
+    }
+    world.restore();
+    damage_values(&mut world, PHONE, &["predecessor", "first"]);
+    world.start_call(OVERRIDE);
+    world.advance_archive();
+    run_sessions(&mut world, &[PHONE, PHONE, PHONE, LAPTOP]);
+    assert!(world.log.get_item("first").unwrap().iter_values().eq([&build_value("predecessor")]));
+}
+
+#[test]
+fn one_reupload_passes_the_superseded_writes_after_a_skipped_one() {
+    let mut world = ArchivedWorld::new(World::create());
+    world.advance_archive();
+    // No intact write names the phone's last one.
+    let writes = [(PHONE, "first"), (PHONE, "second"), (PHONE, "third/a"), (LAPTOP, "third/bb"), (LAPTOP, "third/ccc")];
+    for (index, name) in writes {
+        world.sync(index);
+        let (store, key) = (world.get_store(index), name.split('/').next().unwrap());
+        let token = store.get(key).unwrap().token;
+        store.save_write(homestate::Write::put(key, build_value(name)).with_replaces(token)).unwrap();
+        [index, PHONE].into_iter().for_each(|index| world.sync(index));
+    }
+    world.restore();
+    damage_values(&mut world, PHONE, &["first", "third/bb"]);
+    world.start_call(OVERRIDE);
+    world.advance_archive();
+    world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+    // One session ends for the reupload, and one for the download after it.
+    let results = [(); 3].map(|()| try_sync(&mut world, PHONE).is_ok());
+    assert_eq!((results, world.get_store(PHONE).is_repairing()), ([false, false, true], false));
+}
+
+#[test]
+fn held_action_ends_although_a_repair_has_kept_only_the_removal_of_its_index_entry() {
+    let mut world = ArchivedWorld::new(World::create());
+    let submit_held = |world: &mut ArchivedWorld, request_id| {
+        let action = Action { fresh_from: vec![get_device_id(WATCH)], ..Action::new(request_id, "book") };
+        assert_held(&world.submit_and_sync(PHONE, action), Reason::FreshFrom);
+    };
+    let fill_page = |world: &mut ArchivedWorld, key| {
+        world.get_store(PHONE).put(key, build_value(key)).unwrap();
+        world.sync(PHONE);
+    };
+    submit_held(&mut world, "trip");
+    world.advance_archive();
+    fill_page(&mut world, "first");
+    world.get_store(PHONE).cancel_action("trip").unwrap();
+    world.sync(PHONE);
+    ["second", "third"].into_iter().for_each(|key| fill_page(&mut world, key));
+    submit_held(&mut world, "later");
+    world.restore();
+    damage_text(&mut world, PHONE, "\0action/trip");
+    world.start_call(OVERRIDE);
+    world.advance_archive();
+    world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+    (0..3).for_each(|_| _ = try_sync(&mut world, PHONE));
+    [PHONE, LAPTOP, WATCH, PHONE].into_iter().for_each(|index| world.sync(index));
+    assert_ne!(world.get_status(PHONE, "trip").state, homestate::action::ActionState::Held);
+}
+
+#[test]
+fn writes_of_a_lost_commit_return_if_only_their_report_is_destroyed() {
+    let mut world = restore_after_reply(true);
+    // The laptop keeps the hold open, and the second restore loses the phone's upload.
+    world.sync(PHONE);
+    world.restore();
+    damage_text(&mut world, PHONE, "\0reported/");
+    world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+    [PHONE, LAPTOP].repeat(4).into_iter().for_each(|index| _ = try_sync(&mut world, index));
+    world.start_call(OVERRIDE);
+    world.advance_archive();
+    assert!(world.log.get_item("booking").unwrap().iter_values().eq(["booked"]));
 }

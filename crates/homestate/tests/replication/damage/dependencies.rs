@@ -169,3 +169,28 @@ fn a_write_waits_for_a_damaged_one_that_a_peer_has_received_and_not_acknowledged
     assert!(sync_and_list_keys(&mut network, [PHONE, PHONE]).is_empty());
     assert_eq!(sync_and_list_keys(&mut network, [HUB, PHONE]), ["document", "reference"]);
 }
+
+#[test]
+fn a_relayed_write_after_a_lost_one_is_uploaded_once_if_its_author_cannot_deliver_the_original() {
+    for is_intact_on_author in [false, true] {
+        let mut network = Network::new(4);
+        network.enroll_devices();
+        network.stores[PHONE].put("reference", "archived").unwrap();
+        network.sync_all();
+        network.stores[PHONE].put("document", "max=1000").unwrap();
+        network.stores[PHONE].put("reference", "first edit").unwrap();
+        let writes = [Write::put("reference", "second edit"), Write::put("summary", "new summary")];
+        network.stores[PHONE].save_transaction(&writes).unwrap();
+        network.try_sync(PHONE, Some(HUB)).unwrap();
+        [HUB, PHONE].into_iter().for_each(|index| damage_text(&mut network, index, "max=1000"));
+        if !is_intact_on_author {
+            ["first edit", "second edit"].into_iter().for_each(|text| damage_text(&mut network, PHONE, text));
+        }
+        // Each repair waits until the devices that may have an original have synchronized.
+        (0..4).for_each(|_| [HUB, PHONE, LAPTOP, WATCH].into_iter().for_each(|index| network.sync_cloud(index)));
+        for store in &network.stores {
+            assert_eq!(["reference", "summary"].map(|key| read_values(store, key)), [["second edit"], ["new summary"]]);
+            assert_eq!(store.get("summary").unwrap().item.versions[0].device, build_principal(PHONE).device);
+        }
+    }
+}

@@ -1,5 +1,7 @@
 //! A repair gives a restored cloud the intact writes that it has lost.
 
+use homestate::core::view::ItemView;
+
 use super::*;
 use crate::{restores::purge_tombstones, scenarios::assert_values_everywhere};
 
@@ -218,4 +220,32 @@ fn a_salvaged_put_is_flagged_for_a_delete_that_is_purged_between_the_repair_and_
     purge_tombstones(&mut network, PHONE);
     network.sync_all();
     assert_values_everywhere(&network, "grant", &["deleted", "edited"]);
+}
+
+#[test]
+fn a_reupload_has_the_unsent_overwrite_of_a_destroyed_write() {
+    let mut network = Network::new(1);
+    network.sync_all();
+    let backup = network.log.clone();
+    network.stores[LAPTOP].put("document", DAMAGED_VALUE).unwrap();
+    network.stores[LAPTOP].put("reference", "document").unwrap();
+    network.sync_cloud(LAPTOP);
+    network.restart_cloud(Some(backup));
+    let connection = network.connect(LAPTOP, None);
+    while network.coverage.rewind_count == 0 {
+        run_exchange(&mut network, connection);
+    }
+    network.disconnect(connection);
+    network.stores[LAPTOP].put("document", "intact").unwrap();
+    network.stores[LAPTOP].compact().unwrap();
+    let options = network.build_options();
+    let store = network.stores[LAPTOP].salvage_to_memory(&options, |bytes| damage_values(bytes)).unwrap();
+    network.replace_store(LAPTOP, store);
+    assert!(matches!(network.try_sync(LAPTOP, None), Err(Error::Damaged(_))));
+    let connection = network.connect(LAPTOP, None);
+    while network.log.get_item("reference").unwrap().is_absent() {
+        network.run_step(connection, 1, usize::MAX).unwrap();
+        network.run_step(connection, 0, usize::MAX).unwrap();
+    }
+    assert!(network.log.get_item("document").unwrap().iter_values().eq(["intact"]));
 }

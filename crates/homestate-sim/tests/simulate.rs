@@ -2,7 +2,7 @@
 
 use std::{num::NonZeroU64, process::Command};
 
-use homestate_sim::simulate::{Options, run_seeds};
+use homestate_sim::simulate::{Kind, Options, run_seeds};
 use serde_json::Value;
 
 const FAILED_SEEDS: &str = include_str!("fixtures/failed-seeds.txt");
@@ -114,6 +114,14 @@ fn devices_converge_within_the_bounds_of_their_links() {
 fn seeds_that_once_failed_pass() {
     for seed in FAILED_SEEDS.lines().filter(|line| !line.starts_with('#')).flat_map(str::split_whitespace) {
         assert_eq!(run_seeds(seed.parse().unwrap(), 1, 1, &Options::default()).failures, [].into());
+    }
+}
+
+#[test]
+fn seeds_that_once_failed_with_damage_and_repeated_restores_pass() {
+    let options = Options { kinds: Some(vec![Kind::DeviceDamage, Kind::RestoreCycle]), ..Options::default() };
+    for seed in [108210, 115384, 119155, 121477, 123891] {
+        assert_eq!(run_seeds(seed, 1, 1, &options).failures, [].into());
     }
 }
 

@@ -1,0 +1,27 @@
+# Errors and waivers of the simulator and the checker, for restores with damage
+
+**Found by** a model that traced failing seeds, and by a model's review of [changed tests](../replaced-tests.md). Seeds with six
+digits need `--kinds device-damage restore-cycle`.
+
+The product's errors among these seeds are a [dropped relayed write](repair-drops-relayed-write-after-gap.md), a
+[removed item](reupload-passes-predecessor-of-destroyed-write.md), a [late overwrite](reupload-precedes-unsent-overwrite.md),
+[repeated reuploads](repair-repeats-reupload.md), an [endless hold](held-action-without-index-entry.md) and a
+[commit's lost writes](reported-writes-have-one-copy.md).
+
+| Seeds | False finding | Fix | Test |
+|---|---|---|---|
+| 940017630, 121477 | A repair listed the write of an action's first commit. The checker knew only the second commit's version when it read that list | It reads the list again after it has resolved the versions | `report_may_list_the_first_version_of_an_action_that_committed_twice` |
+| 940043274 | The search for a serial order required a commit's write that a repair had reported as lost | It applies the rule of the other checks | `reported_write_of_a_lost_commit_makes_no_later_commit_stale` |
+| 940058221 | After an override the gate applied a commit's writes again, and the next restore lost that. The simulator looked only at the final log | It looks at every later log | The seed |
+| 123891 | A write got a new version, and the upload omitted its value because it also had the overwrite. The simulator searched the log for the value | It notes the new version at the end of the repair | The seed |
+
+These checks were too weak:
+
+| Check | Now |
+|---|---|
+| A destroyed write that returned as a copy counted as lost without a report | A copy has its original's version in the history, and nothing is waived |
+| The writes of an action that lost a document were waived by any reported loss | The report must name the action or its content, or be incomplete while the content is destroyed |
+| A repair could lose any action if it reported any loss | A document or the record of that action must be destroyed, and the report must list it or be incomplete |
+| A waived commit counted against no budget or idempotency key | It counts among the commits of its own cluster: `waived_commits_of_one_gate_count_against_its_budget_and_idempotency_keys` |
+| A commit whose writes the gate applied again counted as waived | Only its writes may have a second version: `reapplied_writes_excuse_a_second_version_and_no_second_commit` |
+| The ledger was compared with the charges only in seeds with one period and no restored or damaged store | It is compared in every seed. It must have the gate's charges of the current period, and at most all charges and the spends whose records are lost |

@@ -76,6 +76,7 @@ impl LedShard for NodeShard {
         };
         let result = self.node.consensus.propose(self.shard, self.term, entry.encode(), Priority::Bulk).await;
         if records_progress {
+            self.node.archive.outage.overdue_shards.lock().remove(&self.shard);
             self.node.archive.progress.send_replace(());
             self.node.archive.request_flush();
         }

@@ -3,6 +3,7 @@
 //! The cluster map says where the archive is, and each shard's replicated record says how far it has got. Only the
 //! record decides what is archived, so a leader with an outdated map never confirms too much.
 
+mod answers;
 mod commit_times;
 mod deactivation;
 mod lease;
@@ -32,6 +33,7 @@ use tokio::{
 };
 
 pub(crate) use self::{
+    answers::is_confirmed_after_archive,
     lease::{LEASE_DURATION, LeaseExpiry},
     led_shard::NodeShard,
     setting::{ArchivePhase, ArchiveSetting, ClusterState},
@@ -54,6 +56,7 @@ pub(crate) struct Archive {
     /// Each household's unarchived heads. `None` while no writer runs.
     commit_times: Mutex<Option<FxHashMap<HouseholdId, commit_times::CommitTimes>>>,
     leases: lease::Leases,
+    outage: answers::Outage,
     shard_locks: Mutex<FxHashMap<ShardId, Arc<tokio::sync::Mutex<()>>>>,
 }
 

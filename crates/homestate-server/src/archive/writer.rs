@@ -80,9 +80,13 @@ pub(super) async fn run_writer(node: Arc<Node>, setting: ArchiveSetting) {
             () = archive.flush_request.notified() => continue,
         }
         let start_ms = get_time_ms();
+        archive.outage.flush_started_at.lock().get_or_insert_with(Instant::now);
         let result = writer.flush_logs().await;
         match &result {
-            Ok(()) => schedule.record_success(start_ms),
+            Ok(()) => {
+                *archive.outage.flush_started_at.lock() = None;
+                schedule.record_success(start_ms);
+            }
             Err(_) => schedule.record_failure(get_time_ms()),
         }
         match (std::mem::replace(&mut is_failing, result.is_err()), result) {
@@ -136,6 +140,7 @@ impl Writer {
             length_write.await.inspect_err(|_| node.archive.request_flush())?;
             for (shard, session, archived) in &segment.archived {
                 node.storage.record_archive_progress(*shard, *session, archived);
+                node.archive.outage.overdue_shards.lock().remove(shard);
             }
             node.archive.record_current_time(segment.current_at);
             node.archive.progress.send_replace(());
@@ -247,5 +252,7 @@ impl Drop for Writer {
         let archive = &self.node.archive;
         (*archive.current_at.lock(), *archive.commit_times.lock()) = (None, None);
         archive.fenced_shards.lock().clear();
+        archive.outage.overdue_shards.lock().clear();
+        *archive.outage.flush_started_at.lock() = None;
     }
 }

@@ -1,5 +1,6 @@
 //! The procedures of `docs/backup.md`.
 
+mod confirmed_changes;
 mod exports;
 mod incomplete_archives;
 mod location_faults;

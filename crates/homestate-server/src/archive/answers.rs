@@ -1,0 +1,66 @@
+//! Delays the answer to the cloud service or the operator until the archive has what it confirms. No device may have a
+//! copy of that, so a restore would otherwise lose it.
+//!
+//! The cluster stays writable in an outage of the archive: after [`ANSWER_TIMEOUT`], answers wait no longer.
+
+use std::time::Duration;
+
+use homestate_consensus::ShardId;
+use homestate_core::{HouseholdId, contract, membership, request::Request};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::time::{Instant, sleep_until};
+
+use crate::{Node, NodeResult};
+
+/// Below the timeout of a client's attempt.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What shows that the archive has an outage.
+#[derive(Default)]
+pub(super) struct Outage {
+    /// The start of the writer's first flush since its last successful one.
+    pub flush_started_at: Mutex<Option<Instant>>,
+    /// The shards in which a wait has timed out since their last segment, each with the term of that wait.
+    pub overdue_shards: Mutex<FxHashMap<ShardId, u64>>,
+}
+
+/// Reports whether the success of `request` confirms a change. The service API waits for the requests about actions.
+pub(crate) fn is_confirmed_after_archive(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::Write(_)
+            | Request::WriteOnce(..)
+            | Request::SetQuota { .. }
+            | Request::Contract(contract::Request::SetPolicy(_))
+            | Request::Membership(membership::Request::CreateHousehold { .. } | membership::Request::CreateInvite { .. })
+    )
+}
+
+impl Node {
+    /// Resolves once the archive has this node's log of `household`, or has an outage. Fails if the shard's leader
+    /// changes first.
+    pub(crate) async fn wait_for_archived_head(&self, household: HouseholdId) -> NodeResult<()> {
+        let (outage, shard) = (&self.archive.outage, household.shard);
+        let head = self.storage.get_household(household).map_or(0, |handle| handle.get_head().position);
+        if self.get_archive_progress(household).get_position() >= head {
+            return Ok(());
+        }
+        let (mut led_shards, term) = (self.consensus.watch_led_shards(), self.require_led_term(shard)?);
+        if outage.overdue_shards.lock().get(&shard) == Some(&term) {
+            return Ok(());
+        }
+        let deadline = outage.flush_started_at.lock().unwrap_or_else(Instant::now) + ANSWER_TIMEOUT;
+        tokio::select! {
+            biased;
+            () = self.wait_until_archived(household, head) => Ok(()),
+            () = sleep_until(deadline) => {
+                if outage.overdue_shards.lock().insert(shard, term) != Some(term) {
+                    tracing::warn!(shard, "confirming changes that the archive lacks, until it is written again");
+                }
+                Ok(())
+            }
+            _ = led_shards.wait_for(|led| led.get(&shard) != Some(&term)) => Err(self.build_not_leader(shard)),
+        }
+    }
+}

@@ -2,8 +2,8 @@
 
 use std::collections::{HashMap, HashSet};
 
-use homestate_core::{Cursor, record::Record, view::ItemView};
-use homestate_storage::{ArchiveSession, ArchivedSet, HouseholdHandle, ShardChange, ShardPhase};
+use homestate_core::{Cursor, HouseholdId, record::Record, view::ItemView};
+use homestate_storage::{ArchiveSession, ArchivedSet, HouseholdHandle, ShardChange, ShardPhase, Storage};
 
 use crate::{
     BackupError, BackupId, LedShard, Repository, Result, ShardEntry, UNKNOWN_TIME_MS,
@@ -84,7 +84,8 @@ impl Repository {
                 return Err(target.build_interruption("its archive was stopped or replaced"));
             }
             manifest.applied_index = storage.get_applied_index(shard);
-            let uploaded = manifest.households.drain(..).map(|backup| (backup.id, backup)).collect();
+            let uploaded = manifest.households.drain(..).filter(|backup| !backup.is_placeholder());
+            let uploaded = uploaded.map(|backup| (backup.id, backup)).collect();
             uploaded_bytes += self.upload_households(target, sequence, uploaded, &mut manifest).await?;
         }
         manifest.deleted_households = storage.list_deleted_households(shard);
@@ -101,7 +102,8 @@ impl Repository {
         let manifest_bytes = self.write_object(name, &manifest).await?.byte_count;
         self.write_object(locate_served_generations(shard).build_name([generation.0]), &()).await?;
         if let Some(session) = session.filter(|_| storage.get_established_session(shard) != session) {
-            let positions = manifest.households.iter().map(|backup| (backup.id, backup.head.position)).collect();
+            let uploaded = manifest.households.iter().filter(|backup| !backup.is_placeholder());
+            let positions = uploaded.map(|backup| (backup.id, backup.head.position)).collect();
             // The manifest lacks the deleted logs, so the stream archives the deletions if there are any.
             let has_deleted_log = !storage.list_unarchived(shard).deleted_logs.is_empty();
             let deletion_index = if has_deleted_log { 0 } else { manifest.applied_index };
@@ -133,6 +135,12 @@ impl Repository {
             match self.upload_household(&household, reusable.remove(&id), sequence, &mut uploaded_bytes).await {
                 Ok(backup) => manifest.households.push(backup),
                 Err(_) if storage.is_deleted(id) => {}
+                Err(BackupError::Storage(_) | BackupError::Core(_))
+                    if storage.list_damaged_households().contains(&id) && !is_archived(storage, manifest, id) =>
+                {
+                    tracing::error!(household = %id, "the backup lacks a damaged household");
+                    manifest.households.push(HouseholdBackup::build_placeholder(id));
+                }
                 // This replica is damaged or was replaced. The other shards are backed up without it.
                 Err(error @ (BackupError::Storage(_) | BackupError::Core(_))) => {
                     return Err(target.build_interruption(error));
@@ -182,7 +190,14 @@ impl Repository {
     }
 }
 
-type ReusableBackups = HashMap<homestate_core::HouseholdId, HouseholdBackup>;
+type ReusableBackups = HashMap<HouseholdId, HouseholdBackup>;
+
+/// Reports whether the session of `manifest` has a part of `household`, which an earlier manifest can still restore.
+fn is_archived(storage: &Storage, manifest: &Manifest, household: HouseholdId) -> bool {
+    manifest.session.is_some()
+        && manifest.session == storage.get_shard_status(household.shard).session
+        && storage.get_archive_progress(household).get_position() > 0
+}
 
 /// `sequence` is the Unix time of the new backup. The limit varies by household, so that they do not all expire at once.
 fn is_expired(previous: &HouseholdBackup, sequence: u64) -> bool {

@@ -161,17 +161,32 @@ impl Repository {
             };
             let manifest = ignore_damage(self.read_manifest(shard, manifest_id).await)?;
             let covering = manifest.filter(|manifest| manifest.cluster == Some(cluster) && manifest.backup >= id);
-            let count = |manifest: Manifest| manifest.households.iter().filter(|other| !is_directory(other.id)).count();
-            Ok::<_, BackupError>((Some(manifest_id), covering.map(count)))
+            let summarize = |manifest: Manifest| {
+                let (damaged, intact): (Vec<_>, Vec<_>) =
+                    manifest.households.iter().partition(|other| other.is_placeholder());
+                let count = intact.iter().filter(|other| !is_directory(other.id)).count();
+                (count, Vec::from_iter(damaged.iter().map(|other| other.id)))
+            };
+            Ok::<_, BackupError>((Some(manifest_id), covering.map(summarize)))
         });
         let (manifests, counts): (Vec<_>, Vec<_>) = reads.buffered(REQUEST_CONCURRENCY).try_collect().await?;
         let missed_shards: Vec<_> = (0..shard_count).filter(|shard| counts[*shard as usize].is_none()).collect();
         if missed_shards.len() == counts.len() {
             return Err(BackupError::NotFound(Some(id)));
         }
-        let (cluster, household_count) = (Some(cluster), counts.iter().flatten().sum::<usize>() as u64);
-        let summary =
-            BackupSummary { id, cluster, shard_count, household_count, missed_shards, cluster_state, manifests };
+        let (counts, damaged_households): (Vec<_>, Vec<_>) = counts.into_iter().flatten().unzip();
+        let (cluster, household_count) = (Some(cluster), counts.iter().sum::<usize>() as u64);
+        let damaged_households = damaged_households.concat();
+        let summary = BackupSummary {
+            id,
+            cluster,
+            shard_count,
+            household_count,
+            missed_shards,
+            cluster_state,
+            manifests,
+            damaged_households,
+        };
         self.write_object(locate_summaries().build_name([id]), &summary).await?;
         Ok(summary)
     }

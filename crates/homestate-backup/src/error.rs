@@ -15,6 +15,11 @@ pub enum BackupError {
     NotFound(Option<BackupId>),
     #[error("the backup location has no household {0}")]
     UnknownHousehold(HouseholdId),
+    #[error(
+        "household {0} was damaged when it was backed up here; `cluster restore --household` may find it in an earlier \
+         backup or at an earlier location, and --allow-gaps restores the others"
+    )]
+    DamagedHousehold(HouseholdId),
     #[error("the backup location has no backup of shard {shard} that was finished by Unix time {time_ms} ms")]
     TooEarly { shard: u32, time_ms: u64 },
     #[error(
@@ -97,6 +102,9 @@ impl Gaps {
         let description = match &error {
             BackupError::MissingShard(shard) if self.is_allowed => {
                 format!("the location has no backup of shard {shard}")
+            }
+            BackupError::DamagedHousehold(household) if self.is_allowed => {
+                format!("household {household} was damaged when it was backed up")
             }
             BackupError::OutdatedBackup(description) if self.is_allowed => description.clone(),
             BackupError::Damaged { .. } | BackupError::Gap { .. } if self.is_allowed => error.to_string(),

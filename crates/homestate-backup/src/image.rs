@@ -1,64 +1,22 @@
 //! One household as a backup and the archive give it, and the restore steps that rebuild it.
 
-use std::{fs::File, os::unix::fs::FileExt, path::Path, sync::Arc};
+use std::sync::Arc;
 
 use futures::{Stream, StreamExt, TryStreamExt};
 use homestate_core::{Cursor, HouseholdId, Position, knowledge::Epoch, record::Record, wire::decode_positions};
 use homestate_storage::RestoreStep;
-use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
     BackupError, Repository, Result,
     layout::{HouseholdBackup, HouseholdState},
-    repository::{decode_object, encode_object, run_blocking},
+    repository::run_blocking,
+    spool::Source,
 };
 
 /// An entry takes no further record once it holds this much.
 const ENTRY_BYTES: usize = 256 << 10;
 /// The chunks that are downloaded ahead of the one in use.
 const PREFETCH_COUNT: usize = 4;
-
-/// An anonymous file that holds a shard's part of the archive, which may exceed the memory.
-#[derive(Debug)]
-pub(crate) struct Spool {
-    file: Arc<File>,
-    length: u64,
-}
-
-impl Spool {
-    pub fn create(directory: &Path) -> Result<Self> {
-        Ok(Self { file: Arc::new(tempfile::tempfile_in(directory)?), length: 0 })
-    }
-
-    pub fn append_value(&mut self, value: &impl Serialize) -> Result<Source> {
-        let (bytes, offset) = (encode_object(value), self.length);
-        self.file.write_all_at(&bytes, offset)?;
-        self.length += bytes.len() as u64;
-        Ok(Source::Spool { file: self.file.clone(), offset, byte_count: bytes.len() })
-    }
-}
-
-#[derive(Clone, Debug)]
-pub(crate) enum Source {
-    Object(String),
-    Spool { file: Arc<File>, offset: u64, byte_count: usize },
-}
-
-impl Source {
-    async fn load_value<T: DeserializeOwned + Send + 'static>(self, repository: &Repository) -> Result<T> {
-        match self {
-            Self::Object(name) => repository.read_object(&name).await,
-            Self::Spool { file, offset, byte_count } => {
-                run_blocking(move || {
-                    let mut bytes = vec![0; byte_count];
-                    file.read_exact_at(&mut bytes, offset)?;
-                    decode_object("the temporary file", &bytes)
-                })
-                .await
-            }
-        }
-    }
-}
 
 /// A list of records, of which the writes in `(after, through]` count.
 #[derive(Clone, Debug)]
@@ -77,10 +35,13 @@ pub(crate) struct HouseholdImage {
     pub state: Option<(Position, Source)>,
     /// Includes the epochs that start after the state.
     pub epochs: Vec<Epoch>,
+    /// As [`HouseholdBackup::is_placeholder`].
+    pub is_placeholder: bool,
 }
 
 impl From<HouseholdBackup> for HouseholdImage {
-    fn from(HouseholdBackup { head, chunks, state, .. }: HouseholdBackup) -> Self {
+    fn from(backup: HouseholdBackup) -> Self {
+        let (is_placeholder, HouseholdBackup { head, chunks, state, .. }) = (backup.is_placeholder(), backup);
         let ends: Vec<_> = chunks.iter().skip(1).map(|chunk| chunk.after).chain([head.position]).collect();
         let parts = chunks.into_iter().zip(ends).map(|(chunk, through)| Part {
             after: chunk.after,
@@ -88,7 +49,7 @@ impl From<HouseholdBackup> for HouseholdImage {
             records: Source::Object(chunk.records.name),
         });
         let state = Some((head.position, Source::Object(state.name)));
-        Self { head, parts: parts.collect(), state, epochs: Vec::new() }
+        Self { head, parts: parts.collect(), state, epochs: Vec::new(), is_placeholder }
     }
 }
 
@@ -105,6 +66,9 @@ impl HouseholdImage {
         household: HouseholdId,
         mut sink: impl FnMut(RestoreStep) -> F,
     ) -> Result<()> {
+        if self.is_placeholder {
+            return Err(BackupError::DamagedHousehold(household));
+        }
         let check_count = |write_count: u64, expected_count: u64| match write_count == expected_count {
             true => Ok(()),
             false => {
@@ -114,7 +78,7 @@ impl HouseholdImage {
         let state_position = self.state.as_ref().map_or(0, |(position, _)| *position);
         let (compacted, tail) = self.parts.split_at(self.parts.partition_point(|part| part.after < state_position));
         if let Some((_, source)) = &self.state {
-            let HouseholdState { epochs, actors, live_positions } = source.clone().load_value(repository).await?;
+            let HouseholdState { epochs, actors, live_positions } = source.clone().load_state(repository).await?;
             let live_positions = Arc::new(decode_positions(&live_positions)?);
             let (mut after, mut write_count, expected_count) = (0, 0, live_positions.len());
             let is_live = move |position| live_positions.contains(position);
@@ -148,7 +112,7 @@ fn load_entries(
     let loads = futures::stream::iter(parts).map(move |Part { after, through, records }| {
         let is_selected = is_selected.clone();
         async move {
-            let records = records.load_value(repository).await?;
+            let records = records.load_records(repository).await?;
             run_blocking(move || {
                 filter_records(records, after, |position| position <= through && is_selected(position))
             })

@@ -70,6 +70,11 @@ pub(crate) fn locate_coverage() -> Directory<3> {
     Directory(format!("{ROOT}/coverage"))
 }
 
+/// A cluster, the suffix of a household that was restored alone or else 0, and a random number.
+pub(crate) fn locate_restore_losses() -> Directory<3> {
+    Directory(format!("{ROOT}/restore-losses"))
+}
+
 pub(crate) fn locate_segments(stream: StreamId) -> Directory<1> {
     Directory(format!("{ROOT}/streams/{stream:016x}"))
 }
@@ -112,6 +117,9 @@ pub struct BackupSummary {
     pub cluster_state: Bytes,
     /// By shard, the newest manifest when the backup was completed.
     pub(crate) manifests: Vec<Option<ManifestId>>,
+    /// The households that the backup lacks, because they were damaged. Only their manifests store that.
+    #[serde(skip)]
+    pub damaged_households: Vec<HouseholdId>,
 }
 
 /// The backup of one shard. The default is an empty shard.
@@ -144,7 +152,24 @@ pub(crate) struct HouseholdBackup {
     pub state: DataObject,
 }
 
+impl Manifest {
+    pub fn has_placeholder(&self, household: HouseholdId) -> bool {
+        self.households.iter().any(|backup| backup.id == household && backup.is_placeholder())
+    }
+}
+
 impl HouseholdBackup {
+    /// Stands for a household that could not be read. It names an object that does not exist, so every release fails
+    /// on it, and none takes the household for absent.
+    pub fn build_placeholder(id: HouseholdId) -> Self {
+        let state = DataObject::new(format!("{ROOT}/damaged-households/{id}"), 0, None);
+        Self { id, head: Cursor { position: 1, ..Cursor::default() }, chunks: Vec::new(), state }
+    }
+
+    pub fn is_placeholder(&self) -> bool {
+        self.state.name == Self::build_placeholder(self.id).state.name
+    }
+
     pub fn iter_objects(&self) -> impl Iterator<Item = &DataObject> {
         self.chunks.iter().map(|chunk| &chunk.records).chain([&self.state])
     }

@@ -40,6 +40,7 @@ impl Repository {
                 missed_shards: Vec::new(),
                 cluster_state,
                 manifests: Vec::new(),
+                damaged_households: Vec::new(),
             }));
         }
         summaries.sort_unstable_by_key(|summary| summary.id);

@@ -25,6 +25,7 @@
 //!
 //! Objects are versioned, checksummed and, except for the lengths, immutable. Later backups share earlier data objects.
 
+mod archive_end;
 mod backup;
 mod catalog;
 mod collect;
@@ -37,6 +38,7 @@ mod image;
 mod layout;
 mod legacy;
 mod length;
+mod losses;
 mod prune;
 mod replay;
 mod repository;
@@ -44,10 +46,12 @@ mod restore;
 mod schedule;
 mod segment;
 mod shard;
+mod spool;
 mod stream;
 mod witness;
 
 pub use self::{
+    archive_end::ArchiveEnd,
     collect::{Collector, Flush},
     error::{BackupError, Result},
     layout::{BackupId, BackupSummary, ClusterId},

@@ -82,11 +82,14 @@ impl Repository {
                 unused_names.push(directory.build_name(id));
                 continue;
             }
-            let Some(manifest) = ignore_damage(self.read_manifest(shard, id).await)? else {
-                if Some(id) == newest_id {
-                    return Err(BackupError::build_damaged(&directory.build_name(id), "the prune needs it"));
-                }
-                // The failure may be transient, so the shard keeps everything for as long as that backup is kept.
+            let manifest = ignore_damage(self.read_manifest(shard, id).await)?;
+            if manifest.is_none() && Some(id) == newest_id {
+                return Err(BackupError::build_damaged(&directory.build_name(id), "the prune needs it"));
+            }
+            let is_complete = |manifest: &Manifest| !manifest.households.iter().any(HouseholdBackup::is_placeholder);
+            let Some(manifest) = manifest.filter(is_complete) else {
+                // The failure may be transient, and an earlier manifest may have a damaged household's last copy. So the
+                // shard keeps everything for as long as that backup is kept.
                 for directory in locate_registrations(shard) {
                     let registrations = self.list_numbers(&directory).await?.into_iter();
                     stream_use.starts.extend(registrations.map(|[_, _, stream, sequence]| (stream, sequence)));

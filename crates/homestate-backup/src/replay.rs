@@ -24,10 +24,11 @@ use crate::{
     coverage::{Coverage, LateIncrement},
     error::Gaps,
     history::Base,
-    image::{HouseholdImage, Part, Source, Spool},
+    image::{HouseholdImage, Part},
     layout::{Manifest, StreamId, locate_segments},
     repository::run_blocking,
     segment::{IncrementEnd, Section, Segment},
+    spool::{PieceAddress, Source, Spool},
 };
 
 /// Bounds the memory of a replay to this many segments.
@@ -81,6 +82,8 @@ pub(crate) struct ReplayedHousehold {
     pub base_time_ms: u64,
     /// A later session lists the household as deleted, and no segment connects `image` to that deletion.
     pub is_deletion_disconnected: bool,
+    /// A later backup lacks the household, because that was damaged.
+    pub has_later_placeholder: bool,
     /// The first manifest that was finished after the replay's time.
     pub next_manifest: Option<Manifest>,
 }
@@ -128,9 +131,10 @@ impl Tail {
         }
     }
 
-    /// `is_idle`: the selected household had nothing to archive when `section` was read.
-    fn add_section(&mut self, stream: StreamId, section: Section, base_index: u64, is_idle: bool) -> Result<()> {
-        let ReplayScope { household: selected, until_ms, .. } = self.scope;
+    /// `start` is the address of the section's first piece. `is_idle`: the selected household had nothing to archive
+    /// when `section` was read.
+    fn add_section(&mut self, start: PieceAddress, section: Section, base_index: u64, is_idle: bool) {
+        let (ReplayScope { household: selected, until_ms, .. }, stream) = (self.scope, start.stream);
         let is_selected = |household| selected.is_none_or(|selected| selected == household);
         let is_late = until_ms.is_some_and(|until_ms| section.read_at_ms > until_ms);
         let is_undated = is_late && section.read_at_ms == UNKNOWN_TIME_MS;
@@ -152,12 +156,15 @@ impl Tail {
         for (household, index) in section.deletions.into_iter().filter(|(_, index)| *index > base_index) {
             self.deletions.entry(household).or_default().insert(index);
         }
-        for piece in section.pieces.into_iter().filter(|piece| is_selected(piece.household)) {
+        for (piece_index, piece) in
+            section.pieces.into_iter().enumerate().filter(|(_, piece)| is_selected(piece.household))
+        {
+            let address = PieceAddress { piece_index, ..start };
             let mut parts = self.open_parts.remove(&piece.household).unwrap_or_default();
             if parts.last().is_some_and(|last| last.through != piece.after) {
                 parts.clear();
             }
-            let records = self.spool.append_value(&piece.records)?;
+            let records = self.spool.store_value(&piece.records, address);
             parts.push(Part { after: piece.after, through: piece.through, records });
             if let Some(end) = piece.end.as_ref().filter(|_| is_late && section.applied_index > base_index) {
                 let (applied_index, after, through) = (section.applied_index, parts[0].after, piece.through);
@@ -172,7 +179,7 @@ impl Tail {
                 self.coverage.increments.push(increment);
             }
             if let Some(end) = piece.end.as_ref().filter(|_| is_undated && section.applied_index > base_index) {
-                let increment = self.build_increment(section.applied_index, parts.clone(), end)?;
+                let increment = self.build_increment(section.applied_index, parts.clone(), end, address);
                 self.undated_increments.push((piece.household, increment));
             }
             let increment = match piece.end {
@@ -191,23 +198,28 @@ impl Tail {
                     Increment { applied_index: section.applied_index, parts, head, epochs, state: None }
                 }
                 Some(IncrementEnd::Compacted(_)) if is_late => continue,
-                Some(end) => self.build_increment(section.applied_index, parts, &end)?,
+                Some(end) => self.build_increment(section.applied_index, parts, &end, address),
             };
             self.increments.entry(piece.household).or_default().push(increment);
         }
-        Ok(())
     }
 
-    fn build_increment(&mut self, applied_index: u64, parts: Vec<Part>, end: &IncrementEnd) -> Result<Increment> {
+    fn build_increment(
+        &mut self,
+        applied_index: u64,
+        parts: Vec<Part>,
+        end: &IncrementEnd,
+        address: PieceAddress,
+    ) -> Increment {
         let head = parts.last().expect("an increment has the part that ends it").through;
         let (epochs, state) = match end {
             IncrementEnd::Consecutive { epochs, .. } => (epochs.clone(), None),
             IncrementEnd::Compacted(state) => {
                 let epochs = state.epochs.get_range(0, head).last().into_iter().copied().collect();
-                (epochs, Some(self.spool.append_value(state)?))
+                (epochs, Some(self.spool.store_value(state, address)))
             }
         };
-        Ok(Increment { applied_index, parts, head, epochs, state })
+        Increment { applied_index, parts, head, epochs, state }
     }
 
     fn extend_image(mut self, image: &mut ShardImage) -> Result<()> {
@@ -266,6 +278,10 @@ impl Tail {
 /// Extends `image` as far as `increments` reach without a gap, and describes the gap if there is one.
 fn chain_increments(image: &mut HouseholdImage, mut increments: Vec<Increment>) -> Result<(), String> {
     increments.sort_by_key(|increment| increment.parts[0].after);
+    // The archive has the household from its start once a replica has repaired it.
+    if image.is_placeholder && increments.first().is_some_and(|increment| increment.parts[0].after == 0) {
+        *image = HouseholdImage::default();
+    }
     for Increment { parts, head, epochs, state, .. } in increments {
         let (position, start) = (image.head.position, parts[0].after);
         if head <= position {
@@ -303,24 +319,29 @@ impl Repository {
         let (mut history, mut replayed_session) = (self.open_history(shard, options).await?, None);
         let (mut gaps, mut has_base, mut has_later_deletion) = (Vec::new(), false, false);
         // The household may have returned after a manifest that lists it as deleted, and have been deleted again.
-        let is_sufficient = |manifest: &Manifest| !manifest.deleted_households.contains(&household);
+        let is_deleted = |manifest: &Manifest| manifest.deleted_households.contains(&household);
+        let is_sufficient = |manifest: &Manifest| !is_deleted(manifest) && !manifest.has_placeholder(household);
+        let mut has_later_placeholder = false;
         while let Some(base) = history.find_base(until_ms.unwrap_or(u64::MAX), is_sufficient).await? {
             let Manifest { session, households, .. } = &base.manifest;
             let has_unread_segments =
                 session.is_some() && *session != std::mem::replace(&mut replayed_session, *session);
             has_base = true;
-            let (is_copy, has_deletion) = (base.is_copy(), session.is_some() && !is_sufficient(&base.manifest));
+            let (is_copy, has_deletion) = (base.is_copy(), session.is_some() && is_deleted(&base.manifest));
             if has_unread_segments || households.iter().any(|backup| backup.id == household) {
                 let (session, is_session_open, base_time_ms) =
                     (*session, base.is_session_open, base.manifest.finished_at_ms);
                 let mut image = self.replay_shard(shard, base, scope, None, spool_directory).await?;
                 image.gaps.descriptions.retain(|description| !gaps.contains(description));
                 gaps.append(&mut image.gaps.descriptions);
-                if let Some(household_image) = image.households.remove(&household) {
+                let household_image = image.households.remove(&household);
+                has_later_placeholder |= household_image.as_ref().is_some_and(|image| image.is_placeholder);
+                if let Some(household_image) = household_image.filter(|image| !image.is_placeholder) {
                     let (image, coverage, next_manifest) = (household_image, image.coverage, history.next_manifest);
                     return Ok(ReplayedHousehold {
                         is_deletion_disconnected: has_later_deletion && !coverage.is_deleted,
                         is_copy,
+                        has_later_placeholder,
                         image,
                         gaps,
                         coverage,
@@ -335,6 +356,7 @@ impl Repository {
         }
         Err(match until_ms.filter(|_| !has_base) {
             Some(time_ms) => BackupError::TooEarly { shard, time_ms },
+            None if has_later_placeholder => BackupError::DamagedHousehold(household),
             None => BackupError::UnknownHousehold(household),
         })
     }
@@ -351,7 +373,7 @@ impl Repository {
         let known_lengths = replica.map(|storage| base.get_known_lengths(shard, storage)).unwrap_or_default();
         let found = self.find_stream_ranges(shard, &base, known_lengths, scope.adds_fences).await?;
         gaps.tolerate_result(found.check_complete(shard, &base))?;
-        let mut tail = Tail::new(scope, Spool::create(spool_directory)?);
+        let mut tail = Tail::new(scope, Spool::create(spool_directory));
         // The log of a deleted household may be archived after a manifest that has the deletion.
         let is_deleted = scope.household.is_some_and(|household| base.deleted_households.contains(&household));
         let (session, base_index) = (base.session, if is_deleted { 0 } else { base.applied_index });
@@ -360,17 +382,22 @@ impl Repository {
         }
         for (stream, range) in found.ranges {
             let reads = futures::stream::iter(range).map(|sequence| async move {
-                self.read_object::<Segment>(&locate_segments(stream).build_name([sequence])).await
+                (sequence, self.read_object::<Segment>(&locate_segments(stream).build_name([sequence])).await)
             });
             let mut segments = reads.buffered(SEGMENT_PREFETCH_COUNT);
             tail.open_parts.clear();
-            while let Some(result) = segments.next().await {
-                let Some(Segment::Sections(mut sections)) = gaps.tolerate_result(result)? else { continue };
+            while let Some((sequence, result)) = segments.next().await {
+                let Some(Segment::Sections(sections)) = gaps.tolerate_result(result)? else { continue };
                 let is_idle = scope.household.is_some_and(|household| is_household_idle(&sections, household));
-                sections.retain(|section| section.shard == shard && Some(section.session) == session);
-                for section in sections {
-                    tail = run_blocking(move || tail.add_section(stream, section, base_index, is_idle).map(|()| tail))
-                        .await?;
+                let is_own = |section: &Section| section.shard == shard && Some(section.session) == session;
+                for (section_index, section) in sections.into_iter().enumerate().filter(|(_, section)| is_own(section))
+                {
+                    let start = PieceAddress { stream, sequence, section_index, piece_index: 0 };
+                    tail = run_blocking(move || {
+                        tail.add_section(start, section, base_index, is_idle);
+                        Ok(tail)
+                    })
+                    .await?;
                 }
             }
         }

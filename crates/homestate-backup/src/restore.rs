@@ -80,7 +80,8 @@ impl Repository {
             image.households.retain(|id, _| !storage.is_deleted(*id));
             image.deleted_households.retain(|id| storage.get_household(*id).is_none());
         }
-        self.apply_image(target, image, generation).await
+        let report = self.apply_image(target, image, generation).await?;
+        self.record_losses(cluster, None, &report).await.map(|()| report)
     }
 
     /// As [`Self::read_base`]. For a shard that was rolled back, it is also a gap if the archive that runs here never
@@ -175,9 +176,9 @@ impl Repository {
         if storage.get_household(household).is_some() {
             report.existing_count = 1;
         } else {
-            let ReplayedHousehold { image, mut gaps, is_copy, is_deletion_disconnected, .. } =
+            let ReplayedHousehold { image, mut gaps, is_copy, is_deletion_disconnected, has_later_placeholder, .. } =
                 self.replay_household(household, options, None, target.get_spool_directory()).await?;
-            if is_deletion_disconnected && (is_copy || target.has_multiple_locations()) {
+            if has_later_placeholder || is_deletion_disconnected && (is_copy || target.has_multiple_locations()) {
                 let description = format!("the location's backup of household {household} ends before its deletion");
                 if !options.allows_gaps {
                     return Err(BackupError::OutdatedBackup(description));
@@ -193,6 +194,7 @@ impl Repository {
             let restore = (generation, RestoreSource::Snapshot);
             self.rebuild_household(target, household, &image, RestoreStep::Begin, restore).await?;
             report.count_restored(household, RestoreSource::Snapshot);
+            self.record_losses(target.get_cluster_id(), Some(household), &report).await?;
         }
         let head = storage.get_household(household).map_or(0, |household| household.get_head().position);
         target.wait_until_archived(household, head).await.map(|()| report)

@@ -143,3 +143,20 @@ async fn a_later_stream_does_not_hide_which_leader_followed_the_backup() {
         assert_eq!(node.export_items(time_ms).await.ok(), (!has_new_leader).then_some(items));
     }
 }
+
+#[tokio::test]
+async fn replay_without_disk_space_reads_the_segments_again() {
+    let directory = TempDir::new().unwrap();
+    let mut node = start_archive(&directory).await;
+    for is_compacted in [false, true, false] {
+        node.write_items(0..40, 20_000);
+        node.write_items(0..30, 20_000);
+        if is_compacted {
+            node.compact_household();
+        }
+        node.archive_logs().await;
+    }
+    let spool_directory = directory.path().join("missing");
+    let items = node.repository.export_household(HOUSEHOLD, read_clock_ms(), None, &spool_directory).await;
+    assert_eq!(items.unwrap(), node.list_user_items());
+}

@@ -11,7 +11,7 @@ use axum::{
     http::HeaderMap,
 };
 use futures::StreamExt;
-use homestate_backup::{BackupError, ReplayOptions, Repository};
+use homestate_backup::{BackupError, BackupSummary, ReplayOptions, Repository};
 use homestate_consensus::{Clock, ShardId, SystemClock};
 
 use super::{backup_types::*, command::begin_archive_command};
@@ -24,7 +24,7 @@ use crate::{
 /// The households by which a cluster is recognized as the writer of backups that have no cluster id.
 const LEGACY_SAMPLE_COUNT: usize = 32;
 /// A store that is silent for this long is not the one that has just answered under another name.
-const LOCATION_COMPARISON_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const LOCATION_COMPARISON_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub async fn start_backup(
     State(node): State<Arc<Node>>,
@@ -148,7 +148,7 @@ pub async fn complete_backup(
         let (cluster, (version, state)) = (node.get_cluster_id().await?, node.encode_cluster_state()?);
         repository.write_cluster_state(cluster, version, state.clone()).await?;
         let summary = repository.complete_backup(cluster, plan.backup, plan.shard_count, state).await?;
-        let (household_count, missed_shards) = (summary.household_count, summary.missed_shards);
+        let BackupSummary { household_count, missed_shards, damaged_households: skipped_households, .. } = summary;
         tracing::info!(backup = plan.backup, household_count, ?missed_shards, "completed a backup");
         node.record_backup_location(&plan.location).await;
         let setting = require_archive(&node, &plan).await?;
@@ -160,7 +160,7 @@ pub async fn complete_backup(
             let later_count = repository.list_backup_ids().await?.iter().filter(|id| **id > plan.backup).count();
             repository.prune_backups(cluster, keep_count.saturating_add(later_count)).await?;
         }
-        Ok(BackupProgress { household_count, missed_shards, ..BackupProgress::default() })
+        Ok(BackupProgress { household_count, missed_shards, skipped_households, ..BackupProgress::default() })
     };
     node.backup_tasks.poll_progress(name, task).await
 }
@@ -209,9 +209,11 @@ pub async fn verify_led_shard(node: State<Arc<Node>>, body: JsonBody<VerifyShard
 }
 
 pub async fn get_archive_status(State(node): State<Arc<Node>>) -> NodeResult<Json<ArchiveStatus>> {
-    let setting = node.read_archive_setting().await.filter(|setting| setting.phase != ArchivePhase::Stopped);
+    let setting = node.read_archive_setting().await;
+    let last_archive_id = setting.as_ref().map(|setting| setting.id);
+    let setting = setting.filter(|setting| setting.phase != ArchivePhase::Stopped);
     let restoring = setting.as_ref().is_some_and(|setting| setting.phase == ArchivePhase::Restoring);
-    Ok(Json(ArchiveStatus { location: setting.map(|setting| setting.location), restoring }))
+    Ok(Json(ArchiveStatus { location: setting.map(|setting| setting.location), restoring, last_archive_id }))
 }
 
 pub async fn stop_archive(State(node): State<Arc<Node>>, headers: HeaderMap) -> NodeResult<Json<ArchiveStopped>> {

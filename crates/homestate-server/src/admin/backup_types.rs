@@ -75,6 +75,25 @@ pub struct StartRestore {
     /// Takes the location even from a cluster that is running and archiving there.
     #[serde(default)]
     pub take_over: bool,
+    /// The cluster's last known archive. It is a gap if `location` is a copy of it that lacks a part.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub known_archive: Option<ArchiveRecord>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct ArchiveRecord {
+    /// As `archive` in [`BackupPlan`].
+    pub id: u64,
+    pub location: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RestoreScope {
+    pub location: String,
+    /// Null for the restores of the cluster and of its shards.
+    #[schemars(with = "Option<String>")]
+    pub household: Option<HouseholdId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -125,7 +144,8 @@ pub struct BackupProgress {
     /// The households whose external id now names another household.
     #[schemars(with = "Vec<String>")]
     pub external_id_conflicts: Vec<HouseholdId>,
-    /// With `allow_gaps`: the households that were not restored, because their backup is damaged.
+    /// The households that the completed backup lacks because they are damaged or, with `allow_gaps`, those that were
+    /// not restored because their backup is.
     #[serde(default)]
     #[schemars(with = "Vec<String>")]
     pub skipped_households: Vec<HouseholdId>,
@@ -148,6 +168,9 @@ pub struct ArchiveStatus {
     pub location: Option<String>,
     /// A restore of the cluster has started and not finished.
     pub restoring: bool,
+    /// The id of the cluster's last archive, even if that was stopped.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_archive_id: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]

@@ -14,6 +14,7 @@ mod life_cycle;
 mod nonces;
 mod quota;
 mod restore;
+mod restore_losses;
 mod routes;
 mod types;
 
@@ -52,6 +53,7 @@ fn build_routes() -> Routes {
     use life_cycle::*;
     use quota::{get_quota, set_quota};
     use restore::*;
+    use restore_losses::*;
     Routes::new()
         .add::<(), ClusterStatus, _>(Method::GET, "/cluster", get_cluster_status,
             "Report the cluster's health, its stalled shards, unfinished restores, and which nodes are safe to stop.")
@@ -137,6 +139,12 @@ fn build_routes() -> Routes {
             "Register the external ids of the shard's households, once every shard is restored. Repeat until `done`.")
         .add::<BackupPlan, Done, _>(Method::POST, "/restores/complete", complete_restore,
             "End a restore, so that backups and new households are accepted again.")
+        .add::<RestoreScope, BackupProgress, _>(Method::POST, "/restores/losses/list", list_restore_losses,
+            "List the gaps and skipped households of the cluster's restores, interrupted ones included.")
+        .add::<RestoreScope, Done, _>(Method::POST, "/restores/losses/delete", delete_restore_losses,
+            "Delete that list once the operator has it.")
+        .add::<RecoverShard, BackupProgress, _>(Method::POST, "/restores/metadata", recover_metadata,
+            "Compare a recreated metadata group with the archive, and add the settings that it lacks. Repeat until `done`.")
         .add::<RecreateGroup, Done, _>(Method::POST, "/node/recreate-group", recreate_group,
             "Make this node the only voter of a shard that has lost its quorum for good. Then recover the shard.")
         .add::<RecoverShard, BackupProgress, _>(Method::POST, "/shards/{shard}/recover", recover_shard,

@@ -26,6 +26,7 @@ use super::{
     backup_types::*,
     command::begin_archive_command,
     external_ids::EXTERNAL_ID_CONCURRENCY,
+    restore_losses::{check_copy_current, record_gap, tolerate_gap},
 };
 use crate::{
     Node, NodeError, NodeResult,
@@ -43,8 +44,9 @@ const EXPORT_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 pub async fn start_restore(
     State(node): State<Arc<Node>>,
     headers: HeaderMap,
-    JsonBody(StartRestore { location, backup, household, allow_gaps, take_over }): JsonBody<StartRestore>,
+    JsonBody(request): JsonBody<StartRestore>,
 ) -> NodeResult<Json<BackupPlan>> {
+    let StartRestore { location, backup, household, allow_gaps, take_over, known_archive } = request;
     let repository = open_repository(&location).await?;
     let (summary, gaps) = repository.read_restore_summary(ReplayOptions { backup, allows_gaps: allow_gaps }).await?;
     let ClusterState { initial_shard_count, records } = system::decode_value(&summary.cluster_state)?;
@@ -60,6 +62,9 @@ pub async fn start_restore(
     let owner = repository.read_owner().await?.1;
     if let Some(owner) = owner.filter(|owner| *owner != cluster && household.is_none()) {
         check_replaceable(&repository, cluster, owner, take_over).await?;
+        if let Some(known_archive) = &known_archive {
+            check_copy_current(&repository, (cluster, owner), known_archive, allow_gaps).await?;
+        }
     }
     let archive = match setting {
         _ if household.is_some() => None,
@@ -277,6 +282,48 @@ async fn set_backup_required(node: &Node, shard: ShardId, is_required: bool) -> 
     Ok(())
 }
 
+/// Fails unless `repository` is this cluster's, and the cluster map has its shards. Returns the gap that was allowed.
+async fn check_recovery_location(
+    node: &Node,
+    repository: &Repository,
+    allows_gaps: bool,
+) -> NodeResult<Option<String>> {
+    let (cluster, known_count) = (node.get_cluster_id().await?, node.read_cluster_map().await?.shard_count);
+    // The new generation would fence the shard of the cluster that has the location now.
+    repository.check_ownership(cluster).await?;
+    repository.check_mounted().await?;
+    let shard_count = repository.count_shards().await?;
+    if shard_count <= known_count {
+        return Ok(None);
+    }
+    let gap = format!("the location has {shard_count} shards, and the surviving nodes know {known_count}");
+    let gap = tolerate_gap(gap, "empty every disk and restore the whole cluster", allows_gaps)?;
+    record_gap(repository, cluster, &gap).await.map(|()| Some(gap))
+}
+
+/// Does for the cluster map what [`recover_shard`] does, if the metadata group was the only one to be recreated.
+pub async fn recover_metadata(
+    State(node): State<Arc<Node>>,
+    JsonBody(body): JsonBody<RecoverShard>,
+) -> NodeResult<Json<BackupProgress>> {
+    let (name, task_node) = (format!("recover metadata {body:?}"), node.clone());
+    let task = async move {
+        let node = &task_node;
+        if let Some(location) = &body.location {
+            node.recover_cluster_id(location).await?;
+        }
+        let archive = node.reconcile_archive_setting(body.location.as_deref()).await?;
+        let Some(location) = archive.map(|archive| archive.location).or(body.location) else {
+            return Ok(BackupProgress::default());
+        };
+        let repository = open_repository(&location).await?;
+        let gap = check_recovery_location(node, &repository, body.allow_gaps).await?;
+        node.recover_settings(&repository, body.allow_gaps).await?;
+        Ok(BackupProgress { gaps: Vec::from_iter(gap), ..BackupProgress::default() })
+    };
+    node.backup_tasks.poll_progress(name, task).await
+}
+
 /// Restores the households of a recreated shard from `location`, or else from its replica alone.
 async fn recover_households(
     node: &Node,
@@ -286,30 +333,15 @@ async fn recover_households(
     options: ReplayOptions,
 ) -> NodeResult<RestoreReport> {
     let (map, mut gaps) = (node.read_cluster_map().await?, Vec::new());
-    let mut tolerate_gap = |gap: String, remedy: &str| {
-        if !options.allows_gaps {
-            return Err(NodeError::Conflict(format!("{gap}; {remedy}, or accept the loss with --allow-gaps")));
-        }
-        gaps.push(gap);
-        Ok(())
-    };
     let mut report = if let Some(location) = location {
         let repository = open_repository(location).await?;
-        // The new generation would fence the shard of the cluster that has the location now.
-        repository.check_ownership(node.get_cluster_id().await?).await?;
-        repository.check_mounted().await?;
-        let shard_count = repository.count_shards().await?;
-        if shard_count > map.shard_count {
-            let gap =
-                format!("the location has {shard_count} shards, and the surviving nodes know {}", map.shard_count);
-            tolerate_gap(gap, "empty every disk and restore the whole cluster")?;
-        }
+        gaps.extend(check_recovery_location(node, &repository, options.allows_gaps).await?);
         set_backup_required(node, shard, true).await?;
         repository.restore_shard(target, options).await?
     } else {
         if map.records.contains_key(&format_backup_required_key(shard)) {
             let gap = format!("shard {shard} needs a backup, because it had no replica or its restore from one failed");
-            tolerate_gap(gap, "name one with --location")?;
+            gaps.push(tolerate_gap(gap, "name one with --location", options.allows_gaps)?);
         }
         restore_from_replica(target).await?
     };

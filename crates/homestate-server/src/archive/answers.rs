@@ -33,7 +33,9 @@ pub(crate) fn is_confirmed_after_archive(request: &Request) -> bool {
             | Request::WriteOnce(..)
             | Request::SetQuota { .. }
             | Request::Contract(contract::Request::SetPolicy(_))
-            | Request::Membership(membership::Request::CreateHousehold { .. } | membership::Request::CreateInvite { .. })
+            | Request::Membership(
+                membership::Request::CreateHousehold { .. } | membership::Request::CreateInvite { .. }
+            )
     )
 }
 

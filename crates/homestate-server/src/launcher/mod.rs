@@ -13,6 +13,7 @@
 //! ```
 
 mod addresses;
+mod archive_record;
 mod local;
 mod nodes;
 mod pending;

@@ -4,9 +4,12 @@ use std::{collections::BTreeMap, num::NonZeroUsize, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use futures::StreamExt;
-use homestate_server::admin::{
-    AdminClient, AdminError, ArchiveStatus, ArchiveStopped, BackupList, BackupLocation, BackupPlan, BackupProgress,
-    ClusterStatus, CompleteBackup, Method, StartBackup, VerifyShard,
+use homestate_server::{
+    admin::{
+        AdminClient, AdminError, ArchiveRecord, ArchiveStatus, ArchiveStopped, BackupList, BackupLocation, BackupPlan,
+        BackupProgress, ClusterStatus, CompleteBackup, Method, StartBackup, VerifyShard,
+    },
+    launcher::ClusterDirectory,
 };
 use serde_json::json;
 
@@ -60,7 +63,8 @@ pub struct VerifyArgs {
 }
 
 pub async fn back_up_cluster(args: BackupArgs, move_archive: bool) -> Result<Output> {
-    let client = args.target.cluster.build_client()?;
+    let directory = args.target.cluster.open_directory()?;
+    let client = directory.build_admin_client()?;
     let status = client.get_cluster_status().await?;
     // A backup needs no metadata group. If no node has answered, version 0 precedes every command.
     let map_version = if status.nodes.iter().any(|node| node.up) { status.map_version } else { Some(0) };
@@ -68,6 +72,7 @@ pub async fn back_up_cluster(args: BackupArgs, move_archive: bool) -> Result<Out
     let request = StartBackup { location: args.target.location, full: args.full, move_archive };
     let start_client = if move_archive { client.begin_command().await? } else { client.with_command_at(map_version) };
     let plan: BackupPlan = start_client.call(Method::POST, "/v1/admin/backups/start", &request).await?;
+    record_archive(&directory, &plan);
     // A shard that is already stalled gets one attempt.
     let stalled_shards = client.get_cluster_status().await?.stalled_shards;
     let single_attempt_client = client.clone().with_retry_timeout(Duration::ZERO);
@@ -82,7 +87,7 @@ pub async fn back_up_cluster(args: BackupArgs, move_archive: bool) -> Result<Out
         run_shard_steps(0..plan.shard_count, "backup", args.concurrency, back_up_shard).await?.uploaded_bytes;
     let (backup, is_archived) = (plan.backup, plan.archive.is_some());
     let completion = CompleteBackup { plan, keep_count: args.keep.map(usize::from) };
-    let BackupProgress { household_count, missed_shards, .. } =
+    let BackupProgress { household_count, missed_shards, skipped_households, .. } =
         run_step(&client, "/v1/admin/backups/complete", &completion).await?;
     let mut text = format!("Backup {backup} has {household_count} households; {uploaded_bytes} bytes were uploaded.\n");
     if !is_archived {
@@ -94,6 +99,7 @@ pub async fn back_up_cluster(args: BackupArgs, move_archive: bool) -> Result<Out
         "uploaded_bytes": uploaded_bytes,
         "archived": is_archived,
         "missed_shards": missed_shards,
+        "skipped_households": skipped_households,
     });
     let mut output = Output::new(&document, text);
     if !missed_shards.is_empty() {
@@ -103,7 +109,22 @@ pub async fn back_up_cluster(args: BackupArgs, move_archive: bool) -> Result<Out
         );
         output.exit_code = 1;
     }
+    for household in &skipped_households {
+        eprintln!(
+            "error: backup {backup} lacks household {household}, which is damaged; any earlier backup of it is kept"
+        );
+        output.exit_code = 1;
+    }
     Ok(output)
+}
+
+/// A directory that cannot be written prevents no backup or restore.
+pub(super) fn record_archive(directory: &ClusterDirectory, plan: &BackupPlan) {
+    if let Some(id) = plan.archive
+        && let Err(error) = directory.write_archive_record(&ArchiveRecord { id, location: plan.location.clone() })
+    {
+        eprintln!("warning: a restore will not know of the archive at {}: {error:#}", plan.location);
+    }
 }
 
 /// Fails if only some nodes see the backups at `location`. One of the others would start a second repository.

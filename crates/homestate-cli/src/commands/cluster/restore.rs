@@ -1,7 +1,7 @@
 //! `homestate cluster restore`, for a cluster, for its stalled shards, or for one household.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     num::NonZeroUsize,
     time::{Duration, Instant},
 };
@@ -11,15 +11,15 @@ use homestate_core::HouseholdId;
 use homestate_server::{
     NodeId,
     admin::{
-        AdminClient, AdminError, ArchiveStatus, BackupPlan, BackupProgress, ClusterStatus, Done, METADATA_SHARD,
-        Method, RecoverShard, RecreateGroup, ReplicaRole, ReplicaStatus, StartRestore,
+        AdminClient, AdminError, ArchiveRecord, ArchiveStatus, BackupPlan, BackupProgress, ClusterStatus, Done,
+        METADATA_SHARD, Method, RecoverShard, RecreateGroup, ReplicaRole, ReplicaStatus, RestoreScope, StartRestore,
     },
 };
 use serde_json::json;
 
 use super::{
     ClusterArgs,
-    backup::{resolve_location, run_shard_steps, run_step},
+    backup::{record_archive, resolve_location, run_shard_steps, run_step},
 };
 use crate::output::Output;
 
@@ -66,16 +66,19 @@ pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
     let client =
         if is_shard_restore { directory.build_survivor_client().await? } else { directory.build_admin_client()? };
     let archive: ArchiveStatus = client.call(Method::GET, "/v1/admin/archive", &()).await?;
-    let location = args.location.clone().or(archive.location);
     if is_shard_restore {
-        return restore_stalled_shards(&client, &args, location.is_some()).await;
+        return restore_stalled_shards(&client, &args, archive).await;
     }
+    let location = args.location.clone().or(archive.location);
     let location = location.context("the cluster has no archive; name the backups with --location")?;
     directory.prepare_restore(args.household.is_none()).await?;
     let RestoreArgs { backup, household, allow_gaps, take_over, .. } = args;
-    let request = StartRestore { location, backup, household, allow_gaps, take_over };
+    let known_archive =
+        directory.read_archive_record()?.filter(|known| household.is_none() && known.location != location);
+    let request = StartRestore { location, backup, household, allow_gaps, take_over, known_archive };
     let plan: BackupPlan =
         client.begin_command().await?.call(Method::POST, "/v1/admin/restores/start", &request).await?;
+    record_archive(&directory, &plan);
     if let Some(household) = args.household {
         ensure!(household.shard < plan.shard_count, "the backup location has no household {household}");
     }
@@ -88,10 +91,55 @@ pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
     total.gaps.extend(plan.gaps.clone());
     total.external_id_conflicts = run_phase("external-ids").await?.external_id_conflicts;
     client.call::<Done>(Method::POST, "/v1/admin/restores/complete", &plan).await?;
+    collect_losses(&client, RestoreScope { location: plan.location.clone(), household }, &mut total).await?;
     Ok(build_output(total, "backup", json!(plan.backup)))
 }
 
-async fn restore_stalled_shards(client: &AdminClient, args: &RestoreArgs, has_location: bool) -> Result<Output> {
+/// Adds what interrupted runs have skipped to `total`. The location keeps that until it has been printed.
+async fn collect_losses(client: &AdminClient, scope: RestoreScope, total: &mut BackupProgress) -> Result<()> {
+    let stored = run_optional_step(client, "/v1/admin/restores/losses/list", &scope).await?;
+    let is_stored = !stored.gaps.is_empty() || !stored.skipped_households.is_empty();
+    merge_distinct(&mut total.gaps, stored.gaps);
+    merge_distinct(&mut total.skipped_households, stored.skipped_households);
+    if is_stored {
+        eprint!("{}", format_losses(&total.gaps, &total.skipped_households));
+        client.call::<Done>(Method::POST, "/v1/admin/restores/losses/delete", &scope).await?;
+    }
+    Ok(())
+}
+
+fn merge_distinct<T: Clone + Ord>(values: &mut Vec<T>, others: Vec<T>) {
+    let mut seen = BTreeSet::new();
+    values.extend(others);
+    values.retain(|value| seen.insert(value.clone()));
+}
+
+/// As [`run_step`], for a route that the nodes of release fd4c218 lack.
+async fn run_optional_step(client: &AdminClient, path: &str, body: &impl serde::Serialize) -> Result<BackupProgress> {
+    match run_step(client, path, body).await {
+        Err(AdminError::Refused { status: 404, .. }) => Ok(BackupProgress::default()),
+        result => Ok(result?),
+    }
+}
+
+/// Fails if the cluster map is that of survivors that missed the start of the archive in `known`. Returns the gap that
+/// `args` allows.
+fn check_archive_known(
+    args: &RestoreArgs,
+    archive: &ArchiveStatus,
+    known: Option<ArchiveRecord>,
+) -> Result<Option<String>> {
+    let is_missed = |known: &ArchiveRecord| {
+        Some(known.id) > archive.last_archive_id && archive.location.as_ref() != Some(&known.location)
+    };
+    let Some(known) = known.filter(|known| args.location.is_none() && is_missed(known)) else { return Ok(None) };
+    let gap = format!("the surviving nodes do not know of the archive at {}", known.location);
+    ensure!(args.allow_gaps, "{gap}; name it with --location, or accept the loss with --allow-gaps");
+    Ok(Some(gap))
+}
+
+async fn restore_stalled_shards(client: &AdminClient, args: &RestoreArgs, archive: ArchiveStatus) -> Result<Output> {
+    let location = args.location.clone().or(archive.location.clone());
     let directory = args.cluster.open_directory()?;
     let (mut stalled_shards, mut status) = find_stalled_shards(client, &args.shard).await?;
     status.nodes.iter_mut().for_each(|node| node.revoked |= directory.is_node_revoked(node.id));
@@ -121,13 +169,15 @@ async fn restore_stalled_shards(client: &AdminClient, args: &RestoreArgs, has_lo
     let lost_shards: Vec<_> =
         stalled_shards.iter().filter(|shard| **shard != METADATA_SHARD && !replicas.contains_key(shard)).collect();
     ensure!(
-        lost_shards.is_empty() || has_location || args.allow_gaps,
+        lost_shards.is_empty() || location.is_some() || args.allow_gaps,
         "shards {lost_shards:?} have no replica, and the cluster has no archive; name a backup with --location, or \
          give up their households with --allow-gaps"
     );
     // An earlier run, from any copy of the directory, may have recreated it and then failed.
     let is_metadata_recreated = stalled_shards.contains(&METADATA_SHARD)
         || replicas.get(&METADATA_SHARD).is_none_or(|group| group.iter().any(|(_, replica)| replica.is_recreated()));
+    let known_archive = if is_metadata_recreated { directory.read_archive_record()? } else { None };
+    let archive_gap = check_archive_known(args, &archive, known_archive)?;
     // The metadata group goes first, because the others' restores read the cluster map.
     for &shard in stalled_shards.iter().rev() {
         let survivors = replicas.get(&shard).into_iter().flatten();
@@ -151,6 +201,10 @@ async fn restore_stalled_shards(client: &AdminClient, args: &RestoreArgs, has_lo
     };
     let run = async |shard| run_step(client, &format!("/v1/admin/shards/{shard}/recover"), &request).await;
     let mut total = run_shard_steps(shards, "restore", args.concurrency, run).await?;
+    total.gaps.extend(archive_gap);
+    if is_metadata_recreated && stalled_shards.iter().all(|shard| *shard == METADATA_SHARD) {
+        total.gaps.extend(run_optional_step(client, "/v1/admin/restores/metadata", &request).await?.gaps);
+    }
     // A restored directory may have lost external ids. The restore of the last stalled shard registers them again.
     let status = client.get_cluster_status().await?;
     if args.shard.is_empty() || status.stalled_shards.is_empty() && status.restoring_shards.is_empty() {
@@ -158,6 +212,9 @@ async fn restore_stalled_shards(client: &AdminClient, args: &RestoreArgs, has_lo
         let run = async |shard| run_step(client, &format!("/v1/admin/shards/{shard}/external-ids"), &plan).await;
         let registration = run_shard_steps(0..shard_count, "restore", args.concurrency, run).await?;
         total.external_id_conflicts = registration.external_id_conflicts;
+    }
+    if let Some(location) = location {
+        collect_losses(client, RestoreScope { location, household: None }, &mut total).await?;
     }
     Ok(build_output(total, "shards", json!(stalled_shards)))
 }
@@ -190,6 +247,15 @@ async fn recreate_group(client: &AdminClient, shard: u32, mut nodes: Vec<NodeId>
     result.map(drop).with_context(|| format!("cannot recreate shard {shard}; the command may be repeated"))
 }
 
+fn format_losses(gaps: &[String], skipped_households: &[HouseholdId]) -> String {
+    let format_household =
+        |household| format!("Household {household} was not restored; try --household with an older --backup.\n");
+    gaps.iter()
+        .map(|gap| format!("Skipped a gap: {gap}.\n"))
+        .chain(skipped_households.iter().map(format_household))
+        .collect()
+}
+
 fn build_output(total: BackupProgress, source_name: &str, source: serde_json::Value) -> Output {
     let BackupProgress {
         household_count,
@@ -211,12 +277,7 @@ fn build_output(total: BackupProgress, source_name: &str, source: serde_json::Va
     for household in &external_id_conflicts {
         text += &format!("The external id of household {household} now names another household.\n");
     }
-    for gap in &gaps {
-        text += &format!("Skipped a gap: {gap}.\n");
-    }
-    for household in &skipped_households {
-        text += &format!("Household {household} was not restored; try --household with an older --backup.\n");
-    }
+    text += &format_losses(&gaps, &skipped_households);
     let document = json!({
         source_name: source,
         "restored_count": household_count,

@@ -1,6 +1,7 @@
 //! The procedures of `docs/backup.md`.
 
 mod confirmed_changes;
+mod damaged_households;
 mod exports;
 mod incomplete_archives;
 mod location_faults;
@@ -101,6 +102,11 @@ pub(super) async fn create_customer(cluster: &Cluster, external_id: &str) -> Hou
 
 async fn sum_metric(cluster: &Cluster, nodes: &[NodeId], name: &str) -> u64 {
     futures::future::join_all(nodes.iter().map(|node| cluster.read_metric(*node, name))).await.into_iter().sum()
+}
+
+/// Acts as if the archive had been started from another copy of the cluster directory.
+fn remove_archive_record(cluster: &Cluster) {
+    fs::remove_file(cluster.get_path().join("archive.json")).unwrap();
 }
 
 fn list_files(directory: &Path) -> Vec<PathBuf> {

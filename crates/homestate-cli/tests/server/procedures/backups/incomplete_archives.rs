@@ -117,6 +117,8 @@ async fn shard_restore_continues_at_the_location_whose_move_the_survivor_missed(
     cluster.processes.start_node(3).unwrap();
     wait_until("node 3 answers", async || cluster.admin.get_node_status(3).await.is_ok()).await;
 
+    expect_refusal("cluster restore --stalled-shards", cluster.get_path(), "do not know of the archive").await;
+    remove_archive_record(&cluster);
     expect_refusal("cluster restore --stalled-shards", cluster.get_path(), "was stopped or moved").await;
     let restore =
         expect_success(&format!("cluster restore --stalled-shards {}", current.option), cluster.get_path()).await;

@@ -74,9 +74,59 @@ async fn survivor_that_missed_the_first_backup_restores_only_from_its_own_cluste
     cluster.processes.start_node(3).unwrap();
     wait_until("node 3 answers", async || cluster.admin.get_node_status(3).await.is_ok()).await;
 
+    expect_refusal("cluster restore --stalled-shards", cluster.get_path(), "do not know of the archive").await;
     let format_restore = |location: &Location| format!("cluster restore --stalled-shards {}", location.option);
     expect_refusal(&format_restore(&foreign), cluster.get_path(), "another cluster").await;
     let restore = expect_success(&format_restore(&own), cluster.get_path()).await;
     assert_eq!((&restore["restored_count"], &restore["snapshot_count"]), (&json!(2), &json!(0)));
     assert_eq!(own.back_up(&cluster).await["archived"], true);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_refuses_a_copy_that_is_behind_the_location() {
+    let (mut cluster, [original, outdated, current]) =
+        (start_single_shard().await, [(); 3].map(|()| Location::create()));
+    let household = cluster.create_household().await;
+    original.back_up(&cluster).await;
+    let copy_original = |copy: &Location| {
+        std::process::Command::new("cp").arg("-aT").args([&original.path, &copy.path]).status().unwrap().success()
+    };
+    wait_until("the location is copied", async || copy_original(&outdated)).await;
+    put_rule(&cluster, 1, household, "later").await;
+    erase_cluster(&mut cluster).await;
+    assert!(copy_original(&current));
+    let record_path = cluster.get_path().join("archive.json");
+    let arguments = format!("cluster restore {}", outdated.option);
+    expect_refusal(&arguments, cluster.get_path(), "outdated copy").await;
+
+    let record = fs::read(&record_path).unwrap();
+    let restore = expect_success(&format!("{arguments} --allow-gaps"), cluster.get_path()).await;
+    assert!(restore["gaps"][0].as_str().unwrap().contains("outdated copy"), "{restore}");
+    assert_eq!(restore["snapshot_count"], 1);
+
+    erase_cluster(&mut cluster).await;
+    fs::write(&record_path, record).unwrap();
+    let restore = expect_success(&format!("cluster restore {}", current.option), cluster.get_path()).await;
+    assert_eq!((&restore["gaps"], &restore["snapshot_count"]), (&json!([]), &json!(0)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_of_the_metadata_group_alone_keeps_the_archived_settings() {
+    let (mut cluster, location) = (start_single_shard().await, Location::create());
+    location.back_up(&cluster).await;
+    // It returns once every node has the cluster map, and so the archive's setting.
+    expect_success("cluster resume-outbox", cluster.get_path()).await;
+    cluster.processes.kill_node(3).unwrap();
+    for command in ["revoke-escrow", &format!("backup {}", location.option)] {
+        wait_for_success(&cluster, &format!("cluster {command}")).await;
+    }
+    erase_disks(&mut cluster, &[1, 2]);
+    cluster.processes.start_node(3).unwrap();
+    wait_until("node 3 answers", async || cluster.admin.get_node_status(3).await.is_ok()).await;
+    let arguments = format!("cluster restore --shard {}", homestate_server::admin::METADATA_SHARD);
+    expect_success(&arguments, cluster.get_path()).await;
+    wait_until("the setting applies", async || {
+        cluster.admin.get_cluster_status().await.is_ok_and(|status| status.escrow_revoked)
+    })
+    .await;
 }

@@ -1,6 +1,6 @@
-//! Restores into a cluster whose map differs from the location's.
+//! Restores that are repeated, or go into a cluster whose map differs from the location's.
 
-use homestate_server::test_controls::TestControls;
+use homestate_server::{admin::BackupProgress, test_controls::TestControls};
 
 use super::*;
 
@@ -57,4 +57,25 @@ async fn revocation_before_a_restore_follows_a_directive_from_a_clock_that_was_a
     expect_success("cluster revoke-escrow", cluster.get_path()).await;
     expect_success(&format!("cluster restore {}", location.option), cluster.get_path()).await;
     wait_until("the share is recalled", async || has_share(0)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn repeated_restore_lists_what_the_interrupted_one_skipped() {
+    let (mut cluster, location) = (start_single_shard().await, Location::create());
+    let household = cluster.create_household().await;
+    location.back_up(&cluster).await;
+    for path in list_files(&location.path.join("homestate-v2/shards/0/data")) {
+        fs::write(path, "damaged").unwrap();
+    }
+    erase_cluster(&mut cluster).await;
+    let request = json!({"location": location.path, "allow_gaps": true});
+    let plan: Value = cluster.admin.call(Method::POST, "/v1/admin/restores/start", &request).await.unwrap();
+    while !cluster.admin.call::<BackupProgress>(Method::POST, "/v1/admin/shards/0/restore", &plan).await.unwrap().done {
+    }
+
+    let restore = expect_success("cluster restore --allow-gaps", cluster.get_path()).await;
+    assert_eq!(restore["skipped_households"], json!([household]));
+    assert!(restore["gaps"][0].as_str().unwrap().contains("damaged"), "{restore}");
+    let restore = expect_success(RESTORE, cluster.get_path()).await;
+    assert_eq!((&restore["skipped_households"], &restore["gaps"]), (&json!([]), &json!([])));
 }

@@ -1,0 +1,94 @@
+//! Backups of a shard with a household that is damaged on every replica.
+
+use super::*;
+
+/// Flips a bit in the log of `household` on every node. A second call repairs it.
+async fn flip_log_bit(cluster: &mut Cluster, household: HouseholdId) {
+    let list_logs = |cluster: &Cluster, node| {
+        let mut paths = list_files(&cluster.processes.get_directory().get_data_directory(node).join("storage"));
+        paths.retain(|path| {
+            path.extension().is_some_and(|extension| extension == "log")
+                && path.to_str().unwrap().contains(&household.to_string())
+        });
+        paths
+    };
+    for node in 1..=3 {
+        cluster.processes.signal_node(node, libc::SIGTERM).unwrap();
+        wait_until("the node has stopped", async || !cluster.processes.reap_exited().unwrap().is_empty()).await;
+        let paths = list_logs(cluster, node);
+        assert!(!paths.is_empty());
+        for path in paths {
+            let mut content = fs::read(&path).unwrap();
+            let index = content.len() / 2;
+            content[index] ^= 1;
+            fs::write(&path, content).unwrap();
+        }
+    }
+    (1..=3).for_each(|node| cluster.processes.start_node(node).unwrap());
+    wait_for_leaders(cluster).await;
+}
+
+/// Returns a cluster that has archived a damaged and an intact household at `location`.
+async fn start_with_damaged_household(location: &Location) -> (Cluster, [HouseholdId; 2]) {
+    let mut cluster = start_single_shard().await;
+    let households = [cluster.create_household().await, cluster.create_household().await];
+    put_rule(&cluster, 1, households[0], "kept").await;
+    location.back_up(&cluster).await;
+    cluster.processes.wait_until_healthy().await.unwrap();
+    flip_log_bit(&mut cluster, households[0]).await;
+    (cluster, households)
+}
+
+async fn expect_skipped(cluster: &Cluster, arguments: &str, household: HouseholdId) {
+    let (exit_code, backup) = cluster.run_command(arguments).await;
+    assert_eq!(
+        (exit_code, &backup["missed_shards"], &backup["household_count"]),
+        (1, &json!([]), &json!(1)),
+        "{backup}"
+    );
+    assert_eq!(backup["skipped_households"], json!([household]));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn archive_starts_beside_a_damaged_household_and_a_restore_names_that() {
+    let ([first, second], root) = ([(); 2].map(|()| Location::create()), TempDir::new().unwrap());
+    let (mut cluster, [damaged, intact]) = start_with_damaged_household(&first).await;
+    for command in ["move-archive", "backup"] {
+        expect_skipped(&cluster, &format!("cluster {command} {}", second.option), damaged).await;
+    }
+    // An enrollment succeeds once it is archived.
+    join_device(&cluster.admin, intact, root.path()).await;
+    erase_cluster(&mut cluster).await;
+    for command in ["verify-backup", "restore"] {
+        expect_refusal(&format!("cluster {command} {}", second.option), cluster.get_path(), &damaged.to_string()).await;
+    }
+    let restore = expect_success("cluster restore --allow-gaps", cluster.get_path()).await;
+    assert_eq!((&restore["restored_count"], &restore["skipped_households"]), (&json!(1), &json!([damaged])));
+    assert_eq!(cluster.inspect_household(intact).await.devices.len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn prune_keeps_the_last_backup_of_a_damaged_household() {
+    let location = Location::create();
+    let (cluster, [damaged, _]) = start_with_damaged_household(&location).await;
+    expect_success("cluster stop-archive", cluster.get_path()).await;
+    expect_skipped(&cluster, &format!("cluster backup {} --full --keep 1", location.option), damaged).await;
+    wait_for_success(&cluster, &format!("household delete --household {damaged} --yes")).await;
+    let arguments = format!("cluster restore --household {damaged}");
+    expect_refusal(&arguments, cluster.get_path(), "ends before its deletion").await;
+    expect_success(&format!("{arguments} --allow-gaps"), cluster.get_path()).await;
+    assert_eq!(cluster.list_keys(cluster.inspect_household(damaged).await.leader, damaged).await.unwrap(), ["rule"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn archive_adds_a_household_that_is_repaired_after_its_backup() {
+    let [first, second] = [(); 2].map(|()| Location::create());
+    let (mut cluster, [damaged, _]) = start_with_damaged_household(&first).await;
+    expect_skipped(&cluster, &format!("cluster move-archive {}", second.option), damaged).await;
+    flip_log_bit(&mut cluster, damaged).await;
+    wait_for_success(&cluster, &format!("cluster verify-backup {}", second.option)).await;
+    erase_cluster(&mut cluster).await;
+    let restore = expect_success(&format!("cluster restore {}", second.option), cluster.get_path()).await;
+    assert_eq!((&restore["restored_count"], &restore["snapshot_count"]), (&json!(2), &json!(0)));
+    assert_eq!(cluster.list_keys(cluster.inspect_household(damaged).await.leader, damaged).await.unwrap(), ["rule"]);
+}

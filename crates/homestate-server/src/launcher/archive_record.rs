@@ -1,0 +1,22 @@
+//! The cluster directory's record of the last archive that a command started or used. It outlives the nodes' disks.
+
+use anyhow::Result;
+
+use super::ClusterDirectory;
+use crate::{admin::ArchiveRecord, credentials, files};
+
+const ARCHIVE_RECORD_FILE: &str = "archive.json";
+
+impl ClusterDirectory {
+    pub fn read_archive_record(&self) -> Result<Option<ArchiveRecord>> {
+        let path = self.get_path().join(ARCHIVE_RECORD_FILE);
+        if path.try_exists()? { credentials::read_json(&path) } else { Ok(None) }
+    }
+
+    pub fn write_archive_record(&self, record: &ArchiveRecord) -> Result<()> {
+        if self.read_archive_record().is_ok_and(|stored| stored.as_ref() == Some(record)) {
+            return Ok(());
+        }
+        files::write_private_file(&self.get_path().join(ARCHIVE_RECORD_FILE), serde_json::to_vec(record)?)
+    }
+}

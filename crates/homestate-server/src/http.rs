@@ -102,6 +102,7 @@ pub(crate) async fn serve_forwarded_connection(node: &Arc<Node>, stream: Stream)
     let routes = node.forwarded_routes.get_or_init(|| {
         build_routes(node)
             .route(forward::SUBMIT_PATH, post(forward::handle_submit))
+            .route(forward::ARCHIVE_WAIT_PATH, post(forward::handle_archive_wait))
             .route(forward::MAP_VERSION_PATH, get(forward::handle_map_version))
             .layer(Extension(FromNode))
             .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))

@@ -176,12 +176,7 @@ impl Node {
         principal: Principal,
         request: Request,
     ) -> NodeResult<Response> {
-        let awaits_archive = crate::archive::is_confirmed_after_archive(&request);
-        let response = self.call_driver(household, |reply| Command::Submit { principal, request, reply }).await??;
-        if awaits_archive {
-            self.wait_for_archived_head(household).await?;
-        }
-        Ok(response)
+        self.call_driver(household, |reply| Command::Submit { principal, request, reply }).await?
     }
 
     async fn call_driver<T>(
@@ -228,7 +223,7 @@ impl Node {
         self.get_led_term(shard).ok_or_else(|| self.build_not_leader(shard))
     }
 
-    pub(crate) fn build_not_leader(&self, shard: ShardId) -> NodeError {
+    fn build_not_leader(&self, shard: ShardId) -> NodeError {
         NodeError::Unavailable(format!("node {} no longer leads shard {shard}", self.get_id()))
     }
 

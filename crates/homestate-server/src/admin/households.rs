@@ -37,7 +37,8 @@ pub async fn create_household(
     JsonBody(body): JsonBody<CreateHousehold>,
 ) -> NodeResult<Json<HouseholdCreated>> {
     let household = choose_household_id(State(node.clone())).await.household;
-    submit_creation(&node, household, body).await
+    let created = submit_creation(&node, household, body).await?;
+    crate::forward::wait_for_archive(&node, created.household).await.map(|()| created)
 }
 
 pub async fn create_household_with_id(

@@ -6,12 +6,13 @@
 use std::time::Duration;
 
 use homestate_consensus::ShardId;
-use homestate_core::{HouseholdId, contract, membership, request::Request};
+use homestate_core::HouseholdId;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep_until};
 
-use crate::{Node, NodeResult};
+use super::ArchivePhase;
+use crate::{Node, NodeError, NodeResult};
 
 /// Below the timeout of a client's attempt.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -25,30 +26,22 @@ pub(super) struct Outage {
     pub overdue_shards: Mutex<FxHashMap<ShardId, u64>>,
 }
 
-/// Reports whether the success of `request` confirms a change. The service API waits for the requests about actions.
-pub(crate) fn is_confirmed_after_archive(request: &Request) -> bool {
-    matches!(
-        request,
-        Request::Write(_)
-            | Request::WriteOnce(..)
-            | Request::SetQuota { .. }
-            | Request::Contract(contract::Request::SetPolicy(_))
-            | Request::Membership(
-                membership::Request::CreateHousehold { .. } | membership::Request::CreateInvite { .. }
-            )
-    )
-}
-
 impl Node {
-    /// Resolves once the archive has this node's log of `household`, or has an outage. Fails if the shard's leader
-    /// changes first.
+    /// By this node's cluster map.
+    pub(crate) fn has_active_archive(&self) -> bool {
+        self.get_archive_setting().is_some_and(|setting| setting.phase != ArchivePhase::Stopped)
+    }
+
+    /// Resolves once the archive has what `household` had committed before the call, or has an outage. Only at the
+    /// leader, and it fails if that changes first.
     pub(crate) async fn wait_for_archived_head(&self, household: HouseholdId) -> NodeResult<()> {
         let (outage, shard) = (&self.archive.outage, household.shard);
+        let (mut led_shards, term) = (self.consensus.watch_led_shards(), self.require_led_term(shard)?);
+        self.consensus.read_barrier(shard, term).await?;
         let head = self.storage.get_household(household).map_or(0, |handle| handle.get_head().position);
         if self.get_archive_progress(household).get_position() >= head {
             return Ok(());
         }
-        let (mut led_shards, term) = (self.consensus.watch_led_shards(), self.require_led_term(shard)?);
         if outage.overdue_shards.lock().get(&shard) == Some(&term) {
             return Ok(());
         }
@@ -62,7 +55,7 @@ impl Node {
                 }
                 Ok(())
             }
-            _ = led_shards.wait_for(|led| led.get(&shard) != Some(&term)) => Err(self.build_not_leader(shard)),
+            _ = led_shards.wait_for(|led| led.get(&shard) != Some(&term)) => Err(NodeError::from_unavailable(format!("the leader of shard {shard} has changed"))),
         }
     }
 }

@@ -33,7 +33,6 @@ use tokio::{
 };
 
 pub(crate) use self::{
-    answers::is_confirmed_after_archive,
     lease::{LEASE_DURATION, LeaseExpiry},
     led_shard::NodeShard,
     setting::{ArchivePhase, ArchiveSetting, ClusterState},
@@ -131,7 +130,7 @@ impl Node {
         let statuses: Vec<_> = led_shards.iter().map(|shard| self.storage.get_shard_status(*shard)).collect();
         let restoring_count = statuses.iter().filter(|status| status.phase != ShardPhase::Serving).count() as u64;
         let unarchived_count = led_shards.iter().filter(|shard| !self.is_shard_archived(**shard)).count() as u64;
-        let is_enabled = self.get_archive_setting().is_some_and(|setting| setting.phase != ArchivePhase::Stopped);
+        let is_enabled = self.has_active_archive();
         let lag = self.archive.current_at.lock().map_or(Duration::ZERO, |time| time.elapsed());
         [
             ("archive_enabled", "1 from the first backup until the archive is stopped", is_enabled.into()),

@@ -32,7 +32,7 @@ use hyper_util::{
 };
 
 use super::{
-    CONNECT_TIMEOUT, LeaderSearch, Preamble, body::ForwardedBody, connect_to_node, port_probe::PortProbes,
+    CONNECT_TIMEOUT, LeaderSearch, Preamble, archive_wait::{is_confirmation, wait_for_archive}, body::ForwardedBody, connect_to_node, port_probe::PortProbes,
     wait_for_leader_change,
 };
 use crate::{
@@ -84,13 +84,23 @@ pub(crate) async fn forward_to_leader(
         let is_leader = node.get_led_term(household.shard).is_some();
         return Ok(if is_leader { next.run(request).await } else { StatusCode::MISDIRECTED_REQUEST.into_response() });
     }
+    let get_parameter = |name| parameters.iter().find(|(other, _)| *other == name).map(|(_, value)| value);
+    let awaits_archive =
+        get_parameter("household").is_some() && is_confirmation(request.method(), request.uri().path(), get_parameter("operation"));
     let (parts, body) = request.into_parts();
     let body = to_bytes(body, homestate_api::http::MAX_BODY_BYTES).await.map_err(NodeError::from_invalid_input)?;
     let send = |parts, body| run_at_leader(&node, household, parts, body, next.clone());
-    match LargeAction::parse_request(parts.uri.path(), &body) {
-        Some(action) => action.submit_and_wait(household, parts, body, send).await,
-        None => send(parts, body).await,
+    let response = match LargeAction::parse_request(parts.uri.path(), &body) {
+        Some(action) => action.submit_and_wait(household, parts, body, send).await?,
+        None => send(parts, body).await?,
+    };
+    if !awaits_archive || !response.status().is_success() || !node.has_active_archive() {
+        return Ok(response);
     }
+    // A body that is still being forwarded would end with its leader.
+    let (head, body) = response.into_parts();
+    let body = to_bytes(body, usize::MAX).await.map_err(NodeError::from_unavailable)?;
+    wait_for_archive(&node, household).await.map(|()| Response::from_parts(head, body.into()))
 }
 
 async fn run_at_leader(

@@ -3,6 +3,7 @@
 //! A forwarded connection starts with a [`Preamble`]. It then carries either the sessions of many
 //! devices, or pooled HTTP requests.
 
+mod archive_wait;
 mod body;
 mod http;
 mod map_version;
@@ -20,6 +21,7 @@ use tokio::{
 };
 
 pub(crate) use self::{
+    archive_wait::{ARCHIVE_WAIT_PATH, handle_archive_wait, wait_for_archive},
     http::{HttpForwarder, SUBMIT_PATH, forward_to_leader, handle_submit, submit_request},
     map_version::{MAP_VERSION_PATH, confirm_map, handle_map_version},
     multiplex::{RelayStream, SessionForwarder},

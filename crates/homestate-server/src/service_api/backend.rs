@@ -96,10 +96,7 @@ impl HouseholdBackend {
             Ok(ControlFlow::Continue(prepared.collect::<Result<_>>()?))
         };
         let writes = match self.read_view(prepare_all).await? {
-            ControlFlow::Break(versions) => {
-                self.node.wait_for_archived_head(self.household).await?;
-                return Ok(WrittenTransaction { versions });
-            }
+            ControlFlow::Break(versions) => return Ok(WrittenTransaction { versions }),
             ControlFlow::Continue(writes) => writes,
         };
         let request = match id {
@@ -169,8 +166,10 @@ impl HouseholdBackend {
     async fn read_status(&self, request_id: &str) -> Result<ActionStatus> {
         self.read_view(|view| Ok(contract::get_action_status(view, request_id, DeviceId::CLOUD)?)).await
     }
+}
 
-    async fn execute_request(&self, request: Request) -> Result<Response> {
+impl Backend for HouseholdBackend {
+    async fn execute(&self, request: Request) -> Result<Response> {
         if let Request::ShowBudget(_)
         | Request::ListBudgets(_)
         | Request::GetActionStatus(_)
@@ -220,24 +219,6 @@ impl HouseholdBackend {
             request => return self.read_view(|view| execute_service_read(view, request)).await,
         };
         Ok(self.submit_contract_request(contract_request).await?.into())
-    }
-}
-
-impl Backend for HouseholdBackend {
-    async fn execute(&self, request: Request) -> Result<Response> {
-        use Request::*;
-        let changes_action = matches!(request, SubmitAction(_) | CancelAction(_) | ReportOutcome(_) | RefundAction(_));
-        let is_change = changes_action || matches!(request, Put(_) | Delete(_) | Write(_));
-        let has_decision = changes_action || matches!(request, GetActionStatus(_) | ListActions(_) | ExplainAction(_));
-        let response = self.execute_request(request).await?;
-        if has_decision {
-            self.node.wait_for_archived_head(self.household).await?;
-        }
-        // The segment for this change may have been the first to meet a restore's fence.
-        if is_change {
-            self.node.check_not_replaced(self.household.shard)?;
-        }
-        Ok(response)
     }
 
     async fn subscribe(&self) -> Result<BoxStream<'static, ()>> {

@@ -52,3 +52,21 @@ async fn service_writes_are_confirmed_in_an_outage_and_wait_for_the_archive_agai
         assert!(count_segments(&location) > segment_count);
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn write_that_waits_for_the_archive_is_confirmed_by_the_next_leader() {
+    let (mut cluster, location) = (start_single_shard().await, Location::create());
+    let household = cluster.create_household().await;
+    location.back_up(&cluster).await;
+    let (leader, follower) = cluster.find_leader_and_follower(household).await;
+    let service = build_service_client(&cluster, follower);
+    let (path, body) = (format!("/v1/households/{household}/put"), json!({"key": "rule", "value": "once"}));
+    location.unmount();
+    let (result, ()) = tokio::join!(service.call::<Value>(Method::POST, &path, &body), async {
+        wait_until("the archive fails", async || read_log(&cluster, leader).contains("cannot write the archive")).await;
+        wait_until("the put is stored", async || cluster.list_keys(follower, household).await.unwrap() == ["rule"]).await;
+        cluster.processes.signal_node(leader, libc::SIGTERM).unwrap();
+    });
+    result.unwrap();
+    cluster.processes.kill_node(leader).unwrap();
+}

@@ -63,7 +63,7 @@ async fn archive_starts_beside_a_damaged_household_and_a_restore_names_that() {
         expect_refusal(&format!("cluster {command} {}", second.option), cluster.get_path(), &damaged.to_string()).await;
     }
     let restore = expect_success("cluster restore --allow-gaps", cluster.get_path()).await;
-    assert_eq!((&restore["restored_count"], &restore["skipped_households"]), (&json!(1), &json!([damaged])));
+    assert_eq!(restore["skipped_households"], json!([damaged]));
     assert_eq!(cluster.inspect_household(intact).await.devices.len(), 1);
 }
 

@@ -1,6 +1,9 @@
 //! Backs up one shard from its leader's replica while it keeps serving.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    collections::{HashMap, HashSet},
+    time::Instant,
+};
 
 use homestate_core::{Cursor, HouseholdId, record::Record, view::ItemView};
 use homestate_storage::{ArchiveSession, ArchivedSet, HouseholdHandle, ShardChange, ShardPhase, Storage};
@@ -9,7 +12,8 @@ use crate::{
     BackupError, BackupId, LedShard, Repository, Result, ShardEntry, UNKNOWN_TIME_MS,
     error::ignore_damage,
     layout::{
-        Chunk, HouseholdBackup, HouseholdState, Manifest, locate_data, locate_manifests, locate_served_generations,
+        Chunk, HouseholdBackup, HouseholdState, Manifest, build_read_times_name, locate_data, locate_manifests,
+        locate_served_generations,
     },
     repository::run_blocking,
     segment::{IncrementEnd, IncrementReader, READ_BYTES, count_bytes},
@@ -74,7 +78,9 @@ impl Repository {
             return Err(target.build_interruption(cause));
         }
         let reusable = if is_full { HashMap::new() } else { self.select_intact(shard, previous.households).await? };
-        let mut uploaded_bytes = self.upload_households(target, sequence, reusable, &mut manifest).await?;
+        let mut read_times = HashMap::new();
+        let mut uploaded_bytes =
+            self.upload_households(target, sequence, reusable, &mut manifest, &mut read_times).await?;
         if let Some(session) = session.filter(|_| status.session != session) {
             // From this entry on, whatever needs the archive waits for the manifest. The second upload adds what was
             // confirmed without one during the first.
@@ -86,7 +92,8 @@ impl Repository {
             manifest.applied_index = storage.get_applied_index(shard);
             let uploaded = manifest.households.drain(..).filter(|backup| !backup.is_placeholder());
             let uploaded = uploaded.map(|backup| (backup.id, backup)).collect();
-            uploaded_bytes += self.upload_households(target, sequence, uploaded, &mut manifest).await?;
+            uploaded_bytes +=
+                self.upload_households(target, sequence, uploaded, &mut manifest, &mut read_times).await?;
         }
         manifest.deleted_households = storage.list_deleted_households(shard);
         manifest.households.retain(|household| !storage.is_deleted(household.id));
@@ -94,6 +101,15 @@ impl Repository {
             if target.may_time_be_behind() { UNKNOWN_TIME_MS } else { target.get_time_ms()? as u64 };
         // Otherwise the households of a replica that moved away would pass for deleted.
         target.confirm_leadership().await?;
+        let changed = manifest.households.iter().filter_map(|backup| {
+            let read_at_ms = read_times.get(&backup.id).copied()?.max(sequence);
+            let head = storage.get_household(backup.id).map(|household| household.get_head());
+            (head != Some(backup.head)).then_some((backup.id, read_at_ms))
+        });
+        let changed: Vec<_> = changed.collect();
+        if !changed.is_empty() && manifest.finished_at_ms != UNKNOWN_TIME_MS {
+            uploaded_bytes += self.write_object(build_read_times_name(shard, &manifest), &changed).await?.byte_count;
+        }
         // A prune that follows another manifest may have deleted what this call uploaded or reused.
         if self.list_numbers(&locate_manifests(shard)).await?.pop() != previous_id {
             return Err(target.build_interruption("another backup of it was written meanwhile"));
@@ -128,12 +144,19 @@ impl Repository {
         sequence: u64,
         mut reusable: ReusableBackups,
         manifest: &mut Manifest,
+        read_times: &mut HashMap<HouseholdId, u64>,
     ) -> Result<u64> {
         let (storage, mut uploaded_bytes) = (target.get_storage(), 0);
         for id in storage.list_households(target.get_shard()) {
             let Some(household) = storage.get_household(id) else { continue };
             match self.upload_household(&household, reusable.remove(&id), sequence, &mut uploaded_bytes).await {
-                Ok(backup) => manifest.households.push(backup),
+                Ok((backup, read_at)) => {
+                    manifest.households.push(backup);
+                    read_times.insert(
+                        id,
+                        (target.get_time_ms()? as u64).saturating_sub(read_at.elapsed().as_millis() as u64),
+                    );
+                }
                 Err(_) if storage.is_deleted(id) => {}
                 Err(BackupError::Storage(_) | BackupError::Core(_))
                     if storage.list_damaged_households().contains(&id) && !is_archived(storage, manifest, id) =>
@@ -151,18 +174,19 @@ impl Repository {
         Ok(uploaded_bytes)
     }
 
+    /// Also returns the time at which the household had the uploaded head.
     async fn upload_household(
         &self,
         household: &HouseholdHandle,
         previous: Option<HouseholdBackup>,
         sequence: u64,
         uploaded_bytes: &mut u64,
-    ) -> Result<HouseholdBackup> {
+    ) -> Result<(HouseholdBackup, Instant)> {
         let (id, mut reader, mut chunks) = (household.get_id(), IncrementReader::new(0, true), Vec::new());
         if let Some(previous) = previous.filter(|previous| !is_expired(previous, sequence)) {
             let (previous_head, handle) = (previous.head, household.clone());
             if previous_head == household.get_head() {
-                return Ok(previous);
+                return Ok((previous, Instant::now()));
             }
             if is_extensible(&previous, household.get_stored_bytes())
                 && run_blocking(move || accepts_increment(&handle, previous_head)).await?
@@ -180,16 +204,17 @@ impl Repository {
                 *uploaded_bytes += records.byte_count;
                 chunks.push(Chunk { after, records });
             }
-            if let Some(state) = state {
+            if let Some((state, read_at)) = state {
                 let head: Cursor = state.epochs.get_cursor(reader.position);
                 let state = self.write_object(build_name(), &state).await?;
                 *uploaded_bytes += state.byte_count;
-                return Ok(HouseholdBackup { id, head, chunks, state });
+                return Ok((HouseholdBackup { id, head, chunks, state }, read_at));
             }
         }
     }
 }
 
+type DatedState = (HouseholdState, Instant);
 type ReusableBackups = HashMap<HouseholdId, HouseholdBackup>;
 
 /// Reports whether the session of `manifest` has a part of `household`, which an earlier manifest can still restore.
@@ -219,18 +244,19 @@ fn is_extensible(previous: &HouseholdBackup, stored_bytes: u64) -> bool {
         && chain_bytes <= MAX_CHAIN_AMPLIFICATION * stored_bytes.max(READ_BYTES as u64)
 }
 
-/// Returns the next records and, if they reach the head, the household's state at that same head.
+/// Returns the next records and, if they reach the head, the household's state at that same head, with its time.
 fn read_chunk(
     household: &HouseholdHandle,
     mut reader: IncrementReader,
-) -> Result<(IncrementReader, Vec<Record>, Option<HouseholdState>)> {
+) -> Result<(IncrementReader, Vec<Record>, Option<DatedState>)> {
     let (mut chunk, mut byte_count) = (Vec::new(), 0);
     while byte_count < CHUNK_BYTES {
-        let (records, end) = reader.read_records(&mut household.lock_for_query()?)?;
+        let (mut log, read_at) = (household.lock_for_query()?, Instant::now());
+        let (records, end) = reader.read_records(&mut log)?;
         byte_count += count_bytes(&records);
         chunk.extend(records);
         if let Some(IncrementEnd::Compacted(state)) = end {
-            return Ok((reader, chunk, Some(state)));
+            return Ok((reader, chunk, Some((state, read_at))));
         }
     }
     Ok((reader, chunk, None))

@@ -14,10 +14,10 @@ use homestate_storage::RestoreStep;
 
 use crate::{
     BackupError, ReplayOptions, Repository, Result, UNKNOWN_TIME_MS,
-    error::Gaps,
+    error::{Gaps, ignore_damage},
     history::Base,
     image::HouseholdImage,
-    layout::Manifest,
+    layout::{Manifest, build_read_times_name, locate_manifests},
     replay::{ReplayScope, ReplayedHousehold},
 };
 
@@ -31,6 +31,47 @@ impl Repository {
         current_head: Option<Position>,
         spool_directory: &Path,
     ) -> Result<Vec<Item>> {
+        let image = match self.replay_exactly(household, time_ms, current_head, spool_directory).await {
+            Err(
+                error @ (BackupError::InexactTime { .. }
+                | BackupError::TooEarly { .. }
+                | BackupError::UnknownHousehold(_)),
+            ) => self.find_image_read_at(household, time_ms).await?.ok_or(error)?,
+            result => result?,
+        };
+        let mut versions = BTreeMap::new();
+        self.visit_records(household, &image, |record| apply_record(&mut versions, record)).await?;
+        let items = versions.into_iter().map(|(key, versions)| Item::new(key, versions));
+        Ok(items.filter(|item| !item.is_absent()).collect())
+    }
+
+    /// Returns the Unix time at which `household` was as `manifest` has it.
+    pub(crate) async fn read_exact_time_ms(&self, household: HouseholdId, manifest: &Manifest) -> Result<u64> {
+        let name = build_read_times_name(household.shard, manifest);
+        let read_times: Vec<(HouseholdId, u64)> =
+            if self.has_object(&name).await? { self.read_object(&name).await? } else { Vec::new() };
+        Ok(read_times
+            .into_iter()
+            .find(|(id, _)| *id == household)
+            .map_or(manifest.finished_at_ms, |(_, time_ms)| time_ms))
+    }
+
+    /// Returns `household` from the backup that was running at `time_ms`, if that read it at exactly that time.
+    async fn find_image_read_at(&self, household: HouseholdId, time_ms: u64) -> Result<Option<HouseholdImage>> {
+        let ids = self.list_numbers(&locate_manifests(household.shard)).await?;
+        let Some(id) = ids.into_iter().rfind(|[_, sequence]| *sequence <= time_ms) else { return Ok(None) };
+        let Some(manifest) = ignore_damage(self.read_manifest(household.shard, id).await)? else { return Ok(None) };
+        let is_exact = self.read_exact_time_ms(household, &manifest).await? == time_ms;
+        Ok(manifest.households.into_iter().find(|backup| is_exact && backup.id == household).map(Into::into))
+    }
+
+    async fn replay_exactly(
+        &self,
+        household: HouseholdId,
+        time_ms: u64,
+        current_head: Option<Position>,
+        spool_directory: &Path,
+    ) -> Result<HouseholdImage> {
         let ReplayedHousehold { image, coverage, session, is_session_open, next_manifest, base_time_ms, .. } =
             self.replay_household(household, ReplayOptions::default(), Some(time_ms), spool_directory).await?;
         let is_dated = |manifest: &Manifest| manifest.finished_at_ms != UNKNOWN_TIME_MS;
@@ -50,13 +91,7 @@ impl Repository {
                     && self.is_restored_unchanged(household, image.head.position, next, spool_directory).await?
             }
         };
-        if !is_exact {
-            return Err(BackupError::InexactTime { household, time_ms, base_time_ms });
-        }
-        let mut versions = BTreeMap::new();
-        self.visit_records(household, &image, |record| apply_record(&mut versions, record)).await?;
-        let items = versions.into_iter().map(|(key, versions)| Item::new(key, versions));
-        Ok(items.filter(|item| !item.is_absent()).collect())
+        is_exact.then_some(image).ok_or(BackupError::InexactTime { household, time_ms, base_time_ms })
     }
 
     /// Reports whether the restore that wrote `manifest` found no user's write after `head`, on a replica or in a

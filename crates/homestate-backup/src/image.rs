@@ -24,6 +24,8 @@ pub(crate) struct Part {
     pub after: Position,
     pub through: Position,
     pub records: Source,
+    /// The size of `records` if they are from a segment, and otherwise 0.
+    pub archived_bytes: usize,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -47,6 +49,7 @@ impl From<HouseholdBackup> for HouseholdImage {
             after: chunk.after,
             through,
             records: Source::Object(chunk.records.name),
+            archived_bytes: 0,
         });
         let state = Some((head.position, Source::Object(state.name)));
         Self { head, parts: parts.collect(), state, epochs: Vec::new(), is_placeholder }
@@ -109,7 +112,7 @@ fn load_entries(
     parts: Vec<Part>,
     is_selected: impl Fn(Position) -> bool + Clone + Send + 'static,
 ) -> impl Stream<Item = Result<(Vec<Record>, Position, u64)>> {
-    let loads = futures::stream::iter(parts).map(move |Part { after, through, records }| {
+    let loads = futures::stream::iter(parts).map(move |Part { after, through, records, .. }| {
         let is_selected = is_selected.clone();
         async move {
             let records = records.load_records(repository).await?;

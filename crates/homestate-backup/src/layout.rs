@@ -87,6 +87,12 @@ pub(crate) fn locate_data(shard: u32) -> Directory<2> {
     Directory(format!("{ROOT}/shards/{shard}/data"))
 }
 
+/// The object that lists the households which changed during the upload of `manifest`, each with the Unix time at which
+/// it was read. It exists only if there are any.
+pub(crate) fn build_read_times_name(shard: u32, manifest: &Manifest) -> String {
+    locate_data(shard).build_name([manifest.finished_at_ms, 0])
+}
+
 pub(crate) fn locate_generations(shard: u32) -> Directory<1> {
     Directory(format!("{ROOT}/shards/{shard}/generations"))
 }

@@ -29,6 +29,7 @@ mod archive_end;
 mod backup;
 mod catalog;
 mod collect;
+mod compaction;
 mod coverage;
 mod directory;
 mod error;

@@ -27,7 +27,7 @@ use crate::{
     image::{HouseholdImage, Part},
     layout::{Manifest, StreamId, locate_segments},
     repository::run_blocking,
-    segment::{IncrementEnd, Section, Segment},
+    segment::{IncrementEnd, Section, Segment, count_bytes},
     spool::{PieceAddress, Source, Spool},
 };
 
@@ -79,6 +79,7 @@ pub(crate) struct ReplayedHousehold {
     pub session: Option<ArchiveSession>,
     pub is_session_open: bool,
     pub is_copy: bool,
+    /// In a replay to a time: the Unix time at which the household was as its manifest has it.
     pub base_time_ms: u64,
     /// A later session lists the household as deleted, and no segment connects `image` to that deletion.
     pub is_deletion_disconnected: bool,
@@ -165,7 +166,12 @@ impl Tail {
                 parts.clear();
             }
             let records = self.spool.store_value(&piece.records, address);
-            parts.push(Part { after: piece.after, through: piece.through, records });
+            parts.push(Part {
+                after: piece.after,
+                through: piece.through,
+                records,
+                archived_bytes: count_bytes(&piece.records),
+            });
             if let Some(end) = piece.end.as_ref().filter(|_| is_late && section.applied_index > base_index) {
                 let (applied_index, after, through) = (section.applied_index, parts[0].after, piece.through);
                 let (commit_times, has_leader_change) = match end {
@@ -329,8 +335,11 @@ impl Repository {
             has_base = true;
             let (is_copy, has_deletion) = (base.is_copy(), session.is_some() && is_deleted(&base.manifest));
             if has_unread_segments || households.iter().any(|backup| backup.id == household) {
-                let (session, is_session_open, base_time_ms) =
-                    (*session, base.is_session_open, base.manifest.finished_at_ms);
+                let (session, is_session_open) = (*session, base.is_session_open);
+                let base_time_ms = match until_ms {
+                    Some(_) => self.read_exact_time_ms(household, &base.manifest).await?,
+                    None => base.manifest.finished_at_ms,
+                };
                 let mut image = self.replay_shard(shard, base, scope, None, spool_directory).await?;
                 image.gaps.descriptions.retain(|description| !gaps.contains(description));
                 gaps.append(&mut image.gaps.descriptions);

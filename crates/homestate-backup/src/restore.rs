@@ -210,6 +210,8 @@ impl Repository {
     ) -> Result<()> {
         let (attempt, storage) = (rand::random(), target.get_storage());
         let commit_step = |step| target.commit_entry(ShardEntry::Restore(id, RestoreEntry { attempt, step }));
+        let compacted = image.compact_tail(self, id).await?;
+        let image = compacted.as_ref().unwrap_or(image);
         commit_step(first_step).await?;
         image.emit_steps(self, id, commit_step).await?;
         let build_conflict = || target.build_interruption("another restore or a change of leader interfered");

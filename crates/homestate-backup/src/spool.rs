@@ -39,6 +39,7 @@ pub(crate) enum Source {
     Object(String),
     Spool { file: Arc<File>, offset: u64, byte_count: usize },
     Piece(PieceAddress),
+    State(Arc<HouseholdState>),
 }
 
 impl Spool {
@@ -72,6 +73,9 @@ impl Source {
     }
 
     pub async fn load_state(self, repository: &Repository) -> Result<HouseholdState> {
+        if let Self::State(state) = self {
+            return Ok(Arc::unwrap_or_clone(state));
+        }
         let select_state = |piece: Piece| match piece.end {
             Some(IncrementEnd::Compacted(state)) => Some(state),
             _ => None,
@@ -85,6 +89,7 @@ impl Source {
         select_value: fn(Piece) -> Option<T>,
     ) -> Result<T> {
         match self {
+            Self::State(_) => unreachable!("a part's records are never a state"),
             Self::Object(name) => repository.read_object(&name).await,
             Self::Spool { file, offset, byte_count } => {
                 run_blocking(move || {

@@ -239,3 +239,19 @@ async fn a_household_is_checked_for_idle_stores_when_due_and_not_once_it_has_non
     node.archive_logs().await;
     assert!(is_due(&node, 0));
 }
+
+#[tokio::test]
+async fn restore_writes_no_overwritten_value_of_a_long_tail() {
+    let directory = TempDir::new().unwrap();
+    let mut node = start_archive(&directory).await;
+    for round in 0..40 {
+        node.write_items(round % 2..4, 300_000);
+        node.archive_logs().await;
+    }
+    let (mut original, restored) = (node.expected.clone(), Node::new(&node.repository));
+    restored.try_restore(ReplayOptions::default()).await.unwrap();
+    let entry_count = usize::MAX - restored.remaining_entry_count.load(std::sync::atomic::Ordering::Relaxed);
+    assert!(entry_count < 20, "{entry_count} entries");
+    original.compact().unwrap();
+    restored.check_restored(&original);
+}

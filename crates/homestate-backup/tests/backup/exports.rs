@@ -4,6 +4,7 @@ use std::{
     collections::BTreeSet,
     fs::File,
     path::PathBuf,
+    sync::atomic::Ordering::Relaxed,
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -159,4 +160,25 @@ async fn replay_without_disk_space_reads_the_segments_again() {
     let spool_directory = directory.path().join("missing");
     let items = node.repository.export_household(HOUSEHOLD, read_clock_ms(), None, &spool_directory).await;
     assert_eq!(items.unwrap(), node.list_user_items());
+}
+
+#[tokio::test]
+async fn export_of_a_household_that_changed_during_its_backup_is_exact_at_the_named_time() {
+    let directory = TempDir::new().unwrap();
+    let mut node = Node::with_household(&open_directory(&directory));
+    node.write_items(0..5, 10);
+    let late_write = Write { actor: 99, ..Write::put("late".to_owned(), generate_bytes(1, 10)) };
+    *node.late_append.get_mut().unwrap() = Some(build_append(&mut node.expected.clone(), 99, &[vec![late_write]]));
+    node.repository.acquire_ownership(node.cluster).await.unwrap();
+    let start_ms = read_clock_ms();
+    node.repository.back_up_shard(&node, start_ms, None, false).await.unwrap();
+    let end_ms = read_clock_ms();
+    let Err(BackupError::InexactTime { base_time_ms, .. }) = node.export_items(end_ms).await else {
+        panic!("the export lacks a write")
+    };
+    assert_eq!(node.export_items(base_time_ms).await.unwrap(), node.list_user_items());
+    assert!(base_time_ms < node.late_time_ms.load(Relaxed));
+    for time_ms in base_time_ms + 1..end_ms {
+        node.export_items(time_ms).await.unwrap_err();
+    }
 }

@@ -48,6 +48,9 @@ pub struct Node {
     pub remaining_entry_count: AtomicUsize,
     /// The next confirmation of the leadership waits at this barrier twice.
     pub pause: std::sync::Mutex<Option<std::sync::Arc<tokio::sync::Barrier>>>,
+    /// It is applied after the next backup's uploads, before that takes its time.
+    pub late_append: std::sync::Mutex<Option<Append>>,
+    pub late_time_ms: AtomicU64,
     /// The append that began the household's generation.
     beginning: std::sync::Mutex<Option<Append>>,
     /// Each head that this leader committed, with its time, after the head at which it started.
@@ -74,6 +77,14 @@ impl LedShard for Node {
 
     fn get_time_ms(&self) -> Result<i64> {
         Ok((read_clock_ms() + self.clock_offset_ms) as i64)
+    }
+
+    fn may_time_be_behind(&self) -> bool {
+        if let Some(append) = self.late_append.lock().unwrap().take() {
+            self.late_time_ms.store(read_clock_ms(), Relaxed);
+            assert!(self.storage.apply(SHARD, self.get_next_index(), HOUSEHOLD, append).unwrap());
+        }
+        false
     }
 
     async fn confirm_leadership(&self) -> Result<()> {
@@ -124,7 +135,7 @@ impl Node {
         let storage = Storage::open(directory.path(), build_tiny_options()).unwrap();
         storage.advance(SHARD, 1);
         let (cluster, remaining_entry_count) = (rand::random(), usize::MAX.into());
-        let (expected, pause, beginning, clock_offset_ms) = Default::default();
+        let (expected, pause, late_append, late_time_ms, beginning, clock_offset_ms) = Default::default();
         let (stream, repository) =
             ((StreamWriter::new(repository.clone()), Collector::default()).into(), repository.clone());
         Self {
@@ -137,6 +148,8 @@ impl Node {
             expected,
             remaining_entry_count,
             pause,
+            late_append,
+            late_time_ms,
             beginning,
             commit_times: Vec::new(),
             stream,

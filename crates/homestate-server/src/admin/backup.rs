@@ -17,7 +17,7 @@ use homestate_consensus::{Clock, ShardId, SystemClock};
 use super::{backup_types::*, command::begin_archive_command};
 use crate::{
     Node, NodeError, NodeResult,
-    archive::{ArchivePhase, ArchiveSetting, NodeShard, open_repository},
+    archive::{ArchivePhase, ArchiveSetting, NodeShard, open_repository, watch_location},
     http::JsonBody,
 };
 
@@ -112,6 +112,7 @@ pub async fn back_up_shard(
     JsonBody(plan): JsonBody<BackupPlan>,
 ) -> NodeResult<Json<BackupProgress>> {
     let (name, task_node) = (format!("back up {shard} {plan:?}"), node.clone());
+    let watched_location = Some(plan.location.clone());
     let task = async move {
         let (repository, target) =
             (open_repository(&plan.location).await?, NodeShard::acquire(&task_node, shard).await?);
@@ -120,7 +121,7 @@ pub async fn back_up_shard(
         let uploaded_bytes = repository.back_up_shard(&target, plan.backup, plan.archive, plan.full).await?;
         Ok(BackupProgress { uploaded_bytes, ..BackupProgress::default() })
     };
-    node.backup_tasks.poll_progress(name, task).await
+    node.backup_tasks.poll_progress(name, watch_location(watched_location, task)).await
 }
 
 /// Returns the setting of the plan's archive, if it has one. Fails if that was stopped or replaced.
@@ -143,6 +144,7 @@ pub async fn complete_backup(
         return Err(NodeError::from_invalid_input("keep_count must be at least 1"));
     }
     let (name, task_node) = (format!("complete {plan:?} {keep_count:?}"), node.clone());
+    let watched_location = Some(plan.location.clone());
     let task = async move {
         let (node, repository) = (task_node, open_repository(&plan.location).await?);
         let (cluster, (version, state)) = (node.get_cluster_id().await?, node.encode_cluster_state()?);
@@ -162,7 +164,7 @@ pub async fn complete_backup(
         }
         Ok(BackupProgress { household_count, missed_shards, skipped_households, ..BackupProgress::default() })
     };
-    node.backup_tasks.poll_progress(name, task).await
+    node.backup_tasks.poll_progress(name, watch_location(watched_location, task)).await
 }
 
 pub async fn list_backups(JsonBody(body): JsonBody<BackupLocation>) -> NodeResult<Json<BackupList>> {
@@ -179,6 +181,7 @@ pub async fn verify_shard(
     JsonBody(body): JsonBody<VerifyShard>,
 ) -> NodeResult<Json<BackupProgress>> {
     let (name, task_node) = (format!("verify {body:?}"), node.clone());
+    let watched_location = Some(body.location.clone());
     let task = async move {
         let (node, repository) = (task_node, open_repository(&body.location).await?);
         if body.shard == 0 {
@@ -190,7 +193,7 @@ pub async fn verify_shard(
             Some(setting) if setting.location == body.location => true,
             // The opening bounds the threads that a hung directory takes.
             Some(ArchiveSetting { location, .. }) => {
-                tokio::time::timeout(LOCATION_COMPARISON_TIMEOUT, open_repository(&location)).await.is_ok()
+                matches!(tokio::time::timeout(LOCATION_COMPARISON_TIMEOUT, open_repository(&location)).await, Ok(Ok(_)))
                     && repository.has_name(&location, LOCATION_COMPARISON_TIMEOUT).await
             }
             None => false,
@@ -200,7 +203,7 @@ pub async fn verify_shard(
         let snapshot_count = if report.is_continuous { 0 } else { report.household_count };
         Ok(BackupProgress { household_count: report.household_count, snapshot_count, ..BackupProgress::default() })
     };
-    node.backup_tasks.poll_progress(name, task).await
+    node.backup_tasks.poll_progress(name, watch_location(watched_location, task)).await
 }
 
 /// The route runs at the shard's leader, which knows how much was archived.

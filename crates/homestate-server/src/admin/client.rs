@@ -306,6 +306,7 @@ impl AdminClient {
         result
     }
 
+    /// `limit` bounds each silence, so a response that makes progress may take longer.
     async fn send(&self, address: &str, method: Method, path: &str, body: Bytes, limit: Duration) -> Result<Bytes> {
         let request = self
             .command
@@ -317,8 +318,9 @@ impl AdminClient {
             .header(header::CONTENT_TYPE, "application/json")
             .body(Full::new(body))
             .map_err(build_document_error)?;
+        let build_timeout = |_| anyhow::anyhow!("no response in {limit:?}");
         let exchange = async {
-            let mut tag = INITIAL_TAG;
+            let (mut tag, started_at) = (INITIAL_TAG, Instant::now());
             loop {
                 let mut request = request.clone();
                 if let Some(authority) = self.authority.as_ref().filter(|_| tag != INITIAL_TAG) {
@@ -326,17 +328,20 @@ impl AdminClient {
                     request.headers_mut().insert(SIGNATURE_HEADER, BASE64_STANDARD.encode(signature).try_into()?);
                 }
                 request.headers_mut().insert(header::IF_MATCH, tag);
-                let (mut head, body) = self.client.request(request).await?.into_parts();
-                let body = body.collect().await?.to_bytes();
+                let (mut head, mut frames) =
+                    timeout(limit, self.client.request(request)).await.map_err(build_timeout)??.into_parts();
+                let mut body = Vec::new();
+                while let Some(frame) = timeout(limit, frames.frame()).await.map_err(build_timeout)? {
+                    body.extend_from_slice(frame?.data_ref().map_or(&[], |data| data));
+                }
                 match head.headers.remove(header::ETAG).filter(|_| head.status == StatusCode::PRECONDITION_FAILED) {
+                    Some(_) if started_at.elapsed() > limit => anyhow::bail!("no response in {limit:?}"),
                     Some(issued) => tag = issued,
-                    None => return anyhow::Ok((head.status, body)),
+                    None => return anyhow::Ok((head.status, Bytes::from(body))),
                 }
             }
         };
-        let result =
-            timeout(limit, exchange).await.unwrap_or_else(|_| Err(anyhow::anyhow!("no response in {limit:?}")));
-        match result {
+        match exchange.await {
             Ok((status, body)) if status.is_success() => Ok(body),
             Ok((status, body)) => Err(build_refusal(status, &body)),
             Err(error) => {
@@ -382,5 +387,19 @@ mod tests {
         client.preferred_index.store(0, Ordering::Relaxed);
         let response = client.with_retry_timeout(ATTEMPT_TIMEOUT).call::<u32>(Method::GET, "/", &()).await;
         assert_eq!(response.unwrap(), 7);
+    }
+
+    #[tokio::test]
+    async fn response_that_makes_progress_may_outlast_the_timeout() {
+        use futures::StreamExt;
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let send_slowly = async || {
+            let delays = futures::stream::iter(0..60).then(|_| sleep(STATUS_TIMEOUT / 50));
+            axum::body::Body::from_stream(delays.map(|()| Ok::<_, std::io::Error>("x")))
+        };
+        tokio::spawn(axum::serve(listener, Router::new().route("/", get(send_slowly))).into_future());
+        let client = AdminClient::new(vec![(1, address.clone())], "token", None).unwrap();
+        assert_eq!(client.send(&address, Method::GET, "/", Bytes::new(), STATUS_TIMEOUT).await.unwrap().len(), 60);
     }
 }

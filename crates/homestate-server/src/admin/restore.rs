@@ -30,7 +30,10 @@ use super::{
 };
 use crate::{
     Node, NodeError, NodeResult,
-    archive::{ArchivePhase, ArchiveSetting, ClusterState, LEASE_DURATION, NodeShard, PING_TIMEOUT, open_repository},
+    archive::{
+        ArchivePhase, ArchiveSetting, ClusterState, LEASE_DURATION, NodeShard, PING_TIMEOUT, open_repository,
+        watch_location,
+    },
     http::JsonBody,
     settings::BACKED_UP_RECORDS,
     state_machine::Entry,
@@ -138,6 +141,7 @@ pub async fn restore_shard(
     JsonBody(plan): JsonBody<BackupPlan>,
 ) -> NodeResult<Json<BackupProgress>> {
     let (name, task_node) = (format!("{} {shard} {plan:?}", format_restore_prefix(plan.household)), node.clone());
+    let watched_location = Some(plan.location.clone());
     let task = async move {
         let (node, repository) = (task_node, open_repository(&plan.location).await?);
         if let Some(household) = plan.household.filter(|household| household.shard == shard) {
@@ -164,7 +168,7 @@ pub async fn restore_shard(
         };
         Ok(report.into())
     };
-    node.backup_tasks.poll_progress(name, task).await
+    node.backup_tasks.poll_progress(name, watch_location(watched_location, task)).await
 }
 
 fn format_restore_prefix(household: Option<HouseholdId>) -> String {
@@ -191,6 +195,10 @@ async fn resume_shard(
         open_repository(&archive.location).await?.back_up_shard(target, 0, Some(archive.id), false).await?;
     }
     Ok(finish_restore(target).await?)
+}
+
+fn get_archive_location(node: &Node) -> Option<String> {
+    node.get_archive_setting().filter(|setting| setting.phase != ArchivePhase::Stopped).map(|setting| setting.location)
 }
 
 fn list_user_households(node: &Node, shard: ShardId) -> Vec<HouseholdId> {
@@ -307,6 +315,7 @@ pub async fn recover_metadata(
     JsonBody(body): JsonBody<RecoverShard>,
 ) -> NodeResult<Json<BackupProgress>> {
     let (name, task_node) = (format!("recover metadata {body:?}"), node.clone());
+    let watched_location = body.location.clone().or_else(|| get_archive_location(&node));
     let task = async move {
         let node = &task_node;
         if let Some(location) = &body.location {
@@ -321,7 +330,7 @@ pub async fn recover_metadata(
         node.recover_settings(&repository, body.allow_gaps).await?;
         Ok(BackupProgress { gaps: Vec::from_iter(gap), ..BackupProgress::default() })
     };
-    node.backup_tasks.poll_progress(name, task).await
+    node.backup_tasks.poll_progress(name, watch_location(watched_location, task)).await
 }
 
 /// Restores the households of a recreated shard from `location`, or else from its replica alone.
@@ -356,6 +365,7 @@ pub async fn recover_shard(
     JsonBody(body): JsonBody<RecoverShard>,
 ) -> NodeResult<Json<BackupProgress>> {
     let (name, task_node) = (format!("recover {shard} {body:?}"), node.clone());
+    let watched_location = body.location.clone().or_else(|| get_archive_location(&node));
     let task = async move {
         let node = &task_node;
         let phase = node.storage.get_shard_status(shard).phase;
@@ -376,7 +386,7 @@ pub async fn recover_shard(
         resume_shard(node, &target, shard, archive.as_ref()).await?;
         Ok(report.into())
     };
-    node.backup_tasks.poll_progress(name, task).await
+    node.backup_tasks.poll_progress(name, watch_location(watched_location, task)).await
 }
 
 pub async fn export_household(
@@ -385,6 +395,7 @@ pub async fn export_household(
     JsonBody(body): JsonBody<ExportHousehold>,
 ) -> NodeResult<Json<HouseholdExport>> {
     let (name, task_node) = (format!("export {household} {body:?}"), node.clone());
+    let watched_location = body.location.clone().or(node.get_archive_setting().map(|setting| setting.location));
     let task = async move {
         let node = &task_node;
         let location = body.location.or(node.get_archive_setting().map(|setting| setting.location));
@@ -401,7 +412,7 @@ pub async fn export_household(
         let later_keys = if has_later_keys { list_later_keys(node, household, &items).await? } else { Vec::new() };
         Ok(HouseholdExport { done: true, items: items.into_iter().map(convert_item).collect(), later_keys })
     };
-    Ok(Json(node.backup_tasks.poll_task(name, task).await?.unwrap_or_default()))
+    Ok(Json(node.backup_tasks.poll_task(name, watch_location(watched_location, task)).await?.unwrap_or_default()))
 }
 
 /// Returns the household's current keys that `items` lacks.

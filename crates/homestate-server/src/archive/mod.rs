@@ -8,12 +8,12 @@ mod commit_times;
 mod deactivation;
 mod lease;
 mod led_shard;
+mod location;
 mod setting;
 mod supervisor;
 mod writer;
 
 use std::{
-    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -21,7 +21,7 @@ use std::{
     time::Duration,
 };
 
-use homestate_backup::{BackupError, Repository};
+use homestate_backup::BackupError;
 use homestate_consensus::ShardId;
 use homestate_core::{Error, HouseholdId, Position, restore::ArchiveProgress};
 use homestate_storage::ShardPhase;
@@ -35,6 +35,7 @@ use tokio::{
 pub(crate) use self::{
     lease::{LEASE_DURATION, LeaseExpiry},
     led_shard::NodeShard,
+    location::{open_repository, watch_location},
     setting::{ArchivePhase, ArchiveSetting, ClusterState},
     supervisor::{PING_TIMEOUT, supervise_archive},
 };
@@ -150,30 +151,6 @@ impl Node {
     }
 }
 
-pub(crate) async fn open_repository(location: &str) -> NodeResult<Repository> {
-    let environment =
-        std::env::vars_os().filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
-    let (location, environment) = (location.to_owned(), environment.collect::<Vec<_>>());
-    Ok(run_exclusively(location.clone(), move || Repository::open(&location, environment)).await??)
-}
-
-/// Runs one `operation` at a time for each `location`. It cannot be cancelled, so a hung mount would otherwise take a
-/// thread for each call.
-async fn run_exclusively<T: Send + 'static>(
-    location: String,
-    operation: impl FnOnce() -> T + Send + 'static,
-) -> NodeResult<T> {
-    static LOCKS: Mutex<BTreeMap<String, Arc<tokio::sync::Mutex<()>>>> = Mutex::new(BTreeMap::new());
-    LOCKS.lock().retain(|_, lock| Arc::strong_count(lock) > 1);
-    let lock = LOCKS.lock().entry(location).or_default().clone();
-    let guard = lock.lock_owned().await;
-    let task = tokio::task::spawn_blocking(move || {
-        let _guard = guard;
-        operation()
-    });
-    task.await.map_err(NodeError::from_unavailable)
-}
-
 impl From<BackupError> for NodeError {
     fn from(error: BackupError) -> Self {
         use BackupError::*;
@@ -186,27 +163,5 @@ impl From<BackupError> for NodeError {
             }
             _ => Self::from_storage(error),
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use futures::FutureExt;
-
-    use super::*;
-
-    #[test]
-    fn cancelled_calls_for_a_hung_location_leave_threads_for_another() {
-        let runtime =
-            tokio::runtime::Builder::new_current_thread().enable_time().max_blocking_threads(2).build().unwrap();
-        let mount = Arc::new(Mutex::new(()));
-        let _hang = mount.lock();
-        runtime.block_on(async {
-            for mount in vec![mount.clone(); 8] {
-                assert!(run_exclusively("/hung".to_owned(), move || drop(mount.lock())).now_or_never().is_none());
-            }
-            let other = run_exclusively("/other".to_owned(), || ());
-            tokio::time::timeout(Duration::from_secs(60), other).await.unwrap().unwrap();
-        });
     }
 }

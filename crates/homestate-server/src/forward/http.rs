@@ -32,7 +32,11 @@ use hyper_util::{
 };
 
 use super::{
-    CONNECT_TIMEOUT, LeaderSearch, Preamble, archive_wait::{is_confirmation, wait_for_archive}, body::ForwardedBody, connect_to_node, port_probe::PortProbes,
+    CONNECT_TIMEOUT, LeaderSearch, Preamble,
+    archive_wait::{is_confirmation, wait_for_archive},
+    body::ForwardedBody,
+    connect_to_node,
+    port_probe::PortProbes,
     wait_for_leader_change,
 };
 use crate::{
@@ -85,8 +89,8 @@ pub(crate) async fn forward_to_leader(
         return Ok(if is_leader { next.run(request).await } else { StatusCode::MISDIRECTED_REQUEST.into_response() });
     }
     let get_parameter = |name| parameters.iter().find(|(other, _)| *other == name).map(|(_, value)| value);
-    let awaits_archive =
-        get_parameter("household").is_some() && is_confirmation(request.method(), request.uri().path(), get_parameter("operation"));
+    let awaits_archive = get_parameter("household").is_some()
+        && is_confirmation(request.method(), request.uri().path(), get_parameter("operation"));
     let (parts, body) = request.into_parts();
     let body = to_bytes(body, homestate_api::http::MAX_BODY_BYTES).await.map_err(NodeError::from_invalid_input)?;
     let send = |parts, body| run_at_leader(&node, household, parts, body, next.clone());

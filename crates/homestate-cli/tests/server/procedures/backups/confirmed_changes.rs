@@ -64,7 +64,8 @@ async fn write_that_waits_for_the_archive_is_confirmed_by_the_next_leader() {
     location.unmount();
     let (result, ()) = tokio::join!(service.call::<Value>(Method::POST, &path, &body), async {
         wait_until("the archive fails", async || read_log(&cluster, leader).contains("cannot write the archive")).await;
-        wait_until("the put is stored", async || cluster.list_keys(follower, household).await.unwrap() == ["rule"]).await;
+        wait_until("the put is stored", async || cluster.list_keys(follower, household).await.unwrap() == ["rule"])
+            .await;
         cluster.processes.signal_node(leader, libc::SIGTERM).unwrap();
     });
     result.unwrap();

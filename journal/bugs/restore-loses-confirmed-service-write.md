@@ -9,7 +9,7 @@
   household. After 5 s without a successful segment, answers stop waiting until the archive is written again.
 - **Test:** `restore_has_each_change_that_was_confirmed_just_before_every_disk_was_lost`, and the other two in
   `confirmed_changes.rs`.
-- **Cost:** 200 sequential puts with a directory as the location: a median of 2.8 ms before and MEDIAN ms after. On S3 it is
+- **Cost:** 200 sequential puts with a directory as the location: a median of 2.8 ms before and 26 ms after. On S3 it is
   two requests more, and a busy node writes up to 40 segments a second in place of one. In an outage the first of 200 puts
   took 5 s, and the median was 3 ms. There is one more request between nodes; a leader of fd4c218 lacks it, and confirms at
   once.

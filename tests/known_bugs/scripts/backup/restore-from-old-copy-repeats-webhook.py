@@ -1,4 +1,5 @@
-"""A restore from an old copy of the location sends a webhook again when the cloud service resubmits its action.
+"""The location is lost with the disks. A restore from an old copy of it sends a webhook again when the cloud service
+resubmits its action.
 
 The control restores from the location itself.
 """
@@ -21,6 +22,8 @@ def run_scenario(root):
     cluster.call_service(household, "action/submit", action=action, timeout_s=30)
     wait_until(lambda: target.request_ids, 30, "the webhook")
     cluster.replace_all_disks()
+    if not IS_CONTROL:
+        shutil.rmtree(location)
     cluster.run("cluster", "restore", "--location", location if IS_CONTROL else copy)
     cluster.call_service(household, "action/submit", action=action, timeout_s=30)
     time.sleep(3)

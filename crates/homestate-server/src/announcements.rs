@@ -12,7 +12,13 @@ use homestate_consensus::{ClusterChange, ClusterMap, NodeInfo, SettingsDigest};
 use ring::digest::{SHA256, digest};
 use tokio::task::block_in_place;
 
-use crate::{Node, config::WebhookConfig, credentials::read_json, files, outbox::Outbox};
+use crate::{
+    Node,
+    config::{Config, WebhookConfig},
+    credentials::read_json,
+    files,
+    outbox::Outbox,
+};
 
 const SECRET_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -72,6 +78,18 @@ pub(crate) async fn report_settings(node: Arc<Node>) {
     }
 }
 
+fn write_placement(config: &Config, placement: &(String, u32)) {
+    let encoded = serde_json::to_vec(placement).expect("a tuple has no keys");
+    let result = files::write_private_file(&config.data_directory.join(PLACEMENT_FILE), encoded);
+    result.unwrap_or_else(|error| tracing::warn!(%error, "cannot record the node's zone and weight"));
+}
+
+/// Gives an empty disk the node's initial zone and weight, so that an edit is detected. An added node's are unknown.
+pub(crate) fn write_initial_placement(config: &Config) {
+    let initial = config.cluster.initial_nodes.iter().find(|node| node.id == config.node.id);
+    write_placement(config, &initial.map(|node| (node.zone.clone(), node.weight)).unwrap_or_default());
+}
+
 /// Puts the configured addresses into the map if they differ, and the zone and weight if they were edited. It does so
 /// once in each process, so that two processes with one id cannot alternate.
 pub(crate) async fn announce_addresses(node: Arc<Node>) {
@@ -79,10 +97,7 @@ pub(crate) async fn announce_addresses(node: Arc<Node>) {
     let deadline = Instant::now() + MOVE_TIMEOUT;
     let (path, placement) =
         (node.config.data_directory.join(PLACEMENT_FILE), (configured.zone.clone(), configured.weight));
-    let save_placement = || {
-        let result = block_in_place(|| files::write_private_file(&path, serde_json::to_vec(&placement)?));
-        result.unwrap_or_else(|error| tracing::warn!(%error, "cannot record the node's zone and weight"));
-    };
+    let save_placement = || block_in_place(|| write_placement(&node.config, &placement));
     let previous_placement =
         block_in_place(|| read_json::<(String, u32)>(&path)).inspect_err(|_| save_placement()).ok();
     let is_edited = previous_placement.as_ref().is_some_and(|previous| *previous != placement);
@@ -92,6 +107,9 @@ pub(crate) async fn announce_addresses(node: Arc<Node>) {
         |map: &ClusterMap| map.get_node(configured.id).filter(|info| is_edited || has_moved(info)).cloned();
     while let Ok(Some(current)) = maps.wait_for(|map| find_outdated(map).is_some()).await.map(|map| find_outdated(&map))
     {
+        if is_edited && current == configured && previous_placement == Some(Default::default()) {
+            return save_placement();
+        }
         let mut announced = configured.clone();
         // The admin API may have changed the values that were not edited.
         if previous_placement.is_some() && !is_edited {

@@ -128,6 +128,10 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
     };
     let backlog_bytes = storage_options.max_buffered_bytes / 2;
     let storage = Storage::open(config.data_directory.join("storage"), storage_options)?;
+    let wal_directory = config.data_directory.join("wal");
+    if !wal_directory.exists() {
+        announcements::write_initial_placement(&config);
+    }
 
     let bind = |address: &str| {
         // 0.0.0.0 stands for every interface, and does not accept IPv6 connections.
@@ -144,7 +148,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
     let http_listener = TcpListener::from_std(bind(&config.node.http_address)?)?;
     let consensus_config = homestate_consensus::Config {
         node: config.node.id,
-        wal_directory: config.data_directory.join("wal"),
+        wal_directory,
         listener: bind(&config.node.peer_address)?,
         peer_address: Some(config.node.peer_address.clone()),
         credentials: credentials.clone(),

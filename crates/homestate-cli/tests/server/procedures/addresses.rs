@@ -216,3 +216,17 @@ async fn edited_zone_and_weight_apply_at_the_next_start_and_unedited_ones_undo_n
     cluster.processes.wait_until_healthy().await.unwrap();
     assert_eq!(get_node(&cluster).await, updated);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn edited_zone_applies_on_an_empty_disk() {
+    let mut cluster = Cluster::start().await;
+    let directory = cluster.processes.get_directory();
+    let (path, data_directory) = (directory.get_config_path(2), directory.get_data_directory(2));
+    let edited = NodeAddresses { zone: "zone-9".to_owned(), ..cluster.get_node(2).clone() };
+    cluster.processes.kill_node(2).unwrap();
+    std::fs::remove_dir_all(data_directory).unwrap();
+    Config { node: edited.clone(), ..Config::load(&path).unwrap() }.save(&path).unwrap();
+    cluster.processes.start_node(2).unwrap();
+    wait_until("the map has the zone", async || cluster.admin.get_configuration().await.unwrap().nodes[1] == edited)
+        .await;
+}

@@ -52,9 +52,14 @@ pub async fn start_backup(
         false => repository.acquire_ownership(cluster).await?,
     }
     let backup = repository.allocate_backup_id(SystemClock.get_wall_time_ms()).await?;
+    // The previous name of the location may be about to disappear.
+    let is_renamed =
+        move_archive && setting.as_ref().is_some_and(|setting| !is_same_name(&setting.location, &location));
     let archive = match setting {
         // A stop that failed after its mark is completed, and a new archive starts.
-        Some(setting) if is_archive && !repository.is_archive_stopped(setting.id).await? => Some(setting.id),
+        Some(setting) if is_archive && !is_renamed && !repository.is_archive_stopped(setting.id).await? => {
+            Some(setting.id)
+        }
         Some(_) if !is_archive && !move_archive => None,
         previous => {
             let command = begin_archive_command(&node, &headers).await?;
@@ -80,12 +85,16 @@ pub(super) fn check_not_restoring(setting: Option<&ArchiveSetting>) -> NodeResul
     }
 }
 
+fn is_same_name(location: &str, other: &str) -> bool {
+    location.trim_end_matches('/') == other.trim_end_matches('/')
+}
+
 pub(super) async fn is_archive_location(
     setting: &ArchiveSetting,
     location: &str,
     repository: &Repository,
 ) -> NodeResult<bool> {
-    if setting.location.trim_end_matches('/') == location.trim_end_matches('/') {
+    if is_same_name(&setting.location, location) {
         return Ok(true);
     }
     let opening = tokio::time::timeout(LOCATION_COMPARISON_TIMEOUT, open_repository(&setting.location));

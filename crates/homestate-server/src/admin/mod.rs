@@ -145,6 +145,8 @@ fn build_routes() -> Routes {
             "Delete that list once the operator has it.")
         .add::<RecoverShard, BackupProgress, _>(Method::POST, "/restores/metadata", recover_metadata,
             "Compare a recreated metadata group with the archive, and add the settings that it lacks. Repeat until `done`.")
+        .add::<BackupLocation, BackupProgress, _>(Method::POST, "/restores/owner", check_location_owner,
+            "Fail if a location has the backups of another cluster.")
         .add::<RecreateGroup, Done, _>(Method::POST, "/node/recreate-group", recreate_group,
             "Make this node the only voter of a shard that has lost its quorum for good. Then recover the shard.")
         .add::<RecoverShard, BackupProgress, _>(Method::POST, "/shards/{shard}/recover", recover_shard,

@@ -309,6 +309,15 @@ async fn check_recovery_location(
     record_gap(repository, cluster, &gap).await.map(|()| Some(gap))
 }
 
+/// Nodes that have formed a new cluster on empty disks have no stalled shard, and lack the location's households.
+pub async fn check_location_owner(
+    State(node): State<Arc<Node>>,
+    JsonBody(BackupLocation { location }): JsonBody<BackupLocation>,
+) -> NodeResult<Json<BackupProgress>> {
+    open_repository(&location).await?.check_ownership(node.get_cluster_id().await?).await?;
+    Ok(Json(BackupProgress { done: true, ..BackupProgress::default() }))
+}
+
 /// Does for the cluster map what [`recover_shard`] does, if the metadata group was the only one to be recreated.
 pub async fn recover_metadata(
     State(node): State<Arc<Node>>,

@@ -11,8 +11,9 @@ use homestate_core::HouseholdId;
 use homestate_server::{
     NodeId,
     admin::{
-        AdminClient, AdminError, ArchiveRecord, ArchiveStatus, BackupPlan, BackupProgress, ClusterStatus, Done,
-        METADATA_SHARD, Method, RecoverShard, RecreateGroup, ReplicaRole, ReplicaStatus, RestoreScope, StartRestore,
+        AdminClient, AdminError, ArchiveRecord, ArchiveStatus, BackupLocation, BackupPlan, BackupProgress,
+        ClusterStatus, Done, METADATA_SHARD, Method, RecoverShard, RecreateGroup, ReplicaRole, ReplicaStatus,
+        RestoreScope, StartRestore,
     },
 };
 use serde_json::json;
@@ -122,7 +123,7 @@ async fn run_optional_step(client: &AdminClient, path: &str, body: &impl serde::
     }
 }
 
-/// Fails if the cluster map is that of survivors that missed the start of the archive in `known`. Returns the gap that
+/// Fails if the cluster map is that of a new cluster, or of survivors that missed the start of the archive in `known`. Returns the gap that
 /// `args` allows.
 fn check_archive_known(
     args: &RestoreArgs,
@@ -176,8 +177,7 @@ async fn restore_stalled_shards(client: &AdminClient, args: &RestoreArgs, archiv
     // An earlier run, from any copy of the directory, may have recreated it and then failed.
     let is_metadata_recreated = stalled_shards.contains(&METADATA_SHARD)
         || replicas.get(&METADATA_SHARD).is_none_or(|group| group.iter().any(|(_, replica)| replica.is_recreated()));
-    let known_archive = if is_metadata_recreated { directory.read_archive_record()? } else { None };
-    let archive_gap = check_archive_known(args, &archive, known_archive)?;
+    let archive_gap = check_archive_known(args, &archive, directory.read_archive_record()?)?;
     // The metadata group goes first, because the others' restores read the cluster map.
     for &shard in stalled_shards.iter().rev() {
         let survivors = replicas.get(&shard).into_iter().flatten();
@@ -204,6 +204,8 @@ async fn restore_stalled_shards(client: &AdminClient, args: &RestoreArgs, archiv
     total.gaps.extend(archive_gap);
     if is_metadata_recreated && stalled_shards.iter().all(|shard| *shard == METADATA_SHARD) {
         total.gaps.extend(run_optional_step(client, "/v1/admin/restores/metadata", &request).await?.gaps);
+    } else if let Some(location) = args.location.clone().filter(|_| stalled_shards.is_empty()) {
+        run_optional_step(client, "/v1/admin/restores/owner", &BackupLocation { location }).await?;
     }
     // A restored directory may have lost external ids. The restore of the last stalled shard registers them again.
     let status = client.get_cluster_status().await?;

@@ -130,3 +130,28 @@ async fn restore_of_the_metadata_group_alone_keeps_the_archived_settings() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn shard_restore_fails_on_a_cluster_that_formed_from_empty_disks() {
+    let (mut cluster, location) = (start_single_shard().await, Location::create());
+    location.back_up(&cluster).await;
+    erase_cluster(&mut cluster).await;
+    let arguments = "cluster restore --stalled-shards";
+    expect_refusal(&format!("{arguments} {}", location.option), cluster.get_path(), "run `cluster restore`").await;
+    expect_refusal(arguments, cluster.get_path(), "do not know of the archive").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn archive_moves_to_another_name_of_its_directory() {
+    let (cluster, location, root) = (start_single_shard().await, Location::create(), TempDir::new().unwrap());
+    let (household, link) = (cluster.create_household().await, root.path().join("link"));
+    std::os::unix::fs::symlink(&location.path, &link).unwrap();
+    expect_success(&format!("cluster backup --location {}", link.display()), cluster.get_path()).await;
+    expect_success(&format!("cluster move-archive {}", location.option), cluster.get_path()).await;
+    assert_eq!(expect_success("cluster show-archive", cluster.get_path()).await["location"], json!(location.path));
+    fs::remove_file(link).unwrap();
+    // An enrollment succeeds once it is archived.
+    join_device(&cluster.admin, household, &root.path().join("device")).await;
+    let verification = expect_success(&format!("cluster verify-backup {}", location.option), cluster.get_path()).await;
+    assert_eq!((&verification["household_count"], &verification["snapshot_count"]), (&json!(1), &json!(0)));
+}

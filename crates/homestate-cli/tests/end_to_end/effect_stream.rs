@@ -143,3 +143,22 @@ fn sync_exits_if_the_daemon_stops_during_an_effect_after_the_timeout() {
         Process(hub.build_command(PROGRAM).args(["sync", "--timeout=2", "--exec", &handler]).spawn().unwrap());
     wait_until("sync has exited", || sync.0.try_wait().unwrap().is_some());
 }
+
+#[test]
+fn an_oversized_result_becomes_an_error_and_keeps_its_outcome() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    laptop.set_up_contracts();
+    let daemon = laptop.start_daemon(&[]);
+    let client = HttpClient::for_daemon(&daemon);
+    let mut effects = client.open_stream("effect/stream");
+    let status = std::thread::scope(|scope| {
+        let submission = scope.spawn(|| laptop.submit_action(&laptop.plan_booking("trip"), &["--timeout=100"]));
+        let (effect_id, result) = (effects.read_event("effect").data["effect_id"].take(), "x".repeat(20_000));
+        let finish = json!({ "effect_id": effect_id, "outcome": "succeeded", "charged": 700, "result": result });
+        client.post("effect/finish", finish);
+        submission.join().unwrap().expect_json(0)
+    });
+    assert_eq!((&status["outcome"], &status["charged"]), (&json!("succeeded"), &json!(700)));
+    assert!(status["result"]["error"].as_str().is_some_and(|error| error.contains("20002")), "{status}");
+}

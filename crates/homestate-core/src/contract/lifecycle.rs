@@ -379,7 +379,12 @@ impl Commit {
             return;
         }
         self.outcome = Some(result.outcome);
-        self.result = result.result.filter(|text| text.as_str().len() <= MAX_RESULT_BYTES).or(self.result.take());
+        // The effect has ended, so an oversized result does not change the outcome.
+        let limit_size = |text: JsonText| match validate_json_size("result", Some(&text), MAX_RESULT_BYTES) {
+            Ok(()) => text,
+            Err(error) => serde_json::json!({ "error": format!("the result is not stored: {error}") }).into(),
+        };
+        self.result = result.result.map(limit_size).or(self.result.take());
         if let Some(charge) = self.charge.as_mut().filter(|_| result.outcome == Outcome::Succeeded) {
             charge.reported = charge.reported.or(result.charged.map(|charged| charged.min(MAX_AMOUNT)));
         }

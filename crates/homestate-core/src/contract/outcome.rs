@@ -37,7 +37,7 @@ pub struct EffectResult {
     /// What the effect really cost. More than the declared amount sets `overcharged`.
     #[serde(default)]
     pub charged: Option<u64>,
-    /// Dropped if it exceeds [`super::MAX_RESULT_BYTES`].
+    /// Replaced by `{"error": TEXT}` if it exceeds [`super::MAX_RESULT_BYTES`].
     #[serde(default)]
     pub result: Option<JsonText>,
 }

@@ -10,4 +10,4 @@
 
 **Test.** `recall_that_is_cancelled_while_it_runs_renews_nothing` failed before the fix.
 
-**Cost.** None. `mcp-first-page-renews-read.md` has the remaining window.
+**Cost.** None. `mcp-undelivered-recall-renews-read.md` has the remaining window.

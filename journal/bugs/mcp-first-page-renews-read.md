@@ -12,5 +12,4 @@ finished, a recall that was cancelled while it ran renewed the read, and `rememb
 
 **Tests.** The three in `end_to_end/mcp/renewal.rs` and `recall_that_is_cancelled_while_it_runs_renews_nothing` failed before the fix.
 
-**Cost.** Repeating a recall invalidates the earlier one's `next_page`. A cancellation that crosses the response on its way
-still renews the read: the protocol does not tell a server whether the client used a result.
+**Cost.** Repeating a recall invalidates the earlier one's `next_page`.

@@ -9,7 +9,8 @@ use anyhow::{Result, bail};
 use clap::{Args, CommandFactory, error::ErrorKind};
 use futures::StreamExt;
 use homestate_api::{
-    Backend, CloseEffectStream, FinishEffect, List, ListDevices, MAX_PAGE_ITEMS, Operation, StreamEffects,
+    Backend, CloseEffectStream, DEFAULT_SYNC_TIMEOUT_S, FinishEffect, List, ListDevices, MAX_PAGE_ITEMS, Operation,
+    StreamEffects, SyncReport, Synchronize,
 };
 use homestate_core::{DeviceId, token::ReadToken};
 use tokio::task::JoinSet;
@@ -141,6 +142,32 @@ impl Target {
             running.join_all().await;
         };
         Ok(tokio::join!(call, run_effects).0?)
+    }
+
+    /// A connected daemon may start effects between the opening of the stream and the sync, which then does not wait for the
+    /// rest of the backlog. So the sync is repeated while the number of held actions falls.
+    pub async fn sync_backlog(&self, mut request: Synchronize, command: Option<EffectCommand>) -> Result<SyncReport> {
+        let timeout_s = request.timeout_s.unwrap_or(DEFAULT_SYNC_TIMEOUT_S);
+        let (started_at, mut held_count) = (Instant::now(), u64::MAX);
+        let uses_stream = command.is_some() && matches!(self, Self::Daemon(_));
+        let mut report = self.call_with_handler(request.clone(), command.clone(), StreamEffects::default()).await?;
+        while uses_stream && report.complete && (1..held_count).contains(&report.remaining.held_actions) {
+            let remaining_s = timeout_s - started_at.elapsed().as_secs_f64();
+            if remaining_s <= 0.0 {
+                break;
+            }
+            (held_count, request.timeout_s) = (report.remaining.held_actions, Some(remaining_s));
+            let next = self.call_with_handler(request.clone(), command.clone(), StreamEffects::default()).await?;
+            report = SyncReport {
+                sent_writes: report.sent_writes + next.sent_writes,
+                received_writes: report.received_writes + next.received_writes,
+                sent_bytes: report.sent_bytes + next.sent_bytes,
+                received_bytes: report.received_bytes + next.received_bytes,
+                lost: next.lost.or(report.lost),
+                ..next
+            };
+        }
+        Ok(report)
     }
 
     /// Accepts a device id, or a name that exactly one enrolled device has.

@@ -16,7 +16,7 @@ use homestate::{
 };
 use homestate_api::{
     Compact, DeviceList, GetStatus, ListDevices, RemoveDevice, SetCloud, SetPolicy, ShowCloud, ShowPolicy, Status,
-    StreamEffects, Synchronize, Verify,
+    Synchronize, Verify,
 };
 use serde_json::json;
 
@@ -114,36 +114,6 @@ fn build_join_options(store_directory: &Path, guard_directory: Option<&Path>) ->
     Ok(Options { guard: Arc::new(FileGuard::new(directory)), ..Options::default() })
 }
 
-/// A connected daemon may start effects between the opening of the stream and the sync, which then does not wait for the
-/// rest of the backlog. So the sync is repeated while the number of held actions falls.
-async fn sync_backlog(
-    target: &Target,
-    mut request: Synchronize,
-    command: Option<crate::exec::EffectCommand>,
-) -> Result<homestate_api::SyncReport> {
-    let timeout_s = request.timeout_s.unwrap_or(homestate_api::DEFAULT_SYNC_TIMEOUT_S);
-    let (started_at, mut held_count) = (std::time::Instant::now(), u64::MAX);
-    let uses_stream = command.is_some() && matches!(target, Target::Daemon(_));
-    let mut report = target.call_with_handler(request.clone(), command.clone(), StreamEffects::default()).await?;
-    while uses_stream && report.complete && (1..held_count).contains(&report.remaining.held_actions) {
-        let remaining_s = timeout_s - started_at.elapsed().as_secs_f64();
-        if remaining_s <= 0.0 {
-            break;
-        }
-        (held_count, request.timeout_s) = (report.remaining.held_actions, Some(remaining_s));
-        let next = target.call_with_handler(request.clone(), command.clone(), StreamEffects::default()).await?;
-        report = homestate_api::SyncReport {
-            sent_writes: report.sent_writes + next.sent_writes,
-            received_writes: report.received_writes + next.received_writes,
-            sent_bytes: report.sent_bytes + next.sent_bytes,
-            received_bytes: report.received_bytes + next.received_bytes,
-            lost: next.lost.or(report.lost),
-            ..next
-        };
-    }
-    Ok(report)
-}
-
 pub async fn run_sync(arguments: SyncArgs, target: &Target) -> Result<Output> {
     let request = Synchronize {
         peer: arguments.peer,
@@ -151,7 +121,7 @@ pub async fn run_sync(arguments: SyncArgs, target: &Target) -> Result<Output> {
         allow_incomplete: true,
     };
     let report = tokio::select! {
-        report = sync_backlog(target, request, arguments.exec.build_command()) => report?,
+        report = target.sync_backlog(request, arguments.exec.build_command()) => report?,
         never = show_sync_progress(target) => match never {},
     };
     let text = format!(

@@ -3,6 +3,7 @@
 //! Each tool call opens the store, or goes through its daemon, so other commands keep working while
 //! an agent is connected.
 
+mod delivery;
 mod pages;
 mod queue;
 mod reads;
@@ -27,6 +28,7 @@ use serde_json::json;
 use tokio::sync::Mutex;
 
 use self::{
+    delivery::Delivery,
     queue::{Preempted, QueuedCall},
     rights::{WriteRights, parse_allowed_prefix},
     session::Session,
@@ -153,7 +155,8 @@ impl Server {
         let target = Target::open(&self.directory)?;
         // A call that has started is finished, so that an effect's outcome is recorded.
         anyhow::ensure!(!context.ct.is_cancelled(), "the request was cancelled before it started");
-        session.cancellation = context.ct.clone();
+        let delivery = context.extensions.get::<Arc<Delivery>>().expect("the transport tracks each call");
+        session.begin_call(context.ct.clone(), delivery.clone());
         Ok(serde_json::to_string(&tool(&mut session, &target, input).await?)?)
     }
 }

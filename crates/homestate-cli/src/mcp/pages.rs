@@ -11,7 +11,7 @@ use homestate_api::{Changes, Get, Item, ItemVersion, List, ListConflicts};
 use homestate_core::token::{Coverage, ReadToken};
 use serde_json::{Value, json};
 
-use super::reads::{ReadId, ReadLog};
+use super::reads::{ReadId, ReadLog, build_read_id};
 use crate::target::Target;
 
 /// About 20,000 tokens of JSON.
@@ -47,6 +47,30 @@ pub struct PagedRead {
     is_single_key: bool,
     /// The item tokens under the prefix from before this read, except those of the keys that it has shown.
     absent_tokens: HashMap<String, ReadToken>,
+}
+
+/// What a page shows to a model that has it.
+#[derive(Default)]
+pub struct PageRecord {
+    initial_token: Option<ReadToken>,
+    item_tokens: Vec<ReadToken>,
+    /// For a last page, the read's token, and if it is of a prefix, [`PagedRead::absent_tokens`].
+    end: Option<(ReadToken, Option<HashMap<String, ReadToken>>)>,
+}
+
+impl PageRecord {
+    /// A page that the client may have discarded can make an action stale, but renews no read.
+    pub fn add_to_log(self, reads: &mut ReadLog, is_delivered: bool) {
+        self.initial_token.into_iter().for_each(|token| reads.begin_read(token));
+        if !is_delivered {
+            return;
+        }
+        self.item_tokens.into_iter().for_each(|token| reads.record_item_token(token));
+        if let Some((token, absent_tokens)) = self.end {
+            absent_tokens.iter().for_each(|tokens| reads.drop_covered_reads(token.read.get_name(), tokens));
+            reads.declare_read(token);
+        }
+    }
 }
 
 impl PagedRead {
@@ -103,10 +127,11 @@ impl PagedRead {
         Ok(())
     }
 
-    /// Returns the fetched page, and records that the model has it.
-    pub fn take_page(&mut self, reads: &mut ReadLog) -> Value {
-        if let Some(token) = self.initial_token.take() {
-            self.id = Some(reads.begin_read(token));
+    /// Returns the fetched page.
+    pub fn take_page(&mut self) -> (Value, PageRecord) {
+        let mut record = PageRecord { initial_token: self.initial_token.take(), ..PageRecord::default() };
+        if let Some(token) = &record.initial_token {
+            self.id = Some(build_read_id(token));
         }
         let (mut documents, mut byte_count) = (Vec::new(), 0);
         while let Some(entry) =
@@ -115,20 +140,17 @@ impl PagedRead {
             byte_count += entry.byte_count;
             if let Some(token) = entry.token {
                 self.absent_tokens.remove(token.read.get_name());
-                reads.record_item_token(token);
+                record.item_tokens.push(token);
             }
             documents.push(entry.document);
         }
         if self.is_finished()
             && let Some(token) = self.token.take()
         {
-            if !self.is_single_key {
-                reads.drop_covered_reads(token.read.get_name(), &self.absent_tokens);
-            }
-            reads.declare_read(token);
+            record.end = Some((token, (!self.is_single_key).then(|| std::mem::take(&mut self.absent_tokens))));
         }
         let is_whole_item = self.is_single_key && documents[0].get("part").is_none();
-        if is_whole_item { documents.remove(0) } else { json!({ "items": documents }) }
+        (if is_whole_item { documents.remove(0) } else { json!({ "items": documents }) }, record)
     }
 }
 

@@ -38,10 +38,8 @@ impl ReadLog {
     }
 
     /// Declares a read whose pages have yet to be returned, unless an earlier one of its key or prefix is declared.
-    pub fn begin_read(&mut self, token: ReadToken) -> ReadId {
-        let id = build_read_id(&token);
-        self.declared.entry(id.clone()).or_insert(token);
-        id
+    pub fn begin_read(&mut self, token: ReadToken) {
+        self.declared.entry(build_read_id(&token)).or_insert(token);
     }
 
     pub fn list_item_tokens(&self, prefix: &str) -> HashMap<String, ReadToken> {
@@ -186,7 +184,7 @@ fn covers_key((name, is_prefix): &ReadId, key: &str) -> bool {
     key == name || (*is_prefix && key.starts_with(name))
 }
 
-fn build_read_id(token: &ReadToken) -> ReadId {
+pub fn build_read_id(token: &ReadToken) -> ReadId {
     (token.read.get_name().to_owned(), matches!(token.read.selector, Selector::Prefix(_)))
 }
 

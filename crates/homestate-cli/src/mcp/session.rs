@@ -1,6 +1,10 @@
 //! What the tools do. The model never sees or passes a read token: the session attaches them.
 
-use std::collections::{HashMap, VecDeque};
+use std::{
+    collections::{HashMap, VecDeque},
+    hash::{BuildHasher, RandomState},
+    sync::Arc,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use homestate_api::*;
@@ -14,7 +18,8 @@ use serde_json::{Value, json};
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    pages::PagedRead,
+    delivery::{Delivery, DeliveryState},
+    pages::{PageRecord, PagedRead},
     queue::{CallQueue, Preempted},
     reads::ReadLog,
     rights::WriteRights,
@@ -27,17 +32,31 @@ use crate::{
 const MAX_UNFINISHED_READS: usize = 16;
 
 pub struct Session {
-    /// That of the current tool call.
-    pub cancellation: CancellationToken,
+    /// That of the current tool call, like `delivery`.
+    cancellation: CancellationToken,
+    delivery: Arc<Delivery>,
     pub queue: CallQueue,
     reads: ReadLog,
-    /// The reads that were attached to each submitted request id. A retry must have the same content.
-    attached_reads: HashMap<String, Vec<ReadToken>>,
+    /// The returned pages that are not in `reads` yet, oldest first.
+    pending_pages: Vec<(Arc<Delivery>, PageRecord)>,
+    /// By submitted request id. A retry must have the same content.
+    attachments: HashMap<String, Attachment>,
+    hasher: RandomState,
     /// By `next_page`, oldest first.
     unfinished_reads: VecDeque<(String, PagedRead)>,
     rights: WriteRights,
     effect_command: Option<EffectCommand>,
     is_offline: bool,
+}
+
+/// What the server adds to an action of the model.
+#[derive(Clone)]
+struct Attachment {
+    /// Of the action as the model stated it.
+    action_hash: u64,
+    reads: Vec<ReadToken>,
+    /// Replaces [`Executor::Default`].
+    default_executor: Executor,
 }
 
 /// An action's status, with what the model should do next and the `recall` calls that this needs.
@@ -53,8 +72,32 @@ pub struct PresentedStatus {
 
 impl Session {
     pub fn new(rights: WriteRights, effect_command: Option<EffectCommand>, is_offline: bool) -> Self {
-        let (cancellation, queue, reads, attached_reads, unfinished_reads) = Default::default();
-        Self { cancellation, queue, reads, attached_reads, unfinished_reads, rights, effect_command, is_offline }
+        let (cancellation, delivery, queue, reads, pending_pages, attachments, hasher, unfinished_reads) =
+            Default::default();
+        Self {
+            cancellation,
+            delivery,
+            queue,
+            reads,
+            pending_pages,
+            attachments,
+            hasher,
+            unfinished_reads,
+            rights,
+            effect_command,
+            is_offline,
+        }
+    }
+
+    /// Records the pages that the client had when it made the call of `delivery`.
+    pub fn begin_call(&mut self, cancellation: CancellationToken, delivery: Arc<Delivery>) {
+        for (page_delivery, record) in std::mem::take(&mut self.pending_pages) {
+            match page_delivery.get_state(&delivery) {
+                DeliveryState::Pending => self.pending_pages.push((page_delivery, record)),
+                state => record.add_to_log(&mut self.reads, state == DeliveryState::Written),
+            }
+        }
+        (self.cancellation, self.delivery) = (cancellation, delivery);
     }
 
     pub async fn recall(&mut self, target: &Target, key: Option<String>, prefix: Option<String>) -> Result<Value> {
@@ -95,7 +138,8 @@ impl Session {
     }
 
     fn present_page(&mut self, mut read: PagedRead) -> Value {
-        let mut document = read.take_page(&mut self.reads);
+        let (mut document, record) = read.take_page();
+        self.pending_pages.push((self.delivery.clone(), record));
         // The remaining pages of an earlier read would show older values than this one declares.
         self.unfinished_reads.retain(|(_, earlier)| read.id.is_none() || earlier.id != read.id);
         if !read.is_finished() {
@@ -140,7 +184,7 @@ impl Session {
     }
 
     pub async fn explain_action(&mut self, target: &Target, action: Action) -> Result<PresentedStatus> {
-        let action = self.prepare_action(target, action).await?;
+        let (action, _) = self.prepare_action(target, action).await?;
         let (request_id, filter) = (action.request_id.clone(), build_action_filter(&action.request_id, true));
         let status = target.call_with_handler(ExplainAction { action }, self.effect_command.clone(), filter).await?;
         let is_new_hold = status.state == ActionState::Held
@@ -154,9 +198,8 @@ impl Session {
     }
 
     pub async fn submit_action(&mut self, target: &Target, action: Action) -> Result<PresentedStatus> {
-        let stated_count = action.reads.len();
-        let action = self.prepare_action(target, action).await?;
-        let (request_id, reads) = (action.request_id.clone(), action.reads[stated_count..].to_vec());
+        let (action, attachment) = self.prepare_action(target, action).await?;
+        let request_id = action.request_id.clone();
         let written_keys: Vec<String> = action.writes.iter().map(|write| write.key.clone()).collect();
         let filter = build_action_filter(&request_id, self.is_offline);
         let request = SubmitAction { action, offline: self.is_offline, timeout_s: None };
@@ -165,14 +208,15 @@ impl Session {
             // A retry after a restart of the server has other reads. A model that took a new id would pay twice.
             Err(error) => match target.call(GetActionStatus { request_id }).await {
                 Ok(earlier) if earlier.device == target.call(GetStatus {}).await?.device => bail!(
-                    "{error:#}. An action with this request_id exists; to retry it, do not take a new request_id. \
-                     Its status is {}",
+                    "{}. An action with this request_id exists; to retry it, do not take a new request_id. Its status \
+                     is {}",
+                    format!("{error:#}").trim_end_matches("; use a new request_id"),
                     serde_json::to_string(&earlier)?
                 ),
                 _ => return Err(error),
             },
         };
-        self.attached_reads.insert(request_id, reads);
+        self.attachments.insert(request_id, attachment);
         self.reads.expect_action_writes(&status, written_keys);
         self.reads.absorb_action_writes(target).await?;
         Ok(self.present_status(status))
@@ -181,38 +225,50 @@ impl Session {
     pub async fn synchronize(&self, target: &Target) -> Result<Value> {
         ensure!(!self.is_offline, "this server was started with --offline");
         let request = Synchronize { peer: None, timeout_s: Some(DEFAULT_ACTION_TIMEOUT_S), allow_incomplete: false };
-        Ok(json!(target.call_with_handler(request, self.effect_command.clone(), StreamEffects::default()).await?))
+        Ok(json!(target.sync_backlog(request, self.effect_command.clone()).await?))
     }
 
     /// Checks the action's writes, selects its executor and attaches the session's reads.
-    async fn prepare_action(&mut self, target: &Target, mut action: Action) -> Result<Action> {
+    async fn prepare_action(&mut self, target: &Target, mut action: Action) -> Result<(Action, Attachment)> {
         ensure!(!action.accept_conflicts, "accept_conflicts is not available; call resolve_conflict");
         let has_declaration = action.reads.iter().any(|token| Delegation::is_declaration(&token.read));
         ensure!(!has_declaration, "reads has the token of a reserved key");
-        let mut policy = target.call(ShowPolicy {}).await?;
-        for write in &action.writes {
-            self.rights.check_write(target, &policy, &write.key, write.value.is_none()).await?;
-        }
-        // With the executor `none`, the action would be charged and the handler would not run.
-        let policy_executor = policy.take_kind(&action.kind).and_then(|kind| kind.executor);
-        if action.executor == Executor::Default && policy_executor.is_none() && self.effect_command.is_some() {
-            action.executor = Executor::Device;
-        }
-        self.reads.absorb_action_writes(target).await?;
-        match self.attached_reads.get(&action.request_id) {
-            Some(reads) => action.reads.extend(reads.iter().cloned()),
-            None => {
-                action.reads.extend(self.reads.list_tokens(&action));
-                // Only the server declares the model's rights.
-                action.reads.retain(|token| !Delegation::is_declaration(&token.read));
-                let keys: Vec<&str> = action.writes.iter().map(|write| write.key.as_str()).collect();
-                if !keys.is_empty() {
-                    let household = target.call(GetStatus {}).await?.household;
-                    action.reads.extend(self.rights.build_delegation(&keys).build_reads(household));
-                }
+        let (mut policy, action_hash) = (target.call(ShowPolicy {}).await?, self.hasher.hash_one(&action));
+        let earlier = self.attachments.get(&action.request_id).cloned();
+        // A retry gets its decision whatever the policy says now. Its attached reads declare the model's rights.
+        if earlier.as_ref().is_none_or(|earlier| earlier.action_hash != action_hash) {
+            for write in &action.writes {
+                self.rights.check_write(target, &policy, &write.key, write.value.is_none()).await?;
             }
         }
-        Ok(action)
+        self.reads.absorb_action_writes(target).await?;
+        let attachment = match earlier {
+            Some(earlier) => earlier,
+            None => {
+                // With the executor `none`, the action would be charged and the handler would not run.
+                let policy_executor = policy.take_kind(&action.kind).and_then(|kind| kind.executor);
+                let uses_handler = policy_executor.is_none() && self.effect_command.is_some();
+                let default_executor = if uses_handler { Executor::Device } else { Executor::Default };
+                Attachment { action_hash, reads: self.list_attached_reads(target, &action).await?, default_executor }
+            }
+        };
+        if action.executor == Executor::Default {
+            action.executor = attachment.default_executor;
+        }
+        action.reads.extend(attachment.reads.iter().cloned());
+        Ok((action, attachment))
+    }
+
+    async fn list_attached_reads(&self, target: &Target, action: &Action) -> Result<Vec<ReadToken>> {
+        let mut reads = self.reads.list_tokens(action);
+        // Only the server declares the model's rights.
+        reads.retain(|token| !Delegation::is_declaration(&token.read));
+        let keys: Vec<&str> = action.writes.iter().map(|write| write.key.as_str()).collect();
+        if !keys.is_empty() {
+            let household = target.call(GetStatus {}).await?.household;
+            reads.extend(self.rights.build_delegation(&keys).build_reads(household));
+        }
+        Ok(reads)
     }
 
     pub fn present_status(&self, status: ActionStatus) -> PresentedStatus {

@@ -11,10 +11,14 @@ use std::{
 };
 
 use homestate_api::{http::MAX_BODY_BYTES, parse_json};
+use parking_lot::Mutex;
 use rmcp::{
     ErrorData, RoleServer,
     handler::server::{common::FromContextPart, tool::ToolCallContext},
-    model::{ClientJsonRpcMessage, ClientRequest, GetExtensions, JsonRpcMessage, ServerJsonRpcMessage, ServerResult},
+    model::{
+        ClientJsonRpcMessage, ClientNotification, ClientRequest, GetExtensions, JsonRpcMessage, ServerJsonRpcMessage,
+        ServerResult,
+    },
     service::RequestContext,
     transport::Transport,
 };
@@ -26,7 +30,10 @@ use serde_json::{
 };
 use tokio::sync::mpsc;
 
-use super::queue::CallQueue;
+use super::{
+    delivery::{DeliveryState, DeliveryTracker},
+    queue::CallQueue,
+};
 
 const MAX_QUEUED_MESSAGES: usize = 16;
 
@@ -59,15 +66,20 @@ impl<S, T: DeserializeOwned> FromContextPart<ToolCallContext<'_, S>> for Paramet
     }
 }
 
-pub struct StdioTransport(mpsc::Receiver<ClientJsonRpcMessage>);
+pub struct StdioTransport {
+    receiver: mpsc::Receiver<ClientJsonRpcMessage>,
+    deliveries: Arc<Mutex<DeliveryTracker>>,
+}
 
 impl StdioTransport {
     pub fn start(queue: CallQueue) -> Self {
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_MESSAGES);
+        let transport = Self { receiver, deliveries: Arc::default() };
+        let deliveries = transport.deliveries.clone();
         std::thread::spawn(move || {
-            read_messages(&sender, &queue).inspect_err(|error| tracing::error!("stdio failed: {error}"))
+            read_messages(&sender, &queue, &deliveries).inspect_err(|error| tracing::error!("stdio failed: {error}"))
         });
-        Self(receiver)
+        transport
     }
 }
 
@@ -75,12 +87,19 @@ impl Transport<RoleServer> for StdioTransport {
     type Error = io::Error;
 
     fn send(&mut self, message: ServerJsonRpcMessage) -> impl Future<Output = io::Result<()>> + Send + 'static {
-        let write = tokio::task::spawn_blocking(move || write_line(&encode_message(&message)?));
+        let deliveries = self.deliveries.clone();
+        let write = tokio::task::spawn_blocking(move || {
+            write_line(&encode_message(&message)?, || {
+                if let JsonRpcMessage::Response(response) = &message {
+                    deliveries.lock().set_state(&response.id, DeliveryState::Written);
+                }
+            })
+        });
         async { write.await? }
     }
 
     async fn receive(&mut self) -> Option<ClientJsonRpcMessage> {
-        self.0.recv().await
+        self.receiver.recv().await
     }
 
     async fn close(&mut self) -> io::Result<()> {
@@ -88,14 +107,24 @@ impl Transport<RoleServer> for StdioTransport {
     }
 }
 
-fn read_messages(sender: &mpsc::Sender<ClientJsonRpcMessage>, queue: &CallQueue) -> io::Result<()> {
-    let (mut input, mut sequence) = (io::stdin().lock(), 0);
-    let mut send_message = |mut message: ClientJsonRpcMessage| {
+fn read_messages(
+    sender: &mpsc::Sender<ClientJsonRpcMessage>,
+    queue: &CallQueue,
+    deliveries: &Mutex<DeliveryTracker>,
+) -> io::Result<()> {
+    let mut input = io::stdin().lock();
+    let send_message = |mut message: ClientJsonRpcMessage| {
         if let JsonRpcMessage::Request(request) = &mut message
             && let ClientRequest::CallToolRequest(call) = &mut request.request
         {
-            sequence += 1;
-            call.extensions.insert(Arc::new(queue.add_call(&call.params.name, sequence)));
+            let delivery = deliveries.lock().add_call(request.id.clone());
+            call.extensions.insert(Arc::new(queue.add_call(&call.params.name, delivery.sequence)));
+            call.extensions.insert(delivery);
+        } else if let JsonRpcMessage::Notification(notification) = &message
+            && let ClientNotification::CancelledNotification(cancellation) = &notification.notification
+            && let Some(id) = &cancellation.params.request_id
+        {
+            deliveries.lock().set_state(id, DeliveryState::Cancelled);
         }
         sender.blocking_send(message).is_ok()
     };
@@ -109,7 +138,7 @@ fn read_messages(sender: &mpsc::Sender<ClientJsonRpcMessage>, queue: &CallQueue)
             input.skip_until(b'\n')?;
             reject_line(line_bytes, format!("the message exceeds the limit of {MAX_BODY_BYTES} bytes"))?;
         } else if !line_bytes.trim_ascii().is_empty() {
-            match decode_message(line_bytes).map(&mut send_message) {
+            match decode_message(line_bytes).map(send_message) {
                 Ok(true) => {}
                 Ok(false) => return Ok(()),
                 Err(error) => reject_line(line_bytes, format!("invalid message: {error}"))?,
@@ -147,7 +176,7 @@ fn reject_line(line: &[u8], cause: String) -> io::Result<()> {
     };
     let fields =
         [("jsonrpc", to_raw_value("2.0")?), ("id", to_raw_value(&id)?), ("error", to_raw_value(&json!(error))?)];
-    write_line(&BTreeMap::from(fields))
+    write_line(&BTreeMap::from(fields), || {})
 }
 
 /// The text of a tool's result is a JSON object, which is repeated as its `structuredContent`.
@@ -164,8 +193,12 @@ fn encode_message(message: &ServerJsonRpcMessage) -> serde_json::Result<RawObjec
     Ok(fields)
 }
 
-fn write_line(message: &impl Serialize) -> io::Result<()> {
-    let mut line = serde_json::to_vec(message)?;
-    line.push(b'\n');
-    io::stdout().lock().write_all(&line)
+/// `mark_written` runs before the line's end is written, and so before any call that the client makes in reply.
+fn write_line(message: &impl Serialize, mark_written: impl FnOnce()) -> io::Result<()> {
+    let (line, mut output) = (serde_json::to_vec(message)?, io::stdout().lock());
+    let (start, last_byte) = line.split_at(line.len() - 1);
+    output.write_all(start)?;
+    output.flush()?;
+    mark_written();
+    output.write_all(&[last_byte, b"\n"].concat())
 }

@@ -172,3 +172,71 @@ fn a_call_uses_no_recall_that_was_unanswered_when_it_arrived() {
         assert_eq!(laptop.get_values(key), ["planned", "unseen"]);
     }
 }
+
+#[test]
+fn recall_that_is_cancelled_after_its_response_was_written_renews_nothing() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    for (key, has_earlier_recall) in [("seat", true), ("meal", false)] {
+        let (mut agent, arguments) = (RawAgent::connect(&laptop, "true"), json!({ "key": key }).to_string());
+        if has_earlier_recall {
+            agent.call_tool("recall", &arguments);
+            laptop.call(&["put", key, "unseen"]);
+        }
+        agent.send_call(2, "recall", &arguments);
+        agent.read_line();
+        agent.send_line(r#"{"jsonrpc": "2.0", "method": "notifications/cancelled", "params": {"requestId": 2}}"#);
+        // The client may have used the response nevertheless, so the read still makes an action stale.
+        if !has_earlier_recall {
+            laptop.call(&["put", key, "unseen"]);
+        }
+        let response = agent.call_tool("submit_action", &json!({ "request_id": key, "kind": "book" }).to_string());
+        assert!(response.contains("stale_read"), "{response}");
+    }
+}
+
+#[test]
+fn a_call_uses_no_recall_whose_response_is_partly_written() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let _daemon = laptop.start_daemon(&[]);
+    let mut agent = RawAgent::connect(&laptop, "true");
+    agent.call_tool("recall", r#"{"key": "seat"}"#);
+    // The response has the value twice, which exceeds the capacity of the pipe and of the reader.
+    #[cfg(target_os = "linux")]
+    assert!(unsafe { libc::fcntl(std::os::fd::AsRawFd::as_raw_fd(agent.output.get_ref()), libc::F_SETPIPE_SZ, 1) } > 0);
+    laptop.call(&["put", "seat", &"x".repeat(47_000)]);
+    agent.send_call(2, "recall", r#"{"key": "seat"}"#);
+    agent.output.fill_buf().unwrap();
+    agent.send_call(3, "submit_action", r#"{"request_id": "early", "kind": "book"}"#);
+    let get_exit_code = || laptop.run(&["action", "status", "early"]).exit_code;
+    wait_until("the action is decided", || matches!(get_exit_code(), Some(0 | 4)));
+    assert_eq!(agent.read_message()["id"], 2);
+    assert_eq!(agent.read_message()["result"]["structuredContent"]["reason"], "stale_read");
+    let response = agent.call_tool("submit_action", r#"{"request_id": "late", "kind": "book"}"#);
+    assert!(response.contains("committed"), "{response}");
+}
+
+#[test]
+fn an_identical_retry_gets_its_decision_after_a_change_of_the_policy() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let mut agent = RawAgent::connect(&laptop, RECORDING_HANDLER);
+    let action = r#"{"request_id": "trip", "kind": "book", "writes": [{"key": "trip/1", "value": "booked"}]}"#;
+    let mut submit_action = || {
+        agent.send_call(1, "submit_action", action);
+        agent.read_message()["result"]["structuredContent"].take()
+    };
+    assert_eq!(submit_action()["outcome"], "succeeded");
+    for policy in [
+        json!({ "kinds": { "book": { "executor": "device" } } }),
+        json!({ "kinds": { "book": {} }, "writers": { "trip/": { "roles": ["owner"] } } }),
+    ] {
+        laptop.run_with_input(&["policy", "set", "-"], policy.to_string()).expect_json(0);
+        let status = submit_action();
+        assert_eq!(status["outcome"], "succeeded", "{policy}: {status}");
+    }
+    assert_eq!(fixture.read_effects(), ["trip"]);
+    let response = agent.call_tool("submit_action", r#"{"request_id": "trip", "kind": "call"}"#);
+    assert!(response.contains("succeeded") && !response.contains("; use a new request_id"), "{response}");
+}

@@ -1,6 +1,10 @@
 //! The change feed. Its pages follow the log, so each costs only the writes that it covers.
 
-use std::{collections::HashSet, ops::ControlFlow};
+use std::{
+    collections::HashSet,
+    hash::{DefaultHasher, Hash, Hasher},
+    ops::ControlFlow,
+};
 
 use homestate_core::{
     Knowledge, limits,
@@ -16,6 +20,9 @@ use crate::{
     read::{format_point, validate_token_prefix},
     resolve_limit,
 };
+
+/// A cursor lists at most this many actors with unsynced writes, so that it fits a URL and a header.
+const MAX_CURSOR_ACTORS: usize = 64;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -41,6 +48,7 @@ pub struct ChangePage {
 }
 
 /// A cursor is a prefix token. Between two pages, a dot and the later point at which the items were read follow it.
+/// A third part is a [`ScanOffset`] from the token.
 pub fn list_changes(log: &mut dyn LogSource, request: &Changes) -> Result<ChangePage> {
     let prefix = &request.prefix;
     limits::validate_prefix(prefix)?;
@@ -62,6 +70,10 @@ pub fn list_changes(log: &mut dyn LogSource, request: &Changes) -> Result<Change
     {
         return Ok(ChangePage { reset: true, ..page });
     }
+    let (seen, skipped_count) = match parts.next().and_then(ScanOffset::parse) {
+        Some(offset) => offset.resolve(log, seen, prefix)?,
+        None => (seen, 0),
+    };
     let (keys, mut resumption) = list_changed_keys(log, &seen, prefix, limit)?;
     let mut items = log.fetch_keys(&keys)?;
     if items.len() < keys.len() {
@@ -70,19 +82,63 @@ pub fn list_changes(log: &mut dyn LogSource, request: &Changes) -> Result<Change
     items.sort_unstable_by(|left, right| left.key.cmp(&right.key));
     let items = items.into_iter().map(|item| Item::new(item, point.clone())).collect();
     let has_more = resumption.is_some();
-    let cursor = resumption.map(|knowledge| format_cursor(ReadPoint::new(log.get_household(), knowledge)));
-    let cursor = cursor.map(|cursor| format!("{cursor}.{}", format_point(point)));
+    let cursor = resumption.map(|(knowledge, write_count)| {
+        let mut start = ReadPoint::new(log.get_household(), knowledge);
+        let mut offset = String::new();
+        if start.knowledge.unpositioned.iter().nth(MAX_CURSOR_ACTORS).is_some() {
+            if skipped_count > 0 || start.knowledge.unpositioned != seen.unpositioned {
+                offset = format!(".{}-{}", skipped_count + write_count, hash_knowledge(&start.knowledge));
+                start.knowledge.cursor = since.point.knowledge.cursor;
+            }
+            start.knowledge.unpositioned = since.point.knowledge.unpositioned;
+            start.journal_range = since.point.journal_range;
+        }
+        format!("{}.{}{offset}", format_cursor(start), format_point(point))
+    });
     Ok(ChangePage { items, cursor: cursor.unwrap_or(page.cursor), has_more, reset: false })
 }
 
-/// Returns the first `limit` keys that changed after `seen`, and if more follow, the knowledge that resumes after them.
+/// Names a knowledge of any size by the number of writes that a scan from an earlier one visits until it has it.
+struct ScanOffset {
+    write_count: usize,
+    knowledge_hash: u64,
+}
+
+impl ScanOffset {
+    fn parse(text: &str) -> Option<Self> {
+        let (write_count, knowledge_hash) = text.split_once('-')?;
+        Some(Self { write_count: write_count.parse().ok()?, knowledge_hash: knowledge_hash.parse().ok()? })
+    }
+
+    /// Returns the knowledge and its offset. That is `start` itself if a sync has changed the order of the writes, so
+    /// the feed repeats changes and omits none.
+    fn resolve(&self, log: &mut dyn LogSource, start: Knowledge, prefix: &str) -> Result<(Knowledge, usize)> {
+        let mut skipped_writes = 0..self.write_count;
+        let knowledge = log.scan_unseen_keys(&start, prefix, 1, &mut |_| {
+            skipped_writes.next().map_or(ControlFlow::Break(()), |_| ControlFlow::Continue(()))
+        })?;
+        let knowledge = knowledge.filter(|knowledge| hash_knowledge(knowledge) == self.knowledge_hash);
+        Ok(knowledge.map_or((start, 0), |knowledge| (knowledge, self.write_count)))
+    }
+}
+
+fn hash_knowledge(knowledge: &Knowledge) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    knowledge.hash(&mut hasher);
+    hasher.finish()
+}
+
+/// The knowledge that resumes a scan, and the number of writes that the scan has passed.
+type Resumption = (Knowledge, usize);
+
+/// Returns the first `limit` keys that changed after `seen`, and if more follow, what resumes after them.
 fn list_changed_keys(
     log: &mut dyn LogSource,
     seen: &Knowledge,
     prefix: &str,
     limit: usize,
-) -> Result<(Vec<String>, Option<Knowledge>)> {
-    let (mut keys, mut listed_keys) = (Vec::new(), HashSet::new());
+) -> Result<(Vec<String>, Option<Resumption>)> {
+    let (mut keys, mut listed_keys, mut write_count) = (Vec::new(), HashSet::new(), 0);
     let resumption = log.scan_unseen_keys(seen, prefix, limit, &mut |key| {
         if !listed_keys.contains(key) {
             if keys.len() == limit {
@@ -91,7 +147,8 @@ fn list_changed_keys(
             listed_keys.insert(key.to_owned());
             keys.push(key.to_owned());
         }
+        write_count += 1;
         ControlFlow::Continue(())
     })?;
-    Ok((keys, resumption))
+    Ok((keys, resumption.map(|knowledge| (knowledge, write_count))))
 }

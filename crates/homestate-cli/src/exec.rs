@@ -1,11 +1,22 @@
 //! The `--exec` effect handler: a shell command that gets the action as JSON on standard input.
 
-use std::{fs::File, io::Read, os::unix::fs::PermissionsExt, path::Path, process::Stdio, time::Duration};
+use std::{
+    fs::File,
+    io::{self, Read},
+    os::unix::fs::PermissionsExt,
+    path::Path,
+    process::Stdio,
+    time::Duration,
+};
 
 use clap::Args;
 use homestate_api::StreamEffects;
 use homestate_core::contract::{Effect, Outcome};
-use tokio::{io::AsyncWriteExt, process::Command, time::timeout};
+use tokio::{
+    io::AsyncWriteExt,
+    process::{Child, Command},
+    time::{Instant, sleep, timeout},
+};
 
 use crate::input::parse_seconds;
 
@@ -16,6 +27,9 @@ const NOT_FOUND_EXIT_CODE: i32 = 127;
 const MAX_RUNNING_HANDLERS: u64 = 256;
 /// The input pipe, the output, the process handle, a connection to the daemon, and as many for the process itself.
 const DESCRIPTORS_PER_HANDLER: u64 = 8;
+/// For the store, the connections to the cloud and to peers, and the start of a handler.
+const RESERVED_DESCRIPTORS: u64 = 32;
+const SPAWN_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Args, Clone)]
 pub struct ExecArgs {
@@ -43,9 +57,30 @@ pub struct EffectCommand {
 impl EffectCommand {
     /// Sets `max_running`, unless `filter` has it, to what the descriptor limit of this process allows.
     pub fn limit_filter(&self, filter: StreamEffects) -> StreamEffects {
-        let descriptor_limit = rlimit::Resource::NOFILE.get_soft().unwrap_or(u64::MAX);
-        let max_running = (descriptor_limit / DESCRIPTORS_PER_HANDLER).clamp(1, MAX_RUNNING_HANDLERS) as usize;
+        let max_running = (get_descriptor_limit() / DESCRIPTORS_PER_HANDLER).clamp(1, MAX_RUNNING_HANDLERS) as usize;
         StreamEffects { max_running: filter.max_running.or(Some(max_running)), ..filter }
+    }
+
+    /// Returns how many connections may each wait for a handler of this process, which then has a descriptor too.
+    /// `max_running` does not limit the handlers of local commits, because a handler may wait for one.
+    pub fn get_max_submitters(&self) -> usize {
+        let descriptor_limit = get_descriptor_limit();
+        let available_count =
+            descriptor_limit.saturating_sub(RESERVED_DESCRIPTORS + descriptor_limit / DESCRIPTORS_PER_HANDLER);
+        (available_count / 2).max(2).try_into().unwrap_or(usize::MAX)
+    }
+
+    /// Retries for up to the handler's timeout while descriptors or processes are exhausted.
+    async fn spawn_handler(&self, command: &mut Command) -> io::Result<Child> {
+        let started_at = Instant::now();
+        loop {
+            match command.spawn() {
+                Err(error) if is_resource_exhausted(&error) && started_at.elapsed() < self.timeout => {
+                    sleep(SPAWN_RETRY_INTERVAL).await
+                }
+                result => return result,
+            }
+        }
     }
 
     pub async fn run_effect(&self, effect: &Effect) -> Outcome {
@@ -62,7 +97,7 @@ impl EffectCommand {
         }
         let mut command = Command::new("/bin/sh");
         command.arg("-c").arg(&self.command).stdin(Stdio::piped()).stdout(std::io::stderr()).process_group(0);
-        let mut child = match command.spawn() {
+        let mut child = match self.spawn_handler(&mut command).await {
             Ok(child) => child,
             Err(error) => {
                 tracing::error!("cannot start the effect handler: {error}");
@@ -89,6 +124,14 @@ impl EffectCommand {
             _ => Outcome::Unknown,
         }
     }
+}
+
+fn get_descriptor_limit() -> u64 {
+    rlimit::Resource::NOFILE.get_soft().unwrap_or(u64::MAX)
+}
+
+fn is_resource_exhausted(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::EAGAIN))
 }
 
 /// Returns the first word of `command`, if `sh` expands at most a leading `~/` in it and runs nothing else.

@@ -163,7 +163,7 @@ impl From<BudgetStatus> for Budget {
     }
 }
 
-#[derive(uniffi::Record)]
+#[derive(Clone, uniffi::Record)]
 pub struct Effect {
     pub request_id: String,
     pub kind: String,
@@ -191,6 +191,19 @@ pub trait EffectHandler: Send + Sync {
 
 /// Each running handler has a thread.
 const MAX_RUNNING_HANDLERS: usize = 512;
+const SPAWN_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+const SPAWN_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Calls `spawn` until the system has a thread, because the number of handlers of local commits has no limit.
+async fn retry_spawn<T>(mut spawn: impl FnMut() -> std::io::Result<T>) -> std::io::Result<T> {
+    let started_at = tokio::time::Instant::now();
+    loop {
+        match spawn() {
+            Err(_) if started_at.elapsed() < SPAWN_TIMEOUT => tokio::time::sleep(SPAWN_RETRY_INTERVAL).await,
+            result => return result,
+        }
+    }
+}
 
 pub(crate) struct ForeignHandler(pub Arc<dyn EffectHandler>);
 
@@ -211,20 +224,20 @@ impl homestate::action::EffectHandler for ForeignHandler {
         let (handler, effect) = (self.0.clone(), Effect { request_id, kind, spend, idempotency_key, payload_json });
         Box::pin(async move {
             // The blocking pool is bounded, and the handler's calls of the device need it.
-            let (sender, result) = tokio::sync::oneshot::channel();
-            let thread = std::thread::Builder::new().name("homestate-effect".to_owned());
-            let runtime = tokio::runtime::Handle::current();
-            let run_handler = move || {
-                // `Device::close` recognizes a handler's thread by this context.
-                let _context = runtime.enter();
-                let result = handler.run_effect(effect);
-                // The last reference calls the foreign runtime, which may exit once the result is sent.
-                drop(handler);
-                drop(sender.send(result));
+            let spawn_thread = move || {
+                let (sender, result) = tokio::sync::oneshot::channel();
+                let (handler, effect, runtime) = (handler.clone(), effect.clone(), tokio::runtime::Handle::current());
+                let run_handler = move || {
+                    // `Device::close` recognizes a handler's thread by this context.
+                    let _context = runtime.enter();
+                    let result = handler.run_effect(effect);
+                    // The last reference calls the foreign runtime, which may exit once the result is sent.
+                    drop(handler);
+                    drop(sender.send(result));
+                };
+                std::thread::Builder::new().name("homestate-effect".to_owned()).spawn(run_handler).map(|_| result)
             };
-            if thread.spawn(run_handler).is_err() {
-                return Outcome::NotRun.into();
-            }
+            let Ok(result) = retry_spawn(spawn_thread).await else { return Outcome::NotRun.into() };
             // UniFFI turns a foreign exception into a panic, which drops `sender`.
             match result.await {
                 Ok(EffectResult { outcome, charged, result_json }) => {
@@ -256,6 +269,15 @@ mod tests {
     impl EffectHandler for BlockedHandler {
         fn run_effect(&self, _effect: Effect) -> EffectResult {
             EffectResult { outcome: self.0.lock().recv().unwrap(), charged: None, result_json: None }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_start_of_a_thread_is_retried_until_its_timeout() {
+        for (failure_count, expected) in [(100, true), (usize::MAX, false)] {
+            let mut failures = 0..failure_count;
+            let spawn = || failures.next().map_or(Ok(()), |_| Err(std::io::ErrorKind::WouldBlock.into()));
+            assert_eq!(retry_spawn(spawn).await.is_ok(), expected);
         }
     }
 

@@ -35,6 +35,12 @@ impl MemoryBudget {
         Self { permits: build_semaphore(max_bytes), max_bytes, household_shares: Arc::default() }
     }
 
+    /// Fails at once if `byte_count` is not free.
+    pub async fn try_reserve(&self, byte_count: usize) -> Result<MemoryReservation> {
+        let reservation = self.create_reservation(None);
+        reservation.reserve_with_timeout(byte_count, Duration::ZERO).await.map(|()| reservation)
+    }
+
     /// Returns an empty reservation.
     pub(super) fn create_reservation(&self, household: Option<&str>) -> MemoryReservation {
         let max_bytes = self.max_bytes / household.map_or(1, |_| SHARE_DIVISOR);

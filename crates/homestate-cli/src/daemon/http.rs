@@ -3,7 +3,7 @@
 //! Other web pages cannot use it: it listens only on loopback, the API needs a bearer token (never
 //! a cookie), no CORS header is sent, and a foreign `Host` (DNS rebinding) or `Origin` is refused.
 
-use std::{convert::Infallible, net::IpAddr, sync::Arc, time::Duration};
+use std::{convert::Infallible, net::IpAddr, sync::Arc};
 
 use axum::{
     Extension, Json, Router,
@@ -20,36 +20,20 @@ use futures::StreamExt;
 use homestate_api::{
     Error, ErrorCode, Result, Scope,
     http::{
-        CHANGE_STREAM_PATH, MemoryBudget, announce_close, build_openapi_document, limit_memory, serve_connection,
-        serve_operation, verify_bearer_token,
+        CHANGE_STREAM_PATH, MemoryBudget, announce_close, build_openapi_document, limit_memory, serve_operation,
+        verify_bearer_token,
     },
 };
-use tokio::{net::TcpListener, time::timeout};
 
 use super::{
     delivery::{PendingReads, RecordingBackend, record_delivered_reads},
     transfer::{export_lines, import_lines},
+    waiting::WaitingBudget,
 };
 use crate::local::LocalBackend;
 
 const CALLER_HEADER: &str = "homestate-caller";
 const MEMORY_BUDGET_BYTES: usize = 64 << 20;
-/// A connection that sends nothing is closed after this long, so that idle ones cannot use up the descriptors.
-const FIRST_BYTE_TIMEOUT: Duration = Duration::from_secs(10);
-
-pub async fn serve_clients(mut listener: TcpListener, routes: Router) {
-    loop {
-        // This retries after an error, such as the descriptor limit.
-        let ((stream, _), routes) = (axum::serve::Listener::accept(&mut listener).await, routes.clone());
-        tokio::spawn(async move {
-            stream.set_nodelay(true).ok()?;
-            #[cfg(target_os = "linux")]
-            socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(Duration::from_secs(60))).ok()?;
-            timeout(FIRST_BYTE_TIMEOUT, stream.peek(&mut [0])).await.ok()?.ok()?;
-            serve_connection(routes, stream).await.ok()
-        });
-    }
-}
 
 pub fn build_router(backend: LocalBackend, token: String) -> Router {
     let (token, budget) = (Arc::<str>::from(token), MemoryBudget::new(MEMORY_BUDGET_BYTES));
@@ -58,6 +42,7 @@ pub fn build_router(backend: LocalBackend, token: String) -> Router {
         .route("/v1/export", get(export_lines))
         .route("/v1/effect/stream", get(stream_effects))
         .route("/v1/{*operation}", any(handle_operation).layer(middleware::from_fn_with_state(budget, limit_memory)))
+        .route_layer(Extension(WaitingBudget::default()))
         .route_layer(middleware::map_response(record_delivered_reads))
         .route_layer(middleware::from_fn_with_state(token, authenticate_request))
         .route("/openapi.json", get(async || Json(build_openapi_document(Scope::Device))))
@@ -93,11 +78,13 @@ impl FromRequestParts<LocalBackend> for CallerBackend {
 async fn handle_operation(
     CallerBackend(backend): CallerBackend,
     Path(name): Path<String>,
+    Extension(waiting_budget): Extension<WaitingBudget>,
     request: Request,
 ) -> Result<Response> {
     // A write may cross an event on its way to the caller, so an event is no read.
     let reads = backend.get_caller().filter(|_| name != CHANGE_STREAM_PATH).map(PendingReads::new);
-    let response = serve_operation(RecordingBackend(backend, reads.clone()), Scope::Device, &name, request).await?;
+    let backend = waiting_budget.wrap_backend(RecordingBackend(backend, reads.clone()), &request);
+    let response = serve_operation(backend, Scope::Device, &name, request).await?;
     Ok((reads.map(Extension), response).into_response())
 }
 

@@ -1,11 +1,13 @@
 //! `homestate serve`: stays connected, accepts peers, and serves the HTTP API on loopback.
 
 mod client;
+mod connections;
 mod console;
 mod delivery;
 mod endpoint;
 mod http;
 mod transfer;
+mod waiting;
 
 use std::{
     net::{SocketAddr, ToSocketAddrs},
@@ -127,14 +129,18 @@ pub async fn run_daemon(arguments: ServeArgs, directory: &Path, is_json: bool) -
     describe_endpoint(&endpoint, directory).print(is_json)?;
     // The default limit of 1,024 is too low for a hub, and a lower one still works.
     let _ = homestate_server::raise_descriptor_limit();
-    tokio::select! {
-        () = http::serve_clients(http_listener, http::build_router(backend.clone(), endpoint.token)) => {}
-        () = record_sync_times(&backend) => {}
-        // The API stays up meanwhile, because a client finishes its effect through it.
-        () = async { shutdown_signal.await; backend.stop_effects(EFFECT_GRACE_PERIOD).await } => {}
-        () = log_connection_errors(&device) => {}
-    }
-    drop(publication);
+    let max_connections = arguments.exec.build_command().map_or(usize::MAX, |command| command.get_max_submitters());
+    let run_until_stopped = async {
+        tokio::select! {
+            () = record_sync_times(&backend) => {}
+            // The API stays up meanwhile, because a client finishes its effect through it.
+            () = async { shutdown_signal.await; backend.stop_effects(EFFECT_GRACE_PERIOD).await } => {}
+            () = log_connection_errors(&device) => {}
+        }
+        drop(publication);
+    };
+    let routes = http::build_router(backend.clone(), endpoint.token);
+    connections::serve_clients(http_listener, routes, max_connections, run_until_stopped).await;
     device.close().await;
     Ok(Output::default())
 }

@@ -1,7 +1,7 @@
 //! The daemon's `import` and `export`, in bounded memory. A slow client of either holds no lock that others need.
 
 use std::{
-    io::{self, BufReader, BufWriter, Seek, Write},
+    io::{self, BufReader, BufWriter, Read, Seek, Write},
     path::Path,
     time::Duration,
 };
@@ -15,6 +15,7 @@ use axum::{
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use homestate_api::{Error, ErrorCode, Imported, Result};
+use tempfile::SpooledTempFile;
 use tokio::{sync::mpsc, task::block_in_place, time::timeout};
 use tokio_stream::wrappers::ReceiverStream;
 
@@ -24,6 +25,9 @@ use crate::input::{CHUNK_BYTES, create_spool};
 const MAX_IMPORT_BYTES: usize = 1 << 30;
 const IMPORT_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_QUEUED_CHUNKS: usize = 4;
+/// In total. Compaction, verification and repair wait for an export's snapshot.
+const MAX_EXPORT_WAIT: Duration = Duration::from_secs(1);
+const EXPORT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The whole body is spooled first, because an import is one transaction.
 pub async fn import_lines(CallerBackend(backend): CallerBackend, body: Body) -> Result<Json<Imported>> {
@@ -43,11 +47,59 @@ pub async fn import_lines(CallerBackend(backend): CallerBackend, body: Body) -> 
     backend.import_lines(BufReader::with_capacity(CHUNK_BYTES, spool)).map(Json)
 }
 
-struct ChunkSender(mpsc::Sender<Result<Bytes>>);
+/// Passes the lines to the client. Once that is slow, it spools the rest, so that the export releases its snapshot.
+struct ChunkSender {
+    sender: mpsc::Sender<Result<Bytes>>,
+    /// `None` after a failed write, as on a full disk. The export then waits for the client.
+    spool: Option<SpooledTempFile>,
+    spooled_bytes: u64,
+    /// How much longer the export may wait for the client.
+    remaining_wait: Duration,
+}
+
+impl ChunkSender {
+    fn send_chunk(&self, chunk: Bytes) -> io::Result<()> {
+        self.sender.blocking_send(Ok(chunk)).map_err(|_| io::ErrorKind::BrokenPipe.into())
+    }
+
+    /// Returns false if the client has not taken `bytes` within `remaining_wait`.
+    fn try_send(&mut self, bytes: &[u8]) -> bool {
+        // This thread may outlive the runtime, so it uses none of its timers.
+        while self.sender.capacity() == 0 && !self.remaining_wait.is_zero() {
+            std::thread::sleep(EXPORT_POLL_INTERVAL);
+            self.remaining_wait = self.remaining_wait.saturating_sub(EXPORT_POLL_INTERVAL);
+        }
+        self.sender.try_reserve().map(|permit| permit.send(Ok(Bytes::copy_from_slice(bytes)))).is_ok()
+    }
+
+    /// Blocks until the client has taken the spooled lines, and spools no further ones.
+    fn send_spool(&mut self) -> io::Result<()> {
+        let Some(mut spool) = self.spool.take() else { return Ok(()) };
+        spool.rewind()?;
+        while self.spooled_bytes > 0 {
+            let mut chunk = vec![0; self.spooled_bytes.min(CHUNK_BYTES as u64) as usize];
+            spool.read_exact(&mut chunk)?;
+            self.spooled_bytes -= chunk.len() as u64;
+            self.send_chunk(chunk.into())?;
+        }
+        Ok(())
+    }
+}
 
 impl Write for ChunkSender {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.blocking_send(Ok(Bytes::copy_from_slice(bytes))).map_err(|_| io::ErrorKind::BrokenPipe)?;
+        if self.sender.is_closed() {
+            return Err(io::ErrorKind::BrokenPipe.into());
+        }
+        if self.spooled_bytes == 0 && self.try_send(bytes) {
+            return Ok(bytes.len());
+        }
+        if self.spool.as_mut().is_some_and(|spool| spool.write_all(bytes).is_ok()) {
+            self.spooled_bytes += bytes.len() as u64;
+        } else {
+            self.send_spool()?;
+            self.send_chunk(Bytes::copy_from_slice(bytes))?;
+        }
         Ok(bytes.len())
     }
 
@@ -58,16 +110,22 @@ impl Write for ChunkSender {
 
 /// A failure after the first chunk ends the response without its last chunk, which a client reports as an error.
 pub async fn export_lines(CallerBackend(backend): CallerBackend) -> Result<Response> {
-    let (sender, mut receiver) = mpsc::channel(MAX_QUEUED_CHUNKS);
+    let ((sender, mut receiver), caller) = (mpsc::channel(MAX_QUEUED_CHUNKS), backend.get_caller());
     let export = tokio::task::spawn_blocking(move || {
-        let mut output = BufWriter::with_capacity(CHUNK_BYTES, ChunkSender(sender));
-        if let Err(error) = backend.export_lines(&mut output) {
-            // The client may have disconnected.
-            let _ = output.into_parts().0.0.blocking_send(Err(error));
-        }
+        let spool = Some(create_spool(backend.get_device().get_directory().unwrap_or(Path::new("."))));
+        let mut output = ChunkSender { sender, spool, spooled_bytes: 0, remaining_wait: MAX_EXPORT_WAIT };
+        let build_spool_error = |error| Error::new(ErrorCode::Internal, format!("cannot send the export: {error}"));
+        let result = backend.export_lines(BufWriter::with_capacity(CHUNK_BYTES, &mut output));
+        let result = result.and_then(|token| output.send_spool().map(|()| token).map_err(build_spool_error));
+        // The client may have disconnected.
+        result.map_err(|error| output.sender.blocking_send(Err(error))).ok()
     });
     let first_chunk = receiver.recv().await.transpose()?;
-    let end = async { export.await.map(|()| Bytes::new()).map_err(|error| Error::new(ErrorCode::Internal, error)) };
+    let end = async move {
+        let token = export.await.map_err(|error| Error::new(ErrorCode::Internal, error))?;
+        caller.zip(token).into_iter().for_each(|(caller, token)| caller.record_read(&token));
+        Ok(Bytes::new())
+    };
     let chunks = stream::iter(first_chunk.map(Ok)).chain(ReceiverStream::new(receiver)).chain(stream::once(end));
     Ok(([(header::CONTENT_TYPE, "application/jsonl")], Body::from_stream(chunks)).into_response())
 }

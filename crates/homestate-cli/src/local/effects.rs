@@ -64,6 +64,10 @@ impl Subscriber {
         matches!(&*self.destination, Destination::Client(sender) if sender.is_closed())
     }
 
+    fn takes_gated_effects(&self) -> bool {
+        self.filter.max_running != Some(0)
+    }
+
     /// A client that names no limit may read its next event only after it has finished the last.
     fn count_free_slots(&self) -> usize {
         self.filter.max_running.unwrap_or(1).saturating_sub(Arc::strong_count(&self.destination) - 1)
@@ -78,12 +82,18 @@ impl Subscriber {
 
 impl State {
     /// Prefers the highest priority, then a free slot, and then the newest.
-    fn find_subscriber(&self, request_id: &str, kind: &str) -> Option<&Subscriber> {
-        let matching =
-            self.subscribers.iter().filter(|subscriber| matches_filter(&subscriber.filter, request_id, kind));
+    fn find_subscriber(&self, request_id: &str, kind: &str, is_gated: bool) -> Option<&Subscriber> {
+        let matching = self.subscribers.iter().filter(|subscriber| {
+            matches_filter(&subscriber.filter, request_id, kind) && (!is_gated || subscriber.takes_gated_effects())
+        });
         matching.max_by_key(|subscriber| {
             (!subscriber.is_closed(), subscriber.get_priority(), subscriber.count_free_slots() > 0)
         })
+    }
+
+    fn has_open_subscriber(&self, request_id: &str, kind: &str, is_gated: bool) -> bool {
+        !self.is_stopping
+            && self.find_subscriber(request_id, kind, is_gated).is_some_and(|subscriber| !subscriber.is_closed())
     }
 }
 
@@ -140,7 +150,9 @@ impl EffectRouter {
         let destination = {
             let mut state = self.state.lock();
             state.accepted.remove(&effect.request_id).or_else(|| {
-                state.find_subscriber(&effect.request_id, &effect.kind).map(|subscriber| subscriber.destination.clone())
+                state
+                    .find_subscriber(&effect.request_id, &effect.kind, true)
+                    .map(|subscriber| subscriber.destination.clone())
             })
         };
         match destination.as_deref() {
@@ -180,13 +192,17 @@ impl EffectRouter {
 
 impl EffectHandler for EffectRouter {
     fn can_handle(&self, request_id: &str, kind: &str) -> bool {
-        let state = self.state.lock();
-        !state.is_stopping && state.find_subscriber(request_id, kind).is_some_and(|subscriber| !subscriber.is_closed())
+        self.state.lock().has_open_subscriber(request_id, kind, false)
+    }
+
+    fn can_handle_gated(&self, request_id: &str, kind: &str) -> bool {
+        self.state.lock().has_open_subscriber(request_id, kind, true)
     }
 
     fn get_capacity(&self, _running_count: usize) -> EffectCapacity {
         let state = self.state.lock();
-        let open = state.subscribers.iter().filter(|subscriber| !subscriber.is_closed());
+        let open =
+            state.subscribers.iter().filter(|subscriber| !subscriber.is_closed() && subscriber.takes_gated_effects());
         let mut slots: Vec<_> = open
             .map(|subscriber| (subscriber.filter.clone(), subscriber.get_priority(), subscriber.count_free_slots()))
             .collect();
@@ -197,9 +213,9 @@ impl EffectHandler for EffectRouter {
         })
     }
 
-    fn accept_effect(&self, effect: &Effect) {
+    fn accept_effect(&self, effect: &Effect, is_gated: bool) {
         let mut state = self.state.lock();
-        if let Some(subscriber) = state.find_subscriber(&effect.request_id, &effect.kind) {
+        if let Some(subscriber) = state.find_subscriber(&effect.request_id, &effect.kind, is_gated) {
             let destination = subscriber.destination.clone();
             state.accepted.insert(effect.request_id.clone(), destination);
         }
@@ -265,7 +281,7 @@ mod tests {
         let mut stream = router.subscribe(StreamEffects { stream_id: Some("worker".into()), ..Default::default() });
         let effect: Effect =
             serde_json::from_str(r#"{"request_id": "mail", "device": "0000000000000001", "kind": "send"}"#).unwrap();
-        router.accept_effect(&effect);
+        router.accept_effect(&effect, true);
         router.close_stream("worker");
         assert!(!router.can_handle("other", "send"));
         let mut route = router.run_effect(effect);

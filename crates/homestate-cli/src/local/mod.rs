@@ -123,9 +123,9 @@ impl LocalBackend {
         Ok(Imported { imported_writes: result.map_err(convert_error)? })
     }
 
-    /// Blocks until `output` has taken every line.
-    pub fn export_lines(&self, output: impl std::io::Write) -> Result<()> {
-        self.device.export_as(self.caller.clone(), output).map(drop).map_err(convert_error)
+    /// Blocks until `output` has taken every line. Returns the token of the read, which it does not record.
+    pub fn export_lines(&self, output: impl std::io::Write) -> Result<homestate_core::token::ReadToken> {
+        self.device.export_with_token(output).map(|(_, token)| token).map_err(convert_error)
     }
 
     /// Returns the device for an operation that needs the cloud.

@@ -210,3 +210,28 @@ fn a_put_that_is_retried_on_a_restored_store_is_stored_once() {
         [["retried"], ["retried"], ["later"]]
     );
 }
+
+#[test]
+fn large_actions_that_wait_leave_memory_for_other_requests() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    laptop.set_up_contracts();
+    let daemon = laptop.start_daemon(&["--offline"]);
+    let client = HttpClient::for_daemon(&daemon);
+    let (mut effects, payload) = (client.open_stream("effect/stream"), "x".repeat(1_000_000));
+    std::thread::scope(|scope| {
+        let mut effect_ids = Vec::new();
+        for request_id in (0..13).map(|index| format!("timer-{index}")) {
+            let action =
+                json!({ "request_id": request_id, "kind": "set_timer", "executor": "device", "payload": payload });
+            let client = &client;
+            scope.spawn(move || client.post("action/submit", json!({ "action": action })));
+            effect_ids.push(effects.read_event("effect").data["effect_id"].take());
+        }
+        let (status, page) = client.fetch("POST", "list", json!({}));
+        for effect_id in effect_ids {
+            client.post("effect/finish", json!({ "effect_id": effect_id, "outcome": "succeeded" }));
+        }
+        assert_eq!(status, 200, "{page}");
+    });
+}

@@ -151,3 +151,58 @@ fn a_node_scans_a_long_log_for_a_narrow_prefix_in_several_pages() {
     let (pages, _) = read_change_pages(&cloud, &cursor);
     assert!(pages.len() > 1 && pages.concat() == ["item/last"], "{pages:?}");
 }
+
+#[test]
+fn an_unread_export_blocks_neither_compact_nor_verify_and_is_no_read() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    laptop.run_with_input(&["import", "-"], build_lines(&"x".repeat(10_000))).expect_json(0);
+    let daemon = laptop.start_daemon(&["--offline"]);
+    let client = HttpClient::for_daemon(&daemon).with_header("homestate-caller", "planner");
+    let expected_text = laptop.run(&["export"]).stdout;
+    let mut export = client.send_request("GET", "export", String::new()).into_body().into_reader();
+    client.post("compact", json!({}));
+    client.post("verify", json!({}));
+    let mut text = String::new();
+    export.read_to_string(&mut text).unwrap();
+    assert!(text == expected_text, "the export has {} of {} bytes", text.len(), expected_text.len());
+
+    for (key, is_export_read, expected) in [("seat", false, &["planned", "unseen"][..]), ("meal", true, &["planned"])] {
+        laptop.call(&["put", key, "unseen"]);
+        let mut export = client.send_request("GET", "export", String::new()).into_body().into_reader();
+        client.post("compact", json!({}));
+        if is_export_read {
+            std::io::copy(&mut export, &mut std::io::sink()).unwrap();
+        }
+        client.post("put", json!({ "key": key, "value": "planned" }));
+        assert_eq!(laptop.get_values(key), expected);
+    }
+}
+
+#[test]
+fn a_cursor_between_pages_is_short_after_offline_writes_of_many_processes() {
+    const KEY_COUNT: usize = 200;
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let token = laptop.read_token("list", "item/");
+    let expected_keys: Vec<String> = (0..KEY_COUNT).map(build_key).collect();
+    expected_keys.iter().for_each(|key| drop(laptop.call(&["put", key, "value"])));
+    // Returns the keys of up to `page_count` pages, and the last cursor.
+    let read_pages = |mut cursor: Value, page_count: usize| {
+        let (daemon, mut keys) = (laptop.start_daemon(&["--offline"]), Vec::new());
+        for _ in 0..page_count {
+            let request = json!({ "prefix": "item/", "after": cursor, "limit": 10 });
+            let mut page = HttpClient::for_daemon(&daemon).post("changes", request);
+            cursor = page["cursor"].take();
+            assert!(page["reset"] == false && cursor.as_str().unwrap().len() < 1500, "{cursor}: {page}");
+            keys.extend(page["items"].as_array().unwrap().iter().map(|item| item["key"].as_str().unwrap().to_owned()));
+        }
+        (keys, cursor)
+    };
+    let (first_keys, cursor) = read_pages(token.into(), 15);
+    assert_eq!([first_keys, read_pages(cursor.clone(), 5).0].concat(), expected_keys);
+
+    laptop.call(&["sync"]);
+    let later_keys = read_pages(cursor, 20).0;
+    assert!(later_keys.ends_with(&expected_keys[150..]), "{later_keys:?}");
+}

@@ -237,8 +237,12 @@ impl Device {
     }
 
     pub fn start_daemon(&self, options: &[&str]) -> Daemon {
-        let process =
-            Process(self.build_command(PROGRAM).arg("serve").args(options).stdout(Stdio::null()).spawn().unwrap());
+        self.spawn_daemon(self.build_command(PROGRAM).arg("serve").args(options))
+    }
+
+    /// The process of `command` must become the daemon.
+    pub fn spawn_daemon(&self, command: &mut Command) -> Daemon {
+        let process = Process(command.stdout(Stdio::null()).spawn().unwrap());
         let mut endpoint = Value::Null;
         wait_until("the daemon is ready", || {
             let bytes = fs::read(self.directory.join("daemon.json")).unwrap_or_default();

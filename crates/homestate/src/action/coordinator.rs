@@ -26,7 +26,7 @@ use super::{
     contested::Watches,
     entry::{Entry, LocalTime},
     holder::Holder,
-    phase::Event,
+    phase::{Event, Phase},
 };
 use crate::{Error, Options, Result, Store, StoreTransaction};
 
@@ -104,6 +104,8 @@ pub(super) struct Step<'a, 'b> {
 pub(super) struct Output {
     pub statuses: Vec<ActionStatus>,
     pub effects: Vec<Effect>,
+    /// The request ids of those [`Self::effects`] whose actions were committed on this device.
+    pub local_effect_ids: Vec<String>,
     /// The step has stored every one of [`Step::results`].
     pub has_stored_results: bool,
     /// The step wrote items or left something for a session to send.
@@ -182,7 +184,15 @@ impl Coordinator {
 
     /// Reports whether an action that was submitted before `revision` waits for the handler's capacity.
     pub fn has_deferred_backlog(&self, revision: u64) -> bool {
-        self.iterate_backlog(revision).any(|entry| entry.awaits_capacity == Some(true))
+        self.iterate_backlog(revision).any(|entry| self.get_entry_wait(entry) == Some(true))
+    }
+
+    /// Returns [`Entry::awaits_capacity`], or `None` if the handler will never have capacity for the action.
+    fn get_entry_wait(&self, entry: &Entry) -> Option<bool> {
+        let Submission { request_id, kind, .. } = &entry.submission;
+        entry.awaits_capacity.filter(|&is_waiting| {
+            !is_waiting || self.handler.as_ref().is_some_and(|handler| handler.can_handle_gated(request_id, kind))
+        })
     }
 
     /// Reports whether the effect of an action that was submitted before `revision` has started since, and still runs.
@@ -193,7 +203,7 @@ impl Coordinator {
     /// Returns [`Entry::awaits_capacity`], or `None` for an action that has ended.
     pub fn get_capacity_wait(&self, request_id: &str) -> Option<bool> {
         let entry = self.iterate_entries().find(|entry| entry.submission.request_id == request_id);
-        entry.and_then(|entry| entry.awaits_capacity)
+        entry.and_then(|entry| self.get_entry_wait(entry))
     }
 
     /// Compares the store with its guard, unless that was done since the last failure.
@@ -308,7 +318,9 @@ impl Coordinator {
             store.actions.changes.send_replace(());
         }
         if let Some(handler) = self.handler.as_ref().filter(|_| !output.effects.is_empty()) {
-            output.effects.iter().for_each(|effect| handler.accept_effect(effect));
+            output.effects.iter().for_each(|effect| {
+                handler.accept_effect(effect, !output.local_effect_ids.contains(&effect.request_id))
+            });
             let started = output.effects.into_iter().map(|effect| StartedEffect { effect, handler: handler.clone() });
             self.started_effects.extend(started);
             store.actions.effect_starts.notify_one();
@@ -398,6 +410,9 @@ impl<'a> Step<'a, '_> {
     /// Writes the start record. The effect is released after the guard has counted it.
     pub fn start_effect(&mut self, entry: &mut Entry) -> Result<()> {
         entry.apply(self.transaction, Event::Start { nonce: self.process.nonce })?;
+        if matches!(&entry.progress.phase, Phase::Decided { record, .. } if record.decided_at_ms.is_none()) {
+            self.output.local_effect_ids.push(entry.submission.request_id.clone());
+        }
         self.output.effects.push(Effect::new(&entry.submission, self.principal.device));
         self.holder.record_guarded_change(self.transaction)
     }

@@ -22,6 +22,12 @@ pub trait EffectHandler: Send + Sync {
         true
     }
 
+    /// Narrows [`Self::can_handle`] for an action that needs the gate. While this returns false, no call waits for
+    /// [`Self::get_capacity`] to admit the action. It must not call the device.
+    fn can_handle_gated(&self, _request_id: &str, _kind: &str) -> bool {
+        true
+    }
+
     /// Returns which further effects could start at once, while `running_count` run. Any other action waits without a
     /// permit, because a permit would expire in a queue. It does not limit local commits, and must not call the device.
     fn get_capacity(&self, _running_count: usize) -> EffectCapacity {
@@ -30,7 +36,7 @@ pub trait EffectHandler: Send + Sync {
 
     /// Precedes [`Self::run_effect`], and is atomic with the [`Self::can_handle`] that started the effect: no
     /// [`crate::Device::update_effect_handler`] runs between them. It must not call the device.
-    fn accept_effect(&self, _effect: &Effect) {}
+    fn accept_effect(&self, _effect: &Effect, _is_gated: bool) {}
 
     fn get_timeout(&self) -> Duration {
         DEFAULT_TIMEOUT

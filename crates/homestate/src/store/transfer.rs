@@ -17,6 +17,7 @@ use homestate_core::{
     contract::JsonText,
     item::{Basis, Item, LiveVersion, PreparedWrite},
     limits,
+    token::ReadToken,
     view::ItemView,
 };
 use serde::{Deserialize, Serialize};
@@ -145,15 +146,21 @@ impl Store {
     }
 
     /// Writes one snapshot of all items to `output`, and returns the number of lines. A slow `output` delays no
-    /// read or write of the store.
+    /// read or write of the store, but [`Self::compact`], [`Self::verify`] and a repair wait for it.
     pub fn export(&self, output: impl io::Write) -> Result<u64> {
         self.export_as(None, output)
     }
 
     /// As [`Self::export`]. It is a read of every item by `caller`, or by this handle if that is `None`.
-    pub fn export_as(&self, caller: Option<Arc<Caller>>, mut output: impl io::Write) -> Result<u64> {
+    pub fn export_as(&self, caller: Option<Arc<Caller>>, output: impl io::Write) -> Result<u64> {
+        let (line_count, token) = self.export_with_token(output)?;
+        caller.as_deref().unwrap_or(&self.caller).record_read(&token);
+        Ok(line_count)
+    }
+
+    /// As [`Self::export`], but it is no read until the returned token is passed to [`Caller::record_read`].
+    pub fn export_with_token(&self, mut output: impl io::Write) -> Result<(u64, ReadToken)> {
         self.read_snapshot(|transaction| {
-            transaction.caller = caller;
             transaction.read_ahead = Some(Default::default());
             let token = transaction.get_prefix_token("")?;
             let (mut after_key, mut line_count) = (None, 0);
@@ -175,8 +182,7 @@ impl Store {
                 }
             }
             output.flush()?;
-            transaction.get_caller().record_read(&token);
-            Ok(line_count)
+            Ok((line_count, token))
         })
     }
 }

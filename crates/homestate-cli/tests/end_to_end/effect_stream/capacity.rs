@@ -145,3 +145,72 @@ fn a_cancellation_by_the_qualified_name_applies_to_a_commit() {
     hub.run(&["action", "cancel", &name]);
     assert_eq!(hub.call(&["action", "status", "call"])["reason"], "not_cancelled");
 }
+
+#[test]
+fn a_stream_for_local_commits_gets_those_and_delays_no_gated_action() {
+    let fixture = Fixture::start();
+    let [hub] = fixture.join_owners(["hub"]);
+    hub.set_up_contracts();
+    let daemon = hub.start_daemon(&["--exec", RECORDING_HANDLER]);
+    let client = HttpClient::for_daemon(&daemon);
+    let mut effects = client.open_stream("effect/stream?max_running=0");
+    assert_eq!(hub.submit_action(&hub.plan_booking("trip"), &["--timeout=30"]).expect_json(0)["outcome"], "succeeded");
+    let timer = json!({ "request_id": "timer", "kind": "set_timer", "executor": "device" });
+    std::thread::scope(|scope| {
+        scope.spawn(|| assert_eq!(hub.submit_action(&timer, &[]).expect_json(0)["outcome"], "failed"));
+        let effect_id = effects.read_event("effect").data["effect_id"].take();
+        client.post("effect/finish", json!({ "effect_id": effect_id, "outcome": "failed" }));
+    });
+    assert_eq!(fixture.read_effects(), ["trip"]);
+}
+
+#[test]
+fn a_sync_does_not_wait_for_a_stream_for_local_commits() {
+    let fixture = Fixture::start();
+    let [hub] = fixture.join_owners(["hub"]);
+    let daemon = hub.start_daemon(&[]);
+    let client = HttpClient::for_daemon(&daemon);
+    let _streams = ["", "&request_id=mail"].map(|id| client.open_stream(&format!("effect/stream?max_running=0{id}")));
+    hub.call(&["sync"]);
+    // The client's own timeout ends a submission that waits.
+    let status = client.post("action/submit", json!({ "action": build_action("mail"), "timeout_s": 600 }));
+    assert_eq!(status["state"], "held");
+    assert_eq!(hub.call(&["sync", "--timeout=30"])["remaining"]["held_actions"], 1);
+    hub.call(&["sync", "--exec", RECORDING_HANDLER]);
+    assert_eq!(fixture.read_effects(), ["mail"]);
+}
+
+#[test]
+fn simultaneous_local_commits_do_not_exhaust_the_descriptors_of_a_daemon() {
+    const ACTION_COUNT: usize = 100;
+    let fixture = Fixture::start();
+    let [hub] = fixture.join_owners(["hub"]);
+    hub.set_up_contracts();
+    let script = format!("ulimit -n 96; exec {PROGRAM} serve --exec 'sleep 0.5; {RECORDING_HANDLER}'");
+    let daemon = hub.spawn_daemon(hub.build_command("sh").args(["-c", &script]));
+    let client = HttpClient::for_daemon(&daemon).with_header("connection", "close");
+    std::thread::scope(|scope| {
+        for index in 0..ACTION_COUNT {
+            let action = json!({ "request_id": format!("timer-{index}"), "kind": "set_timer", "executor": "device" });
+            let (client, request) = (&client, json!({ "action": action }));
+            scope.spawn(move || assert_eq!(client.post("action/submit", request)["outcome"], "succeeded"));
+        }
+    });
+    assert_eq!(fixture.read_effects().len(), ACTION_COUNT);
+}
+
+#[test]
+fn an_mcp_sync_runs_a_backlog_that_exceeds_the_capacity() {
+    const ACTION_COUNT: usize = 300;
+    let fixture = Fixture::start();
+    let [hub] = fixture.join_owners(["hub"]);
+    let daemon = hub.start_daemon(&[]);
+    let client = HttpClient::for_daemon(&daemon);
+    for index in 0..ACTION_COUNT {
+        client.post("action/submit", json!({ "action": build_action(&format!("call-{index}")) }));
+    }
+    let agent = Agent::connect(&hub);
+    // Only a sync that reports its timeout may leave actions held.
+    wait_until("a sync is complete", || agent.call_tool("sync", json!({}))["complete"] == true);
+    assert_eq!(fixture.read_effects().len(), ACTION_COUNT);
+}

@@ -11,5 +11,5 @@ caller's read only when the connection has taken its last chunk.
 
 **Test.** `an_unread_export_blocks_neither_compact_nor_verify_and_is_no_read` failed before the fix.
 
-**Cost.** Disk space of up to the export's size. On a full disk the export waits for its client as before. The library's `export`
+**Cost.** Disk space of up to the export's size. With less than 64 MiB free the export waits for its client as before. The library's `export`
 still holds its snapshot while the caller's writer blocks.

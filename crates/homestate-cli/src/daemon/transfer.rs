@@ -2,7 +2,7 @@
 
 use std::{
     io::{self, BufReader, BufWriter, Read, Seek, Write},
-    path::Path,
+    path::{Path, PathBuf},
     time::Duration,
 };
 
@@ -27,6 +27,8 @@ const IMPORT_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_QUEUED_CHUNKS: usize = 4;
 /// In total. Compaction, verification and repair wait for an export's snapshot.
 const MAX_EXPORT_WAIT: Duration = Duration::from_secs(1);
+/// The spool of an export leaves this much of the disk for the store.
+const MIN_FREE_BYTES: u64 = 64 << 20;
 const EXPORT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The whole body is spooled first, because an import is one transaction.
@@ -50,9 +52,10 @@ pub async fn import_lines(CallerBackend(backend): CallerBackend, body: Body) -> 
 /// Passes the lines to the client. Once that is slow, it spools the rest, so that the export releases its snapshot.
 struct ChunkSender {
     sender: mpsc::Sender<Result<Bytes>>,
-    /// `None` after a failed write, as on a full disk. The export then waits for the client.
+    /// `None` once the disk has lacked room for it. The export then waits for the client.
     spool: Option<SpooledTempFile>,
     spooled_bytes: u64,
+    directory: PathBuf,
     /// How much longer the export may wait for the client.
     remaining_wait: Duration,
 }
@@ -94,7 +97,9 @@ impl Write for ChunkSender {
         if self.spooled_bytes == 0 && self.try_send(bytes) {
             return Ok(bytes.len());
         }
-        if self.spool.as_mut().is_some_and(|spool| spool.write_all(bytes).is_ok()) {
+        let has_room = rustix::fs::statvfs(&self.directory)
+            .is_ok_and(|status| status.f_bavail.saturating_mul(status.f_frsize) >= MIN_FREE_BYTES);
+        if has_room && self.spool.as_mut().is_some_and(|spool| spool.write_all(bytes).is_ok()) {
             self.spooled_bytes += bytes.len() as u64;
         } else {
             self.send_spool()?;
@@ -112,8 +117,9 @@ impl Write for ChunkSender {
 pub async fn export_lines(CallerBackend(backend): CallerBackend) -> Result<Response> {
     let ((sender, mut receiver), caller) = (mpsc::channel(MAX_QUEUED_CHUNKS), backend.get_caller());
     let export = tokio::task::spawn_blocking(move || {
-        let spool = Some(create_spool(backend.get_device().get_directory().unwrap_or(Path::new("."))));
-        let mut output = ChunkSender { sender, spool, spooled_bytes: 0, remaining_wait: MAX_EXPORT_WAIT };
+        let directory = backend.get_device().get_directory().unwrap_or(Path::new(".")).to_owned();
+        let spool = Some(create_spool(&directory));
+        let mut output = ChunkSender { sender, spool, spooled_bytes: 0, directory, remaining_wait: MAX_EXPORT_WAIT };
         let build_spool_error = |error| Error::new(ErrorCode::Internal, format!("cannot send the export: {error}"));
         let result = backend.export_lines(BufWriter::with_capacity(CHUNK_BYTES, &mut output));
         let result = result.and_then(|token| output.send_spool().map(|()| token).map_err(build_spool_error));

@@ -1,4 +1,4 @@
-//! Undoes the outcome reports of removed devices, also where another device has copied one by rewriting the record.
+//! Undoes the outcomes that removed devices record, also where another device has copied one by rewriting the record.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -8,7 +8,7 @@ use super::overlay::Overlay;
 use crate::{
     DeviceId, Error, Result, Version,
     batch::WriteHeader,
-    contract::{self, ActionId, ActionRecord, ContentHash},
+    contract::{self, ActionId, ActionRecord, UntrustedResult},
     system,
     view::ItemView,
 };
@@ -16,9 +16,9 @@ use crate::{
 /// Holds the [`ReportVersions`] of an action, because a copy may be uploaded after the revert.
 const REVERTED_PREFIX: &str = "\0reverted/";
 
-/// The versions of one action's record that have a removed device's report, each with that report's hash.
+/// The versions of one action's record that have a result from a removed device.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct ReportVersions(BTreeMap<Version, ContentHash>);
+pub(super) struct ReportVersions(BTreeMap<Version, UntrustedResult>);
 
 impl system::SystemValue for ReportVersions {}
 
@@ -37,33 +37,41 @@ impl ReportVersions {
         self.0.contains_key(&version)
     }
 
-    /// Call it with the writes of the record in causal order. Returns whether this one has such a report.
-    pub fn add_write(&mut self, header: &WriteHeader<'_>, value: &[u8], is_author_removed: bool) -> bool {
-        let record = system::decode_value::<ActionRecord>(value).ok();
-        let Some(hash) = record.and_then(|record| record.get_commit()?.report_hash) else { return false };
-        let has_report = is_author_removed || header.supersedes.iter().any(|old| self.0.get(old) == Some(&hash));
-        self.0.extend(has_report.then_some((header.version, hash)));
-        has_report
+    /// Call it with the writes of the record of `id` in causal order. Returns what this one has from a removed device.
+    pub fn add_write(
+        &mut self,
+        id: &ActionId,
+        header: &WriteHeader<'_>,
+        value: &[u8],
+        is_author_removed: bool,
+    ) -> Option<UntrustedResult> {
+        let record = system::decode_value::<ActionRecord>(value).ok()?;
+        let commit = record.get_commit()?;
+        let own = UntrustedResult::from_commit(commit, header.device == id.device).filter(|_| is_author_removed);
+        let inherited = header.supersedes.iter().filter_map(|old| self.0.get(old)?.find_remainder(commit));
+        let untrusted = own.or_else(|| inherited.max())?;
+        self.0.insert(header.version, untrusted);
+        Some(untrusted)
     }
 
     /// Undoes what these versions have changed since `previous_record`.
     pub fn revert(self, overlay: &mut Overlay<'_>, id: &ActionId, previous_record: ActionRecord) -> Result<()> {
         let versions = self.merge(Self::load(overlay, id)?);
-        ignore_invalid_item(overlay.run_transaction(DeviceId::CLOUD, |overlay| match previous_record.revert_reports(
-            overlay,
-            id,
-            |version| versions.contains(version),
-        )? {
-            true => system::write_value(overlay, &id.build_key(REVERTED_PREFIX), &versions),
-            false => Ok(()),
+        ignore_invalid_item(overlay.run_transaction(DeviceId::CLOUD, |overlay| {
+            match UntrustedResult::revert_record(overlay, id, previous_record, |version| {
+                versions.0.get(&version).copied()
+            })? {
+                true => system::write_value(overlay, &id.build_key(REVERTED_PREFIX), &versions),
+                false => Ok(()),
+            }
         }))
     }
 }
 
 /// Derives the record before a report from the `value` that has the report, because an upload may omit superseded writes.
-fn infer_previous_record(value: &[u8]) -> Option<ActionRecord> {
+pub(super) fn infer_previous_record(value: &[u8], is_submitter_removed: bool) -> Option<ActionRecord> {
     let mut record = system::decode_value::<ActionRecord>(value).ok()?;
-    record.get_commit_mut()?.clear_report().then_some(record)
+    record.get_commit_mut()?.clear_report(is_submitter_removed).then_some(record)
 }
 
 /// A batch's writes of one action's record that have no report of a removed device.
@@ -119,9 +127,11 @@ impl UploadedReports {
             return Ok(());
         }
         let mut versions = self.versions.remove(&id).map_or_else(|| ReportVersions::load(overlay, &id), Ok)?;
-        if versions.add_write(header, value, is_author_removed) {
+        if let Some(untrusted) = versions.add_write(&id, header, value, is_author_removed) {
+            let remainder = system::decode_value(value).ok().and_then(|record| untrusted.remove_from(record));
+            allowed_writes.live_records.extend(remainder.map(|record| (header.version, record)));
             let record = ignore_invalid_item(allowed_writes.compute_record(overlay, &id))?;
-            let record = record.or_else(|| infer_previous_record(value));
+            let record = record.or_else(|| infer_previous_record(value, removed_devices.contains(&id.device)));
             self.previous_records.extend(record.map(|record| (id.clone(), record)));
         } else {
             allowed_writes.add_write(header, value);

@@ -313,12 +313,17 @@ impl Commit {
         self.outcome.filter(|_| self.report_hash.is_none_or(|hash| self.is_void() && has_confirmation_tag(hash)))
     }
 
-    /// Clears all that a report may have set. Returns `false`, without a change, if the authority has credited this state.
-    pub(crate) fn clear_report(&mut self) -> bool {
+    /// Clears all that a report, or the executor of a removed submitter, may have set. Returns `false`, without a change,
+    /// if the authority has credited this state.
+    pub(crate) fn clear_report(&mut self, is_submitter_removed: bool) -> bool {
         if self.charge.as_ref().is_some_and(|charge| charge.credit_count > 0) && self.find_due_credit().is_none() {
             return false;
         }
-        self.outcome = self.get_executor_outcome().or((self.executor != Executor::None).then_some(Outcome::Unknown));
+        let is_trusted = !is_submitter_removed || self.executor != Executor::Device;
+        self.outcome = self
+            .get_executor_outcome()
+            .filter(|_| is_trusted)
+            .or((self.executor != Executor::None).then_some(Outcome::Unknown));
         (self.result, self.report_hash) = (None, None);
         self.charge.iter_mut().for_each(|charge| charge.reported = None);
         true

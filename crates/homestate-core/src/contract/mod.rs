@@ -47,6 +47,7 @@ mod status;
 mod summary;
 mod suspension;
 mod sync_wait;
+mod untrusted;
 mod version_1;
 mod watch;
 mod write;
@@ -57,13 +58,14 @@ pub(crate) use self::{
     gate::has_outdated_executor,
     hold::HoldIndex,
     policy::StoredPolicy,
-    record::{find_charges, find_repeated_charges},
+    record::{find_charges, find_records, find_repeated_charges},
     restore::{
         apply_deferred_charges, apply_reported_writes, continue_settlement, has_due_reported_writes, has_due_settlement,
     },
     resume::{Answer, DeferredRequest, postpone_action, resume_action},
     summary::SummaryPass,
     sync_wait::get_version_1_restore_hold,
+    untrusted::UntrustedResult,
     watch::{ContestedWatches, ReuploadWatches, ServiceWatches, contest_action, decode_watched_id},
     write::{RepeatedTransaction, save_writes},
 };

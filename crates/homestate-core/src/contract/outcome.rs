@@ -8,8 +8,8 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ACTION_PREFIX, ActionId, ActionRecord, ActionWrite, Cause, Commit, ContentHash, JsonText, Outcome, Reason,
-    Transition, WriteId,
+    ACTION_PREFIX, ActionId, ActionRecord, ActionWrite, Cause, Commit, ContentHash, JsonText, Outcome, Transition,
+    WriteId,
     action::validate_name,
     apply_transition, check_write_permission, get_record, is_same_content,
     permit::skip_stopped_effect,
@@ -194,43 +194,6 @@ impl ActionRecord {
     /// Merges concurrent versions, which `records` has in the order of the log.
     pub(crate) fn merge_in_order(records: impl Iterator<Item = Self>) -> Option<Self> {
         records.reduce(Self::merge_later)
-    }
-
-    /// Undoes what the reports of removed devices have changed in an upload that followed this state of the record, and
-    /// returns whether they had. The authority cannot tell whether such a report preceded the removal.
-    pub(crate) fn revert_reports(
-        self,
-        transaction: &mut dyn Transaction,
-        id: &ActionId,
-        has_removed_report: impl Fn(Version) -> bool,
-    ) -> Result<bool> {
-        let known_hash = self.get_commit().and_then(|commit| commit.report_hash);
-        let (mut reverted, mut report_hashes, mut is_contested) = (self, Vec::new(), false);
-        for live in transaction.get_item(&id.build_key(ACTION_PREFIX))?.versions {
-            let Some(record) = live.value.as_deref().map(system::decode_value::<Self>).transpose()? else { continue };
-            match record.get_commit().and_then(|commit| commit.report_hash) {
-                Some(hash) if Some(hash) != known_hash && has_removed_report(live.version) => {
-                    is_contested |= record.get_commit().is_some_and(|commit| commit.is_contested);
-                    report_hashes.push(hash)
-                }
-                _ => reverted = reverted.merge_later(record),
-            }
-        }
-        let get_result = |commit: &Commit| (commit.outcome, commit.get_net_charge(), commit.result.clone());
-        let uploaded_result = get_record(transaction, id)?.and_then(|record| record.get_commit().map(get_result));
-        let Some(commit) = reverted.get_commit_mut() else { return Ok(false) };
-        if report_hashes.is_empty() || uploaded_result == Some(get_result(commit)) {
-            return Ok(false);
-        }
-        commit.is_contested |= is_contested;
-        // The cause would stop a pending effect.
-        if !commit.is_pending() {
-            commit.stop_cause = Some(Cause::new(Reason::Conflict, "the report of a removed device was not applied"));
-        }
-        for hash in report_hashes {
-            WriteId::for_report(id, hash).delete_receipt(transaction, id.device)?;
-        }
-        write_record(transaction, id, &reverted).map(|()| true)
     }
 }
 

@@ -358,7 +358,7 @@ pub fn list_actions(view: &mut dyn ItemView, after: Option<&ActionId>, limit: us
 }
 
 /// Gives a removed device's pending effect the outcome `unknown`. Doing so at the removal would read every record.
-fn end_orphaned_effect(
+pub(super) fn end_orphaned_effect(
     view: &mut dyn ItemView,
     (id, mut record): (ActionId, ActionRecord),
 ) -> Result<(ActionId, ActionRecord)> {
@@ -407,7 +407,7 @@ pub(crate) fn find_repeated_charges(view: &mut dyn ItemView) -> Result<Vec<Charg
 }
 
 /// Returns every record that has an item and that `filter` accepts. It reads all of those: only for restores.
-pub(super) fn find_records(
+pub(crate) fn find_records(
     view: &mut dyn ItemView,
     filter: impl Fn(&ActionId, &Commit) -> bool,
 ) -> Result<Vec<(ActionId, ActionRecord)>> {

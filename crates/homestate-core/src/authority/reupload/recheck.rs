@@ -160,7 +160,7 @@ impl Recheck {
                 && !repair.was_positioned_on_device(header.version)
         };
         visit_values(records, is_selected, |_, header, value| {
-            self.reports.add_write(header, value, self.removed_devices.contains(&header.device));
+            self.reports.add_write(header, value, &self.removed_devices);
             Ok(())
         })
     }

@@ -5,8 +5,11 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashSet;
 
 use crate::{
-    Result, Version,
-    authority::{overlay::Overlay, reverted_reports::ReportVersions},
+    DeviceId, Result, Version,
+    authority::{
+        overlay::Overlay,
+        reverted_reports::{ReportVersions, infer_previous_record},
+    },
     batch::WriteHeader,
     contract::{ActionId, ActionRecord},
     system,
@@ -19,22 +22,27 @@ pub(super) struct RemovedReports {
     replaced_versions: FxHashSet<Version>,
     /// The merged values of `replaced_versions`.
     previous_records: BTreeMap<ActionId, ActionRecord>,
+    /// For the actions of which no upload has such a value.
+    inferred_records: BTreeMap<ActionId, ActionRecord>,
 }
 
 impl RemovedReports {
     /// Call it, in log order, with each put of an action's record that the removal's log had not accepted.
-    pub fn add_write(&mut self, header: &WriteHeader<'_>, value: &[u8], is_author_removed: bool) {
+    pub fn add_write(&mut self, header: &WriteHeader<'_>, value: &[u8], removed_devices: &[DeviceId]) {
         let Some(id) = ActionId::parse_key(header.key) else { return };
+        let is_author_removed = removed_devices.contains(&header.device);
         if is_author_removed || self.report_versions.contains_key(&id) {
-            let versions = self.report_versions.entry(id).or_default();
-            if versions.add_write(header, value, is_author_removed) {
+            let versions = self.report_versions.entry(id.clone()).or_default();
+            if versions.add_write(&id, header, value, is_author_removed).is_some() {
                 self.replaced_versions.extend(header.supersedes.iter().filter(|old| !versions.contains(**old)));
+                let inferred = infer_previous_record(value, removed_devices.contains(&id.device));
+                self.inferred_records.extend(inferred.map(|record| (id, record)));
             }
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.replaced_versions.is_empty()
+        self.replaced_versions.is_empty() && self.inferred_records.is_empty()
     }
 
     pub fn is_replaced(&self, version: Version) -> bool {
@@ -45,12 +53,14 @@ impl RemovedReports {
     pub fn add_replaced_value(&mut self, key: &str, value: &[u8]) {
         if let (Some(id), Ok(record)) = (ActionId::parse_key(key), system::decode_value::<ActionRecord>(value)) {
             let merged = self.previous_records.remove(&id).into_iter().fold(record, ActionRecord::merge);
+            self.inferred_records.remove(&id);
             self.previous_records.insert(id, merged);
         }
     }
 
     /// Reverts up to `max_count` reports, as far as the round has room. Returns whether none is left.
     pub fn run_step(&mut self, overlay: &mut Overlay<'_>, max_count: usize) -> Result<bool> {
+        self.previous_records.append(&mut self.inferred_records);
         for _ in 0..max_count {
             let Some((id, record)) = overlay.has_room().then(|| self.previous_records.pop_first()).flatten() else {
                 break;

@@ -204,3 +204,74 @@ fn report_is_not_applied_if_a_reupload_omits_the_commit_that_it_supersedes() {
     let status = world.get_status(PHONE, "lunch");
     assert_eq!((status.outcome, status.reason, world.get_budget().spent), (None, Some(Reason::Conflict), 80));
 }
+
+const UPLOAD_ORDERS: [Option<[usize; 2]>; 3] = [None, Some([PHONE, WATCH]), Some([WATCH, PHONE])];
+
+#[test]
+fn relayed_result_of_a_removed_devices_executor_moves_no_money() {
+    let overcharge = contract::EffectResult { charged: Some(900), ..Outcome::Succeeded.into() };
+    let reverted = (Some(Outcome::Unknown), Some(Reason::Conflict), 80);
+    let cases = [
+        (Outcome::Failed.into(), reverted),
+        (overcharge, reverted),
+        (Outcome::Succeeded.into(), (Some(Outcome::Succeeded), None, 80)),
+    ];
+    for (order, (result, expected)) in
+        UPLOAD_ORDERS.into_iter().flat_map(|order| cases.clone().map(|case| (order, case)))
+    {
+        for build_action in [build_booking, build_purchase] {
+            let mut world = ArchivedWorld::new(World::create_with_shares([100; 3]));
+            world.effect_outcome = None;
+            world.submit_and_sync(LAPTOP, Action { executor: Executor::Device, ..build_action("trip", 80) });
+            world.sync(WATCH);
+            world.start_call(build_removal(LAPTOP));
+            world.sync(PHONE);
+            world.get_store(LAPTOP).finish_effect("trip", result.clone()).unwrap();
+            world.sync_peers(LAPTOP, WATCH);
+            upload_relayed_writes(&mut world, order);
+            let status = world.get_status(PHONE, "trip");
+            assert_eq!((status.outcome, status.reason, world.get_budget().spent), expected, "{order:?} {result:?}");
+        }
+    }
+}
+
+#[test]
+fn allowed_report_does_not_inherit_the_charge_or_the_result_of_a_removed_devices_report() {
+    let build_report = |charged, result: Option<&str>| contract::Report {
+        charged,
+        result: result.map(|text| text.parse().unwrap()),
+        ..Outcome::Succeeded.into()
+    };
+    for order in UPLOAD_ORDERS {
+        for allowed in [build_report(None, None), build_report(None, Some("2")), build_report(Some(5), None)] {
+            let mut world = create_unknown_booking(true);
+            world.start_call(build_removal(LAPTOP));
+            world.sync(PHONE);
+            world.get_store(LAPTOP).report_outcome("trip", build_report(Some(5), Some("1"))).unwrap();
+            world.sync_peers(LAPTOP, WATCH);
+            world.get_store(WATCH).report_outcome("trip", allowed.clone()).unwrap();
+            upload_relayed_writes(&mut world, order);
+            assert_booking(&mut world, Outcome::Succeeded, allowed.charged.unwrap_or(800), (order, &allowed));
+            assert_eq!(world.get_status(PHONE, "trip").result, allowed.result, "{order:?}");
+        }
+    }
+}
+
+#[test]
+fn report_is_not_applied_if_its_reupload_omits_every_earlier_version_and_precedes_the_removal() {
+    let mut world = ArchivedWorld::new(World::create_with_shares([0, 0, 100]));
+    assert_committed(&world.submit_and_sync(WATCH, build_purchase("lunch", 80)));
+    world.sync_peers(LAPTOP, WATCH);
+    let refund = contract::Request::Refund { request_id: "lunch".into(), refund_id: "tip".into(), amount: 10 };
+    world.send_request(refund).unwrap();
+    world.start_call(build_removal(LAPTOP));
+    world.sync(PHONE);
+    world.get_store(PHONE).compact().unwrap();
+    world.get_store(LAPTOP).report_outcome("lunch", Outcome::Failed.into()).unwrap();
+    // A store drops a version once the write that supersedes it has a position, here in a second lost log.
+    world.restore();
+    [LAPTOP, WATCH].into_iter().for_each(|index| world.sync(index));
+    upload_relayed_writes(&mut world, Some([WATCH, PHONE]));
+    let status = world.get_status(PHONE, "lunch");
+    assert_eq!((status.outcome, status.reason, world.get_budget().spent), (None, Some(Reason::Conflict), 70));
+}

@@ -100,9 +100,11 @@ impl Holders {
     }
 
     /// Returns what `holder` may spend. Money from a share that was written off is reserved in no
-    /// later period, so it counts only after the authority has seen the transfer.
+    /// later period, so it counts only after the authority has seen the transfer. It excludes [`Self::get_recalled_share`].
     pub fn get_usable_share(&self, view: &mut dyn ItemView, ledger: &Ledger, holder: HolderId) -> Result<u64> {
-        let Some(account) = ledger.get_account(holder) else { return Ok(0) };
+        let Some(account) = ledger.get_account(holder).filter(|account| !account.has_charged_write_off()) else {
+            return Ok(0);
+        };
         let mut balance = self.get_balance(account, &ledger.name) - i128::from(account.pending_grant.amount);
         for &donor in self.records.keys() {
             let transferred = self.get(donor, &ledger.name).and_then(|counters| counters.transferred.get(&holder));

@@ -67,8 +67,9 @@ pub(super) fn rebalance_shares(ledger: &mut Ledger, inputs: &SplitInputs<'_>, tr
             if !is_connected(index) {
                 return (0, fair_share, held_shortfall);
             }
-            let target = scale_down(get_request(index), reachable_ceiling, connected_requested);
-            let kept = if is_over_limit { target } else { target.max(fair_share) };
+            // More than the fair target would be recalled once the holder has disconnected.
+            let target = scale_down(get_request(index), reachable_ceiling, connected_requested).min(fair_target);
+            let kept = if is_over_limit { target } else { fair_share };
             (
                 target,
                 if shortfall > 0 { kept.min(ledger.accounts[index].share.saturating_sub(shortfall)) } else { kept },

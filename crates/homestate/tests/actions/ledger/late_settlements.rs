@@ -1,8 +1,10 @@
 //! Refunds, write-offs and transfers that are settled after the ledger has moved on.
 
+use std::sync::Arc;
+
 use homestate::{
-    RandomSource, SeededRandom,
-    action::{Action, BudgetDefinition, PeriodLength},
+    Options, RandomSource, SeededRandom,
+    action::{Action, BudgetDefinition, PeriodLength, UnavailableGuard},
     core::{contract::Request, escrow::Period},
 };
 
@@ -145,4 +147,56 @@ fn spent_is_the_sum_of_the_overlapping_periods_after_any_changes_of_the_period()
             assert_eq!(world.get_budget().spent, counted.map(|(_, amount)| amount).sum::<u64>(), "{seed} {step}");
         }
     }
+}
+
+#[test]
+fn holder_that_knows_of_its_charged_write_off_spends_nothing_before_its_release() {
+    let mut world = World::create_with_shares([0, 300, 300]);
+    world.send_request(Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(WATCH) }).unwrap();
+    (0..2).for_each(|_| [LAPTOP, PHONE].into_iter().for_each(|other| world.sync(other)));
+    world.split_budget([0, 500, 100]);
+    world.sync(PHONE);
+    // Without its guard the watch downloads the ledger, and releases nothing.
+    world.open_link(WATCH);
+    world.step_device(WATCH, Vec::new());
+    world.take_cloud_messages(WATCH);
+    world.disconnect(WATCH);
+    world.sync(PHONE);
+    let options = Options { guard: Arc::new(UnavailableGuard), ..Options::default() };
+    world.devices[WATCH].store = world.get_store(WATCH).copy_to_memory(&options).unwrap();
+    world.sync_peers(WATCH, PHONE);
+    world.restart_device(WATCH);
+    world.submit(WATCH, build_purchase("milk", 10));
+    world.split_budget([0, 0, 600]);
+    (0..2).for_each(|_| world.sync_all());
+    assert_eq!((world.get_share(WATCH), world.get_budget().spent), (600, 10));
+}
+
+#[test]
+fn holder_that_returns_after_write_offs_in_two_periods_frees_only_the_current_one() {
+    let mut world = World::create_with_shares([0, 200, 300]);
+    let write_off_share = |world: &mut World| {
+        world.send_request(Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(WATCH) }).unwrap();
+        (0..2).for_each(|_| [LAPTOP, PHONE].into_iter().for_each(|other| world.sync(other)));
+    };
+    write_off_share(&mut world);
+    world.advance_time(7 * DAY_MS);
+    assert_committed(&world.submit_and_sync(LAPTOP, build_booking("trip", 400)));
+    world.get_store(PHONE).transfer_share(BUDGET, get_device_id(WATCH), 100).unwrap();
+    world.sync(PHONE);
+    write_off_share(&mut world);
+    assert_eq!(world.get_budget().spent, 500);
+    (0..2).for_each(|_| world.sync_all());
+    assert_eq!((world.get_budget().spent, world.get_share(WATCH)), (400, 300));
+}
+
+#[test]
+fn shares_converge_if_their_targets_exceed_the_unspent_limit() {
+    let mut world = World::create_with_shares([200; 3]);
+    assert_committed(&world.submit_and_sync(LAPTOP, build_booking("trip", 400)));
+    assert_committed(&world.submit_and_sync(LAPTOP, build_purchase("milk", 150)));
+    (0..3).for_each(|_| world.sync_all());
+    let head = world.get_head();
+    world.sync_all();
+    assert_eq!(([LAPTOP, PHONE, WATCH].map(|index| world.get_share(index)), world.get_head()), ([150; 3], head));
 }

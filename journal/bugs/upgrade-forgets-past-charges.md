@@ -10,5 +10,4 @@
 
 **Test.** `longer_period_counts_the_gated_spends_of_earlier_days`, which failed without the fix.
 
-**Cost.** A change of the period reads every action record. An escrow spend from an ended period of 0.1.0 cannot be counted,
-because neither its record nor its holder's counters say in which period it fell. That ends with the month of the upgrade.
+**Cost.** A change of the period reads every action record. Escrow spends have [their own fix](upgrade-forgets-past-escrow-spends.md).

@@ -14,6 +14,7 @@ use super::{
         Reservation, StoredLedger, build_budget_key, build_unknown_budget_error, get_stored_ledger, list_stored_ledgers,
     },
     list_ledgers,
+    missing_charges::list_past_charges,
     past::PastCharges,
     past_spends::{find_charge_time_ms, record_past_spends},
     received::update_received_transfers,
@@ -26,7 +27,7 @@ use crate::{
     membership,
     request::Context,
     restore, system,
-    view::ItemView,
+    view::{ItemView, Transaction},
 };
 
 const DIRECTIVE_KEY: &str = "\0directive";
@@ -69,13 +70,13 @@ fn update_ledger<T>(
     stored: StoredLedger,
     change: impl FnOnce(&mut Ledger) -> Result<T>,
 ) -> Result<T> {
-    update_ledger_with_view(context, stored, |ledger, _| change(ledger))
+    update_ledger_in_transaction(context, stored, |ledger, _| change(ledger))
 }
 
-fn update_ledger_with_view<T>(
+fn update_ledger_in_transaction<T>(
     context: &mut Context<'_>,
     stored: StoredLedger,
-    change: impl FnOnce(&mut Ledger, &mut dyn ItemView) -> Result<T>,
+    change: impl FnOnce(&mut Ledger, &mut dyn Transaction) -> Result<T>,
 ) -> Result<T> {
     let holders = Holders::load(context.transaction)?;
     let mut ledger = stored.ledger.clone();
@@ -230,7 +231,7 @@ pub(crate) fn debit_budget(context: &mut Context<'_>, action: &ActionId, spend: 
 /// its credit frees nothing. A negative credit charges again. Returns the funding that later credits must name.
 pub(crate) fn credit_budget(context: &mut Context<'_>, charge: &Charge, credit: i128) -> Result<Funding> {
     let Some(stored) = get_stored_ledger(context.transaction, &charge.spend.budget)? else { return Ok(charge.funding) };
-    update_ledger_with_view(context, stored, |ledger, view| {
+    update_ledger_in_transaction(context, stored, |ledger, view| {
         let funding = match charge.funding {
             // A spend of 0 does not move its holder's counter, so only a later spend proves it to be of an earlier period.
             Funding::Share { holder, spent }
@@ -285,22 +286,16 @@ pub(crate) fn set_budget(context: &mut Context<'_>, name: &str, definition: Budg
     let Some(stored) = get_stored_ledger(context.transaction, name)? else {
         return create_budget(context, name, definition);
     };
-    let mut gated_charges = BTreeMap::new();
-    if definition.period != stored.ledger.definition.period {
-        for charge in find_charges(context.transaction, |charge| charge.spend.budget == name)? {
-            if let Funding::Gate { period_start_ms } = charge.funding {
-                let net_charge = i128::from(charge.spend.amount) - i128::from(charge.credited);
-                *gated_charges.entry(period_start_ms).or_default() += net_charge;
-            }
-        }
-    }
-    update_ledger(context, stored, |ledger| {
+    let is_period_changed = definition.period != stored.ledger.definition.period;
+    update_ledger_in_transaction(context, stored, |ledger, transaction| {
         if definition.currency != ledger.definition.currency {
             let currency = &ledger.definition.currency;
             return Err(Error::InvalidInput(format!("budget {name:?} is in {currency}; a currency cannot change")));
         }
         ledger.change_period_length(definition.period, now_ms)?;
-        ledger.add_missing_charges(&gated_charges);
+        if is_period_changed {
+            ledger.add_missing_charges(&list_past_charges(transaction, ledger)?);
+        }
         (ledger.definition, ledger.configured_at_ms) = (definition, now_ms);
         Ok(())
     })

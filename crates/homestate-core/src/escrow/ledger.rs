@@ -137,11 +137,11 @@ impl Ledger {
         Ok(())
     }
 
-    /// Raises the past charges that the period counts to at least `gated_charges`, which are by the start of their periods.
+    /// Raises the past charges that the period counts to at least `charges`, which are by a time in their periods.
     /// A ledger of format version 1 kept none.
-    pub(super) fn add_missing_charges(&mut self, gated_charges: &BTreeMap<i64, i128>) {
+    pub(super) fn add_missing_charges(&mut self, charges: &BTreeMap<i64, i128>) {
         let (counted_range, mut expected) = (self.counted_from_ms..self.period.start_ms, 0);
-        for (&start_ms, amount) in gated_charges.iter().rev().filter(|(start_ms, _)| counted_range.contains(start_ms)) {
+        for (&start_ms, amount) in charges.iter().rev().filter(|(start_ms, _)| counted_range.contains(start_ms)) {
             expected += amount;
             let missing = expected - i128::from(self.past_charges.get_total_after(start_ms));
             self.change_past(|ledger| ledger.past_charges.add_charge(start_ms, missing.max(0)));

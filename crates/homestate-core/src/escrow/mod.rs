@@ -25,6 +25,7 @@ mod history;
 mod holder;
 mod holders;
 mod ledger;
+mod missing_charges;
 mod past;
 mod past_spends;
 mod received;

@@ -17,10 +17,10 @@ pub(super) struct SpendRange {
     start: u64,
     end: u64,
     /// Lies in the period that was charged.
-    time_ms: i64,
+    pub time_ms: i64,
 }
 
-/// Covers the current week and month, as the ledger's past charges do.
+/// Covers the current week and month, as the ledger's past charges do. One older range shows that it covers all of them.
 #[derive(Default, Serialize, Deserialize)]
 struct PastSpends(BTreeSet<SpendRange>);
 
@@ -30,7 +30,7 @@ fn build_key(budget: &str) -> String {
     format!("\0past-spends/{budget}")
 }
 
-fn read_ranges(view: &mut dyn ItemView, budget: &str) -> Result<BTreeSet<SpendRange>> {
+pub(super) fn read_ranges(view: &mut dyn ItemView, budget: &str) -> Result<BTreeSet<SpendRange>> {
     let merge = |left: PastSpends, right: PastSpends| PastSpends(&left.0 | &right.0);
     Ok(system::read_value(view, &build_key(budget), merge)?.unwrap_or_default().0)
 }
@@ -40,6 +40,18 @@ impl SpendRange {
     pub fn new(holder: HolderId, start: u64, end: u64, time_ms: i64) -> Option<Self> {
         (start < end).then_some(Self { holder, start, end, time_ms })
     }
+
+    /// Reports whether it has the spend that raised the counter of `holder` to `spent`.
+    pub fn contains(&self, holder: HolderId, spent: u64) -> bool {
+        self.holder == holder && self.start < spent && spent <= self.end
+    }
+}
+
+/// Returns a time before the start of each ended period that overlaps the week or the month of the ledger's period.
+pub(super) fn find_horizon_ms(ledger: &Ledger) -> Result<i64> {
+    let find_start_ms =
+        |time_ms| Period::find_containing(time_ms, PeriodLength::Month, &ledger.time_zone).map(|month| month.start_ms);
+    find_start_ms(find_start_ms(ledger.period.start_ms)? - 1)
 }
 
 pub(super) fn record_past_spends(
@@ -50,14 +62,11 @@ pub(super) fn record_past_spends(
     if added.is_empty() {
         return Ok(());
     }
-    // An ended period of at most a month that overlaps the current week or month starts after this time.
-    let find_start_ms =
-        |time_ms, length| Period::find_containing(time_ms, length, &ledger.time_zone).map(|period| period.start_ms);
-    let month_start_ms = find_start_ms(ledger.period.start_ms, PeriodLength::Month)?;
-    let horizon_ms = find_start_ms(month_start_ms - 1, PeriodLength::Month)?;
+    let horizon_ms = find_horizon_ms(ledger)?;
     let mut ranges = read_ranges(transaction, &ledger.name)?;
     ranges.extend(added);
-    ranges.retain(|range| range.time_ms >= horizon_ms);
+    let expired = ranges.extract_if(.., |range| range.time_ms < horizon_ms).max_by_key(|range| range.time_ms);
+    ranges.extend(expired);
     system::write_value(transaction, &build_key(&ledger.name), &PastSpends(ranges))
 }
 
@@ -67,6 +76,6 @@ pub(super) fn find_charge_time_ms(view: &mut dyn ItemView, budget: &str, funding
         Funding::Gate { period_start_ms } => return Ok(Some(period_start_ms)),
         Funding::Share { holder, spent } => (holder, spent),
     };
-    let is_match = |range: &SpendRange| range.holder == holder && range.start < spent && spent <= range.end;
+    let is_match = |range: &SpendRange| range.contains(holder, spent);
     Ok(read_ranges(view, budget)?.into_iter().filter(is_match).map(|range| range.time_ms).min())
 }

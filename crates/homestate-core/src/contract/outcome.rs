@@ -17,7 +17,6 @@ use super::{
     summary::{ActionHash, find_summarized_commits, store_summary, update_summary},
     version_1::{hash_report, parse_byte_arrays},
     write_basis::prepare_writes,
-    write_record,
 };
 use crate::{
     Cursor, DeviceId, Error, Principal, Result, Role, Version, escrow,

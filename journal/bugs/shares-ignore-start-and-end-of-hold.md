@@ -15,3 +15,6 @@ its submitter.
 `ended-hold-keeps-share-withheld` passes.
 
 **Cost.** Two more reconciliations for each action that waits for `fresh_from` or the outbox.
+
+The same recall fixed `second-held-spend-releases-nothing`, a later find. Its test,
+`second_spend_that_awaits_fresh_from_recalls_its_submitters_share_too`, was not run without the fix.

@@ -6,7 +6,11 @@
 
 use std::collections::BTreeMap;
 
-use super::{Ledger, holders::Holders, received::ReceivedTransfers};
+use super::{
+    Ledger,
+    holders::{Holders, clamp_amount},
+    received::ReceivedTransfers,
+};
 use crate::DeviceId;
 
 /// The automatic split leaves this fraction (1/n) of the unspent limit to the gate.
@@ -84,12 +88,12 @@ pub(super) fn rebalance_shares(ledger: &mut Ledger, inputs: &SplitInputs<'_>, tr
         let tolerance = if is_tolerant { kept / RECALL_TOLERANCE_DIVISOR } else { 0 };
         let recall_to = (account.share > kept + tolerance).then_some(kept);
         account.recall_to = recall_to.into_iter().chain((shortfall > 0).then_some(account.share - shortfall)).min();
-        // A holder in debt would absorb a grant without a rise in the outstanding total.
-        let is_in_debt = inputs.holders.get_balance(account, &ledger.name) < 0;
         let grant = target.saturating_sub(account.share).min(grantable);
-        if let Some(granted) = account.granted.checked_add(grant).filter(|_| !is_in_debt) {
+        // A debt has been charged or is in another share. It is covered only with a grant, which shows that the limit allows it.
+        let debt = if grant > 0 { clamp_amount(-inputs.holders.get_balance(account, &ledger.name)) } else { 0 };
+        if let Some(granted) = account.granted.checked_add(grant.saturating_add(debt)) {
             account.granted = granted;
-            account.pending_grant.amount += grant;
+            account.pending_grant.amount += grant + debt;
             account.share += grant;
             grantable -= grant;
         }

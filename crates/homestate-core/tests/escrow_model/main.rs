@@ -6,6 +6,8 @@
 mod replica;
 mod world;
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use homestate_core::{Error, contract::Outcome};
 use stateright::{Checker, HasDiscoveries, Model, Property, UniformChooser};
 
@@ -32,16 +34,19 @@ enum Step {
     ReclaimByTimeout(usize),
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum SeededBug {
     ReclaimByTimeout,
     NoRollbackGuard,
     NoRestoreHold,
 }
 
+#[derive(Default)]
 struct EscrowModel {
     depth: usize,
     bug: Option<SeededBug>,
+    /// A simulation of `stateright` 0.31 records ignored steps too, so it may panic when it replays a discovery.
+    has_overspent: AtomicBool,
 }
 
 impl Model for EscrowModel {
@@ -117,8 +122,10 @@ impl Model for EscrowModel {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::<Self>::always(WITHIN_LIMIT, |_, (world, _)| {
-                world.real_spend.iter().all(|&spend| spend <= LIMIT)
+            Property::<Self>::always(WITHIN_LIMIT, |model, (world, _)| {
+                let is_within_limit = world.real_spend.iter().all(|&spend| spend <= LIMIT);
+                model.has_overspent.fetch_or(!is_within_limit, Ordering::Relaxed);
+                is_within_limit
             }),
             Property::<Self>::always("charges and shares fit in the limit", |model, (world, _)| {
                 // A restored cloud that merges two ledgers may count more than exists, which is safe.
@@ -144,14 +151,14 @@ fn get_thread_count() -> usize {
 #[test]
 fn every_short_trace_is_safe() {
     let depth = std::env::var("HOMESTATE_MODEL_DEPTH").map_or(DEFAULT_DEPTH, |text| text.parse().unwrap());
-    let checker = EscrowModel { depth, bug: None }.checker().threads(get_thread_count()).spawn_dfs().join();
+    let checker = EscrowModel { depth, ..Default::default() }.checker().threads(get_thread_count()).spawn_dfs().join();
     println!("depth {depth}: {} unique states", checker.unique_state_count());
     checker.assert_properties();
 }
 
 #[test]
 fn random_long_traces_are_safe() {
-    let model = EscrowModel { depth: 40, bug: None };
+    let model = EscrowModel { depth: 40, ..Default::default() };
     let builder = model.checker().target_state_count(100_000).finish_when(HasDiscoveries::AnyFailures);
     builder.spawn_simulation(0, UniformChooser).join().assert_properties();
 }
@@ -159,12 +166,12 @@ fn random_long_traces_are_safe() {
 #[test]
 fn each_seeded_bug_overspends() {
     for bug in [SeededBug::ReclaimByTimeout, SeededBug::NoRollbackGuard, SeededBug::NoRestoreHold] {
-        let builder = EscrowModel { depth: 20, bug: Some(bug) }.checker().target_state_count(2_000_000);
+        let builder =
+            EscrowModel { depth: 20, bug: Some(bug), ..Default::default() }.checker().target_state_count(2_000_000);
         let checker = builder
             .finish_when(HasDiscoveries::AnyOf([WITHIN_LIMIT].into()))
             .spawn_simulation(0, UniformChooser)
             .join();
-        let steps = checker.assert_any_discovery(WITHIN_LIMIT).into_actions();
-        println!("found after {} states: {steps:?}", checker.state_count());
+        assert!(checker.model().has_overspent.load(Ordering::Relaxed), "{bug:?} in {} states", checker.state_count());
     }
 }

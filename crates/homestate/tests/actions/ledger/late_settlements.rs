@@ -200,3 +200,30 @@ fn shares_converge_if_their_targets_exceed_the_unspent_limit() {
     world.sync_all();
     assert_eq!(([LAPTOP, PHONE, WATCH].map(|index| world.get_share(index)), world.get_head()), ([150; 3], head));
 }
+
+#[test]
+fn holder_that_spent_a_transfer_which_its_restore_lost_gets_a_share_again() {
+    let mut world = World::create_with_shares([0, 200, 200]);
+    let backup = world.take_backup(PHONE);
+    world.get_store(WATCH).transfer_share(BUDGET, get_device_id(PHONE), 100).unwrap();
+    world.sync_peers(WATCH, PHONE);
+    assert_committed(&world.submit(PHONE, build_purchase("milk", 300)));
+    world.reopen_device(PHONE, Some(&backup));
+    (0..3).for_each(|_| world.sync(PHONE));
+    assert_eq!((world.get_share(PHONE), world.get_budget().spent), (200, 300));
+    // The transfer arrives after all, and its amount is reserved.
+    (0..2).for_each(|_| world.sync_all());
+    let shares: u64 = [PHONE, WATCH].map(|index| world.get_share(index)).iter().sum();
+    assert_eq!((world.get_budget().escrowed, world.get_budget().spent), (shares, 300));
+}
+
+#[test]
+fn second_spend_that_awaits_fresh_from_recalls_its_submitters_share_too() {
+    let mut world = World::create_with_shares([600, 0, 0]);
+    for (request_id, amount) in [("flight", 500), ("hotel", 400)] {
+        let action = Action { fresh_from: vec![get_device_id(PHONE)], ..build_booking(request_id, amount) };
+        world.submit_and_sync(LAPTOP, action);
+    }
+    world.sync(PHONE);
+    ["flight", "hotel"].into_iter().for_each(|request_id| assert_committed(&world.get_status(PHONE, request_id)));
+}

@@ -133,7 +133,7 @@ fn longer_period_counts_the_escrow_spends_of_earlier_days() {
         // On a Monday, and from the next Monday to Thursday.
         for (amount, day_count) in [(1, 7), (2, 1), (4, 1), (8, 1), (16, 0)] {
             if has_decisions {
-                assert_committed(&world.submit_and_sync(LAPTOP, Action::new(&format!("note {amount}"), "note")));
+                assert_committed(&world.submit_and_sync(LAPTOP, Action::new(format!("note {amount}"), "note")));
             }
             world.sync(WATCH);
             assert_committed(&world.submit_and_sync(WATCH, build_purchase(&amount.to_string(), amount)));

@@ -14,4 +14,4 @@
   `refused_snapshot_frees_only_the_households_that_were_deleted_before_its_index` in the storage tests, and
   `node_without_room_for_a_repair_does_not_lead_until_it_is_repaired` in the consensus simulation. Each failed before the
   fix.
-- **Cost:** A snapshot or a repair waits until the disk has room for both copies, so snapshot-fills-disk is partly open.
+- **Cost:** A repair waits until the disk has room for both copies.

@@ -29,6 +29,8 @@ struct StateMachineContents {
     /// For the payloads of all shards.
     capacity_bytes: Option<u64>,
     max_transfer_bytes: Option<u64>,
+    /// The shard's payloads count against the limit of a transfer.
+    is_transfer_space_shared: bool,
 }
 
 /// A state machine whose state is the list of applied payloads. Clones share the state.
@@ -73,6 +75,11 @@ impl MemoryStateMachine {
     /// Refuses a snapshot or a repair above `max_transfer_bytes` for lack of space. `None` applies the capacity.
     pub fn set_max_transfer_bytes(&self, max_transfer_bytes: Option<u64>) {
         self.0.lock().max_transfer_bytes = max_transfer_bytes;
+    }
+
+    /// Makes a snapshot fit only if the shard's payloads fit beside it.
+    pub fn share_transfer_space(&self) {
+        self.0.lock().is_transfer_space_shared = true;
     }
 
     /// Fails every checkpoint, including the one that ends the installation of a snapshot.
@@ -198,12 +205,19 @@ impl SnapshotSink for MemorySink {
         assert_eq!(offset, self.data.len() as u64, "chunks arrive in order, each once");
         self.data.extend_from_slice(data);
         let contents = self.state_machine.0.lock();
+        let shard = contents.shards.get(&self.shard).filter(|_| contents.is_transfer_space_shared);
+        let stored_bytes: usize = shard.into_iter().flat_map(|shard| &shard.payloads).map(Bytes::len).sum();
         match contents.max_transfer_bytes.or(contents.capacity_bytes) {
-            Some(capacity_bytes) if self.data.len() as u64 > capacity_bytes => {
+            Some(capacity_bytes) if (stored_bytes + self.data.len()) as u64 > capacity_bytes => {
                 Err(std::io::Error::from(std::io::ErrorKind::StorageFull).into())
             }
             _ => Ok(()),
         }
+    }
+
+    fn would_fit_alone(&self) -> bool {
+        let contents = self.state_machine.0.lock();
+        contents.is_transfer_space_shared && contents.max_transfer_bytes >= Some(self.data.len() as u64)
     }
 
     fn finish(self: Box<Self>) -> Result<(), StateMachineError> {

@@ -119,6 +119,11 @@ pub trait SnapshotSink: Send {
     /// refuses the snapshot, and the sender offers a newer one later.
     fn write_chunk(&mut self, offset: u64, data: &[u8]) -> Result<(), StateMachineError>;
 
+    /// After a refusal: whether the snapshot would fit without this node's copy of the shard.
+    fn would_fit_alone(&self) -> bool {
+        false
+    }
+
     /// Checks and syncs what was received, after the last chunk. It changes no state.
     fn verify(&mut self) -> Result<(), StateMachineError> {
         Ok(())

@@ -167,6 +167,10 @@ impl SnapshotSink for Sink {
         })
     }
 
+    fn would_fit_alone(&self) -> bool {
+        self.0.would_fit_alone()
+    }
+
     fn verify(&mut self) -> Result<(), StateMachineError> {
         Ok(self.0.verify_files()?)
     }

@@ -107,6 +107,7 @@ impl Storage {
             shard,
             repaired_household: None,
             claimed_bytes: 0,
+            would_fit_alone: false,
             offset: 0,
             header_bytes: Vec::new(),
             contents: None,
@@ -152,6 +153,7 @@ pub struct ShardImport {
     pub(crate) repaired_household: Option<HouseholdId>,
     /// Its part of the node's `incoming_bytes`.
     claimed_bytes: u64,
+    would_fit_alone: bool,
     offset: u64,
     header_bytes: Vec<u8>,
     contents: Option<Contents>,
@@ -266,10 +268,24 @@ impl ShardImport {
     }
 
     fn claim_space(&mut self, required_bytes: u64, copy_index: u64, copied_ids: &BTreeSet<HouseholdId>) -> Result<()> {
-        self.node.free_space_for_copy(required_bytes, &self.list_deleted_households(copy_index, copied_ids))?;
+        let freed =
+            self.node.free_space_for_copy(required_bytes, &self.list_deleted_households(copy_index, copied_ids));
+        if let Err(StorageError::NoSpace { usable_bytes, .. }) = freed {
+            let shard = self.node.find_shard(self.shard).unwrap_or_default();
+            let households = Vec::from_iter(shard.state.lock().households.values().cloned());
+            let stored_bytes: u64 =
+                households.iter().map(|household| household.state.lock().written.get_stored_bytes()).sum();
+            self.would_fit_alone = required_bytes <= usable_bytes.saturating_add(stored_bytes);
+        }
+        freed?;
         self.claimed_bytes = required_bytes;
         self.node.incoming_bytes.fetch_add(required_bytes, Relaxed);
         Ok(())
+    }
+
+    /// After [`StorageError::NoSpace`]: whether the copy would fit if this node removed the shard.
+    pub fn would_fit_alone(&self) -> bool {
+        self.would_fit_alone
     }
 
     fn release_claim(&mut self, byte_count: u64) {

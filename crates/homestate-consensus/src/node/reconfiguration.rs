@@ -138,6 +138,32 @@ impl Replica {
         targets.iter().find(is_addable).map(|node| MembershipChange::AddLearner(*node))
     }
 
+    /// Removes a member that the log can no longer catch up, if at least two voters remain and all of them are current.
+    pub fn remove_outdated_member(&mut self, member: ReplicaId, context: &Context) {
+        let truncated_index = self.raft.get_log().truncated.index;
+        let is_outdated = self.iter_followers().any(|(id, follower, progress)| {
+            id == member && !follower.is_absent && progress.matched_index < truncated_index
+        });
+        let mut others = self.membership.voters.iter().filter(|voter| **voter != member);
+        let is_stable = self.leadership.as_ref().is_some_and(|leadership| leadership.transfer.is_none())
+            && self.is_ready_leader()
+            && !self.has_pending_membership()
+            && self.membership.previous_voters.is_empty()
+            && context.health.count_damaged_parts(self.shard) == 0;
+        if is_outdated
+            && is_stable
+            && others.clone().count() >= 2
+            && others.all(|id| self.can_member_append(*id, context))
+        {
+            tracing::warn!(
+                shard = self.shard,
+                node = member.get_node(),
+                "rebuilding a replica that has no room for a snapshot"
+            );
+            self.propose_membership(MembershipChange::Remove(member));
+        }
+    }
+
     fn propose_membership(&mut self, change: MembershipChange) {
         tracing::debug!(shard = self.shard, ?change, "changing the membership");
         let position = self.raft.get_next_position();

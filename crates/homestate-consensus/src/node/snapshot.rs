@@ -5,7 +5,8 @@
 //! and then its log.
 //!
 //! A follower that has no room for the log may have room for a snapshot, which lacks what was deleted since. So the
-//! leader offers it one at intervals, and it refuses those that do not fit.
+//! leader offers it one at intervals, and it refuses those that do not fit. If only its outdated copy is in the way, the
+//! leader removes it from the group, which deletes that copy, and adds it again.
 
 use std::collections::BTreeMap;
 
@@ -26,6 +27,8 @@ const TRANSFER_TIMEOUT_MS: u64 = 60_000;
 const OFFER_INTERVAL_MS: u64 = 10_000;
 /// The offset in a reply that refuses the snapshot. A sender with protocol version 2 lets the transfer time out.
 const REFUSAL_OFFSET: u64 = u64::MAX;
+/// As [`REFUSAL_OFFSET`], for a snapshot that would fit without the recipient's copy.
+const REBUILD_OFFSET: u64 = u64::MAX - 1;
 
 struct Outgoing {
     shard: ShardId,
@@ -213,10 +216,13 @@ impl Node {
         let Some(outgoing) = self.snapshots.outgoing.get_mut(&transfer_id) else { return };
         match progress {
             SnapshotProgress::Installed => self.close_outgoing(transfer_id),
-            SnapshotProgress::Offset(REFUSAL_OFFSET) => {
-                let offer_ms = self.context.get_now_ms() + OFFER_INTERVAL_MS;
-                self.snapshots.offers.insert((outgoing.shard, outgoing.recipient), (0, offer_ms));
+            SnapshotProgress::Offset(offset @ (REFUSAL_OFFSET | REBUILD_OFFSET)) => {
+                let (shard, recipient) = (outgoing.shard, outgoing.recipient);
+                self.snapshots.offers.insert((shard, recipient), (0, self.context.get_now_ms() + OFFER_INTERVAL_MS));
                 self.close_outgoing(transfer_id);
+                if offset == REBUILD_OFFSET {
+                    self.update_replica(shard, |replica, context| replica.remove_outdated_member(recipient, context));
+                }
             }
             SnapshotProgress::Offset(offset) if offset != outgoing.offset => {
                 let now_ms = self.context.get_now_ms();
@@ -249,12 +255,15 @@ impl Node {
                 self.close_outgoing(transfer_id);
                 self.fail_incoming(transfer_id);
             }
-            TaskResult::TransferRefused { transfer_id } => {
-                if let Some((shard, incoming)) = self.snapshots.find_incoming(transfer_id) {
-                    let progress = SnapshotProgress::Offset(REFUSAL_OFFSET);
-                    self.context.send(incoming.sender, Message::SnapshotReply { shard, transfer_id, progress });
-                }
+            TaskResult::TransferRefused { transfer_id, would_fit_alone } => {
+                let Some((shard, incoming)) = self.snapshots.find_incoming(transfer_id) else { return };
+                let progress = SnapshotProgress::Offset(if would_fit_alone { REBUILD_OFFSET } else { REFUSAL_OFFSET });
+                self.context.send(incoming.sender, Message::SnapshotReply { shard, transfer_id, progress });
                 self.fail_incoming(transfer_id);
+                // No replica uses an orphan, and the sender has an intact copy.
+                if would_fit_alone && !self.replicas.contains_key(&shard) && self.orphans.remove(&shard) {
+                    self.context.outputs.push(Output::Task(Task::RemoveShard { shard }));
+                }
             }
             TaskResult::InstallationFailed { transfer_id } => {
                 if let Some((_, incoming)) = self.snapshots.find_incoming(transfer_id) {

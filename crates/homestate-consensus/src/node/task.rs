@@ -77,6 +77,8 @@ pub enum TaskResult {
     /// As `TransferFailed`, because the disk has no room for the transfer.
     TransferRefused {
         transfer_id: u64,
+        /// See [`SnapshotSink::would_fit_alone`].
+        would_fit_alone: bool,
     },
     /// The shard was replaced, and that is not durable until a later checkpoint succeeds.
     InstallationFailed {
@@ -93,7 +95,7 @@ impl TaskResult {
             | Self::ChunkWritten { transfer_id }
             | Self::RepairBegun { transfer_id }
             | Self::TransferFailed { transfer_id }
-            | Self::TransferRefused { transfer_id }
+            | Self::TransferRefused { transfer_id, .. }
             | Self::InstallationFailed { transfer_id } => Some(transfer_id),
         }
     }
@@ -165,7 +167,8 @@ impl TaskRunner {
                 sink.get_mut().write_chunk(offset, &data).inspect_err(|error| {
                     if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::StorageFull)
                     {
-                        *failure = Some(TaskResult::TransferRefused { transfer_id });
+                        let would_fit_alone = sink.get().would_fit_alone();
+                        *failure = Some(TaskResult::TransferRefused { transfer_id, would_fit_alone });
                     }
                 })?;
                 if is_last {

@@ -225,3 +225,39 @@ fn node_without_room_for_a_repair_does_not_lead_until_it_is_repaired() {
     });
     world.wait_until_settled();
 }
+
+/// Returns a world whose follower is behind the truncated log, with room for `max_transfer_bytes` of the shard.
+fn start_world_with_outdated_follower(max_transfer_bytes: u64) -> (World, [NodeId; 2]) {
+    let mut world = World::start(1, 3, 1, Options { retained_log_bytes: 2_000, ..Options::default() });
+    (0..40).for_each(|_| _ = world.commit_entry(0, 1_000));
+    world.run_for(30_000);
+    let follower = world.get_leader(0).node % 3 + 1;
+    world.kill_node(follower);
+    (0..10).for_each(|_| _ = world.commit_entry(0, 1_000));
+    world.run_for(30_000);
+    let state_machine = &world.get_machine(follower).disk.state_machine;
+    state_machine.set_max_transfer_bytes(Some(max_transfer_bytes));
+    state_machine.share_transfer_space();
+    (world, [follower, follower % 3 + 1])
+}
+
+#[test]
+fn follower_without_room_for_two_copies_is_rebuilt() {
+    let (mut world, [follower, _]) = start_world_with_outdated_follower(70_000);
+    world.start_node(follower);
+    world.wait_until_settled();
+    assert!(world.get_machine(follower).disk.state_machine.get_applied_index(0) > 50);
+}
+
+#[test]
+fn outdated_copy_stays_if_the_snapshot_cannot_fit_or_another_voter_is_down() {
+    for (max_transfer_bytes, is_other_down) in [(45_000, false), (70_000, true)] {
+        let (mut world, [follower, other]) = start_world_with_outdated_follower(max_transfer_bytes);
+        world.start_node(follower);
+        if is_other_down {
+            world.isolate_node(other);
+        }
+        world.run_for(60_000);
+        assert!((40..50).contains(&world.get_machine(follower).disk.state_machine.get_applied_index(0)));
+    }
+}

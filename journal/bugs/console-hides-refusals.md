@@ -12,4 +12,5 @@ decision lacks, and the views ignored the outcome and the removal.
 outcome, and a removed device has no such button.
 
 **Test.** `console_shows_a_refusal_on_a_scrolled_page_and_where_long_values_differ` failed before the fix. It covers the
-refusal, long values and the removal. Binary values, the order and the wording have no test.
+refusal, long values and the removal. A later test,
+`console_shows_where_binary_values_differ_and_lists_an_offline_refusal_first`, covers two more. The wording has no test.

@@ -10,6 +10,7 @@ use homestate::{Options, PageRequest, action::FileGuard};
 use homestate_core::{
     contract::{ActionId, Outcome, Report},
     escrow::BudgetDefinition,
+    token::ReadToken,
 };
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -158,7 +159,12 @@ impl Device {
 
     /// Returns the token from which `wait_for_changes` reports future changes under `prefix`.
     pub fn get_change_token(&self, prefix: String) -> Result<String> {
-        Ok(self.get_handle()?.get_change_token(&prefix)?.to_string())
+        let device = self.get_handle()?;
+        // A saved token would be a valid prefix that never changes. Its checksum keeps a real prefix from parsing.
+        if prefix.parse::<ReadToken>().is_ok() {
+            return Ok(prefix);
+        }
+        Ok(device.get_change_token(&prefix)?.to_string())
     }
 
     /// `token` is from `get_change_token`, `list_items` or the previous page.

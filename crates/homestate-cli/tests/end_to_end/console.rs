@@ -338,3 +338,30 @@ fn console_shows_a_refusal_on_a_scrolled_page_and_where_long_values_differ() {
     laptop.call(&["device", "remove", &tablet.id]);
     wait_until("the removed device has no button", || browser.evaluate("document.querySelector('button')").is_null());
 }
+
+#[test]
+#[ignore = "needs Chromium and chromedriver"]
+fn console_shows_where_binary_values_differ_and_lists_an_offline_refusal_first() {
+    let fixture = Fixture::start();
+    let [phone, laptop] = fixture.join_owners(["phone", "laptop"]);
+    laptop.set_up_contracts();
+    for (device, value) in [(&phone, [0xff, 0xa1]), (&laptop, [0xff, 0xb2])] {
+        let line = json!({ "key": "photo", "value_base64": STANDARD.encode(value) });
+        device.run_with_input(&["import", "-"], line.to_string()).expect_json(0);
+    }
+    sync_devices(&[&phone, &laptop]);
+    let mut booking = laptop.plan_booking("by-gate");
+    (booking["executor"], booking["spend"]["amount"]) = ("none".into(), 200_000.into());
+    assert!(laptop.submit_action(&booking, &[]).expect_json(4)["decided_at_ms"].is_number());
+    sync_devices(&[&laptop]);
+    let _daemon = laptop.start_daemon(&["--offline"]);
+    let mut booking = build_booking("by-device");
+    booking["on_unavailable"] = "refuse".into();
+    laptop.submit_action(&booking, &["--offline"]).expect_json(4);
+
+    let browser = Browser::open_console(&laptop);
+    ["differ: a1", "differ: b2"].into_iter().for_each(|excerpt| browser.wait_for_text("conflicts", excerpt));
+    browser.wait_for_text("actions", "by-gate");
+    let first_row = browser.evaluate("document.querySelector('#actions article').innerText");
+    assert!(first_row.as_str().unwrap().contains("by-device"), "{first_row}");
+}

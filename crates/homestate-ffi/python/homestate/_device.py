@@ -175,7 +175,7 @@ class Device:
 
     @translate_errors
     def watch(self, source: str | ItemList = "", *, timeout_s: float | None = None) -> Iterator[Item]:
-        """Yields each item that changes under a prefix from now on, or after a list.
+        """Yields each item that changes under a prefix from now on, or after a list or its saved token.
 
         The iteration ends when nothing has changed for `timeout_s`.
         """

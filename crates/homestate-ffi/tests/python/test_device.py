@@ -54,6 +54,12 @@ def test_iterators_return_every_page(
         next(laptop.iterate_items("\n"))
 
 
+def test_watch_resumes_after_a_saved_token(laptop: homestate.Device) -> None:
+    token = laptop.list("rule/").token
+    laptop.put("rule/seat", "aisle")
+    assert [item.key for item in laptop.watch(token, timeout_s=0)] == ["rule/seat"]
+
+
 def test_watch_yields_pushed_writes_and_deletes(laptop: homestate.Device, phone: homestate.Device) -> None:
     laptop.set_background_sync(True)
     changes = laptop.watch("rule/", timeout_s=120)

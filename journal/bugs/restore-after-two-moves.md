@@ -7,7 +7,8 @@
 **Cause:** An empty disk knows only `cluster.initial_nodes`, which kept the first addresses. Two moved nodes could not dial each other.
 
 **Fix:** Every configuration that the command writes has the current addresses of the initial nodes. Of two nodes, the one that moved
-later therefore knows the other, which learns its address from the connection.
+later therefore knows the other, which learns its address from the connection. The restore also tries the cluster directory's address of each node:
+the test failed once because the restore preceded a node's announcement.
 
 **Test:** `backup_is_restored_on_emptied_disks_after_every_node_has_moved`. It failed before the fix.
 

@@ -133,7 +133,11 @@ impl ClusterDirectory {
         let (configuration, status) = (client.get_configuration().await?, client.get_cluster_status().await?);
         let members: Vec<_> = status.nodes.iter().filter(|node| !node.revoked).collect();
         for node in members.iter().filter(|node| node.up) {
-            let own = client.with_nodes(vec![(node.id, node.http_address.clone())]).get_configuration().await;
+            // An empty cluster lists a moved node's first address until that node has announced its current one.
+            let listed =
+                self.get_nodes().iter().filter(|listed| listed.id == node.id).map(|listed| &listed.http_address);
+            let addresses = [&node.http_address].into_iter().chain(listed).map(|address| (node.id, address.clone()));
+            let own = client.with_nodes(addresses.collect()).get_configuration().await;
             own.map_err(Into::into).and_then(|own| self.check_credentials(&own, is_whole_cluster)).with_context(|| {
                 format!(
                     "node {} may have replaced credentials; if this directory is current, create the nodes again with \

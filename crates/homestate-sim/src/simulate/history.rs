@@ -9,7 +9,7 @@ use anyhow::{Result, bail};
 use homestate::Item;
 use homestate_check::history::{ActionId, Event, HistoryWriter, Operation, ReadId, Replica, Selector, Version};
 
-use super::{Counts, outcomes::OutcomeChecker};
+use super::{Counts, outcomes::OutcomeChecker, policies::PROTECTED_PREFIX};
 use crate::fleet::household::convert_item;
 
 pub struct History {
@@ -114,6 +114,7 @@ impl History {
 
     pub fn record_final_state(&mut self, replica: Replica, items: &[Item]) {
         let time_ns = self.read_clock_ns();
+        let items = &Vec::from_iter(items.iter().filter(|item| !item.key.starts_with(PROTECTED_PREFIX)).cloned());
         self.log(format_args!("FinalState {replica:?} {:?}", convert_items(items)));
         self.writer.record_final_state(time_ns, replica, convert_items(items));
     }

@@ -26,6 +26,7 @@ use super::{
     kinds::Kinds,
     network::{Connection, StepContext},
     outbox::Dispatchers,
+    policies::Policies,
     requests::PendingRequest,
     service::Service,
     surviving_writes::Identity,
@@ -60,6 +61,7 @@ pub struct Household {
     pub holds: Holds,
     /// The writes that were pending in a store when it was damaged, which its repair may copy.
     pub damaged_pending_writes: BTreeMap<Identity, Version>,
+    pub policies: Policies,
     /// The log's head at the end of the previous pass of a full sync, and whether the pass before ended there too.
     synchronized_head: Option<(Cursor, bool)>,
 }
@@ -87,6 +89,7 @@ impl Household {
             old_cluster_start_ns: None,
             holds: Holds::default(),
             damaged_pending_writes: BTreeMap::new(),
+            policies: Policies::default(),
             synchronized_head: None,
             random,
         }
@@ -273,6 +276,7 @@ impl Household {
         self.check_servers(cloud)?;
         self.check_surviving_writes(cloud)?;
         self.record_copies(cloud)?;
+        self.check_protected_writes(cloud)?;
         let outcomes = self.check_outcomes();
         let result = self.history.check()?;
         outcomes.map(|()| result)

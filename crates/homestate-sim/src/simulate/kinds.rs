@@ -53,6 +53,9 @@ pub enum Kind {
     NodeReplacement,
     /// Duplicate records become summaries within about a second.
     Summaries,
+    /// The operator protects prefixes while the devices write to them. It replaces the devices' workload, no seed draws it,
+    /// and it combines only with the kinds that lose no store and waive no report.
+    Policy,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -22,6 +22,7 @@ mod network;
 mod operator;
 mod outbox;
 mod outcomes;
+mod policies;
 mod procedures;
 mod reference;
 mod requests;

@@ -1,0 +1,129 @@
+//! The workload of the kind `policy`: the operator protects one prefix after another, and the devices write to them.
+//!
+//! Each write has a key of its own, and each policy keeps the earlier prefixes, so a write's final state has one cause.
+
+use anyhow::{Result, ensure};
+use homestate::Store;
+use homestate_core::{
+    contract::{self, Policy, Writers},
+    request::{ChangeId, Request, Response},
+    view::ItemView,
+};
+use rand::Rng as _;
+
+use super::{cloud::Cloud, household::Household, operator::OperatorRequest, workload::POLICY};
+
+/// The history omits these keys, because its checker knows no `writers`.
+pub const PROTECTED_PREFIX: &str = "protected/";
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Expectation {
+    /// Its store has downloaded it before the operator asked to protect its prefix.
+    Accepted,
+    /// A store had the policy that protects its prefix when it was saved.
+    Flagged,
+    Either,
+}
+
+#[derive(Debug)]
+struct SavedWrite {
+    store_index: usize,
+    prefix_index: usize,
+    key: String,
+    expectation: Expectation,
+}
+
+#[derive(Default)]
+pub struct Policies {
+    /// The number of prefixes that the last requested policy protects.
+    prefix_count: usize,
+    request: Option<OperatorRequest>,
+    writes: Vec<SavedWrite>,
+}
+
+fn build_prefix(index: usize) -> String {
+    format!("{PROTECTED_PREFIX}{index}/")
+}
+
+fn count_protected_prefixes(store: &Store) -> Result<usize> {
+    Ok(store.read(|view| Ok(contract::get_policy(view)?))?.writers.len())
+}
+
+impl Household {
+    pub(super) fn run_policy_clients(&mut self, cloud: &mut Cloud) -> Result<()> {
+        let policies = &mut self.policies;
+        for write in policies.writes.iter_mut().filter(|write| write.prefix_index >= policies.prefix_count) {
+            let item = self.devices[write.store_index].store.get(&write.key)?.item;
+            if item.versions.iter().any(|live| live.position.is_some()) {
+                write.expectation = Expectation::Accepted;
+            }
+        }
+        match self.policies.request.as_mut().map(|request| request.poll_response(cloud)).transpose()? {
+            Some(Some(Response::Outdated { .. })) => self.send_policy(cloud)?,
+            Some(Some(_)) => self.policies.request = None,
+            None if self.random.random_bool(0.05) => {
+                self.history.count_event("policy.change");
+                self.policies.prefix_count += 1;
+                self.send_policy(cloud)?;
+            }
+            _ => {}
+        }
+        if self.random.random_bool(0.5) { self.save_protected_write(cloud) } else { Ok(()) }
+    }
+
+    fn send_policy(&mut self, cloud: &mut Cloud) -> Result<()> {
+        let mut policy: Policy = serde_json::from_str(POLICY)?;
+        let writers = Writers { roles: Vec::new(), members: vec!["nobody".to_owned()] };
+        policy.writers.extend((0..self.policies.prefix_count).map(|index| (build_prefix(index), writers.clone())));
+        let previous_id = Some(ChangeId::read_last_id(cloud.cluster.reference.get_log(self.id))?);
+        let change = ChangeId { id: self.random.random(), previous_id };
+        let request = Request::Change(change, Box::new(contract::Request::SetPolicy(policy)));
+        self.policies.request = Some(OperatorRequest::send(self.id, request, cloud));
+        Ok(())
+    }
+
+    /// A store writes to the first prefix that its policy allows.
+    fn save_protected_write(&mut self, cloud: &mut Cloud) -> Result<()> {
+        let counts = self.devices.iter().map(|device| count_protected_prefixes(&device.store));
+        let (counts, store_index) =
+            (counts.collect::<Result<Vec<_>>>()?, self.random.random_range(0..self.devices.len()));
+        let prefix_index = counts[store_index];
+        let key = format!("{}{}", build_prefix(prefix_index), self.policies.writes.len());
+        self.history.log(format_args!("store {store_index} puts {key}, and the stores protect {counts:?} prefixes"));
+        self.devices[store_index].revision += 1;
+        self.devices[store_index].store.put(&key, "value")?;
+        let known_count = counts.into_iter().fold(0, usize::max);
+        if prefix_index < known_count
+            && contract::get_policy(cloud.cluster.reference.get_log(self.id))?.writers.len() <= prefix_index
+        {
+            self.history.count_event("policy.write_against_lost_policy");
+        }
+        let expectation = if prefix_index < known_count { Expectation::Flagged } else { Expectation::Either };
+        self.policies.writes.push(SavedWrite { store_index, prefix_index, key, expectation });
+        Ok(())
+    }
+
+    pub(super) fn check_protected_writes(&mut self, cloud: &mut Cloud) -> Result<()> {
+        // A put from below the purge horizon is flagged too.
+        let may_purge = cloud.storage_options.retained_tombstone_count == 1;
+        for write in &self.policies.writes {
+            let item = cloud.cluster.reference.get_log(self.id).get_item(&write.key)?;
+            ensure!(item.iter_values().eq(["value"]), "{write:?} ends as {item:?}");
+            for device in &self.devices {
+                let stored = device.store.get(&write.key)?.item;
+                ensure!(
+                    stored.get_version_ids() == item.get_version_ids(),
+                    "a store has {stored:?}, and the cloud {item:?}"
+                );
+            }
+            let (is_flagged, event_name) = match write.expectation {
+                Expectation::Accepted if !may_purge => (false, "checked.accepted_write_count"),
+                Expectation::Flagged => (true, "checked.forbidden_write_count"),
+                _ => continue,
+            };
+            ensure!(item.is_conflict() == is_flagged, "{write:?} ends as {item:?}");
+            self.history.count_event(event_name);
+        }
+        Ok(())
+    }
+}

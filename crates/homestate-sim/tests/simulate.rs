@@ -92,6 +92,16 @@ fn rounds_that_are_full_after_one_step_violate_no_promise() {
 }
 
 #[test]
+fn policies_that_restores_lose_flag_the_writes_that_they_forbid() {
+    let kinds = Some(vec![Kind::Policy, Kind::RestoreCycle]);
+    let summary = run_seeds(0, 60, 2, &Options { kinds, ..Options::default() });
+    assert_eq!((summary.seed_count, summary.violation_count), (60, 0), "{:#?}", summary.failures);
+    for name in ["policy.write_against_lost_policy", "checked.accepted_write_count", "checked.forbidden_write_count"] {
+        assert!(summary.counts.get(name) > Some(&0), "no seed reached {name}: {:#?}", summary.counts);
+    }
+}
+
+#[test]
 fn devices_converge_within_the_bounds_of_their_links() {
     let summary = run_seeds(0, 24, 2, &Options { links: true, ..Options::default() });
     assert_eq!((summary.seed_count, summary.violation_count), (24, 0), "{:#?}", summary.failures);

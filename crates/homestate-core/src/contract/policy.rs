@@ -2,16 +2,23 @@
 
 use std::{collections::BTreeMap, fmt, marker::PhantomData};
 
+use bytes::Bytes;
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use super::{Consistency, Executor, action::validate_name, version_1::PolicyV1};
 use crate::{
-    Error, Principal, Result, Role, escrow::validate_budget_name, item::PreparedWrite, limits, request::Context,
-    system, view::ItemView,
+    Error, Principal, Result, Role, Version,
+    escrow::validate_budget_name,
+    item::{LiveVersion, PreparedWrite},
+    limits,
+    request::Context,
+    system,
+    view::{ItemView, Transaction},
 };
 
 pub const POLICY_KEY: &str = "\0policy";
+const REPLACED_POLICY_PREFIX: &str = "\0replaced-policy/";
 /// Only an owner puts an item under this prefix. Any member may delete one.
 pub const GRANT_PREFIX: &str = "grant/";
 /// Stands for every kind that the policy does not list.
@@ -69,7 +76,34 @@ pub(crate) struct StoredPolicy {
     pub policy: Policy,
 }
 
+/// A version of the policy that was replaced during a restore hold, and its value.
+#[derive(Serialize, Deserialize)]
+struct ReplacedPolicy(Version, Bytes);
+
+impl system::SystemValue for ReplacedPolicy {}
+
 impl StoredPolicy {
+    /// Keeps the live policies. A store may yet report writes of an earlier hold that one of them forbids.
+    fn save_replaced(transaction: &mut dyn Transaction) -> Result<()> {
+        for LiveVersion { version, value, .. } in transaction.get_item(POLICY_KEY)?.versions {
+            let key = format!("{REPLACED_POLICY_PREFIX}{version}");
+            value.map_or(Ok(()), |value| system::write_value(transaction, &key, &ReplacedPolicy(version, value)))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the live policies and those that a hold has replaced, of the versions that `is_selected` accepts.
+    pub fn list_versions(view: &mut dyn ItemView, is_selected: impl Fn(Version) -> bool) -> Result<Vec<Self>> {
+        let live = view.get_item(POLICY_KEY)?.versions.into_iter();
+        let mut values = Vec::from_iter(live.filter_map(|live| Some(ReplacedPolicy(live.version, live.value?))));
+        for item in view.list_items(REPLACED_POLICY_PREFIX, None, usize::MAX)? {
+            // A decoding error would repeat in each round of a reupload, and block the household.
+            values.extend(item.iter_values().filter_map(|value| system::decode_value(value).ok()));
+        }
+        let selected = values.iter().filter(|ReplacedPolicy(version, _)| is_selected(*version));
+        Ok(selected.filter_map(|ReplacedPolicy(_, value)| system::decode_value(value).ok()).collect())
+    }
+
     pub fn merge(self, other: Self) -> Self {
         std::cmp::max_by_key(self, other, |stored| stored.set_at_ms)
     }
@@ -189,6 +223,9 @@ pub fn get_kind_policy(view: &mut dyn ItemView, kind: &str) -> Result<Option<Kin
 pub(super) fn set_policy(context: &mut Context<'_>, policy: Policy) -> Result<()> {
     policy.validate()?;
     super::sync_wait::extend_waits(context, &policy)?;
+    if crate::restore::get_awaited_devices(context.transaction)?.is_some() {
+        StoredPolicy::save_replaced(context.transaction)?;
+    }
     system::write_value(context.transaction, POLICY_KEY, &StoredPolicy { set_at_ms: context.now_ms, policy })
 }
 

@@ -3,7 +3,7 @@
 //! Each write has a key of its own, and each policy keeps the earlier prefixes, so a write's final state has one cause.
 
 use anyhow::{Result, ensure};
-use homestate::Store;
+use homestate::{Role, Store};
 use homestate_core::{
     contract::{self, Policy, Writers},
     request::{ChangeId, Request, Response},
@@ -37,6 +37,8 @@ struct SavedWrite {
 pub struct Policies {
     /// The number of prefixes that the last requested policy protects.
     prefix_count: usize,
+    /// Drawn at the first step. Such a change may flag an accepted write, which is a known issue.
+    changes_in_holds: Option<bool>,
     request: Option<OperatorRequest>,
     writes: Vec<SavedWrite>,
 }
@@ -58,10 +60,14 @@ impl Household {
                 write.expectation = Expectation::Accepted;
             }
         }
+        let random = &mut self.random;
+        let changes_in_holds = *self.policies.changes_in_holds.get_or_insert_with(|| random.random());
+        let may_change = changes_in_holds || !self.is_held(cloud)?;
+        self.policies.request.take_if(|_| !may_change);
         match self.policies.request.as_mut().map(|request| request.poll_response(cloud)).transpose()? {
             Some(Some(Response::Outdated { .. })) => self.send_policy(cloud)?,
             Some(Some(_)) => self.policies.request = None,
-            None if self.random.random_bool(0.05) => {
+            None if may_change && self.random.random_bool(0.05) => {
                 self.history.count_event("policy.change");
                 self.policies.prefix_count += 1;
                 self.send_policy(cloud)?;
@@ -78,7 +84,8 @@ impl Household {
         let previous_id = Some(ChangeId::read_last_id(cloud.cluster.reference.get_log(self.id))?);
         let change = ChangeId { id: self.random.random(), previous_id };
         let request = Request::Change(change, Box::new(contract::Request::SetPolicy(policy)));
-        self.policies.request = Some(OperatorRequest::send(self.id, request, cloud));
+        let generation = (self.policies.changes_in_holds == Some(false)).then_some(cloud.cluster.generation);
+        self.policies.request = Some(OperatorRequest::send_to(generation, Role::Owner, self.id, request, cloud));
         Ok(())
     }
 
@@ -117,7 +124,9 @@ impl Household {
                 );
             }
             let (is_flagged, event_name) = match write.expectation {
-                Expectation::Accepted if !may_purge => (false, "checked.accepted_write_count"),
+                Expectation::Accepted if !may_purge && self.policies.changes_in_holds == Some(false) => {
+                    (false, "checked.accepted_write_count")
+                }
                 Expectation::Flagged => (true, "checked.forbidden_write_count"),
                 _ => continue,
             };

@@ -4,11 +4,10 @@ use crate::{
     DeviceId, Position, Result, Version,
     authority::{ingest::MarkerRules, overlay::Overlay},
     batch::Batch,
-    contract::{POLICY_KEY, StoredPolicy},
+    contract::StoredPolicy,
     item::Item,
     knowledge::VersionVector,
-    membership, system,
-    view::ItemView,
+    membership,
 };
 
 /// The writes that a rewound device has seen, and those of them that had a position.
@@ -57,9 +56,8 @@ impl AcceptedWrites {
                 removed_devices.push(record.device);
             }
         }
-        let item = overlay.get_item(POLICY_KEY)?;
-        let stored =
-            system::decode_item(&item, StoredPolicy::merge)?.filter(|stored| is_applicable(&item, stored.set_at_ms));
+        let unseen = StoredPolicy::list_versions(overlay, |version| !self.seen.contains(version))?.into_iter();
+        let stored = unseen.filter(|stored| stored.set_at_ms <= self.restore_time_ms).reduce(StoredPolicy::merge);
         Ok((stored, removed_devices))
     }
 }

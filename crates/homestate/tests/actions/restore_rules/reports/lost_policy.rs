@@ -242,3 +242,20 @@ fn replaced_value_that_the_log_lacks_returns_from_the_report() {
     assert_eq!(list_values(&mut world, "rule/edited"), ["kim", "owner"]);
     assert_eq!(list_values(&mut world, "rule/deleted"), ["<deleted>", "owner"]);
 }
+
+#[test]
+fn forbidden_write_of_an_earlier_hold_is_flagged_although_the_operator_has_replaced_the_reported_policy() {
+    for order in [[WATCH, LAPTOP], [LAPTOP, WATCH]] {
+        let mut world = create_world(&["rule/seat"], "owner");
+        send_policy(&mut world, OWNERS_ONLY);
+        world.sync(LAPTOP);
+        world.get_store(WATCH).put("rule/seat", "kim").unwrap();
+        world.restore();
+        world.sync(WATCH);
+        world.restore();
+        world.sync(order[0]);
+        send_policy(&mut world, OWNERS_ONLY);
+        world.sync(order[1]);
+        assert_eq!(list_values(&mut world, "rule/seat"), ["kim", "owner"], "{order:?}");
+    }
+}

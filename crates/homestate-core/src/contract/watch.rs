@@ -14,6 +14,7 @@ use crate::{
     batch::{Operation, WriteHeader},
     item::{Item, LiveVersion},
     request::Context,
+    restore::Reuploads,
     system,
     token::{Read, ReadSet, Selector, SelectorSet, is_under_prefix},
     view::{ItemView, Transaction},
@@ -89,7 +90,7 @@ impl Overflow {
             system::delete_value(transaction, &Self::build_key(index))?;
             overflow.first_index += 1;
         }
-        for watch in read_watches(transaction, slot_key)?.iter().filter(|watch| !watch.is_expired(now_ms)) {
+        for watch in read_slot(transaction, slot_key)?.iter().filter(|watch| !watch.is_expired(now_ms)) {
             system::write_value(transaction, &Self::build_key(overflow.end_index), watch)?;
             overflow.end_index += 1;
             overflow.committed_at_ms = overflow.committed_at_ms.max(watch.committed_at_ms);
@@ -101,6 +102,26 @@ impl Overflow {
 /// A cloud restore can leave several watches in one item.
 fn read_watches(view: &mut dyn ItemView, key: &str) -> Result<Vec<Watch>> {
     Ok(decode_watches(&view.get_item(key)?)?.into_iter().map(|(_, watch)| watch).collect())
+}
+
+/// The slot is written with the commit. After a restore, only its position belongs to this log.
+fn read_slot(view: &mut dyn ItemView, key: &str) -> Result<Vec<Watch>> {
+    let locate = |(live, watch): (LiveVersion, Watch)| Watch {
+        position: live.position.map_or(watch.position, |position| position - 1),
+        ..watch
+    };
+    Ok(decode_watches(&view.get_item(key)?)?.into_iter().map(locate).collect())
+}
+
+/// Returns each queued watch at `index` with the position of its write. If a reupload has brought the commit too, the
+/// stored position is of the lost log.
+fn read_queued(view: &mut dyn ItemView, index: u64, reuploads: &Reuploads) -> Result<Vec<(Position, Watch)>> {
+    let locate = |(live, watch): (LiveVersion, Watch)| {
+        let position = live.position.unwrap_or_default();
+        let is_lost = reuploads.find_fork(position).is_some_and(|fork| watch.position >= fork);
+        (position, if is_lost { Watch { position: position - 1, ..watch } } else { watch })
+    };
+    Ok(decode_watches(&view.get_item(&Overflow::build_key(index))?)?.into_iter().map(locate).collect())
 }
 
 /// Returns each watch with its write.
@@ -191,10 +212,7 @@ impl ServiceWatches {
             }
             let mut expired_count = 0;
             for sequence in (first_sequence.max(std::mem::replace(&mut self.loaded_count, count))..count).rev() {
-                for (LiveVersion { position, .. }, watch) in decode_watches(&view.get_item(&build_slot_key(sequence))?)?
-                {
-                    // The slot is written with the commit. After a restore, only its position belongs to this log.
-                    let watch = Watch { position: position.map_or(watch.position, |position| position - 1), ..watch };
+                for watch in read_slot(view, &build_slot_key(sequence))? {
                     expired_count += usize::from(watch.is_expired(now_ms));
                     self.watches.push((sequence, watch));
                 }
@@ -240,17 +258,18 @@ impl ServiceWatches {
         // Newest first, up to the first watch that every writer had seen.
         let mut indexes = (self.overflow.first_index..self.overflow.end_index).rev();
         let mut has_more = self.has_overflow(now_ms);
+        let reuploads = if has_more { Reuploads::load(transaction)? } else { Reuploads::default() };
         while has_more {
             let mut page = Vec::new();
             while has_more && page.len() < OVERFLOW_PAGE_LENGTH {
                 let previous_length = page.len();
                 if let Some(index) = indexes.next() {
-                    let watches = decode_watches(&transaction.get_item(&Overflow::build_key(index))?)?.into_iter();
+                    let watches = read_queued(transaction, index, &reuploads)?.into_iter();
                     page.extend(watches.filter(|(_, watch)| is_unseen(watch)));
                 }
                 has_more = page.len() > previous_length;
             }
-            let watches = page.iter().map(|(live, watch)| (live.position.unwrap_or_default(), watch));
+            let watches = page.iter().map(|(position, watch)| (*position, watch));
             contested.extend(find_contested(transaction, watches.collect()));
         }
         Ok(contested)

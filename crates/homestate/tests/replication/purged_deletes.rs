@@ -5,7 +5,8 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use crate::{network::Network, scenarios::read_values};
 
 const STORE_COUNT: usize = 3;
-const STEP_COUNT: usize = 14;
+const GATEWAY: usize = STORE_COUNT - 1;
+const STEP_COUNT: usize = 8;
 const SEED_COUNT: u64 = 500;
 
 /// Returns the final values of one item after the trace of `seed`.
@@ -16,11 +17,18 @@ fn run_trace(seed: u64, retained_tombstone_count: Option<usize>) -> Vec<String> 
     network.sync_all();
     for step in 0..STEP_COUNT {
         let index = random.random_range(0..STORE_COUNT);
-        match random.random_range(0..8) {
-            0..2 => _ = network.stores[index].put("note", step.to_string()).unwrap(),
-            2..4 => _ = network.stores[index].delete("note").unwrap(),
-            4..7 => (0..2).for_each(|_| network.sync_cloud(index)),
-            _ => network.try_sync(index, Some((index + 1) % STORE_COUNT)).unwrap(),
+        // Only the last store reaches the cloud, so the others keep their puts while they learn of a purge.
+        match random.random_range(0..10) {
+            0..3 => _ = network.stores[index].put("note", step.to_string()).unwrap(),
+            3 => _ = network.stores[index].get("note").unwrap(),
+            4 => network.stores[index].compact().unwrap(),
+            5 => network.try_sync(0, Some(1)).unwrap(),
+            6..8 => network.try_sync(index % GATEWAY, Some(GATEWAY)).unwrap(),
+            _ => {
+                network.stores[GATEWAY].delete("note").unwrap();
+                (0..2).for_each(|_| network.sync_cloud(GATEWAY));
+                network.stores[GATEWAY].compact().unwrap();
+            }
         }
     }
     network.sync_all();

@@ -201,3 +201,32 @@ fn local_commit_is_compared_with_its_position_in_the_log_that_the_author_read() 
         assert_eq!(world.get_status(LAPTOP, "alarm").contested, is_concurrent, "{restored_write_count} writes");
     }
 }
+
+#[test]
+fn watch_that_has_left_the_ring_is_compared_with_its_position_in_the_restored_log() {
+    let submit_other_actions = |world: &mut ArchivedWorld| {
+        for index in 0..contract::MAX_WATCHED_ACTIONS {
+            let reads = vec![world.get_store(LAPTOP).get("other").unwrap().token];
+            let action = Action { reads, ..Action::new(index.to_string(), "book") };
+            world.send_request(contract::Request::SubmitAction(action)).unwrap();
+        }
+    };
+    for (is_concurrent, leaves_in_lost_log) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut world = commit_actions();
+        if leaves_in_lost_log {
+            submit_other_actions(&mut world);
+            world.sync(LAPTOP);
+        }
+        world.restore();
+        (0..300).for_each(|index| world.put_from_cloud(&format!("note/{index}"), "text"));
+        [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+        if !is_concurrent {
+            world.sync(PHONE);
+        }
+        if !leaves_in_lost_log {
+            submit_other_actions(&mut world);
+        }
+        world.get_store(PHONE).put("rule/seat", "window").unwrap();
+        assert_eq!(list_contested_flags(&mut world), [is_concurrent; 2], "leaves_in_lost_log is {leaves_in_lost_log}");
+    }
+}

@@ -13,3 +13,6 @@
 
 **Limits:** A write still contests from the position of its caller's read if that is an outdated token, or if the caller
 has not read a delete that may be purged. No format changed.
+
+**Delete markers:** `replication::purged_deletes` runs each trace with and without purges, and requires that a purge hides no
+delete on any store. 8,000 seeds passed. It fails if `may_hide_delete` returns false.

@@ -15,8 +15,10 @@ fork in `\0reuploads`. A write in such a range is compared with the commit's los
 never had the commit. Any other is compared with the restored position. A store also keeps the lost positions of its local
 commits, and moves the watch of a commit that it knew only from the reply.
 
-**Test.** `restore_rules::reports::contested`. Four of its six new tests failed before the fix. The two for local commits and for
-replies were written after it.
+The service's watches that have left the ring are located in the restored log too.
+
+**Test.** The seven new tests of `restore_rules::reports::contested`. Five failed before the fix. The two for local commits and for
+replies were written after it, and failed with their parts of it disabled.
 
 **Cost and limits.** One item of at most 256 ranges, which earlier releases store and ignore. If the author's log and the
 submitter's left this one at different forks, as after two restores, the write counts as concurrent.

@@ -20,5 +20,4 @@ had to commit that spend offline. If the first history reached another replica, 
 evidence of it exists. A platform avoids this with a `RollbackGuard` that a rollback does not reach.
 
 **Damage to a 0.1.0 store (K21, X-3).** That format has no checksums, so a changed unsent value is as valid as the original, and so is any
-value while the device is offline. A synchronized value could be downloaded again after the migration. That is not done, and is the known
-issue `known/migration-keeps-damaged-value`.
+value while the device is offline. Synchronized values are [compared with the cloud](../bugs/migration-keeps-damaged-value.md).

@@ -6,6 +6,7 @@
 
 pub mod authority;
 pub mod batch;
+pub mod comparison;
 pub mod contract;
 pub mod damage;
 pub mod delegation;

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DeviceId, Position, Principal, Version, contract, item::PreparedWrite, membership, restore, view::Transaction,
+    DeviceId, Position, Principal, Version, comparison::PageDigest, contract, item::PreparedWrite, membership, restore,
+    view::Transaction,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,6 +23,8 @@ pub enum Request {
     /// A change of the policy or a budget that applies at most once, and never after a change that its sender did not
     /// know. It needs [`crate::wire::Features::ORDERED_CHANGES`].
     Change(ChangeId, Box<contract::Request>),
+    /// It needs [`crate::wire::Features::COMPARISON`].
+    Compare(PageDigest),
 }
 
 /// Fixed by the sender of a [`Request::Change`], and the same in each copy of it.
@@ -52,6 +55,8 @@ pub enum Response {
         /// Too many changes have followed to tell whether another copy was among them.
         may_have_applied: bool,
     },
+    /// Whether the page of a [`Request::Compare`] equals the authority's. `None` if the log has grown since.
+    Compared(Option<bool>),
 }
 
 /// One atomic step of the authority. If the step returns an error, its writes are discarded.

@@ -174,7 +174,10 @@ impl Features {
     /// The authority may answer a submission once with [`crate::contract::Response::Done`], if its executor contradicts a
     /// newer policy. The device repeats it when it has the log through that position.
     pub const POLICY_REFRESH: Self = Self(4);
-    pub const SUPPORTED: Self = Self(Self::POLICY_REFRESH.0 | Self::ORDERED_CHANGES.0 | Self::RECENT_EPOCHS.0);
+    /// The authority accepts [`Request::Compare`].
+    pub const COMPARISON: Self = Self(8);
+    pub const SUPPORTED: Self =
+        Self(Self::COMPARISON.0 | Self::POLICY_REFRESH.0 | Self::ORDERED_CHANGES.0 | Self::RECENT_EPOCHS.0);
 
     pub fn contains(self, other: Self) -> bool {
         self.0 & other.0 == other.0

@@ -6,6 +6,7 @@
 //! visible to the other side before it is durable.
 
 mod admission;
+mod comparison;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,6 +18,7 @@ use homestate_core::{
 };
 use tokio::sync::watch;
 
+use self::comparison::Comparison;
 use crate::{BootTime, Error, Result, Store, StoreTransaction, action::ActionSession, partial_messages};
 
 /// A requested sync sends at most this many pings for what the actions did meanwhile, so that it
@@ -89,6 +91,7 @@ pub struct Exchange {
     messages_before_rebuild: Option<Vec<Message>>,
     /// Present while salvaged writes may wait. See [`Store::finish_repair`].
     repair_knowledge: Option<Knowledge>,
+    comparison: Comparison,
     is_welcomed: bool,
     is_synchronized: bool,
     caller_request_ids: BTreeSet<u64>,
@@ -133,6 +136,7 @@ impl Exchange {
             rebuild_count: 0,
             messages_before_rebuild: None,
             repair_knowledge: None,
+            comparison: Comparison::default(),
             is_welcomed: false,
             is_synchronized: false,
             caller_request_ids: BTreeSet::new(),
@@ -260,6 +264,9 @@ impl Exchange {
         }
         step.error = result
             .and_then(|()| {
+                if self.is_synchronized && self.get_actions().is_some() {
+                    self.comparison.send_page(store, &mut self.session)?;
+                }
                 self.advance_sync(store, now, &mut step);
                 store.read(|transaction| self.collect_messages(transaction, max_output_bytes, &mut step))?;
                 self.record_transfer(store, &step.messages);
@@ -457,6 +464,9 @@ impl Exchange {
             sync::Event::Response { id, result } if self.caller_request_ids.remove(&id) => {
                 step.events.push(Event::Response { id, result });
             }
+            sync::Event::Response { id, result } if self.comparison.get_request_id() == Some(id) => {
+                self.comparison.handle_response(store, result)?
+            }
             sync::Event::Response { .. } => {}
             sync::Event::Closed(reason) => {
                 if reason == CloseReason::DeviceRemoved && !self.is_cloud() {
@@ -493,6 +503,7 @@ impl Exchange {
         if self.is_sync_requested
             && self.is_synchronized
             && self.sync_ping_id.is_none()
+            && self.comparison.get_request_id().is_none()
             && (is_idle || !follows_actions)
         {
             (self.is_sync_requested, self.sync_revision) = (false, None);

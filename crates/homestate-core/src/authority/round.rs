@@ -332,6 +332,7 @@ impl<'a> Evaluator<'a> {
             Request::Contract(request) => return self.evaluate_contract_request(session, id, request),
             Request::Write(writes) => self.save_writes(principal, None, writes),
             Request::WriteOnce(id, writes) => self.save_writes(principal, Some(id), writes),
+            Request::Compare(page) => page.compare(&mut self.overlay).map(Response::Compared),
             Request::SetQuota { quota_bytes } => {
                 self.growth.forget_usage();
                 self.run_step(principal, |context| quota::set_quota(context, quota_bytes)).map(|()| Response::Done)

@@ -251,6 +251,11 @@ impl Session {
         self.queue_request(|id| Message::Ping { id })
     }
 
+    /// Reports whether the other side's `Welcome` has listed `feature`.
+    pub fn has_feature(&self, feature: Features) -> bool {
+        self.features.unwrap_or_default().contains(feature)
+    }
+
     pub fn get_statistics(&self) -> Statistics {
         self.statistics
     }
@@ -407,7 +412,7 @@ impl Session {
     fn finalize_request(&self, message: Message) -> Message {
         match message {
             Message::Request { id, request: Request::Change(_, request) }
-                if !self.features.unwrap_or_default().contains(Features::ORDERED_CHANGES) =>
+                if !self.has_feature(Features::ORDERED_CHANGES) =>
             {
                 Message::Request { id, request: Request::Contract(*request) }
             }

@@ -2,6 +2,7 @@
 //!
 //! All steps run on a copy, so an interrupted migration leaves the old store intact.
 
+use homestate_core::comparison::FIRST_AFTER_KEY;
 use homestate_net::{Credentials, Identity};
 use rusqlite::Connection;
 
@@ -11,6 +12,9 @@ use super::{
     state::State,
 };
 use crate::{Error, Result};
+
+/// Has the last key that was compared with the cloud's items, until all were.
+pub(crate) const COMPARISON_DOCUMENT: &str = "migration/compared-key";
 
 pub(super) fn migrate_store(connection: &Connection) -> Result<()> {
     let transaction = connection.unchecked_transaction()?;
@@ -26,7 +30,7 @@ fn migrate_version_1(connection: &Connection) -> Result<()> {
     record_household(connection)?;
     extend_state(connection)?;
     crate::action::migrate_actions(connection, |name, bytes| documents::write_bytes(connection, name, bytes))?;
-    Ok(())
+    documents::write_document(connection, COMPARISON_DOCUMENT, &FIRST_AFTER_KEY)
 }
 
 fn add_document_checksums(connection: &Connection) -> Result<()> {

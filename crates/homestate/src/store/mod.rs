@@ -65,6 +65,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use rusqlite::Connection;
 use tokio::sync::watch;
 
+pub(crate) use self::migration::COMPARISON_DOCUMENT;
 pub(crate) use self::rewind::Rewind;
 pub use self::{
     caller::Caller,

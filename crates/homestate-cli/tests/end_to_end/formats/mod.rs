@@ -7,6 +7,7 @@ mod version_2;
 
 use std::{
     fs,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
@@ -183,6 +184,36 @@ fn device_store_opens_and_uploads_its_unsynced_write() {
 
         let address = fixture.cluster.get_directory().get_nodes()[0].device_address.clone();
         fixture.runtime.block_on(session::sync_device(&laptop.directory, address));
+        assert_eq!(join_new_device(&fixture).get_values("unsynced"), ["from the laptop"]);
+    }
+}
+
+#[test]
+fn sync_rebuilds_a_migrated_store_only_if_it_differs_from_the_cloud() {
+    // A value, a key and a system item.
+    for change in [
+        None,
+        Some(("after the checkpoint", "after the CHECKPOINT")),
+        Some(("latest", "lateST")),
+        Some(("rule/", "RULE/")),
+    ] {
+        let fixture = start_stored_node();
+        let laptop = copy_stored_device(&fixture);
+        let path = laptop.directory.join("store.sqlite");
+        if let Some((original, damaged)) = change {
+            let mut bytes = fs::read(&path).unwrap();
+            let offsets =
+                Vec::from_iter((0..bytes.len()).filter(|offset| bytes[*offset..].starts_with(original.as_bytes())));
+            offsets.iter().for_each(|offset| bytes[*offset..][..damaged.len()].copy_from_slice(damaged.as_bytes()));
+            fs::write(&path, bytes).unwrap();
+        }
+        laptop.call(&["status"]);
+        let migrated_file = fs::File::open(&path).unwrap();
+        let address = fixture.cluster.get_directory().get_nodes()[0].device_address.clone();
+        fixture.runtime.block_on(session::sync_device(&laptop.directory, address));
+        let is_rebuilt = path.metadata().unwrap().ino() != migrated_file.metadata().unwrap().ino();
+        assert_eq!(is_rebuilt, change.is_some(), "{change:?}");
+        check_household(&laptop);
         assert_eq!(join_new_device(&fixture).get_values("unsynced"), ["from the laptop"]);
     }
 }

@@ -8,4 +8,4 @@
 
 **Fix.** The VFS sets the damage flag. `verify` and the salvage try a read three times, and then take the range for zeros.
 
-**Test.** `a_page_that_cannot_be_read_is_damaged` fails without the second part. Only the tester's script covers the flag.
+**Test.** `a_page_that_cannot_be_read_is_damaged` fails without the second part. `a_sync_repairs_an_unreadable_page_and_uploads_the_unsent_write` covers the flag.

@@ -4,7 +4,9 @@
 //! may also ask a device to show that it has synchronized.
 
 use crate::{
-    DeviceId, Result, system,
+    DeviceId, Result, Version,
+    item::{Basis, LiveVersion, PreparedWrite},
+    system,
     view::{ItemView, Transaction},
 };
 
@@ -27,10 +29,18 @@ fn build_request_key(device: DeviceId) -> String {
     format!("\0sync-request/{device}")
 }
 
-/// Asks `device` for a write, whose arrival shows that it has uploaded everything that it had.
-pub fn request_sync(transaction: &mut dyn Transaction, device: DeviceId) -> Result<()> {
+/// Asks `device` for a write, whose arrival shows that it has uploaded everything that it had. The request supersedes no
+/// other store's, so only an answer supersedes the returned version.
+pub fn request_sync(transaction: &mut dyn Transaction, device: DeviceId) -> Result<Version> {
     let key = build_request_key(device);
-    if transaction.get_item(&key)?.is_absent() { system::write_value(transaction, &key, &true) } else { Ok(()) }
+    let answers = transaction.get_item(&key)?.versions.into_iter().filter(|live| live.value.is_none());
+    let basis = Basis { supersedes: answers.map(|live| live.version).collect(), read_position: 0 };
+    transaction.write(PreparedWrite { key, value: Some(system::encode_value(&true)?), basis })
+}
+
+/// Returns the request `version` to `device`, unless that has answered it.
+pub fn find_sync_request(view: &mut dyn ItemView, device: DeviceId, version: Version) -> Result<Option<LiveVersion>> {
+    Ok(view.get_item(&build_request_key(device))?.versions.into_iter().find(|live| live.version == version))
 }
 
 /// Deletes the request to `device`, which is the write that it asks for. Returns whether there was one.

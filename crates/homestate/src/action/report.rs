@@ -1,11 +1,12 @@
 //! A session's part in restores: its report to a restored cloud, and its wait for a grant to be archived.
 
 use homestate_core::{
+    contract::{ActionId, Submission, get_record},
     escrow::{self, HolderId},
     restore::{self, RestoreId},
 };
 
-use super::coordinator::Step;
+use super::{coordinator::Step, entry::CONTENT_PREFIX};
 use crate::{Result, Store, StoreTransaction};
 
 /// Whether the store may have lost a part of the log. It overrides the comparison with the guard, and exists only until
@@ -101,5 +102,20 @@ impl Store {
             return self.read(|transaction| super::holder::Holder::read_id(transaction)).ok()?;
         }
         self.actions.lock().run_query(self, |step, _| Ok(step.process.holder)).ok()
+    }
+}
+
+impl StoreTransaction<'_> {
+    /// Reports whether an action of this store has writes, and no record in the log. It also works during a repair.
+    pub(crate) fn has_undecided_action_writes(&mut self) -> Result<bool> {
+        let device = self.get_store().get_principal().device;
+        for (_, submission) in self.list_documents::<Submission>(CONTENT_PREFIX)? {
+            if !submission.writes.is_empty()
+                && get_record(self, &ActionId::new(&submission.request_id, device))?.is_none()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }

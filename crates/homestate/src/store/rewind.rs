@@ -187,7 +187,8 @@ impl StoreTransaction<'_> {
     /// Returns every actor seen, with the sequences of its live writes.
     pub(super) fn list_reupload_actors(&mut self) -> Result<Vec<ReuploadActor>> {
         self.flush_index()?;
-        let (mut actors, mut positioned) = (BTreeMap::new(), read_lost_positions(self.connection)?);
+        let (mut actors, mut positioned) =
+            (BTreeMap::new(), self.select_lost_positions(read_lost_positions(self.connection)?)?);
         for entry in self.state.actors.read_entries(self.connection, 0)? {
             positioned.insert(Version { actor: entry.actor, sequence: entry.sequence });
             actors.insert(entry.actor, (entry.device, entry.sequence, RoaringTreemap::new()));

@@ -207,6 +207,7 @@ fn charge_above_the_declared_amount_is_recorded_flagged_and_refundable() {
 #[test]
 fn write_of_a_held_action_conflicts_everywhere_with_one_that_its_submitter_lost() {
     let mut world = World::create_with_shares([0; 3]);
+    let outdated_phone = world.take_backup(PHONE);
     world.get_store(LAPTOP).put("seat", "max=1000").unwrap();
     world.sync_peers(LAPTOP, PHONE);
     let write = contract::ActionWrite { key: "seat".into(), value: Some("aisle".into()) };
@@ -215,7 +216,11 @@ fn write_of_a_held_action_conflicts_everywhere_with_one_that_its_submitter_lost(
         let offset = bytes.windows(8).position(|window| window == b"max=1000").unwrap();
         bytes[offset..offset + 8].fill(0);
     });
-    world.sync(LAPTOP);
+    // A copy of the phone's store that lacks the write ends the repair's wait.
+    let phone = world.take_backup(PHONE);
+    world.reopen_device(PHONE, Some(&outdated_phone));
+    [LAPTOP, PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+    world.reopen_device(PHONE, Some(&phone));
     assert_committed(&world.get_status(LAPTOP, "booking"));
     [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
     let expected = world.log.get_item("seat").unwrap().get_version_ids();

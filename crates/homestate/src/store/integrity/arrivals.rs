@@ -9,8 +9,12 @@ use std::{
 };
 
 use homestate_core::{
-    ActorId, DeviceId, Position, Version, batch::WriteHeader, knowledge::VersionVector, membership,
+    ActorId, DeviceId, Position, Version,
+    batch::WriteHeader,
+    knowledge::VersionVector,
+    membership::{self, sync_time},
     restore::may_be_copy_version,
+    view::ItemView,
 };
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +47,8 @@ pub(super) struct Arrivals {
     pub has_sync_time: bool,
     /// The devices that only damaged rows name. Their ids may be corrupt.
     pub unchecked_authors: BTreeSet<DeviceId>,
+    /// The repair's request for a sync of each device.
+    pub requests: BTreeMap<DeviceId, Version>,
 }
 
 /// A lost write.
@@ -56,6 +62,12 @@ impl Arrivals {
     pub fn list_holders(&self, version: Version) -> Vec<DeviceId> {
         let peers = self.peer_copies.iter().filter(|(_, copies)| copies.contains(version)).map(|(peer, _)| peer);
         peers.chain(self.devices.get(&version.actor)).copied().collect()
+    }
+
+    /// Reports whether `device` may have received a pending write of another device from this store.
+    fn may_have_received(&self, device: DeviceId) -> bool {
+        let mut copies = [device, ANY_PEER].into_iter().filter_map(|peer| self.peer_copies.get(&peer));
+        copies.any(|versions| versions.iter().any(|last| self.devices.get(&last.actor) != Some(&device)))
     }
 
     /// Returns the first row id that the lost write `version` can have had. `intact_ids` are sorted, and `previous_id`
@@ -123,8 +135,42 @@ impl StoreTransaction<'_> {
         Ok(arrivals)
     }
 
+    /// Asks each of `devices` once for a write at its next sync, which ends the wait for it.
+    pub(super) fn request_syncs(&mut self, devices: &BTreeSet<DeviceId>, arrivals: &mut Arrivals) -> Result<()> {
+        for &device in devices {
+            if self.find_request_version(arrivals, device)?.is_none() {
+                arrivals.requests.insert(device, sync_time::request_sync(self, device)?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Omits a request that was discarded with the repair's download.
+    fn find_request_version(&mut self, arrivals: &Arrivals, device: DeviceId) -> Result<Option<Version>> {
+        let Some(&version) = arrivals.requests.get(&device) else { return Ok(None) };
+        Ok((version.sequence <= self.get_highest_sequence(version.actor)?).then_some(version))
+    }
+
+    /// Reports whether `device` has saved a write after it received the repair's request.
+    fn has_followed_request(&mut self, arrivals: &Arrivals, device: DeviceId) -> Result<bool> {
+        let Some(version) = self.find_request_version(arrivals, device)? else { return Ok(false) };
+        let Some(request) = sync_time::find_sync_request(self, device, version)? else { return Ok(true) };
+        let (Some(position), mut has_later_write) = (request.position, false) else { return Ok(false) };
+        // An earlier release does not answer.
+        self.scan_headers(
+            position,
+            &self.state.unpositioned,
+            |_| true,
+            |header, _| {
+                has_later_write |= header.device == device && header.read_position >= position;
+            },
+        )?;
+        Ok(has_later_write)
+    }
+
     /// Returns the devices from which no lost write can be expected: this one, the cloud, the removed ones, and those
-    /// that have uploaded a write which the damaged store had not seen. That write followed all that its device had.
+    /// that have uploaded a write which the damaged store had not seen. That write followed all that the store had from
+    /// its device. It may precede what its device had from the store, so a peer must also have followed the request.
     pub(super) fn list_drained_devices(&mut self, arrivals: &Arrivals) -> Result<BTreeSet<DeviceId>> {
         let mut devices = BTreeSet::from([self.store.get_principal().device, DeviceId::CLOUD]);
         devices.extend(membership::list_removed_devices(self)?);
@@ -134,6 +180,7 @@ impl StoreTransaction<'_> {
                 devices.insert(author);
             }
         }
+        let mut uploaders = BTreeSet::new();
         for entry in self.state.actors.read_entries(self.connection, arrivals.shared_position)? {
             // The gate writes for an action's submitter also while that is offline.
             let cloud_actor = entry.actor.get_cloud_actor(entry.device);
@@ -141,7 +188,12 @@ impl StoreTransaction<'_> {
             let last = Version { actor: entry.actor, sequence: entry.sequence };
             // Any store uploads the copy of a skipped write.
             if !is_by_gate && !may_be_copy_version(last) && !arrivals.known.contains(last) {
-                devices.insert(entry.device);
+                uploaders.insert(entry.device);
+            }
+        }
+        for device in uploaders {
+            if !arrivals.may_have_received(device) || self.has_followed_request(arrivals, device)? {
+                devices.insert(device);
             }
         }
         Ok(devices)

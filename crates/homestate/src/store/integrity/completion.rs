@@ -62,7 +62,7 @@ impl StoreTransaction<'_> {
         }
         if !self.state.is_repairing {
             let replay = self.plan_replay(&salvage, &arrivals)?;
-            return self.restore_writes(replay, salvage, &arrivals).map(|_| RepairProgress::Waiting);
+            return self.restore_writes(replay, salvage, arrivals).map(|_| RepairProgress::Waiting);
         }
         let mut log: FormerLog = self.read_document(former_log::DOCUMENT_NAME)?.unwrap_or_default();
         if !std::mem::take(&mut log.uncertain_sequences).is_empty() {
@@ -125,7 +125,7 @@ impl StoreTransaction<'_> {
             return self.await_devices(&replay.awaited_devices, arrivals);
         }
         (self.state.is_repairing, self.may_change_revocations) = (false, true);
-        let mut losses = self.restore_writes(replay, salvage, &arrivals)?;
+        let mut losses = self.restore_writes(replay, salvage, arrivals)?;
         log.lost_writes.iter().for_each(|(version, key)| losses.add_write(*version, Some(key)));
         // The index omits a rewound write that an unsent one supersedes, so nothing lists it if both are lost.
         losses.is_incomplete |= losses.write_count > 0 && log.was_reuploading && !log.has_all_records;
@@ -140,17 +140,17 @@ impl StoreTransaction<'_> {
     }
 
     /// Keeps the salvage's documents while relayed writes wait.
-    fn restore_writes(&mut self, replay: Replay, salvage: Salvage, arrivals: &Arrivals) -> Result<Losses> {
+    fn restore_writes(&mut self, replay: Replay, salvage: Salvage, mut arrivals: Arrivals) -> Result<Losses> {
         if self.replay_writes(&replay)? {
             self.delete_document(salvage::DOCUMENT_NAME)?;
             self.delete_document(arrivals::DOCUMENT_NAME)?;
         } else {
-            self.request_syncs(&replay.holders)?;
+            self.request_syncs(&replay.holders, &mut arrivals)?;
             let mut pending = salvage.pending;
             let device = self.store.get_principal().device;
             pending.retain(|version| arrivals.devices.get(&version.actor).is_some_and(|author| *author != device));
             self.update_document(salvage::DOCUMENT_NAME, &Salvage { head: Some(0), pending, ..Salvage::default() })?;
-            self.update_document(arrivals::DOCUMENT_NAME, arrivals)?;
+            self.update_document(arrivals::DOCUMENT_NAME, &arrivals)?;
         }
         Ok(replay.losses)
     }
@@ -158,15 +158,13 @@ impl StoreTransaction<'_> {
     fn await_devices(&mut self, devices: &BTreeSet<DeviceId>, mut arrivals: Arrivals) -> Result<RepairProgress> {
         if !std::mem::replace(&mut arrivals.has_sync_time, true) {
             self.write_sync_time()?;
-            self.write_document(arrivals::DOCUMENT_NAME, &arrivals)?;
         }
-        self.request_syncs(devices)?;
+        // Two damaged stores may wait for each other.
+        let device = self.store.get_principal().device;
+        sync_time::answer_sync_request(self, device)?;
+        self.request_syncs(devices, &mut arrivals)?;
+        self.update_document(arrivals::DOCUMENT_NAME, &arrivals)?;
         self.update_document(AWAITED_DOCUMENT, devices).map(|()| RepairProgress::Waiting)
-    }
-
-    /// Makes each of `devices` upload a write at its next sync, which ends the wait for it.
-    fn request_syncs(&mut self, devices: &BTreeSet<DeviceId>) -> Result<()> {
-        Ok(devices.iter().try_for_each(|device| sync_time::request_sync(self, *device))?)
     }
 
     /// Saves a new write, which ends the wait of another damaged store for what this one cannot deliver.

@@ -38,6 +38,8 @@ use crate::{
 /// It is also the prefix of the other documents.
 pub(super) const DOCUMENT_NAME: &str = "repair/log";
 const RECORD_PREFIX: &str = "repair/log/records/";
+/// Has the log's purge horizon, whose write may be damaged.
+pub(super) const PURGE_HORIZON_DOCUMENT: &str = "repair/log/purge-horizon";
 const BLOCK_PREFIX: &str = "repair/log/blocks/";
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -132,6 +134,8 @@ impl FormerLog {
             stored.record.batch.versions.iter().for_each(|(version, device)| log.add_version(version, device));
             Ok(())
         })?;
+        state
+            .map_or(Ok(()), |state| documents::write_document(target, PURGE_HORIZON_DOCUMENT, &state.purge_horizon))?;
         let rewound = rewind::read_lost_positions(target)?;
         log.was_reuploading = state.map_or(!log.positioned.contains_all(&rewound), |state| state.is_reuploading);
         log.positioned.extend(rewound.iter());

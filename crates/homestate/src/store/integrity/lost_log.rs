@@ -19,8 +19,8 @@ use homestate_core::{
     knowledge::VersionVector,
     log::{ActorEntry, LogSource, Replica},
     membership,
-    restore::{self, SkippedWrites, get_copy_version},
-    system::is_system_key,
+    restore::{self, SkippedWrites, get_copy_version, may_be_copy_version},
+    system::{self, PURGE_HORIZON_KEY, is_system_key},
     view::ItemView,
     wire::encode_positions,
 };
@@ -66,6 +66,8 @@ pub(super) struct LostLog {
     pub has_uncertain_item: bool,
     /// Live in the store, and superseded in the former log.
     superseded_versions: FxHashSet<Version>,
+    /// That of the former log, if the restored log may lack it and its write is destroyed.
+    purge_horizon: Option<Position>,
     /// What the reupload adds to the log's sequences.
     sequences: VersionVector,
     /// See [`FormerLog::uncertain_sequences`].
@@ -327,6 +329,12 @@ impl StoreTransaction<'_> {
                 }
             }
         }
+        if !uploaded_keys.contains(PURGE_HORIZON_KEY)
+            && (lost.has_unknown_damage || lost.damaged_writes.values().any(|key| key == PURGE_HORIZON_KEY))
+        {
+            let horizon: Option<Position> = self.read_document(former_log::PURGE_HORIZON_DOCUMENT)?;
+            lost.purge_horizon = horizon.filter(|horizon| *horizon > fork.min(self.state.purge_horizon));
+        }
         let sequences = lost.find_sequences(&liveness);
         lost.set_sequences(&liveness, &sequences, &self.read_sequences(sequences.iter())?);
         lost.sequences.extend(lost.copied_writes.iter().copied().map(get_copy_version));
@@ -351,6 +359,20 @@ impl StoreTransaction<'_> {
     /// See [`FormerLog::uncertain_sequences`].
     pub(in crate::store) fn read_uncertain_sequences(&self) -> Result<BTreeMap<ActorId, Bytes>> {
         Ok(self.read_document::<FormerLog>(former_log::DOCUMENT_NAME)?.unwrap_or_default().uncertain_sequences)
+    }
+
+    /// Returns what the reupload states of the `rewound` writes: that the lost log has flagged them for its purged deletes.
+    /// A repair also rewinds the writes that it has downloaded from the restored log, which may hide such a delete.
+    pub(in crate::store) fn select_lost_positions(&self, rewound: VersionVector) -> Result<VersionVector> {
+        if self.read_document(former_log::PURGE_HORIZON_DOCUMENT)? <= Some(self.state.head.position) {
+            return Ok(rewound);
+        }
+        let log: FormerLog = self.read_document(former_log::DOCUMENT_NAME)?.unwrap_or_default();
+        let limit_sequence = |last: Version| match may_be_copy_version(last) {
+            true => last,
+            false => Version { sequence: last.sequence.min(log.positioned.get_sequence(last.actor)), ..last },
+        };
+        Ok(rewound.iter().map(limit_sequence).collect())
     }
 
     /// Empties what the repair has downloaded. The cloud omits the writes that a reupload's sequences cover.
@@ -394,6 +416,10 @@ impl StoreTransaction<'_> {
             sequence,
             position,
         }))?;
+        // The authority flags the puts that may hide a purged delete only if the reupload has this item.
+        if let Some(horizon) = lost.purge_horizon.map(|horizon| horizon.max(self.state.purge_horizon)) {
+            system::write_value(self, PURGE_HORIZON_KEY, &horizon)?;
+        }
         Ok(lost.skipped_writes.save(self)?)
     }
 }

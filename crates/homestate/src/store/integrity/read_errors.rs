@@ -1,7 +1,7 @@
 //! Tells a range that the disk has lost from a disk that fails for a while. Only the first is damage.
 
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;
 
 use std::{cell::RefCell, collections::BTreeMap, fs::File, io, os::unix::fs::FileExt, time::Duration};
 

@@ -48,6 +48,10 @@ pub(super) struct Replay {
     pub awaited_devices: BTreeSet<DeviceId>,
     /// The devices for which any write waits.
     pub holders: BTreeSet<DeviceId>,
+    /// The devices for which a write would wait that followed all salvaged ones.
+    last_write_holders: BTreeSet<DeviceId>,
+    /// The store holds an action with writes, which may depend on any salvaged or lost write.
+    has_action: bool,
     /// The pending writes that are neither put back nor held.
     pub losses: Losses,
     /// The end of what the store's log shares with the former log, if a restore has lost a part of that.
@@ -122,12 +126,14 @@ impl Replay {
             Ok(())
         })?;
         pending.iter().for_each(|last| add_losses(&seen, &keys, Version { sequence: last.sequence + 1, ..last }));
+        let gap_holders = gaps.into_iter().flat_map(|gap| gap.holders).filter(|holder| !is_drained(*holder));
+        let last_write_holders = gap_holders.chain(holders.iter().copied()).collect();
         holders.append(&mut original_holders);
-        Ok(Self { dispositions, awaited_devices, holders, losses, fork: None })
+        Ok(Self { dispositions, awaited_devices, holders, last_write_holders, has_action: false, losses, fork: None })
     }
 
     pub fn is_empty(&self) -> bool {
-        self.dispositions.is_empty()
+        self.dispositions.is_empty() && !self.has_action
     }
 }
 
@@ -142,9 +148,20 @@ impl StoreTransaction<'_> {
         let (held, drained) = (self.read_sequences(versions.iter())?, self.list_drained_devices(arrivals)?);
         let enrolled = membership::list_devices(self)?.into_iter().map(|record| record.device);
         let undrained = Vec::from_iter(enrolled.filter(|device| !drained.contains(device)));
-        Replay::plan(connection, device, salvage, &self.resolve_unknown_peers(arrivals)?, held, &undrained, |author| {
-            drained.contains(&author)
-        })
+        let mut replay = Replay::plan(
+            connection,
+            device,
+            salvage,
+            &self.resolve_unknown_peers(arrivals)?,
+            held,
+            &undrained,
+            |author| drained.contains(&author),
+        )?;
+        replay.has_action = self.state.is_repairing && self.has_undecided_action_writes()?;
+        if replay.has_action {
+            replay.awaited_devices.append(&mut replay.last_write_holders);
+        }
+        Ok(replay)
     }
 
     /// Puts back the writes that wait for nothing, and keeps every salvaged row.

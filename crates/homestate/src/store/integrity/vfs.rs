@@ -174,6 +174,11 @@ unsafe extern "C" fn read_file(file: *mut sqlite3_file, buffer: *mut c_void, len
     *unsynced_commit = None;
     let read = |buffer: *mut c_void, length: usize, offset: u64| {
         let code = unsafe { call_parent!(file, xRead, buffer, length as c_int, offset as i64) };
+        #[cfg(test)]
+        let code = match !*is_wal && super::read_errors::tests::consume_database_fault(offset, length) {
+            true => ffi::SQLITE_IOERR_CORRUPTFS,
+            false => code,
+        };
         // The parent's code for `EIO`.
         if let (Some(monitor), ffi::SQLITE_IOERR_CORRUPTFS) = (&monitor, code) {
             monitor.record_failed_read();

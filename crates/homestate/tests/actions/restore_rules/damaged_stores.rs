@@ -470,3 +470,22 @@ fn writes_of_a_lost_commit_return_if_only_their_report_is_destroyed() {
     world.advance_archive();
     assert!(world.log.get_item("booking").unwrap().iter_values().eq(["booked"]));
 }
+
+#[test]
+fn held_action_waits_for_a_damaged_write_that_a_peer_has() {
+    // The action refers to the damaged write, or overwrites it. The write is the device's own, or a relayed one.
+    for (key, author) in [("reference", LAPTOP), ("document", LAPTOP), ("reference", PHONE)] {
+        let mut world = ArchivedWorld::create();
+        world.get_store(author).put("document", build_value("document")).unwrap();
+        world.sync_peers(PHONE, LAPTOP);
+        let writes = vec![homestate::action::ActionWrite { key: key.into(), value: Some("booked".into()) }];
+        world.submit(LAPTOP, Action { writes, ..Action::new("trip", "book") });
+        damage_overwrite(&mut world, LAPTOP, "document");
+        world.sync(LAPTOP);
+        assert!(world.log.get_item(key).unwrap().is_absent());
+        [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+        assert_committed(&world.get_status(LAPTOP, "trip"));
+        assert!(world.log.get_item(key).unwrap().iter_values().eq(["booked"]));
+        assert!(!world.log.get_item("document").unwrap().is_absent());
+    }
+}

@@ -194,3 +194,37 @@ fn a_relayed_write_after_a_lost_one_is_uploaded_once_if_its_author_cannot_delive
         }
     }
 }
+
+#[test]
+fn a_write_that_a_peer_uploaded_before_it_received_the_damaged_one_does_not_end_the_wait() {
+    let mut network = Network::new(4);
+    network.sync_all();
+    network.stores[PHONE].put("document", "max=1000").unwrap();
+    // The peer session delivers the document, and nothing in the other direction.
+    let hub_backup = network.copy_store(HUB);
+    network.stores[HUB].put("photo", "large").unwrap();
+    network.sync_cloud(HUB);
+    network.replace_store(HUB, hub_backup);
+    network.try_sync(PHONE, Some(HUB)).unwrap();
+    network.stores[PHONE].put("reference", "document").unwrap();
+    damage_text(&mut network, PHONE, "max=1000");
+    assert_eq!(sync_and_list_keys(&mut network, [PHONE, PHONE]), ["photo"]);
+    assert_eq!(sync_and_list_keys(&mut network, [HUB, PHONE]), ["document", "photo", "reference"]);
+}
+
+#[test]
+fn two_damaged_peers_that_wait_for_each_other_both_finish() {
+    let mut network = Network::new(4);
+    network.sync_all();
+    for (index, value) in [(PHONE, "max=1000"), (HUB, "max=2000")] {
+        network.stores[index].put(&format!("document/{index}"), value).unwrap();
+    }
+    network.try_sync(PHONE, Some(HUB)).unwrap();
+    for index in [PHONE, HUB] {
+        network.stores[index].put(&format!("reference/{index}"), "document").unwrap();
+        ["max=1000", "max=2000"].into_iter().for_each(|text| damage_text(&mut network, index, text));
+    }
+    sync_and_list_keys(&mut network, [PHONE, HUB]);
+    assert_eq!(sync_and_list_keys(&mut network, [PHONE, HUB]).len(), 2);
+    assert!(!network.stores[PHONE].is_repairing() && !network.stores[HUB].is_repairing());
+}

@@ -249,3 +249,35 @@ fn a_reupload_has_the_unsent_overwrite_of_a_destroyed_write() {
     }
     assert!(network.log.get_item("document").unwrap().iter_values().eq(["intact"]));
 }
+
+#[test]
+fn a_put_is_flagged_for_a_lost_purged_delete_whichever_page_is_damaged() {
+    let (mut network, mut random) = (Network::new(2), StdRng::seed_from_u64(1));
+    network.stores[LAPTOP].put("grant", "old").unwrap();
+    network.sync_all();
+    let backup = network.log.clone();
+    // These values do not compress, so they separate the pages of the other records.
+    let mut save_filler = |network: &mut Network, key: &str| {
+        network.stores[LAPTOP].put(key, Vec::from_iter((0..3900).map(|_| random.random::<u8>()))).unwrap();
+        network.sync_cloud(LAPTOP);
+    };
+    network.stores[LAPTOP].delete("grant").unwrap();
+    save_filler(&mut network, "first");
+    purge_tombstones(&mut network, LAPTOP);
+    ["second", "third"].into_iter().for_each(|key| save_filler(&mut network, key));
+    network.stores[PHONE].put("grant", "edited").unwrap();
+    let ([laptop, phone], mut page_count) = ([LAPTOP, PHONE].map(|index| network.copy_store(index)), 0);
+    laptop.salvage_to_memory(&network.build_options(), |bytes| page_count = bytes.len() / 4096).unwrap();
+    for page_index in 0..page_count {
+        network.restart_cloud(Some(backup.clone()));
+        let damage = |bytes: &mut Vec<u8>| bytes[page_index * 4096 + 4] ^= 0xff;
+        let store = laptop.salvage_to_memory(&network.build_options(), damage).unwrap();
+        network.replace_store(LAPTOP, store);
+        let store = phone.copy_to_memory(&network.build_options()).unwrap();
+        network.replace_store(PHONE, store);
+        network.sync_cloud(PHONE);
+        repair_laptop(&mut network);
+        network.sync_all();
+        assert!(network.stores[PHONE].get("grant").unwrap().item.is_conflict(), "page {page_index}");
+    }
+}

@@ -1,18 +1,27 @@
-//! Opens stores while reads fail with `EIO`. SQLite's own reads are not affected.
+//! Opens stores while reads fail with `EIO`. SQLite's own reads are affected only by a bad sector.
 
 use std::{
     cell::RefCell,
     fs::{self, File},
     ops::Range,
     os::unix::fs::{FileExt, MetadataExt},
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
+use homestate_core::{
+    EpochId,
+    authority::{Authority, Round},
+    membership,
+    memory_log::MemoryLog,
+    request::Request,
+    view::ItemView,
+    wire::Message,
+};
 use tempfile::TempDir;
 
 use crate::{
-    DeviceId, Error, Options, Principal, Role, Store,
+    DeviceId, Error, Exchange, Options, Principal, Role, Store,
     action::MemoryGuard,
     store::{
         files::{DATABASE_FILE, WAL_FILE},
@@ -26,7 +35,14 @@ struct ReadFault {
     remaining_count: usize,
 }
 
+impl ReadFault {
+    fn covers_range(&self, offset: u64, length: usize) -> bool {
+        offset < self.offsets.end && offset + length as u64 > self.offsets.start
+    }
+}
+
 thread_local! {
+    static BAD_SECTOR_PATH: RefCell<Option<PathBuf>> = const { RefCell::new(None) };
     static READ_FAULT: RefCell<Option<ReadFault>> = const { RefCell::new(None) };
 }
 
@@ -34,11 +50,21 @@ thread_local! {
 pub(super) fn consume_fault(file: &File, offset: u64, length: usize) -> bool {
     READ_FAULT.with_borrow_mut(|fault| {
         let Some(fault) = fault.as_mut().filter(|fault| fault.remaining_count > 0) else { return false };
-        let is_affected = file.metadata().unwrap().ino() == fault.inode
-            && offset < fault.offsets.end
-            && offset + length as u64 > fault.offsets.start;
+        let is_affected = file.metadata().unwrap().ino() == fault.inode && fault.covers_range(offset, length);
         fault.remaining_count -= usize::from(is_affected);
         is_affected
+    })
+}
+
+/// As [`consume_fault`], for SQLite's read of the database that has the bad sector.
+pub(in crate::store::integrity) fn consume_database_fault(offset: u64, length: usize) -> bool {
+    // Closing a descriptor would release SQLite's locks, so the inode is read from the path.
+    BAD_SECTOR_PATH.with_borrow(|path| {
+        READ_FAULT.with_borrow(|fault| {
+            path.as_ref().zip(fault.as_ref()).is_some_and(|(path, fault)| {
+                path.metadata().unwrap().ino() == fault.inode && fault.covers_range(offset, length)
+            })
+        })
     })
 }
 
@@ -131,4 +157,80 @@ fn an_unreadable_identity_file_is_written_again_and_prevents_no_rebuild() {
         assert_eq!(Store::open(&directory, &options).unwrap().is_repairing(), is_wal_lost);
         assert_ne!(path.metadata().unwrap().ino(), unreadable_file.metadata().unwrap().ino());
     }
+}
+
+struct Cloud {
+    log: MemoryLog,
+    authority: Authority,
+    session: u64,
+}
+
+impl Cloud {
+    fn create() -> Self {
+        let mut cloud = Self { log: MemoryLog::default(), authority: Authority::new(EpochId(1)), session: 0 };
+        let (name, time_zone) = ("home".to_owned(), "UTC".to_owned());
+        let request = membership::Request::CreateHousehold { name, external_id: None, time_zone, setup: Vec::new() };
+        cloud.authority.open_session(0, Principal::for_cloud(Role::Owner));
+        cloud.authority.receive(0, Message::Request { id: 0, request: Request::Membership(request) });
+        cloud.run_rounds();
+        cloud
+    }
+
+    fn run_rounds(&mut self) {
+        while let Some(round) = self.authority.prepare_round(&mut self.log, 1).unwrap() {
+            if let Round::Append(append) = round {
+                assert!(self.log.apply(&append).unwrap());
+            }
+            self.authority.finish_round(&mut self.log).unwrap();
+        }
+    }
+
+    /// Runs a session until it is idle.
+    fn sync_store(&mut self, store: &Store) {
+        let (mut exchange, mut incoming) = (Exchange::for_cloud(), Vec::new());
+        self.session += 1;
+        self.authority.open_session(self.session, store.get_principal().clone());
+        loop {
+            let step = exchange.run_step(store, incoming, usize::MAX);
+            assert!(step.error.is_none(), "{:?}", step.error);
+            step.messages.into_iter().for_each(|message| self.authority.receive(self.session, message));
+            self.run_rounds();
+            incoming =
+                std::iter::from_fn(|| self.authority.poll_message(&mut self.log, self.session).unwrap()).collect();
+            if incoming.is_empty() {
+                return self.authority.close_session(self.session);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_sync_repairs_an_unreadable_page_and_uploads_the_unsent_write() {
+    let (mut cloud, (directory, options)) = (Cloud::create(), create_killed_store());
+    let store = Store::open(&directory, &options).unwrap();
+    cloud.sync_store(&store);
+    store.put("rule", "unsent").unwrap();
+    drop(store);
+    let (path, note) = (directory.path().join(DATABASE_FILE), generate_note());
+    let offset = fs::read(&path).unwrap().windows(16).rposition(|bytes| bytes == &note[20_000..20_016]).unwrap() as u64;
+    let store = Store::open(&directory, &options).unwrap();
+    inject_fault(&path, offset..offset + 1, usize::MAX);
+    BAD_SECTOR_PATH.set(Some(path));
+    assert!(store.get("note").is_err());
+    cloud.sync_store(&store);
+    assert!(store.get("note").unwrap().item.iter_values().eq([&note]));
+    assert!(cloud.log.get_item("rule").unwrap().iter_values().eq(["unsent"]));
+    assert!(store.get_losses().unwrap().is_empty());
+}
+
+#[test]
+fn a_read_error_of_sqlite_that_ends_before_the_sync_causes_no_rebuild() {
+    let (directory, options) = create_killed_store();
+    let (store, path) = (Store::open(&directory, &options).unwrap(), directory.path().join(DATABASE_FILE));
+    inject_fault(&path, 0..u64::MAX, usize::MAX);
+    BAD_SECTOR_PATH.set(Some(path));
+    assert!(store.get("note").is_err());
+    READ_FAULT.set(None);
+    Cloud::create().sync_store(&store);
+    assert_eq!(store.get_rebuild_count(), 0);
 }

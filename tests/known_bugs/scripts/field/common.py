@@ -522,11 +522,7 @@ class BadSector:
         self.environment = {"LD_PRELOAD": str(library), "BAD_SECTOR_LINK": str(self.link)}
 
     def damage_file(self, path, offset):
-        """With --control the same 4 KiB are overwritten with random bytes, and stay readable."""
-        offset -= offset % 4096
-        if IS_CONTROL:
-            with open(path, "r+b") as file:
-                file.seek(offset)
-                file.write(os.urandom(min(4096, path.stat().st_size - offset)))
-        else:
-            self.link.symlink_to(f"{path.stat().st_ino} {offset} {time.time_ns()}")
+        self.link.symlink_to(f"{path.stat().st_ino} {offset - offset % 4096} {time.time_ns()}")
+
+    def end_fault(self):
+        self.link.unlink(missing_ok=True)

@@ -6,8 +6,8 @@
 
 **Cause.** The handler's capacity limits only gated effects. The submitters' connections and their handlers took every descriptor.
 
-**Fix.** A daemon with `--exec` accepts only as many connections as leave a descriptor for each one's handler. A handler whose
-start finds no descriptor, process or thread waits for one. The manual says which effects the capacity limits.
+**Fix.** A daemon with `--exec` accepts only as many connections as leave a descriptor for each one's handler. A local effect whose
+start finds no descriptor, process or thread waits for one. A gated one does not, because its permit would expire. The manual says which effects the capacity limits.
 
 **Rejected.** A queue for local effects. Handlers that each submit a local action would deadlock in it, and a crash would make
 every queued effect `unknown`. So the tester's script, which expects at most 32 handlers, still exits 1.

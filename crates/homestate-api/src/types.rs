@@ -185,6 +185,9 @@ define_requests! {
 pub struct PendingEffect {
     pub effect_id: String,
     pub action: Effect,
+    /// The device has committed the action itself, so the effect has no permit that could expire.
+    #[serde(default)]
+    pub is_local: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]

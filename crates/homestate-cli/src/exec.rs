@@ -70,12 +70,13 @@ impl EffectCommand {
         (available_count / 2).max(2).try_into().unwrap_or(usize::MAX)
     }
 
-    /// Retries for up to the handler's timeout while descriptors or processes are exhausted.
-    async fn spawn_handler(&self, command: &mut Command) -> io::Result<Child> {
+    /// Retries for up to the handler's timeout while descriptors or processes are exhausted, unless a permit would
+    /// expire meanwhile.
+    async fn spawn_handler(&self, command: &mut Command, is_local: bool) -> io::Result<Child> {
         let started_at = Instant::now();
         loop {
             match command.spawn() {
-                Err(error) if is_resource_exhausted(&error) && started_at.elapsed() < self.timeout => {
+                Err(error) if is_local && is_resource_exhausted(&error) && started_at.elapsed() < self.timeout => {
                     sleep(SPAWN_RETRY_INTERVAL).await
                 }
                 result => return result,
@@ -83,12 +84,12 @@ impl EffectCommand {
         }
     }
 
-    pub async fn run_effect(&self, effect: &Effect) -> Outcome {
-        self.run_with_input(&serde_json::to_vec(effect).expect("an effect has only string keys")).await
+    pub async fn run_effect(&self, effect: &Effect, is_local: bool) -> Outcome {
+        self.run_with_input(&serde_json::to_vec(effect).expect("an effect has only string keys"), is_local).await
     }
 
     /// The command's output goes to standard error, because standard output carries the result.
-    async fn run_with_input(&self, action_json: &[u8]) -> Outcome {
+    async fn run_with_input(&self, action_json: &[u8], is_local: bool) -> Outcome {
         let program = find_only_program(&self.command);
         let program = program.as_deref();
         if let Some(path) = program.filter(|program| program.contains('/') && !is_executable(Path::new(program))) {
@@ -97,7 +98,7 @@ impl EffectCommand {
         }
         let mut command = Command::new("/bin/sh");
         command.arg("-c").arg(&self.command).stdin(Stdio::piped()).stdout(std::io::stderr()).process_group(0);
-        let mut child = match self.spawn_handler(&mut command).await {
+        let mut child = match self.spawn_handler(&mut command, is_local).await {
             Ok(child) => child,
             Err(error) => {
                 tracing::error!("cannot start the effect handler: {error}");
@@ -180,7 +181,7 @@ mod tests {
             ("kill -9 $$", Outcome::Unknown),
         ] {
             let command = EffectCommand { command: command.to_owned(), timeout: Duration::from_secs(60) };
-            assert_eq!(command.run_with_input(br#"{"flight": 1}"#).await, expected);
+            assert_eq!(command.run_with_input(br#"{"flight": 1}"#, false).await, expected);
         }
     }
 
@@ -209,13 +210,13 @@ mod tests {
             ("exit 127".to_owned(), Outcome::Unknown),
         ] {
             let handler = EffectCommand { command, timeout: Duration::from_secs(60) };
-            assert_eq!(handler.run_with_input(b"{}").await, expected, "{}", handler.command);
+            assert_eq!(handler.run_with_input(b"{}", false).await, expected, "{}", handler.command);
         }
     }
 
     #[tokio::test]
     async fn timeout_is_unknown_even_if_the_input_is_not_read() {
         let command = EffectCommand { command: "sleep 600".to_owned(), timeout: Duration::from_millis(50) };
-        assert_eq!(command.run_with_input(&vec![b'x'; 1 << 20]).await, Outcome::Unknown);
+        assert_eq!(command.run_with_input(&vec![b'x'; 1 << 20], false).await, Outcome::Unknown);
     }
 }

@@ -195,17 +195,27 @@ const SPAWN_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const SPAWN_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Calls `spawn` until the system has a thread, because the number of handlers of local commits has no limit.
-async fn retry_spawn<T>(mut spawn: impl FnMut() -> std::io::Result<T>) -> std::io::Result<T> {
+async fn retry_spawn<T>(timeout: Duration, mut spawn: impl FnMut() -> std::io::Result<T>) -> std::io::Result<T> {
     let started_at = tokio::time::Instant::now();
     loop {
         match spawn() {
-            Err(_) if started_at.elapsed() < SPAWN_TIMEOUT => tokio::time::sleep(SPAWN_RETRY_INTERVAL).await,
+            Err(_) if started_at.elapsed() < timeout => tokio::time::sleep(SPAWN_RETRY_INTERVAL).await,
             result => return result,
         }
     }
 }
 
-pub(crate) struct ForeignHandler(pub Arc<dyn EffectHandler>);
+pub(crate) struct ForeignHandler {
+    handler: Arc<dyn EffectHandler>,
+    /// The request ids of the accepted effects of local commits, which have no permit that could expire.
+    local_ids: parking_lot::Mutex<std::collections::HashSet<String>>,
+}
+
+impl ForeignHandler {
+    pub fn new(handler: Arc<dyn EffectHandler>) -> Self {
+        Self { handler, local_ids: Default::default() }
+    }
+}
 
 impl homestate::action::EffectHandler for ForeignHandler {
     /// A foreign call cannot be cancelled, so a timeout would only detach it.
@@ -218,10 +228,16 @@ impl homestate::action::EffectHandler for ForeignHandler {
         Box::new(move |_, _| slots.next().is_some())
     }
 
+    fn accept_effect(&self, effect: &contract::Effect, is_gated: bool) {
+        self.local_ids.lock().extend((!is_gated).then(|| effect.request_id.clone()));
+    }
+
     fn run_effect(&self, effect: contract::Effect) -> BoxFuture<'_, contract::EffectResult> {
         let contract::Effect { request_id, kind, spend, idempotency_key, payload, .. } = effect;
         let payload_json = payload.map(|payload| payload.as_str().to_owned());
-        let (handler, effect) = (self.0.clone(), Effect { request_id, kind, spend, idempotency_key, payload_json });
+        let spawn_timeout = if self.local_ids.lock().remove(&request_id) { SPAWN_TIMEOUT } else { Duration::ZERO };
+        let (handler, effect) =
+            (self.handler.clone(), Effect { request_id, kind, spend, idempotency_key, payload_json });
         Box::pin(async move {
             // The blocking pool is bounded, and the handler's calls of the device need it.
             let spawn_thread = move || {
@@ -237,7 +253,7 @@ impl homestate::action::EffectHandler for ForeignHandler {
                 };
                 std::thread::Builder::new().name("homestate-effect".to_owned()).spawn(run_handler).map(|_| result)
             };
-            let Ok(result) = retry_spawn(spawn_thread).await else { return Outcome::NotRun.into() };
+            let Ok(result) = retry_spawn(spawn_timeout, spawn_thread).await else { return Outcome::NotRun.into() };
             // UniFFI turns a foreign exception into a panic, which drops `sender`.
             match result.await {
                 Ok(EffectResult { outcome, charged, result_json }) => {
@@ -274,10 +290,12 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn the_start_of_a_thread_is_retried_until_its_timeout() {
-        for (failure_count, expected) in [(100, true), (usize::MAX, false)] {
+        for (timeout, failure_count, expected) in
+            [(SPAWN_TIMEOUT, 100, true), (SPAWN_TIMEOUT, usize::MAX, false), (Duration::ZERO, 1, false)]
+        {
             let mut failures = 0..failure_count;
             let spawn = || failures.next().map_or(Ok(()), |_| Err(std::io::ErrorKind::WouldBlock.into()));
-            assert_eq!(retry_spawn(spawn).await.is_ok(), expected);
+            assert_eq!(retry_spawn(timeout, spawn).await.is_ok(), expected);
         }
     }
 
@@ -286,7 +304,7 @@ mod tests {
         let runtime = tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).enable_all().build();
         runtime.unwrap().block_on(async {
             let (sender, receiver) = mpsc::channel();
-            let handler = ForeignHandler(Arc::new(BlockedHandler(receiver.into())));
+            let handler = ForeignHandler::new(Arc::new(BlockedHandler(receiver.into())));
             let effect = r#"{"request_id": "call-1", "device": "0000000000000001", "kind": "call"}"#;
             let mut execution = handler.run_effect(serde_json::from_str(effect).unwrap());
             assert!((&mut execution).now_or_never().is_none());
@@ -300,7 +318,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn foreign_handler_that_runs_for_a_year_keeps_its_outcome() {
         let (sender, receiver) = mpsc::channel();
-        let handler = ForeignHandler(Arc::new(BlockedHandler(receiver.into())));
+        let handler = ForeignHandler::new(Arc::new(BlockedHandler(receiver.into())));
         let effect = json!({ "request_id": "call-1", "device": "0000000000000001", "kind": "call" });
         let effect = serde_json::from_str(&effect.to_string()).unwrap();
         let mut execution = pin!(tokio::time::timeout(handler.get_timeout(), handler.run_effect(effect)));

@@ -265,7 +265,7 @@ impl Device {
     /// Without a handler, an action whose executor is the device stays held.
     pub fn set_effect_handler(&self, handler: Arc<dyn EffectHandler>) -> Result<()> {
         let _context = self.process.runtime.enter();
-        self.get_handle().map(|device| device.set_effect_handler(Arc::new(ForeignHandler(handler))))
+        self.get_handle().map(|device| device.set_effect_handler(Arc::new(ForeignHandler::new(handler))))
     }
 
     /// Connects if the action needs the gate, unless `offline`, and waits for its effect.

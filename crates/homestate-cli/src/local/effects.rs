@@ -27,8 +27,8 @@ pub struct EffectRouter {
 struct State {
     /// The command, if there is one, and then the clients, oldest first.
     subscribers: Vec<Subscriber>,
-    /// By request id, the handlers of the effects that have started and are not routed yet.
-    accepted: HashMap<String, Arc<Destination>>,
+    /// By request id, the handlers of the effects that have started and are not routed yet, and whether each is local.
+    accepted: HashMap<String, (Arc<Destination>, bool)>,
     /// By effect id.
     unfinished: HashMap<String, oneshot::Sender<(EffectResult, Confirmation)>>,
     /// By request id, the `effect/finish` calls whose outcomes are being stored.
@@ -127,7 +127,7 @@ impl EffectRouter {
     pub fn abandon_streamed_effects(&self) {
         let mut state = self.state.lock();
         state.subscribers.retain(|subscriber| subscriber.get_command().is_some());
-        state.accepted.retain(|_, destination| matches!(**destination, Destination::Command(_)));
+        state.accepted.retain(|_, (destination, _)| matches!(**destination, Destination::Command(_)));
         state.unfinished.clear();
     }
 
@@ -147,22 +147,30 @@ impl EffectRouter {
     }
 
     async fn route_effect(&self, effect: Effect) -> EffectResult {
-        let destination = {
+        let (destination, is_local) = {
             let mut state = self.state.lock();
-            state.accepted.remove(&effect.request_id).or_else(|| {
+            let accepted = state.accepted.remove(&effect.request_id);
+            let is_local = accepted.as_ref().is_some_and(|(_, is_local)| *is_local);
+            let find_destination = || {
                 state
                     .find_subscriber(&effect.request_id, &effect.kind, true)
                     .map(|subscriber| subscriber.destination.clone())
-            })
+            };
+            (accepted.map(|(destination, _)| destination).or_else(find_destination), is_local)
         };
         match destination.as_deref() {
-            Some(Destination::Client(sender)) => self.run_on_client(sender, effect).await,
-            Some(Destination::Command(command)) => command.run_effect(&effect).await.into(),
+            Some(Destination::Client(sender)) => self.run_on_client(sender, effect, is_local).await,
+            Some(Destination::Command(command)) => command.run_effect(&effect, is_local).await.into(),
             None => Outcome::NotRun.into(),
         }
     }
 
-    async fn run_on_client(&self, sender: &mpsc::Sender<PendingEffect>, action: Effect) -> EffectResult {
+    async fn run_on_client(
+        &self,
+        sender: &mpsc::Sender<PendingEffect>,
+        action: Effect,
+        is_local: bool,
+    ) -> EffectResult {
         let effect_id = format!("{:032x}", rand::random::<u128>());
         let ((reply, mut result), request_id) = (oneshot::channel(), action.request_id.clone());
         self.state.lock().unfinished.insert(effect_id.clone(), reply);
@@ -170,7 +178,7 @@ impl EffectRouter {
         let is_queued = tokio::select! {
             biased;
             _abandoned = &mut result => false,
-            sent = sender.send(PendingEffect { effect_id: effect_id.clone(), action }) => sent.is_ok(),
+            sent = sender.send(PendingEffect { effect_id: effect_id.clone(), action, is_local }) => sent.is_ok(),
             () = tokio::time::sleep_until(deadline) => false,
         };
         let result = match is_queued {
@@ -217,7 +225,7 @@ impl EffectHandler for EffectRouter {
         let mut state = self.state.lock();
         if let Some(subscriber) = state.find_subscriber(&effect.request_id, &effect.kind, is_gated) {
             let destination = subscriber.destination.clone();
-            state.accepted.insert(effect.request_id.clone(), destination);
+            state.accepted.insert(effect.request_id.clone(), (destination, !is_gated));
         }
     }
 

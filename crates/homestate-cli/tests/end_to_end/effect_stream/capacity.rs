@@ -158,8 +158,9 @@ fn a_stream_for_local_commits_gets_those_and_delays_no_gated_action() {
     let timer = json!({ "request_id": "timer", "kind": "set_timer", "executor": "device" });
     std::thread::scope(|scope| {
         scope.spawn(|| assert_eq!(hub.submit_action(&timer, &[]).expect_json(0)["outcome"], "failed"));
-        let effect_id = effects.read_event("effect").data["effect_id"].take();
-        client.post("effect/finish", json!({ "effect_id": effect_id, "outcome": "failed" }));
+        let effect = effects.read_event("effect").data;
+        client.post("effect/finish", json!({ "effect_id": effect["effect_id"], "outcome": "failed" }));
+        assert_eq!(effect["is_local"], true);
     });
     assert_eq!(fixture.read_effects(), ["trip"]);
 }

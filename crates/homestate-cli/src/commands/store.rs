@@ -130,7 +130,9 @@ pub async fn run_sync(arguments: SyncArgs, target: &Target) -> Result<Output> {
     );
     let mut output = Output::new(&report, text);
     if let Some(lost) = &report.lost {
-        let has_lost_writes = lost.write_count > 0 || lost.is_incomplete;
+        // The other records are caches and bookkeeping.
+        let has_lost_action = lost.records.iter().any(|name| name.starts_with("action"));
+        let has_lost_writes = lost.write_count > 0 || lost.is_incomplete || has_lost_action;
         let severity = if has_lost_writes { "error" } else { "warning" };
         eprintln!("{severity}: the store was damaged, and its repair lost {lost}");
         output.exit_code = has_lost_writes.into();

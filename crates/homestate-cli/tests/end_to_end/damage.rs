@@ -181,3 +181,16 @@ fn a_sync_that_cannot_count_its_losses_fails() {
     assert_eq!(laptop.run(&["sync"]).expect_json(1)["lost"]["is_incomplete"], true);
     laptop.call(&["sync"]);
 }
+
+#[test]
+fn a_sync_that_loses_only_a_held_action_fails() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let action = json!({ "request_id": "trip", "kind": "book", "payload": ["x".repeat(9000), "XY=1234".to_owned()] });
+    laptop.submit_action(&action, &["--offline"]).expect_json(3);
+    laptop.call(&["compact"]);
+    overwrite_text(&laptop, "XY=1234");
+    let lost = laptop.run(&["sync"]).expect_json(1)["lost"].take();
+    assert_eq!((&lost["write_count"], &lost["is_incomplete"]), (&json!(0), &json!(false)), "{lost}");
+    laptop.call(&["sync"]);
+}

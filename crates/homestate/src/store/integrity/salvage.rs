@@ -212,6 +212,8 @@ impl Collector<'_> {
             salvage.lost_documents.extend(earlier.lost_documents);
             salvage.is_incomplete |= earlier.is_incomplete;
         }
+        // Only that document listed the losses of an earlier rebuild.
+        salvage.is_incomplete |= salvage.lost_documents.contains(DOCUMENT_NAME);
         let mut statement = target.prepare("SELECT 1 FROM salvaged WHERE actor = ? AND sequence = ?")?;
         let mut is_lost = |version: &Version| statement.exists((version.actor.0 as i64, version.sequence)) != Ok(true);
         arrivals.row_ids.retain(|version, _| is_lost(version));

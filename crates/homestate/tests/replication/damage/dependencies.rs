@@ -228,3 +228,23 @@ fn two_damaged_peers_that_wait_for_each_other_both_finish() {
     assert_eq!(sync_and_list_keys(&mut network, [PHONE, HUB]).len(), 2);
     assert!(!network.stores[PHONE].is_repairing() && !network.stores[HUB].is_repairing());
 }
+
+#[test]
+fn a_second_rebuild_that_loses_the_record_of_the_first_is_incomplete() {
+    // The name is in the document's row and in the index.
+    for occurrence in 0..2 {
+        let mut network = Network::new(2);
+        network.sync_all();
+        network.stores[LAPTOP].put("limit", "max=1000").unwrap();
+        damage_text(&mut network, LAPTOP, "max=1000");
+        let (options, name) = (network.build_options(), b"repair/salvage");
+        let damage = |bytes: &mut Vec<u8>| {
+            let offset = (0..bytes.len()).filter(|offset| bytes[*offset..].starts_with(name)).nth(occurrence).unwrap();
+            bytes[offset + name.len()] ^= 0xff;
+        };
+        network.replace_store(LAPTOP, network.stores[LAPTOP].salvage_to_memory(&options, damage).unwrap());
+        network.sync_cloud(LAPTOP);
+        let lost = network.stores[LAPTOP].get_losses().unwrap();
+        assert!(lost.is_incomplete || lost.write_count == 1, "{lost}");
+    }
+}

@@ -85,6 +85,11 @@ pub fn record_store_sync(
     Ok(is_due)
 }
 
+/// Reports whether a second holder of `device` has ever synchronized.
+pub fn has_had_copies(view: &mut dyn ItemView, device: DeviceId) -> Result<bool> {
+    Ok(!view.list_items(&build_prefix(device), None, 1)?.is_empty())
+}
+
 /// Reports whether `device` has several stores that are not idle.
 pub(super) fn has_coexisting_stores(view: &mut dyn ItemView, device: DeviceId, now_ms: i64) -> Result<bool> {
     let mut active_count = 0;

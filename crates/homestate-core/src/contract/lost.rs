@@ -9,17 +9,21 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ActionId, ContentHash, Reason, Submission,
-    record::find_records,
+    record::{find_records, select_records},
     summary::{ActionHash, get_summarized_record, hash_request_id},
 };
 use crate::{
-    DeviceId, Result, system,
+    DeviceId, Result,
+    escrow::HolderId,
+    system,
     view::{ItemView, Transaction},
 };
 
 const LOST_PREFIX: &str = "\0lost/";
 /// Takes the place of the content hash in the fingerprint of a refusal. The byte after it is the [`Reason`].
 const REFUSAL_TAG: [u8; 3] = *b"\xffR\xfe";
+/// Takes the place of the content hash in the fingerprint of a holder.
+const HOLDER_TAG: [u8; 4] = *b"\xffH\xfe\0";
 
 /// Identifies an action among those of its device. It is short, because each guard write has them all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -42,10 +46,28 @@ impl Fingerprint {
         }
     }
 
-    /// Stands for a commit of the gate. Unlike a device's own, it is usually in the cloud's log.
+    /// Stands for a commit of the gate. Unlike a device's own, it is usually in the cloud's log, and its effect may be pending.
     pub fn for_gate_commit(submission: &Submission) -> Self {
         let fingerprint = Self::new(submission);
-        Self { content_hash: fingerprint.content_hash.map(|byte| !byte), ..fingerprint }
+        Self { request_hash: invert_hash(fingerprint.request_hash), ..fingerprint }
+    }
+
+    pub fn is_gate_commit(&self, request_id: &str) -> bool {
+        self.request_hash == invert_hash(hash_request_id(request_id))
+    }
+
+    /// Stands for the cancellation of an action that the gate has or may have.
+    pub fn for_cancellation_request(request_id: &str) -> Self {
+        Self { request_hash: hash_request_id(&format!("{request_id}\0cancel")), content_hash: [0; 4] }
+    }
+
+    /// Stands for a holder, in the index of a device's holders.
+    pub fn for_holder(holder: HolderId) -> Self {
+        Self { request_hash: holder.0.to_be_bytes(), content_hash: HOLDER_TAG }
+    }
+
+    pub fn get_holder(&self) -> Option<HolderId> {
+        (self.content_hash == HOLDER_TAG).then(|| HolderId(u64::from_be_bytes(self.request_hash)))
     }
 
     /// Stands for the cancellation of an action that was never sent. No request id has a NUL.
@@ -88,11 +110,20 @@ impl Fingerprint {
         Ok(fingerprint.and_then(|fingerprint| fingerprint.get_refusal_reason()))
     }
 
-    /// Returns the one of `fingerprints` that has `request_id`.
+    /// Returns the one of `fingerprints` that is a commit of `request_id`.
     pub fn find<'a>(fingerprints: impl IntoIterator<Item = &'a Self>, request_id: &str) -> Option<Self> {
-        let request_hash = hash_request_id(request_id);
-        fingerprints.into_iter().find(|known| known.request_hash == request_hash).copied()
+        let request_hashes = list_commit_hashes(hash_request_id(request_id));
+        fingerprints.into_iter().find(|known| request_hashes.contains(&known.request_hash)).copied()
     }
+}
+
+fn invert_hash(request_hash: [u8; 8]) -> [u8; 8] {
+    request_hash.map(|byte| !byte)
+}
+
+/// Returns the request hashes of a commit by the device and by the gate, given either.
+fn list_commit_hashes(request_hash: [u8; 8]) -> [[u8; 8]; 2] {
+    [request_hash, invert_hash(request_hash)]
 }
 
 fn hash_refusal(request_id: &str) -> [u8; 8] {
@@ -107,12 +138,22 @@ pub fn get_lost_commit(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<
     if !view.may_have_items(LOST_PREFIX)? {
         return Ok(None);
     }
-    system::read_value(view, &build_key(id.device, hash_request_id(&id.request_id)), |left, _| left)
+    let mut commits = list_commit_hashes(hash_request_id(&id.request_id))
+        .into_iter()
+        .map(|request_hash| system::read_value(view, &build_key(id.device, request_hash), |left, _| left));
+    commits.find_map(Result::transpose).transpose()
 }
 
 /// Reports whether the guard of `device` had `expected` at a restore of its store.
 pub fn has_lost_fingerprint(view: &mut dyn ItemView, device: DeviceId, expected: Fingerprint) -> Result<bool> {
     Ok(system::read_value(view, &build_key(device, expected.request_hash), |left, _| left)? == Some(expected))
+}
+
+/// Returns the actions of `device` that the log records as held or committed.
+pub fn list_unrefused_actions(view: &mut dyn ItemView, device: DeviceId) -> Result<Vec<ActionId>> {
+    let records =
+        select_records(view, |id, record| id.device == device && (record.is_held() || record.get_commit().is_some()))?;
+    Ok(records.into_iter().map(|(id, _)| id).collect())
 }
 
 /// Writes a duplicate record for each of the `guarded` commits of `device` that has none.
@@ -122,12 +163,16 @@ pub fn record_lost_commits<'a>(
     guarded: impl IntoIterator<Item = &'a Fingerprint>,
 ) -> Result<()> {
     let records = find_records(transaction, |id, _| id.device == device)?;
-    let recorded: BTreeSet<_> = records.iter().map(|(id, _)| hash_request_id(&id.request_id)).collect();
+    let recorded: BTreeSet<_> =
+        records.iter().flat_map(|(id, _)| list_commit_hashes(hash_request_id(&id.request_id))).collect();
     for fingerprint in guarded.into_iter().filter(|known| !recorded.contains(&known.request_hash)) {
         let key = build_key(device, fingerprint.request_hash);
-        let summarized =
-            get_summarized_record(transaction, ActionHash { request_hash: fingerprint.request_hash, device })?;
-        if summarized.is_none_or(|record| record.get_commit().is_none()) && transaction.get_item(&key)?.is_absent() {
+        let mut is_summarized = false;
+        for request_hash in list_commit_hashes(fingerprint.request_hash) {
+            let summarized = get_summarized_record(transaction, ActionHash { request_hash, device })?;
+            is_summarized |= summarized.is_some_and(|record| record.get_commit().is_some());
+        }
+        if !is_summarized && transaction.get_item(&key)?.is_absent() {
             system::write_value(transaction, &key, fingerprint)?;
         }
     }

@@ -73,7 +73,7 @@ pub use self::{
     action::{Action, Consistency, ContentHash, Executor, MAX_RESULT_BYTES, OnUnavailable, Spend, Submission},
     checks::find_refusal,
     content_hash::is_same_content,
-    copies::{answer_sync_waits, record_store_sync},
+    copies::{answer_sync_waits, has_had_copies, record_store_sync},
     dispatcher::{Command, Delivery, Dispatcher, Input, TargetTerms},
     gate::{Attempt, GateReply},
     hold::{MAX_HELD_ACTIONS, count_free_hold_slots, get_held_submission},
@@ -82,7 +82,7 @@ pub use self::{
     local::{
         LocalContext, LocalDecision, build_no_handler_cause, commit_locally, evaluate_locally, is_gated, record_locally,
     },
-    lost::{Fingerprint, get_lost_commit, has_lost_fingerprint, record_lost_commits},
+    lost::{Fingerprint, get_lost_commit, has_lost_fingerprint, list_unrefused_actions, record_lost_commits},
     lost_report::{get_lost_commit_status, merge_lost_reports, report_lost_commit},
     messages::{Event, Request, Response},
     outbox::{Dispatch, Effect, EffectState, OUTBOX_KEY, Outbox, OutboxEntry, get_outbox},

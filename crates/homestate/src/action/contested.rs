@@ -19,7 +19,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     entry::LocalTime,
-    watch_index::{SelectorId, Watch, WatchIndex, list_watches, read_watch, set_watch_position, visit_unseen_watches},
+    own_actors::{delete_own_actors, is_write_of_copy},
+    watch_index::{
+        SelectorId, Watch, WatchIndex, has_watch, list_watches, read_watch, set_watch_position, visit_unseen_watches,
+    },
 };
 use crate::{Result, StoreTransaction, store::Rewind};
 
@@ -67,6 +70,8 @@ struct Change {
     position: Option<Position>,
     /// Present if a reupload brought it. A greater `read_position` is then of a lost log.
     fork: Option<Position>,
+    /// Another store of this device has made it.
+    is_from_copy: bool,
 }
 
 impl Watches {
@@ -109,6 +114,10 @@ impl Watches {
             committed_at: now,
         };
         self.index.insert_watch(transaction, &watch)?;
+        if is_first {
+            delete_own_actors(transaction)?;
+        }
+        transaction.get_local_actor().map_or(Ok(()), |actor| transaction.record_own_actor(actor))?;
         self.checked_position = self.checked_position.min(record.position);
         // The reader of a local commit has seen whatever was checked, or the commit would have been refused.
         if watch.is_gated {
@@ -116,6 +125,30 @@ impl Watches {
             self.new_gated_watches.push(watch);
         }
         self.save_position(transaction, is_first)
+    }
+
+    /// Watches a resubmitted commit whose watch a restore or a repair of the store has lost. Returns whether it had.
+    pub fn recover_watch(
+        &mut self,
+        transaction: &mut StoreTransaction<'_>,
+        submission: &Submission,
+        record: &ActionRecord,
+        now: LocalTime,
+    ) -> Result<bool> {
+        let Some(read) = submission.reads.iter().next() else { return Ok(false) };
+        let is_lost = record.get_commit().is_some_and(|commit| !commit.is_contested)
+            // The position of such a record may be in a lost log.
+            && !record.precedes_restore(transaction)?
+            && !has_watch(transaction, &submission.request_id, read)?;
+        if is_lost {
+            // The device's own writes are compared only when the decision arrives.
+            let new_watch_count = self.new_gated_watches.len();
+            self.add_action(transaction, submission, record, now)?;
+            self.new_gated_watches.truncate(new_watch_count);
+            self.checked_unpositioned = VersionVector::default();
+            self.save_position(transaction, true)?;
+        }
+        Ok(is_lost)
     }
 
     /// Returns the request ids of the newly contested actions, and stops watching them.
@@ -262,8 +295,8 @@ impl Watches {
         Ok(contested)
     }
 
-    /// Returns the other devices' unchecked writes that may fall under a watched read. One that supersedes an omitted
-    /// version has the `read_position` 0. With `includes_own`, the second list has this device's.
+    /// Returns the other stores' unchecked writes that may fall under a watched read. One that supersedes an omitted
+    /// version has the `read_position` 0. With `includes_own`, the second list has this store's.
     fn collect_changes(
         &mut self,
         transaction: &mut StoreTransaction<'_>,
@@ -271,22 +304,37 @@ impl Watches {
         includes_own: bool,
     ) -> Result<(Vec<Change>, Vec<Change>)> {
         let device = transaction.get_store().get_principal().device;
-        let (mut changes, mut own_changes) = (Vec::new(), Vec::new());
+        let (mut changes, mut own_changes, mut device_changes) = (Vec::new(), Vec::new(), Vec::new());
         let filter = self.index.load_filter(transaction)?;
         let (after, is_watched) = (self.checked_position, |key: &[u8]| filter.iter_selectors(key).next().is_some());
         let write_count =
             transaction.scan_headers(after, &self.checked_unpositioned, is_watched, |header, position| {
-                if header.device != device || includes_own {
-                    let changes = if header.device == device { &mut own_changes } else { &mut changes };
-                    let copy = WriteHeader { key: "", supersedes: header.supersedes.clone(), ..*header };
-                    changes.push(Change { key: header.key.to_owned(), header: copy, position, fork: None });
-                }
+                let changes = if header.device == device { &mut device_changes } else { &mut changes };
+                let key = header.key.to_owned();
+                let header = WriteHeader { key: "", supersedes: header.supersedes.clone(), ..*header };
+                changes.push(Change { key, header, position, fork: None, is_from_copy: false });
             })?;
+        let mut copy_actors = BTreeMap::new();
+        for mut change in device_changes {
+            let version = change.header.version;
+            change.is_from_copy = match copy_actors.get(&version.actor) {
+                Some(&is_from_copy) => is_from_copy,
+                None => is_write_of_copy(transaction, version, change.position)?,
+            };
+            copy_actors.insert(version.actor, change.is_from_copy);
+            if change.is_from_copy {
+                changes.push(change);
+            } else if includes_own {
+                own_changes.push(change);
+            }
+        }
         if !changes.is_empty() {
             let reuploads = Reuploads::load(transaction)?;
             for change in &mut changes {
                 change.fork = change.position.and_then(|position| reuploads.find_fork(position));
             }
+            // A reupload does not show whether the gate had made a write for this store.
+            changes.retain(|change| !change.is_from_copy || change.fork.is_none());
         }
         if write_count != head.saturating_sub(after) {
             let is_new = |change: &&mut Change| change.position > Some(self.received_position);
@@ -309,6 +357,8 @@ impl Watches {
 impl Change {
     fn contests(&self, device: DeviceId, watch: &Watch, commit_position: Position) -> bool {
         let header = WriteHeader { key: &self.key, ..self.header.clone() };
+        // No write of a copy has the device `CLOUD`, so none is exempt as the submitter's.
+        let device = if self.is_from_copy { DeviceId::CLOUD } else { device };
         watch.reads.groups.iter().any(|(knowledge, reads)| {
             !knowledge.unpositioned.contains(header.version) && header.contests(device, reads, commit_position)
         })

@@ -40,7 +40,7 @@ const STATUS_QUEUE_LENGTH: usize = 1024;
 /// The part of a [`Store`] that runs actions. Its lock is taken before the store's.
 pub(crate) struct ActionRuntime {
     coordinator: Mutex<Coordinator>,
-    guard: Arc<dyn RollbackGuard>,
+    pub(super) guard: Arc<dyn RollbackGuard>,
     /// Each session that the cloud has welcomed holds a clone.
     pub(super) connection_token: Arc<()>,
     /// Notified when a session has something to send or an effect has started or ended.
@@ -216,14 +216,15 @@ impl Coordinator {
         let guard = &*store.actions.guard;
         let mut state = store.write_without_maintenance(|transaction| {
             transaction.check_complete()?;
-            let holder = Holder::load(transaction, guard)?;
+            let mut holder = Holder::load(transaction, guard)?;
             let mut entries = Entry::load_all(transaction)?;
             if holder.is_salvaged && !transaction.read_losses()?.is_empty() {
                 entries.iter_mut().try_for_each(|entry| entry.apply(transaction, Event::Unreplicate))?;
             }
-            for entry in entries.iter_mut().filter(|_| holder.is_restored) {
+            let is_restored = holder.is_restored;
+            for entry in entries.iter_mut().filter(|_| is_restored) {
                 entry.record_restore(transaction)?;
-                if holder.has_cancelled(&entry.submission) {
+                if holder.has_cancelled(transaction, &entry.submission)? {
                     entry.apply(transaction, Event::Cancel)?;
                 }
             }
@@ -295,6 +296,7 @@ impl Coordinator {
         holder: &'a mut Holder,
         watches: &'a mut Watches,
     ) -> Step<'a, 'b> {
+        holder.related_guards.clear_cache();
         Step {
             transaction,
             process: Process { holder: holder.document.id, nonce: self.nonce },

@@ -17,7 +17,7 @@ use super::{
     clock_history::ClockHistory,
     download_count::DownloadCount,
     entry::count_held_actions,
-    guard::{Candidates, GuardLocation, GuardWrite, Search},
+    guard::{Candidates, GuardLocation, GuardWrite, RelatedGuards, Search},
     report,
 };
 use crate::{BootTime, Error, Result, Store, StoreTransaction};
@@ -26,6 +26,8 @@ const DOCUMENT_NAME: &str = "holder";
 const REPLACED_DOCUMENT_NAME: &str = "replaced_holder";
 /// Has the sequence of a store that only its repair has put behind the guard, until a sync merges the guard.
 const REPAIRED_DOCUMENT_NAME: &str = "repaired_sequence";
+/// Has the id of a successor that has not synchronized, and the sequence that its guard has reached by then.
+const UNSYNCED_DOCUMENT_NAME: &str = "unsynced_sequence";
 /// The monotonic clock is assumed to lose at most one part in this many against the authority's.
 pub(super) const MAX_DRIFT_DIVISOR: u64 = 1000;
 /// Covers the difference between the median clocks of two leaders.
@@ -68,6 +70,7 @@ pub(super) struct Holder {
     pub document: HolderDocument,
     pub clock_history: ClockHistory,
     pub download_count: DownloadCount,
+    pub related_guards: RelatedGuards,
     /// The document as the store has it. The clock fields are saved only now and then.
     saved: Option<HolderDocument>,
     location: GuardLocation,
@@ -129,7 +132,9 @@ impl Holder {
         let download_count = location.with_guard(configured, |guard| {
             DownloadCount::load(transaction, guard, document.id, salvaged_sequence.is_some())
         })?;
+        let related_guards = RelatedGuards::load(transaction, document.id, candidates.list_locations(&location))?;
         let mut holder = Self {
+            related_guards,
             document,
             clock_history,
             download_count,
@@ -169,6 +174,17 @@ impl Holder {
         if is_outdated { self.save(transaction) } else { Ok(()) }
     }
 
+    /// Counts a change that leaves a successor free to return to the guard that it replaced: a refusal, a cancellation
+    /// or a request. That guard's holder then finds the change among its related guards.
+    pub fn record_revertible_change(&mut self, transaction: &mut StoreTransaction<'_>) -> Result<()> {
+        let is_unused = self.replaced.is_some() && is_successor_unused(transaction, self.document.id, &self.guarded)?;
+        self.record_guarded_change(transaction)?;
+        if is_unused {
+            transaction.write_document(UNSYNCED_DOCUMENT_NAME, &(self.document.id, self.guarded.sequence))?;
+        }
+        Ok(())
+    }
+
     /// Counts a commit, an effect start, a release or a transfer. Call it after the counters changed.
     pub fn record_guarded_change(&mut self, transaction: &mut StoreTransaction<'_>) -> Result<()> {
         (self.is_guard_due, self.has_dropped_commits) = (true, false);
@@ -190,7 +206,48 @@ impl Holder {
         if is_listed {
             self.add_commit(fingerprint);
         }
-        if is_listed || !self.is_restored { self.record_guarded_change(transaction) } else { Ok(()) }
+        if is_listed || !self.is_restored { self.record_revertible_change(transaction) } else { Ok(()) }
+    }
+
+    /// Adds the cancellation of an action that the gate may have to the guard, in place of the request for `submission`.
+    pub fn record_cancellation_request(
+        &mut self,
+        transaction: &mut StoreTransaction<'_>,
+        request_id: &str,
+        submission: Option<&Submission>,
+    ) -> Result<()> {
+        let fingerprint = Fingerprint::for_cancellation_request(request_id);
+        if self.guarded.commits.contains(&fingerprint) {
+            return Ok(());
+        }
+        let request = submission.map(Fingerprint::for_request);
+        self.guarded.commits.retain(|known| Some(*known) != request);
+        if self.is_guard_full() {
+            return Ok(());
+        }
+        self.add_commit(fingerprint);
+        self.record_revertible_change(transaction)
+    }
+
+    /// Call it before a request for a held action. If another store on this machine has committed that action locally, it
+    /// writes the duplicate record, which is uploaded before the request.
+    pub fn record_related_commit(&mut self, transaction: &mut StoreTransaction<'_>, request_id: &str) -> Result<()> {
+        let store = transaction.get_store();
+        let commit = Fingerprint::find(self.related_guards.read_commits(store)?, request_id);
+        if let Some(commit) = commit.filter(|commit| !commit.is_gate_commit(request_id)) {
+            contract::record_lost_commits(transaction, store.get_principal().device, [&commit])?;
+        }
+        Ok(())
+    }
+
+    /// Returns what this holder's guard lists, and then what the related guards do.
+    fn iterate_commits(&mut self, store: &Store) -> Result<impl Iterator<Item = &Fingerprint> + use<'_>> {
+        Ok(self.guarded.commits.iter().chain(self.related_guards.read_commits(store)?))
+    }
+
+    /// Reports whether this holder's guard or a related one has `fingerprint`.
+    pub fn is_guarded(&mut self, transaction: &StoreTransaction<'_>, fingerprint: Fingerprint) -> Result<bool> {
+        Ok(self.iterate_commits(transaction.get_store())?.any(|known| *known == fingerprint))
     }
 
     /// Makes room in the guard, before a submission is evaluated.
@@ -222,8 +279,13 @@ impl Holder {
         )))
     }
 
-    pub fn find_lost_refusal(&self, view: &mut dyn ItemView, id: &ActionId) -> Result<Option<contract::Reason>> {
-        Ok(Fingerprint::find_refusal(view, id, &self.guarded.commits)?)
+    pub fn find_lost_refusal(
+        &mut self,
+        transaction: &mut StoreTransaction<'_>,
+        id: &ActionId,
+    ) -> Result<Option<contract::Reason>> {
+        let guarded = self.iterate_commits(transaction.get_store())?;
+        Ok(Fingerprint::find_refusal(transaction, id, guarded)?)
     }
 
     /// Adds a decision of the device to the guard. Call [`Self::record_guarded_change`] in the same step.
@@ -249,19 +311,40 @@ impl Holder {
     }
 
     /// Reports whether the guard lists a cancellation of the action, or another refusal by the device.
-    pub fn has_cancelled(&self, submission: &Submission) -> bool {
-        self.guarded.commits.contains(&Fingerprint::for_cancellation(submission))
-            || Fingerprint::find_guarded_refusal(&self.guarded.commits, &submission.request_id).is_some()
+    pub fn has_cancelled(&mut self, transaction: &StoreTransaction<'_>, submission: &Submission) -> Result<bool> {
+        let request_id = &submission.request_id;
+        Ok(self.is_guarded(transaction, Fingerprint::for_cancellation(submission))?
+            || self.is_guarded(transaction, Fingerprint::for_cancellation_request(request_id))?
+            || Fingerprint::find_guarded_refusal(self.iterate_commits(transaction.get_store())?, request_id).is_some())
     }
 
     /// Reports whether the guard has `fingerprint`, or had it at a restore.
-    pub fn has_recorded(&self, view: &mut dyn ItemView, device: DeviceId, fingerprint: Fingerprint) -> Result<bool> {
-        Ok(self.guarded.commits.contains(&fingerprint) || contract::has_lost_fingerprint(view, device, fingerprint)?)
+    pub fn has_recorded(
+        &mut self,
+        transaction: &mut StoreTransaction<'_>,
+        device: DeviceId,
+        fingerprint: Fingerprint,
+    ) -> Result<bool> {
+        Ok(self.is_guarded(transaction, fingerprint)?
+            || contract::has_lost_fingerprint(transaction, device, fingerprint)?)
     }
 
     /// Returns the commit of an action that has no record, if a restore has lost that.
-    pub fn find_lost_commit(&self, view: &mut dyn ItemView, id: &ActionId) -> Result<Option<Fingerprint>> {
-        Ok(contract::get_lost_commit(view, id)?.or_else(|| Fingerprint::find(&self.guarded.commits, &id.request_id)))
+    pub fn find_lost_commit(
+        &mut self,
+        transaction: &mut StoreTransaction<'_>,
+        id: &ActionId,
+    ) -> Result<Option<Fingerprint>> {
+        let guarded = self.iterate_commits(transaction.get_store())?;
+        Ok(contract::get_lost_commit(transaction, id)?.or_else(|| Fingerprint::find(guarded, &id.request_id)))
+    }
+
+    /// Reports whether the lost commit `id` is the gate's, and no sync has shown yet that the cloud lacks its record.
+    pub fn awaits_record(&mut self, transaction: &mut StoreTransaction<'_>, id: &ActionId) -> Result<bool> {
+        let is_by_gate =
+            self.find_lost_commit(transaction, id)?.is_some_and(|lost| lost.is_gate_commit(&id.request_id));
+        let is_related = Fingerprint::find(&self.guarded.commits, &id.request_id).is_none();
+        Ok(is_by_gate && (self.is_restored || is_related) && contract::get_lost_commit(transaction, id)?.is_none())
     }
 
     /// Call it last in a transaction, which must not commit if a copy of the store has used the guard since the load.
@@ -283,6 +366,7 @@ impl Holder {
             let (holder, directory) = (self.document.id, store.get_directory());
             self.location.with_guard(configured, |guard| guard.store_state(holder, directory, &self.guarded))?;
         }
+        self.related_guards.unlock_index();
         self.location.with_guard(configured, |guard| self.download_count.write_guard(store, guard, self.document.id));
         Ok(())
     }
@@ -306,7 +390,9 @@ impl Holder {
             self.record_guarded_change(transaction)?;
         }
         if std::mem::take(&mut self.is_restored) {
-            contract::record_lost_commits(transaction, device, &self.guarded.commits)?;
+            let guarded = self.iterate_commits(transaction.get_store())?;
+            contract::record_lost_commits(transaction, device, guarded)?;
+            transaction.delete_document(UNSYNCED_DOCUMENT_NAME)?;
             self.document.last_commit = None;
             transaction.delete_document(REPAIRED_DOCUMENT_NAME)?;
             if let Some(replaced) = self.replaced.take() {
@@ -358,6 +444,13 @@ impl Holder {
     }
 }
 
+/// Reports whether the successor `holder`, whose guard has the state `guarded`, has neither synchronized nor run anything.
+/// A backup may be from before its first sync, which only that guard shows.
+fn is_successor_unused(transaction: &StoreTransaction<'_>, holder: HolderId, guarded: &GuardState) -> Result<bool> {
+    let unsynced: Option<(HolderId, u64)> = transaction.read_document(UNSYNCED_DOCUMENT_NAME)?;
+    Ok(guarded.sequence <= unsynced.filter(|(id, _)| *id == holder).map_or(1, |(_, sequence)| sequence))
+}
+
 /// Returns the holder whose guard exists: the `replaced` one, else the `saved` one, else a new one.
 fn find_holder(
     transaction: &mut StoreTransaction<'_>,
@@ -368,10 +461,11 @@ fn find_holder(
     let Some(saved) = saved else { return create_holder(transaction, candidates, None) };
     let store = transaction.get_store();
     let current = candidates.find_guard(store, saved.id, saved.sequence)?;
-    // A backup may be from before the successor's first sync, which only the successor's guard shows.
-    let is_successor_unused = !matches!(&current, Search::Found(_, guarded) if guarded.sequence > 1);
     if let Some(ReplacedHolder { document, is_guard_damaged: false }) = replaced
-        && is_successor_unused
+        && match &current {
+            Search::Found(_, guarded) => is_successor_unused(transaction, saved.id, guarded)?,
+            Search::Lost { .. } => true,
+        }
         && let Search::Found(location, guarded) = candidates.find_guard(store, document.id, document.sequence)?
     {
         // A successor that has not synchronized has run nothing, and has no money.
@@ -383,6 +477,7 @@ fn find_holder(
     match current {
         Search::Found(location, guarded) => Ok((saved.clone(), location, guarded)),
         Search::Lost { state, is_damaged } => {
+            RelatedGuards::record_replacement(transaction, saved.id)?;
             let original = ReplacedHolder { document: saved.clone(), is_guard_damaged: is_damaged };
             transaction.write_document(REPLACED_DOCUMENT_NAME, replaced.get_or_insert(original))?;
             create_holder(transaction, candidates, Some((saved, state.unwrap_or_default())))

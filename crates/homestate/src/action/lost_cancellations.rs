@@ -1,10 +1,10 @@
-//! Cancellations of commits that only the guard lists. Each applies when a sync delivers the action's record.
+//! Cancellations of actions whose entries a restore has removed. Each applies when a sync delivers the action's record.
 
 use std::collections::BTreeSet;
 
-use homestate_core::contract::{self, ActionId, ActionStatus, Reason};
+use homestate_core::contract::{self, ActionId, ActionStatus, Fingerprint, Reason};
 
-use super::{coordinator::Step, progress::record_late_cancellation};
+use super::{coordinator::Step, entry::Entry, operations::cancel_known_action};
 use crate::Result;
 
 /// Has the request ids.
@@ -21,21 +21,41 @@ pub(super) fn save_cancellation(step: &mut Step<'_, '_>, request_id: &str) -> Re
     step.transaction.write_document(DOCUMENT_NAME, &request_ids)
 }
 
+/// Saves the cancellations that only the guard lists. Call it when a restored store has the cloud's log.
+pub(super) fn recover_cancellations(step: &mut Step<'_, '_>) -> Result<()> {
+    for id in contract::list_unrefused_actions(step.transaction, step.principal.device)? {
+        let fingerprint = Fingerprint::for_cancellation_request(&id.request_id);
+        if step.holder.is_guarded(step.transaction, fingerprint)? {
+            save_cancellation(step, &id.request_id)?;
+        }
+    }
+    Ok(())
+}
+
 /// Returns the status of a lost commit, with its cancellation.
 pub(super) fn read_lost_status(step: &mut Step<'_, '_>, id: &ActionId, kind: &str) -> Result<ActionStatus> {
     let mut status = contract::get_lost_commit_status(step.transaction, id, kind)?;
-    if read_request_ids(step)?.contains(&id.request_id) {
+    // The effect may be pending.
+    if step.holder.awaits_record(step.transaction, id)? {
+        let detail = "the gate committed the action, and the next sync delivers its record to this store";
+        (status.outcome, status.detail) = (None, Some(detail.to_owned()));
+    }
+    if read_request_ids(step)?.contains(&id.request_id) || has_requested_cancellation(step, id)? {
         status.reason = Some(Reason::NotCancelled);
     }
     Ok(status)
 }
 
-pub(super) fn apply_cancellations(step: &mut Step<'_, '_>) -> Result<()> {
+pub(super) fn has_requested_cancellation(step: &mut Step<'_, '_>, id: &ActionId) -> Result<bool> {
+    step.holder.has_recorded(step.transaction, id.device, Fingerprint::for_cancellation_request(&id.request_id))
+}
+
+pub(super) fn apply_cancellations(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>) -> Result<()> {
     let mut request_ids = read_request_ids(step)?;
     for request_id in request_ids.clone() {
         let id = ActionId::new(&request_id, step.principal.device);
-        if let Some(record) = contract::get_record(step.transaction, &id)? {
-            record_late_cancellation(step, &id, record)?;
+        if contract::get_record_or_hold(step.transaction, &id)?.is_some() {
+            cancel_known_action(step, entries, &id)?;
             request_ids.remove(&request_id);
             step.transaction.write_document(DOCUMENT_NAME, &request_ids)?;
             step.transaction.end_local_transaction()?;

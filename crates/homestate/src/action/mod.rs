@@ -40,6 +40,7 @@ mod holder;
 mod lost_cancellations;
 mod online;
 mod operations;
+mod own_actors;
 mod phase;
 mod plan;
 mod progress;

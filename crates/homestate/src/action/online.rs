@@ -237,10 +237,10 @@ impl Device {
         self.explain_on_blocking_pool(action).await
     }
 
-    /// The explanation waits for the actions' lock, and checks up to 10,000 reads.
+    /// The explanation waits for the actions' lock, and checks up to 10,000 reads. A sync may still make room for a refusal.
     async fn explain_on_blocking_pool(&self, action: &Action) -> Result<ActionStatus> {
         let action = action.clone();
-        self.context.spawn_blocking(move |context| context.store.explain_action(&action)).await
+        self.context.spawn_blocking(move |context| context.store.preview_action(&action, false)).await
     }
 
     async fn wait_for_answer(&self, request_id: &str, deadline: Option<Instant>) -> Result<()> {
@@ -287,6 +287,10 @@ impl Device {
     /// Returns `amount` of a committed action's charge to the period that was charged. Repeating a
     /// `refund_id` changes nothing.
     pub async fn refund_action(&self, request_id: &str, refund_id: &str, amount: u64) -> Result<ActionStatus> {
+        let checked_id = request_id.to_owned();
+        if query_actions(&self.context, move |store| store.awaits_record(&checked_id)).await? {
+            self.sync_without_effects(self.context.options.request_timeout).await?;
+        }
         let checked_id = request_id.to_owned();
         query_actions(&self.context, move |store| store.check_gate_resolution(&checked_id)).await?;
         let request =

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use homestate_core::{
     DeviceId,
-    contract::{self, ActionId, ActionRecord, ActionStatus, EffectResult, Policy, PreparedReport, Report, WriteId},
+    contract::{
+        self, ActionId, ActionRecord, ActionStatus, Commit, EffectResult, Policy, PreparedReport, Report, WriteId,
+    },
     escrow::{self, BudgetStatus, HolderId},
 };
 use tokio::sync::{broadcast, watch};
@@ -69,20 +71,17 @@ impl Store {
         self.actions.lock().run_step(self, |step, entries| {
             let request_id = strip_own_device(step, entries, request_id)?;
             let id = ActionId::new(request_id, step.principal.device);
-            if find_entry(entries, request_id).is_none()
-                && let Some(submission) = contract::get_held_submission(step.transaction, &id)?
-            {
-                track_submission(step, entries, submission)?;
-            }
-            if let Some(index) = find_entry(entries, request_id) {
-                cancel_entry(step, entries, index)?;
-            }
-            let record = match find_entry(entries, request_id) {
-                Some(index) => entries[index].get_record(step.transaction)?,
-                None if is_lost_commit(step, request_id)? => return save_cancellation(step, request_id),
-                None => contract::get_record(step.transaction, &id)?,
+            let is_pending = if find_entry(entries, request_id).is_none() && is_lost_commit(step, request_id)? {
+                save_cancellation(step, request_id)?;
+                step.holder.awaits_record(step.transaction, &id)?
+            } else {
+                cancel_known_action(step, entries, &id)?
             };
-            record.map(|record| record_late_cancellation(step, &id, record)).transpose().map(drop)
+            if is_pending {
+                let submission = find_entry(entries, request_id).map(|index| &entries[index].submission);
+                step.holder.record_cancellation_request(step.transaction, request_id, submission)?;
+            }
+            Ok(())
         })?;
         let status = self.get_action_status(request_id)?;
         if status.device != self.get_principal().device {
@@ -128,6 +127,14 @@ impl Store {
             caller.into_iter().for_each(|caller| step.transaction.set_caller(caller));
             let request_id = strip_own_device(step, entries, request_id)?;
             let is_lost = find_entry(entries, request_id).is_none() && is_lost_commit(step, request_id)?;
+            if is_lost
+                && step.holder.awaits_record(step.transaction, &ActionId::new(request_id, step.principal.device))?
+            {
+                return Err(Error::from_invalid_input(format!(
+                    "this store lacks the gate's record of action {request_id:?}, whose effect may be pending; \
+                     synchronize, then repeat the report"
+                )));
+            }
             let decided = (!is_lost).then(|| resolve_decided_action(step, entries, request_id)).transpose()?;
             step.transaction.check_report_quota(report)?;
             let prepared = prepared.map_or_else(|| report.prepare(step.transaction, step.principal.device), Ok)?;
@@ -140,6 +147,14 @@ impl Store {
             };
             step.output.statuses.push(status.clone());
             Ok(status)
+        })
+    }
+
+    /// Reports whether only a guard lists the gate's commit of this device's action, until the next sync.
+    pub(super) fn awaits_record(&self, request_id: &str) -> Result<bool> {
+        self.actions.lock().run_query(self, |step, _| {
+            let id = ActionId::new(request_id, step.principal.device);
+            Ok(is_lost_commit(step, request_id)? && step.holder.awaits_record(step.transaction, &id)?)
         })
     }
 
@@ -246,6 +261,26 @@ impl Store {
     pub fn get_restore_hold(&self) -> Result<Option<Vec<DeviceId>>> {
         self.read(|transaction| Ok(homestate_core::restore::get_awaited_devices(transaction)?))
     }
+}
+
+/// Cancels the action `id` if it has an entry or a record. Returns whether the gate may still commit it or start its effect.
+pub(super) fn cancel_known_action(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>, id: &ActionId) -> Result<bool> {
+    if find_entry(entries, &id.request_id).is_none()
+        && let Some(submission) = contract::get_held_submission(step.transaction, id)?
+    {
+        track_submission(step, entries, submission)?;
+    }
+    if let Some(index) = find_entry(entries, &id.request_id) {
+        cancel_entry(step, entries, index)?;
+    }
+    let entry = find_entry(entries, &id.request_id).map(|index| &entries[index]);
+    let record = match entry {
+        Some(entry) => entry.get_record(step.transaction)?,
+        None => contract::get_record(step.transaction, id)?,
+    };
+    let Some(record) = record else { return Ok(entry.is_some()) };
+    let is_pending = record.get_commit().is_some_and(Commit::is_pending);
+    record_late_cancellation(step, id, record).map(|_| is_pending)
 }
 
 /// Returns whether `transfer_id` is new. `terms` are the budget, the recipient and the amount.

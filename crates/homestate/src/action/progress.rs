@@ -48,7 +48,7 @@ pub(super) fn advance_entries(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>)
 /// Also releases recalled shares, answers another store's repair and marks contested actions, which only sync can cause.
 pub(super) fn advance_actions(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>) -> Result<()> {
     advance_entries(step, entries)?;
-    super::lost_cancellations::apply_cancellations(step)?;
+    super::lost_cancellations::apply_cancellations(step, entries)?;
     if !step.holder.is_restored && escrow::release_shares(step.transaction, step.process.holder)? {
         step.holder.record_guarded_change(step.transaction)?;
         step.output.needs_session = true;
@@ -57,6 +57,10 @@ pub(super) fn advance_actions(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>)
     step.output.needs_session |= !step.holder.is_restored && step.holder.record_store_sync(step.transaction)?;
     step.output.needs_session |= answer_sync_request(step.transaction, step.principal.device)?;
     step.transaction.end_local_transaction()?;
+    mark_contested_actions(step, entries)
+}
+
+pub(super) fn mark_contested_actions(step: &mut Step<'_, '_>, entries: &[Entry]) -> Result<()> {
     for request_id in step.watches.take_contested(step.transaction, step.now)? {
         let id = ActionId::new(&request_id, step.principal.device);
         let record = match find_entry(entries, &request_id) {
@@ -194,7 +198,7 @@ fn refuse_unsent_entry(step: &mut Step<'_, '_>, entry: &Entry, cause: Cause) -> 
     step.holder.drop_confirmed_commits(step.transaction)?;
     // A backup may still hold the entry, and would send it.
     step.holder.add_commit(Fingerprint::for_cancellation(&entry.submission));
-    step.holder.record_guarded_change(step.transaction)?;
+    step.holder.record_revertible_change(step.transaction)?;
     step.publish_status(entry).map(|_| true)
 }
 

@@ -6,7 +6,7 @@ use homestate_core::{
     Cursor,
     contract::{
         self, Action, ActionId, ActionRecord, ActionState, ActionStatus, Cause, Commit, Decision, Executor,
-        Fingerprint, LocalDecision, OnUnavailable, Reason, Submission,
+        Fingerprint, LocalDecision, OnUnavailable, Reason, Submission, WATCH_DURATION_MS,
     },
     escrow,
     item::PreparedWrite,
@@ -16,10 +16,10 @@ use homestate_core::{
 use super::{
     coordinator::Step,
     entry::{Entry, Progress},
-    lost_cancellations::read_lost_status,
+    lost_cancellations::{has_requested_cancellation, read_lost_status},
     operations::find_entry,
     phase::{EffectPhase, Event, Phase},
-    progress::awaits_permit,
+    progress::{awaits_permit, mark_contested_actions},
 };
 use crate::{Caller, Error, Result, Store};
 
@@ -30,6 +30,8 @@ const MAX_UNFINISHED_BYTES: usize = 64 << 20;
 enum Evaluation {
     /// The request id names an action with the same content.
     Known(Box<ActionStatus>),
+    /// As `Known`, and it has a record but no entry.
+    Recorded(Box<Submission>, Box<ActionRecord>),
     /// As `Known`. The gate waits, but a restore has removed the entry through which this store gets the permit.
     Untracked(Box<Submission>, Box<ActionStatus>),
     /// Only the guard shows that the device has refused the action.
@@ -46,20 +48,37 @@ pub(super) struct PreparedWrites {
 impl Store {
     /// Returns what [`Self::submit_action`] would return now if the handler has capacity, without side effects.
     pub fn explain_action(&self, action: &Action) -> Result<ActionStatus> {
+        self.preview_action(action, true)
+    }
+
+    /// As [`Self::explain_action`]. Without `checks_refusal` it returns a refusal that the store has no room for.
+    pub(super) fn preview_action(&self, action: &Action, checks_refusal: bool) -> Result<ActionStatus> {
         self.actions.lock().run_query(self, |step, entries| {
             let (submission, decision) = match evaluate_action(step, entries, action)? {
                 Evaluation::Known(status) | Evaluation::Untracked(_, status) => return Ok(*status),
-                Evaluation::LostRefusal(submission, cause) => (submission, LocalDecision::Refuse(cause)),
+                Evaluation::Recorded(_, record) => {
+                    return Ok(record.get_status(&ActionId::new(&action.request_id, step.principal.device)));
+                }
+                Evaluation::LostRefusal(submission, cause) => {
+                    let status = ActionStatus::for_submission(&submission, step.principal.device, ActionState::Refused);
+                    return Ok(status.with_cause(cause));
+                }
                 Evaluation::New(submission, decision) => (submission, decision),
             };
-            let build_status = |state| ActionStatus::for_submission(&submission, step.principal.device, state);
+            let device = step.principal.device;
+            let build_status = |state| ActionStatus::for_submission(&submission, device, state);
             Ok(match apply_availability(step, action, &submission, decision, true) {
                 LocalDecision::Commit(class) => {
                     step.transaction.check_record_quota()?;
                     step.transaction.check_quota(&submission.writes)?;
                     ActionStatus { consistency: Some(class), ..build_status(ActionState::Committed) }
                 }
-                LocalDecision::Refuse(cause) => build_status(ActionState::Refused).with_cause(cause),
+                LocalDecision::Refuse(cause) => {
+                    if checks_refusal {
+                        check_refusal_capacity(step)?;
+                    }
+                    build_status(ActionState::Refused).with_cause(cause)
+                }
                 LocalDecision::Hold { cause, .. } => build_status(ActionState::Held).with_cause(cause),
             })
         })
@@ -109,10 +128,14 @@ impl Store {
     ) -> Result<ActionStatus> {
         let status = self.actions.lock().run_step(self, |step, entries| {
             caller.into_iter().for_each(|caller| step.transaction.set_caller(caller));
+            step.holder.related_guards.lock_index(self)?;
             let evaluation = evaluate_action(step, entries, action)?;
             step.transaction.record_action_writes(action)?;
             let (mut submission, decision) = match evaluation {
                 Evaluation::Known(status) => return Ok(*status),
+                Evaluation::Recorded(submission, record) => {
+                    return resubmit_action(step, entries, &submission, *record);
+                }
                 Evaluation::Untracked(submission, status) => {
                     return track_submission(step, entries, *submission).map(|()| *status);
                 }
@@ -161,13 +184,10 @@ impl Store {
                     )));
                 }
                 LocalDecision::Refuse(cause) => {
-                    step.transaction.check_record_quota()?;
-                    // No replica commits an action of a removed device, and no sync makes room in its guard.
+                    check_refusal_capacity(step)?;
                     if !step.is_removed()? {
-                        step.holder.drop_confirmed_commits(step.transaction)?;
-                        step.holder.check_refusal_capacity()?;
                         step.holder.add_commit(Fingerprint::for_refusal(&action.request_id, cause.reason));
-                        step.holder.record_guarded_change(step.transaction)?;
+                        step.holder.record_revertible_change(step.transaction)?;
                     }
                     contract::record_locally(step.transaction, step.principal, &submission, Decision::Refused(cause))?
                 }
@@ -202,6 +222,34 @@ impl Store {
     }
 }
 
+/// Returns the status of an action that has `record`. The reads of `submission` replace a lost watch.
+fn resubmit_action(
+    step: &mut Step<'_, '_>,
+    entries: &[Entry],
+    submission: &Submission,
+    mut record: ActionRecord,
+) -> Result<ActionStatus> {
+    let id = ActionId::new(&submission.request_id, step.principal.device);
+    let now_ms = step.holder.get_latest_cloud_ms(step.now.boot_time).unwrap_or(step.now.wall_ms);
+    let is_expired = record.decided_at_ms.is_some_and(|time_ms| now_ms.saturating_sub(time_ms) > WATCH_DURATION_MS);
+    if !is_expired && step.watches.recover_watch(step.transaction, submission, &record, step.now)? {
+        mark_contested_actions(step, entries)?;
+        record = contract::get_record(step.transaction, &id)?.unwrap_or(record);
+    }
+    Ok(record.get_status(&id))
+}
+
+/// Fails if the store or its guard has no room for a refusal by the device.
+fn check_refusal_capacity(step: &mut Step<'_, '_>) -> Result<()> {
+    step.transaction.check_record_quota()?;
+    // No replica commits an action of a removed device, and no sync makes room in its guard.
+    if step.is_removed()? {
+        return Ok(());
+    }
+    step.holder.drop_confirmed_commits(step.transaction)?;
+    step.holder.check_refusal_capacity()
+}
+
 fn publish_record(step: &mut Step<'_, '_>, action: &Action, record: &ActionRecord) -> ActionStatus {
     let status = record.get_status(&ActionId::new(&action.request_id, step.principal.device));
     step.output.statuses.push(status.clone());
@@ -222,24 +270,22 @@ fn evaluate_action(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) 
         return Ok(Evaluation::Known(entry.get_status(step.transaction)?.into()));
     }
     if let Some(record) = record {
-        let status = record.get_status(&id).into();
         let is_waiting = record.is_held() || record.get_commit().is_some_and(Commit::is_unclaimed);
         return Ok(if is_waiting {
-            Evaluation::Untracked(submission.into(), status)
+            Evaluation::Untracked(submission.into(), record.get_status(&id).into())
         } else {
-            Evaluation::Known(status)
+            Evaluation::Recorded(submission.into(), record.into())
         });
     }
     let get_lost_status =
         |step: &mut Step<'_, '_>| Ok(Evaluation::Known(read_lost_status(step, &id, &action.kind)?.into()));
     let lost_commit = step.holder.find_lost_commit(step.transaction, &id)?;
     if let Some(lost) = lost_commit {
-        let is_by_gate = lost == Fingerprint::for_gate_commit(&submission);
-        if !is_by_gate && lost != Fingerprint::new(&submission) {
+        if lost != Fingerprint::for_gate_commit(&submission) && lost != Fingerprint::new(&submission) {
             return Err(id.build_content_error().into());
         }
-        // A restored store holds the action, and its next sync usually delivers the gate's record.
-        if !(is_by_gate && step.holder.is_restored) {
+        // Otherwise the store holds the action, and its next sync usually delivers the gate's record.
+        if !step.holder.awaits_record(step.transaction, &id)? {
             return get_lost_status(step);
         }
     }
@@ -253,7 +299,10 @@ fn evaluate_action(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) 
         LocalDecision::Refuse(Cause::new(Reason::Cancelled, "the household was deleted"))
     } else if step.holder.has_recorded(step.transaction, id.device, Fingerprint::for_cancellation(&submission))? {
         LocalDecision::Refuse(Cause::new(Reason::Cancelled, ""))
-    } else if step.holder.has_recorded(step.transaction, id.device, Fingerprint::for_request(&submission))? {
+    } else if step.holder.has_recorded(step.transaction, id.device, Fingerprint::for_request(&submission))?
+        || has_requested_cancellation(step, &id)?
+        || (lost_commit.is_some() && !step.holder.is_restored)
+    {
         let status = ActionStatus::for_submission(&submission, id.device, ActionState::Held);
         return Ok(Evaluation::Untracked(submission.into(), status.with_cause(build_sent_cause()).into()));
     } else {
@@ -312,7 +361,11 @@ pub(super) fn track_submission(
     submission: Submission,
 ) -> Result<()> {
     step.output.needs_session = true;
-    insert_entry(step, entries, submission, false, Phase::Sent(build_sent_cause()), i64::MAX).map(drop)
+    let mut phase = Phase::Sent(build_sent_cause());
+    if has_requested_cancellation(step, &ActionId::new(&submission.request_id, step.principal.device))? {
+        phase = phase.apply(Event::Cancel);
+    }
+    insert_entry(step, entries, submission, false, phase, i64::MAX).map(drop)
 }
 
 fn build_sent_cause() -> Cause {

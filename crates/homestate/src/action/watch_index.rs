@@ -226,6 +226,20 @@ pub(super) fn read_watch(transaction: &StoreTransaction<'_>, id: u64) -> Result<
     transaction.read_document(&build_document_name(WATCH_PREFIX, id))
 }
 
+pub(super) fn has_watches(transaction: &StoreTransaction<'_>) -> Result<bool> {
+    Ok(transaction.find_first_document::<()>(WATCH_PREFIX)?.is_some())
+}
+
+/// Reports whether the commit `request_id`, whose first read is `read`, is watched.
+pub(super) fn has_watch(transaction: &mut StoreTransaction<'_>, request_id: &str, read: &Read) -> Result<bool> {
+    let mut is_found = false;
+    visit_unseen_watches(transaction, SelectorId::for_read(read), 0, Position::MAX, |transaction, id| {
+        is_found = read_watch(transaction, id)?.is_some_and(|watch| watch.request_id == request_id);
+        Ok(!is_found)
+    })?;
+    Ok(is_found)
+}
+
 pub(super) fn list_watches(transaction: &StoreTransaction<'_>) -> Result<Vec<(u64, Watch)>> {
     let documents = transaction.list_documents::<Watch>(WATCH_PREFIX)?;
     Ok(documents.into_iter().filter_map(|(name, watch)| Some((parse_document_id(&name)?, watch))).collect())

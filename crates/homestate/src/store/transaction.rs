@@ -220,6 +220,11 @@ impl<'a> StoreTransaction<'a> {
         Ok(id)
     }
 
+    /// Returns the actor of this process, once it has written.
+    pub(crate) fn get_local_actor(&self) -> Option<ActorId> {
+        self.last_local_version.map(|version| version.actor)
+    }
+
     pub(super) fn add_local_write(&mut self, write: &PreparedWrite) -> Result<Version> {
         self.check_complete()?;
         self.run_mutation(|this| {
@@ -227,6 +232,9 @@ impl<'a> StoreTransaction<'a> {
                 actor: ActorId(this.store.get_random().generate_u64().max(1)),
                 sequence: 0,
             });
+            if sequence == 0 {
+                this.record_own_actor(actor)?;
+            }
             let header = WriteHeader {
                 version: Version { actor, sequence: sequence + 1 },
                 device: this.store.get_principal().device,

@@ -3,6 +3,7 @@
 mod coexisting_stores;
 mod lost_gate_commits;
 mod lost_state;
+mod related_guards;
 
 use std::sync::Arc;
 

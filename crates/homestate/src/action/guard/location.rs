@@ -91,6 +91,11 @@ impl<'a> Candidates<'a> {
         create(&self.locations[0]).or_else(|error| fallback.map_or(Err(error), create))
     }
 
+    /// Returns `first` and the other locations.
+    pub fn list_locations(&self, first: &GuardLocation) -> Vec<GuardLocation> {
+        [first].into_iter().chain(self.locations.iter().filter(|location| *location != first)).cloned().collect()
+    }
+
     /// Records `location` in the store, so that later processes find the guard in any environment.
     pub fn record_location(&self, transaction: &StoreTransaction<'_>, location: &GuardLocation) -> Result<()> {
         match location.0.as_deref().filter(|_| *location != self.recorded) {

@@ -5,6 +5,7 @@
 
 mod file;
 mod location;
+mod related;
 mod slots;
 mod status;
 
@@ -18,15 +19,19 @@ use std::{
 use homestate_core::escrow::{GuardState, HolderId};
 use parking_lot::Mutex;
 
-pub(super) use self::location::{Candidates, GuardLocation, Search};
 pub use self::{file::FileGuard, status::GuardStatus};
+pub(super) use self::{
+    location::{Candidates, GuardLocation, Search},
+    related::RelatedGuards,
+};
 
 /// Durably stores the state that [`RollbackGuard::prepare_state`] has checked.
 pub type GuardWrite = Box<dyn FnOnce() -> io::Result<()> + Send>;
 
 /// Storage outside the store directory and outside backups, ideally a hardware counter.
 ///
-/// `directory` is the store's, or `None` for a store in memory.
+/// `directory` is the store's, or `None` for a store in memory. It is also `None` for the index of a device's holders,
+/// which is stored as the state of another holder.
 pub trait RollbackGuard: Debug + Send + Sync {
     /// Returns `None` if `holder` has no guard here, or if its guard belongs to another store. The
     /// store is then a copy, and becomes a new holder. An error of kind [`io::ErrorKind::InvalidData`]

@@ -280,6 +280,9 @@ impl ActionSession {
         let has_clock_update = self.confirmed_at.is_some() || !self.replies.is_empty();
         if let Some(time) = self.confirmed_at.take() {
             step.output.needs_session |= abandon_forgotten_effects(step, entries)? || step.holder.is_restored;
+            if step.holder.is_restored {
+                super::lost_cancellations::recover_cancellations(step)?;
+            }
             step.output.needs_session |= step.holder.record_confirmation(step.transaction, time)?;
         }
         for (request, result) in std::mem::take(&mut self.replies) {

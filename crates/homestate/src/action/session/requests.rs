@@ -129,6 +129,9 @@ impl ActionSession {
                     // A recall of this share would wait behind the download.
                     has_released |= escrow::release_for_spend(step.transaction, step.process.holder, spend)?;
                 }
+                if entry.is_held() {
+                    step.holder.record_related_commit(step.transaction, &entry.submission.request_id)?;
+                }
                 if entry.record_send(step.transaction, step.process.nonce)? {
                     step.holder.record_send(step.transaction, &entry.submission)?;
                 }

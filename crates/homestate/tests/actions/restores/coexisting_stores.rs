@@ -49,3 +49,31 @@ fn submitter_with_one_store_does_not_await_itself() {
     world.sync(copy);
     assert_committed(&world.submit_and_sync(copy, build_booking_after_rules(&world, copy)));
 }
+
+#[test]
+fn concurrent_write_of_a_copy_contests_and_a_later_one_of_the_submitter_does_not() {
+    for kind in ["book", "timer"] {
+        let mut world = World::create();
+        let copy = world.copy_device(PHONE);
+        [copy, PHONE, copy].into_iter().for_each(|index| world.sync(index));
+        world.get_store(PHONE).put("rule/earlier", "yes").unwrap();
+        world.restart_device(PHONE);
+        let reads = vec![world.get_store(PHONE).list("rule/").unwrap().token];
+        let write = serde_json::from_str(r#"{"key": "rule/action", "value": "yes"}"#).unwrap();
+        let action = Action { reads, writes: vec![write], ..Action::new("trip", kind) };
+        if kind == "book" {
+            world.connect(PHONE);
+        }
+        assert_committed(&world.submit(PHONE, action));
+        for key in ["rule/first", "rule/second"] {
+            world.get_store(PHONE).put(key, "yes").unwrap();
+            world.restart_device(PHONE);
+        }
+        world.sync(PHONE);
+        assert!(!world.get_status(PHONE, "trip").contested, "{kind}");
+
+        world.get_store(copy).put("rule/red-eye", "no").unwrap();
+        [copy, PHONE].into_iter().for_each(|index| world.sync(index));
+        assert!(world.get_status(PHONE, "trip").contested, "{kind}");
+    }
+}

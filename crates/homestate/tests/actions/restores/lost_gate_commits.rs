@@ -1,7 +1,7 @@
 //! A restored store of whose gated commit only the guard knows.
 
 use homestate::{
-    action::{Action, Reason},
+    action::{Action, ActionState, Executor, Outcome, Reason},
     core::membership,
 };
 
@@ -32,4 +32,85 @@ fn resubmission_on_a_removed_device_is_not_refused() {
     world.sync(PHONE);
     assert_committed(&world.submit(PHONE, Action::new("trip", "book")));
     assert_committed(&world.get_status(PHONE, "trip"));
+}
+
+#[test]
+fn commit_has_no_outcome_and_accepts_no_report_until_its_record_arrives() {
+    let mut world = World::create();
+    let backup = world.take_backup(PHONE);
+    assert_committed(
+        &world.submit_and_sync(PHONE, Action { executor: Executor::Cloud, ..Action::new("trip", "book") }),
+    );
+    world.reopen_device(PHONE, Some(&backup));
+    let status = world.get_status(PHONE, "trip");
+    assert_eq!((status.state, status.outcome), (ActionState::Committed, None));
+    let error = world.get_store(PHONE).report_outcome("trip", Outcome::Failed.into()).unwrap_err();
+    assert!(error.to_string().contains("synchronize"), "{error}");
+    world.sync(PHONE);
+    assert_eq!(world.get_status(PHONE, "trip").outcome, None);
+}
+
+#[test]
+fn commit_that_the_cloud_has_lost_too_is_unknown_after_a_sync() {
+    let mut world = World::create();
+    let (backup, log) = (world.take_backup(PHONE), world.log.clone());
+    assert_committed(&world.submit_and_sync(PHONE, Action::new("trip", "book")));
+    world.reopen_device(PHONE, Some(&backup));
+    world.restore_cloud(log);
+    world.sync(PHONE);
+    assert_eq!(world.submit_and_sync(PHONE, Action::new("trip", "book")).outcome, Some(Outcome::Unknown));
+}
+
+#[test]
+fn cancellation_of_an_action_that_the_gate_holds_survives_a_restore() {
+    for (has_entry, is_resubmitted) in [(true, false), (false, false), (false, true)] {
+        let mut world = World::create();
+        let action = Action { fresh_from: vec![get_device_id(PHONE)], ..Action::new("trip", "book") };
+        let earlier_backup = world.take_backup(LAPTOP);
+        assert_held(&world.submit_and_sync(LAPTOP, action.clone()), Reason::FreshFrom);
+        let backup = if has_entry { world.take_backup(LAPTOP) } else { earlier_backup };
+        assert_held(&world.get_store(LAPTOP).cancel_action("trip").unwrap(), Reason::Cancelling);
+        world.reopen_device(LAPTOP, Some(&backup));
+        if is_resubmitted {
+            assert_held(&world.submit(LAPTOP, action), Reason::Cancelling);
+        }
+        [LAPTOP, PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+        assert_refused(&world.get_status(LAPTOP, "trip"), Reason::Cancelled);
+    }
+}
+
+#[test]
+fn cancellation_of_a_pending_webhook_survives_a_restore() {
+    for is_restored_before in [false, true] {
+        let mut world = World::create();
+        let backup = world.take_backup(PHONE);
+        world.submit_and_sync(PHONE, Action { executor: Executor::Cloud, ..Action::new("trip", "book") });
+        if is_restored_before {
+            world.reopen_device(PHONE, Some(&backup));
+        }
+        world.get_store(PHONE).cancel_action("trip").unwrap();
+        world.reopen_device(PHONE, Some(&backup));
+        [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+        assert_eq!(world.get_status(LAPTOP, "trip").reason, Some(Reason::NotCancelled));
+    }
+}
+
+#[test]
+fn resubmission_after_a_restore_watches_the_reads_again() {
+    for is_write_first in [false, true] {
+        let mut world = World::create();
+        let backup = world.take_backup(LAPTOP);
+        world.get_store(PHONE).put("rule", "no").unwrap();
+        let reads = vec![world.get_store(LAPTOP).get("rule").unwrap().token];
+        let action = Action { reads, ..Action::new("trip", "book") };
+        assert_committed(&world.submit_and_sync(LAPTOP, action.clone()));
+        world.reopen_device(LAPTOP, Some(&backup));
+        if is_write_first {
+            world.sync(PHONE);
+        }
+        world.sync(LAPTOP);
+        assert_eq!(world.submit(LAPTOP, action).contested, is_write_first);
+        [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+        assert!(world.get_status(LAPTOP, "trip").contested);
+    }
 }

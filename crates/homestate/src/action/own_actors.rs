@@ -1,0 +1,35 @@
+//! The actors with which this store has written while it watched a commit. They tell its writes from those of a copy.
+
+use homestate_core::{ActorId, Position, Version, contract, view::ItemView};
+
+use super::{entry::build_document_name, watch_index::has_watches};
+use crate::{Result, StoreTransaction};
+
+const ACTOR_PREFIX: &str = "action/own-actor/";
+
+impl StoreTransaction<'_> {
+    /// Call it for each new actor of this store, and for the current one when a watch begins.
+    pub(crate) fn record_own_actor(&self, actor: ActorId) -> Result<()> {
+        let name = build_document_name(ACTOR_PREFIX, actor.0);
+        if has_watches(self)? && self.read_document::<()>(&name)?.is_none() {
+            self.write_document(&name, &())?;
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn delete_own_actors(transaction: &StoreTransaction<'_>) -> Result<()> {
+    transaction.list_documents::<()>(ACTOR_PREFIX)?.iter().try_for_each(|(name, ())| transaction.delete_document(name))
+}
+
+/// Reports whether another store has uploaded this device's write `version`, or this one before it watched anything.
+pub(super) fn is_write_of_copy(
+    transaction: &mut StoreTransaction<'_>,
+    version: Version,
+    position: Option<Position>,
+) -> Result<bool> {
+    let device = transaction.get_store().get_principal().device;
+    Ok(contract::has_had_copies(transaction, device)?
+        && transaction.read_document::<()>(&build_document_name(ACTOR_PREFIX, version.actor.0))?.is_none()
+        && !transaction.is_requested_write(version, device, position)?)
+}

@@ -1,0 +1,135 @@
+//! Several holders of one device, whose guards are on one machine.
+
+use std::{io, path::Path, sync::Arc};
+
+use homestate::{
+    Options,
+    action::{Action, Executor, GuardState, HolderId, MemoryGuard, OnUnavailable, Outcome, Reason, RollbackGuard},
+};
+
+use crate::world::*;
+
+/// Each existing guard belongs to another store, or without `is_readable` is missing.
+#[derive(Debug)]
+struct ForeignGuard {
+    inner: Arc<MemoryGuard>,
+    is_readable: bool,
+}
+
+impl RollbackGuard for ForeignGuard {
+    fn load_state(&self, _: HolderId, _: Option<&Path>) -> io::Result<Option<GuardState>> {
+        Ok(None)
+    }
+
+    fn inspect_state(&self, holder: HolderId) -> io::Result<Option<GuardState>> {
+        Ok(self.inner.load_state(holder, None)?.filter(|_| self.is_readable))
+    }
+
+    fn store_state(&self, holder: HolderId, directory: Option<&Path>, state: &GuardState) -> io::Result<()> {
+        self.inner.store_state(holder, directory, state)
+    }
+}
+
+fn open_as_new_holder(world: &World, is_readable: bool) -> homestate::Store {
+    let guard = Arc::new(ForeignGuard { inner: world.devices[WATCH].guard.clone(), is_readable });
+    let options = Options { guard, clock: world.devices[WATCH].clock.clone(), ..Options::default() };
+    let store = world.get_store(WATCH).copy_to_memory(&options).unwrap();
+    assert!(store.get_guard_status().unwrap().problem.is_some());
+    store
+}
+
+/// Returns the index of a copy of the watch's store on the same machine.
+fn open_copy(world: &mut World) -> usize {
+    let (store, copy) = (open_as_new_holder(world, true), world.copy_device(WATCH));
+    world.devices[copy].store = store;
+    world.register_handler(copy);
+    copy
+}
+
+fn build_timer() -> Action {
+    Action { executor: Executor::Device, ..Action::new("door", "timer") }
+}
+
+#[test]
+fn second_restore_on_a_new_machine_repeats_no_effect() {
+    for syncs_first in [false, true] {
+        let mut world = World::create();
+        let (backup, new_watch) = (world.take_backup(WATCH), world.copy_device(WATCH));
+        world.sync(new_watch);
+        assert_committed(&world.submit(new_watch, build_timer()));
+        world.reopen_device(new_watch, Some(&backup));
+        if syncs_first {
+            world.sync(new_watch);
+        }
+        assert_eq!(world.submit_and_sync(new_watch, build_timer()).outcome, Some(Outcome::Unknown));
+        assert_eq!(world.effects.len(), 1);
+    }
+}
+
+#[test]
+fn open_copy_and_its_original_repeat_no_effect() {
+    for (is_original_first, syncs_first) in [(true, false), (true, true), (false, true)] {
+        let mut world = World::create();
+        let copy = open_copy(&mut world);
+        if syncs_first {
+            world.sync(copy);
+        }
+        let [first, second] = if is_original_first { [WATCH, copy] } else { [copy, WATCH] };
+        assert_committed(&world.submit(first, build_timer()));
+        world.sync(second);
+        assert_committed(&world.submit_and_sync(second, build_timer()));
+        assert_eq!(world.effects.len(), 1);
+    }
+}
+
+#[test]
+fn gate_does_not_commit_what_a_copy_holds_and_its_original_has_run() {
+    let mut world = World::create();
+    let copy = open_copy(&mut world);
+    assert_held(&world.submit(copy, build_timer()), Reason::StoreRestored);
+    assert_committed(&world.submit(WATCH, build_timer()));
+    world.sync(copy);
+    assert_eq!(world.effects.len(), 1);
+}
+
+#[test]
+fn copy_fetches_the_record_of_a_gated_commit_of_its_original() {
+    let mut world = World::create();
+    let copy = open_copy(&mut world);
+    world.sync(copy);
+    let action = Action { executor: Executor::Device, ..Action::new("trip", "book") };
+    world.submit_and_sync(WATCH, action.clone());
+    assert_eq!(world.get_status(copy, "trip").outcome, None);
+    assert_eq!(world.submit_and_sync(copy, action).outcome, Some(Outcome::Succeeded));
+    assert_eq!(world.effects.len(), 1);
+}
+
+#[test]
+fn store_returns_to_its_guard_after_a_refusal_which_stays_final() {
+    let mut world = World::create_with_shares([0, 0, 400]);
+    let backup = world.take_backup(WATCH);
+    world.get_store(WATCH).put("rule", "yes").unwrap();
+    world.get_store(PHONE).put("rule", "no").unwrap();
+    [PHONE, WATCH].into_iter().for_each(|index| world.sync(index));
+    let reads = vec![world.get_store(WATCH).get("rule").unwrap().token];
+    let store = open_as_new_holder(&world, false);
+    let action = Action { reads, ..Action::new("trip", "book") };
+    assert_refused(&store.submit_action(action.clone()).unwrap(), Reason::Conflict);
+    world.reopen_device(WATCH, Some(&store));
+    assert_eq!(world.get_share(WATCH), 400);
+
+    world.reopen_device(WATCH, Some(&backup));
+    assert_refused(&world.submit(WATCH, action), Reason::Conflict);
+}
+
+#[test]
+fn explanation_fails_like_the_submission_if_the_guard_has_no_room_for_a_refusal() {
+    let world = World::create();
+    let build_action =
+        |index: usize| Action { on_unavailable: OnUnavailable::Refuse, ..Action::new(index.to_string(), "book") };
+    let store = world.get_store(WATCH);
+    (0..GuardState::MAX_REFUSALS).for_each(|index| _ = store.submit_action(build_action(index)).unwrap());
+    let action = build_action(GuardState::MAX_REFUSALS);
+    let error = store.explain_action(&action).unwrap_err();
+    assert_eq!(error.to_string(), store.submit_action(action).unwrap_err().to_string());
+}

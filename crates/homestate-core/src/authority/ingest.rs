@@ -14,14 +14,16 @@ use super::{
     reverted_reports::UploadedReports,
 };
 use crate::{
-    DeviceId, Error, Position, Principal, Result,
+    DeviceId, Error, Position, Principal, Result, Version,
     batch::{Batch, Operation, WriteHeader},
     contract::{self, Policy, repetition::Repetitions},
     delegation::{Delegation, DelegationScope},
     knowledge::VersionVector,
     membership,
+    restore::{SkippedWrites, get_copy_version},
     sync::get_seen,
     system::is_system_key,
+    view::ItemView,
 };
 
 /// What decides whether a write needs a marker.
@@ -89,6 +91,7 @@ pub(super) fn ingest_batch(
     let (mut system_keys, mut system_values, mut candidates) = (Vec::new(), Vec::new(), Vec::new());
     let (mut next_transaction_index, mut reports) = (0, UploadedReports::default());
     let (mut repetitions, mut scope) = (Repetitions::default(), DelegationScope::default());
+    let (skipped, mut overwritten) = (SkippedWrites::load(overlay)?, Vec::new());
     batch.visit_writes(|entry, value| {
         let (header, transaction_index) = (entry.header, next_transaction_index);
         if header.ends_transaction {
@@ -104,6 +107,8 @@ pub(super) fn ingest_batch(
         }
         let is_unauthorized =
             rules.removed_devices.contains(&header.device) || writers.is_forbidden(overlay, &header)?;
+        let predecessors = header.supersedes.iter().filter(|version| !is_unauthorized && skipped.contains(**version));
+        overwritten.extend(predecessors.map(|version| (header.key.to_owned(), *version)));
         if is_unauthorized || (header.operation != Operation::Delete && header.read_position < rules.purge_horizon) {
             let (key, supersedes) = (header.key.to_owned(), header.supersedes.to_vec());
             let (version, operation) = (header.version, header.operation);
@@ -133,8 +138,34 @@ pub(super) fn ingest_batch(
             overlay.run_transaction(DeviceId::CLOUD, Overlay::record_retirement)?;
         }
     }
+    retire_copies(overlay, skipped, &overwritten)?;
     reports.revert(overlay)?;
     system_keys.sort_unstable();
     system_keys.dedup();
     Ok(Some(system_keys))
+}
+
+/// A write that supersedes a skipped one also supersedes its copy, whichever arrives first. `overwritten` has each such
+/// skipped write with its key.
+fn retire_copies(
+    overlay: &mut Overlay<'_>,
+    mut skipped: SkippedWrites,
+    overwritten: &[(String, Version)],
+) -> Result<()> {
+    if overwritten.is_empty() {
+        return Ok(());
+    }
+    overlay.run_transaction(DeviceId::CLOUD, |overlay| {
+        let start_position = overlay.get_head_position();
+        for (key, original) in overwritten {
+            let copy = get_copy_version(*original);
+            if overlay.get_item(key)?.get_version_ids().contains(&copy) {
+                overlay.retire(key, copy)?;
+            }
+        }
+        if overlay.get_head_position() > start_position {
+            overlay.record_retirement()?;
+        }
+        skipped.remove(overlay, &Vec::from_iter(overwritten.iter().map(|(_, version)| *version)))
+    })
 }

@@ -59,9 +59,7 @@ pub(crate) use self::{
     hold::HoldIndex,
     policy::StoredPolicy,
     record::{find_charges, find_records, find_repeated_charges},
-    restore::{
-        apply_deferred_charges, apply_reported_writes, continue_settlement, has_due_reported_writes, has_due_settlement,
-    },
+    restore::{apply_deferred_charges, apply_reported_writes, continue_settlement, has_due_reported_writes},
     resume::{Answer, DeferredRequest, postpone_action, resume_action},
     summary::SummaryPass,
     sync_wait::get_version_1_restore_hold,
@@ -95,7 +93,9 @@ pub use self::{
         ACTION_PREFIX, ActionId, ActionRecord, Process, apply_transition, get_record, get_record_or_hold,
         get_record_position, list_actions, resolve_action, write_record,
     },
-    restore::{abandon_forgotten_effects, build_removal_cause, has_reported_writes, restore_decision},
+    restore::{
+        abandon_forgotten_effects, build_removal_cause, has_due_settlement, has_reported_writes, restore_decision,
+    },
     status::{ActionState, ActionStatus, Cause, Outcome, Reason},
     sync_wait::list_sync_wait_ids,
     version_1::ActionRecordV1,

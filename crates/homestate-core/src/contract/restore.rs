@@ -22,7 +22,7 @@ use crate::{
     restore::{self, RestoreId},
     system,
     token::SelectorSet,
-    view::Transaction,
+    view::{ItemView, Transaction},
 };
 
 pub(super) const REPORTED_WRITES_PREFIX: &str = "\0reported/";
@@ -68,8 +68,8 @@ pub(super) fn merge_reports(context: &mut Context<'_>, ends_effects: bool) -> Re
     system::write_value(context.transaction, SETTLEMENT_KEY, &stored.into_iter().fold(settlement, Settlement::max))
 }
 
-pub(crate) fn has_due_settlement(transaction: &mut dyn Transaction) -> Result<bool> {
-    Ok(!transaction.get_item(SETTLEMENT_KEY)?.is_absent())
+pub fn has_due_settlement(view: &mut dyn ItemView) -> Result<bool> {
+    Ok(!view.get_item(SETTLEMENT_KEY)?.is_absent())
 }
 
 /// Continues the outcomes and credits for which [`merge_reports`] had no room.

@@ -117,7 +117,7 @@ fn build_closed_key(budget: &str, holder: HolderId) -> String {
 }
 
 /// Returns the open or closed account of `holder`.
-pub(super) fn find_account(view: &mut dyn ItemView, ledger: &Ledger, holder: HolderId) -> Result<Option<Account>> {
+pub fn find_account(view: &mut dyn ItemView, ledger: &Ledger, holder: HolderId) -> Result<Option<Account>> {
     match ledger.get_account(holder) {
         Some(account) => Ok(Some(account.clone())),
         None => system::read_value(view, &build_closed_key(&ledger.name, holder), Account::merge),

@@ -34,7 +34,7 @@ mod status;
 mod version_1;
 
 pub use self::{
-    account::Account,
+    account::{Account, find_account},
     archive::has_pending_grant,
     authority::Directive,
     budget::{BudgetDefinition, MAX_AMOUNT, Period, PeriodLength},

@@ -67,6 +67,10 @@ pub(crate) fn read_activations(view: &mut (impl ItemView + ?Sized)) -> Result<Ac
     Ok(system::read_value(view, ACTIVATIONS_KEY, |first, _| first)?.unwrap_or_default())
 }
 
+pub fn list_active_stores(view: &mut (impl ItemView + ?Sized)) -> Result<Vec<StoreId>> {
+    Ok(read_activations(view)?.list_stores())
+}
+
 pub fn list_active_devices(view: &mut (impl ItemView + ?Sized)) -> Result<Vec<DeviceId>> {
     let mut devices: Vec<_> = read_activations(view)?.0.keys().map(|store| store.device).collect();
     devices.dedup();

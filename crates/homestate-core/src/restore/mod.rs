@@ -33,7 +33,7 @@ pub(crate) use self::{
     state::RestoreState,
 };
 pub use self::{
-    activation::{find_next_deactivation_ms, list_active_devices},
+    activation::{find_next_deactivation_ms, list_active_devices, list_active_stores},
     archive::{ArchiveProgress, DEFAULT_STORE_IDLE_TIMEOUT_MS},
     history::list_retained_positions,
     incomplete::{list_incomplete_reports, record_incomplete_report},

@@ -45,8 +45,19 @@ impl SkippedWrites {
         let stored = Self::load(transaction)?;
         for (&actor, sequences) in &self.0 {
             let sequences = stored.0.get(&actor).map_or_else(|| sequences.clone(), |stored| stored | sequences);
-            let key = format!("{SKIPPED_PREFIX}{:016x}", actor.0);
-            system::write_value(transaction, &key, &(actor, encode_positions(&sequences)))?;
+            write_sequences(transaction, actor, &sequences)?;
+        }
+        Ok(())
+    }
+
+    /// Removes `versions` from these writes, which `transaction` must list, and from its list.
+    pub(crate) fn remove(&mut self, transaction: &mut dyn Transaction, versions: &[Version]) -> Result<()> {
+        for (&actor, sequences) in &mut self.0 {
+            let count = sequences.len();
+            versions.iter().filter(|version| version.actor == actor).for_each(|own| _ = sequences.remove(own.sequence));
+            if sequences.len() < count {
+                write_sequences(transaction, actor, sequences)?;
+            }
         }
         Ok(())
     }
@@ -81,6 +92,11 @@ impl SkippedWrites {
             && self.contains(header.version)
             && view.get_highest_sequence(get_copy_version(header.version).actor)? == 0)
     }
+}
+
+fn write_sequences(transaction: &mut dyn Transaction, actor: ActorId, sequences: &RoaringTreemap) -> Result<()> {
+    let key = format!("{SKIPPED_PREFIX}{:016x}", actor.0);
+    system::write_value(transaction, &key, &(actor, encode_positions(sequences)))
 }
 
 /// Returns the version under which the skipped write `original` returns.

@@ -7,8 +7,11 @@ use homestate_consensus::ShardId;
 use homestate_core::{
     DeviceId, HouseholdId, Position,
     contract::{self, ActionId},
+    escrow::{self, Account},
     log::LogSource,
-    membership, restore,
+    membership,
+    memory_log::MemoryLog,
+    restore::{self, StoreId},
 };
 use rand::Rng as _;
 
@@ -42,13 +45,29 @@ impl Archive {
     }
 
     /// Only an active store receives a `position` of the current cluster that is not archived.
-    pub fn check_download(&mut self, household: HouseholdId, device: DeviceId, position: Position) -> Result<()> {
+    pub fn check_download(&mut self, household: HouseholdId, store: StoreId, position: Position) -> Result<()> {
         let log = self.logs.get_log(household);
         ensure!(
             !self.is_from_earlier_cluster && position <= log.get_head()?.position
-                || restore::list_active_devices(log)?.contains(&device),
-            "device {device} received the unarchived position {position}, and the archive lacks its activation"
+                || restore::list_active_stores(log)?.contains(&store),
+            "{store:?} received the unarchived position {position}, and the archive lacks its activation"
         );
+        Ok(())
+    }
+
+    /// The current cluster's `log` lets no holder spend a grant that the archive lacks.
+    pub fn check_grants(&mut self, household: HouseholdId, log: &mut MemoryLog) -> Result<()> {
+        let archived_log = self.logs.get_log(household);
+        for (ledger, archived) in escrow::list_ledgers(log)?.into_iter().zip(escrow::list_ledgers(archived_log)?) {
+            for Account { holder, granted, pending_grant, .. } in ledger.accounts {
+                let spendable = granted - pending_grant.amount;
+                let granted = escrow::find_account(archived_log, &archived, holder)?.map_or(0, |own| own.granted);
+                ensure!(
+                    spendable <= granted,
+                    "{holder:?} may spend grants of {spendable}, and the archive has {granted}"
+                );
+            }
+        }
         Ok(())
     }
 

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context as _, Result, ensure};
-use homestate::{DeviceId, Role};
+use homestate::{DeviceId, Role, action::Consistency};
 use homestate_check::history::{ActionId, DeviceIndex, Operation};
-use homestate_core::{log::LogSource as _, memory_log::MemoryLog, request::Request, restore};
+use homestate_core::{contract, log::LogSource as _, memory_log::MemoryLog, request::Request, restore};
 use rand::Rng as _;
 
 use super::{
@@ -46,6 +46,8 @@ pub struct Holds {
     awaited_stores: Vec<(DeviceIndex, u64)>,
     /// The household has been held ever since its last restore.
     pub is_first_hold: bool,
+    /// That hold has ended, and its outcomes may take further rounds.
+    has_unchecked_effects: bool,
     /// With the generation whose hold it ends.
     override_request: Option<(u64, OperatorRequest)>,
     /// When each device last lost data.
@@ -139,6 +141,14 @@ impl Household {
 
     /// Follows a step of the cloud.
     pub(super) fn advance_hold(&mut self, cloud: &mut Cloud) -> Result<()> {
+        if let Some(archive) = cloud.archive.as_mut().filter(|archive| !archive.is_from_earlier_cluster) {
+            archive.check_grants(self.id, cloud.cluster.reference.get_log(self.id))?;
+        }
+        if self.holds.has_unchecked_effects && !contract::has_due_settlement(cloud.cluster.reference.get_log(self.id))?
+        {
+            self.holds.has_unchecked_effects = false;
+            self.check_pending_effects(cloud)?;
+        }
         if self.holds.start_ns.is_none() {
             return Ok(());
         }
@@ -149,6 +159,7 @@ impl Household {
                 *waiver = Waiver::read_log(&self.history.outcomes, cloud.cluster.reference.get_log(self.id))?;
             }
         }
+        self.holds.has_unchecked_effects |= self.holds.is_first_hold && !is_held;
         self.holds.is_first_hold &= is_held;
         if !is_held && !cloud.cluster.reference.households[&self.id].is_deleted {
             self.check_reports()?;
@@ -188,6 +199,21 @@ impl Household {
         }
         if restore::get_awaited_devices(log)? == Some(listed_devices) {
             self.request_override(cloud);
+        }
+        Ok(())
+    }
+
+    /// The lost log may have started the effect of any commit in the restored log, so none stays pending after the hold.
+    fn check_pending_effects(&self, cloud: &mut Cloud) -> Result<()> {
+        let outcomes = &self.history.outcomes;
+        let Some(logs) = cloud.lost_logs.get_mut(&(cloud.cluster.generation - 1)) else { return Ok(()) };
+        let kept = list_decisions(outcomes, logs.kept.get_log(self.id))?;
+        for (id, status) in list_decisions(outcomes, cloud.cluster.reference.get_log(self.id))? {
+            let is_gated = status.consistency == Some(Consistency::Gated);
+            ensure!(
+                !(is_gated && kept.contains_key(&id) && outcomes.lacks_outcome(&status)),
+                "the hold ended, and left an effect pending: {status:?}"
+            );
         }
         Ok(())
     }
@@ -262,7 +288,7 @@ impl Household {
         let start_ns = *self.holds.start_ns.get_or_insert(now_ns);
         self.history.record_since(archive_ms * 1_000_000, Operation::CloudRestored);
         self.record_inactive_stores(cloud, start_ns)?;
-        self.holds.is_first_hold = self.is_held(cloud)?;
+        (self.holds.is_first_hold, self.holds.has_unchecked_effects) = (self.is_held(cloud)?, false);
         let losses = self
             .holds
             .loss_times_ms

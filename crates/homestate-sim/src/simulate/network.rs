@@ -7,8 +7,10 @@ use homestate::{DeviceId, Exchange, exchange::Event};
 use homestate_check::history::{Operation, Replica, SyncDirection};
 use homestate_core::{
     HouseholdId,
+    escrow::HolderId,
     request::{Request, Response},
-    wire::CloseReason,
+    restore::StoreId,
+    wire::{CloseReason, Message},
 };
 use rand::{Rng as _, rngs::SmallRng, seq::IndexedRandom};
 
@@ -66,6 +68,8 @@ struct Endpoint {
     progress_ms: u64,
     /// The other end is a cluster that a restore has replaced.
     is_old_cluster: bool,
+    /// From this session's `Hello`.
+    holder: Option<HolderId>,
     /// Of the cluster at the other end.
     generation: u64,
     /// By the exchange's request id.
@@ -86,6 +90,7 @@ impl Endpoint {
             sync_start_ns: None,
             progress_ms: now_ms,
             is_old_cluster: false,
+            holder: None,
             generation: 0,
             responses: BTreeMap::new(),
         }
@@ -146,10 +151,19 @@ impl Endpoint {
         {
             device.last_download = (context.generation, position);
             if !context.history.outcomes.removed_devices.contains(&device.get_id()) {
-                archive.check_download(context.household, device.get_id(), position)?;
+                archive.check_download(
+                    context.household,
+                    StoreId { device: device.get_id(), holder: self.holder },
+                    position,
+                )?;
             }
         }
         self.revision = (!step.has_more).then_some(device.revision);
+        for message in &step.messages {
+            if let Message::Hello(hello) = message {
+                self.holder = hello.holder;
+            }
+        }
         step.messages.iter().try_for_each(|message| outgoing.send_message(message, context))?;
         for event in step.events {
             match event {

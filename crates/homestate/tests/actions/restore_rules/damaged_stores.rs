@@ -489,3 +489,30 @@ fn held_action_waits_for_a_damaged_write_that_a_peer_has() {
         assert!(!world.log.get_item("document").unwrap().is_absent());
     }
 }
+
+#[test]
+fn overwrite_of_a_skipped_write_supersedes_its_copy_in_either_order() {
+    for order in [[LAPTOP, WATCH], [WATCH, LAPTOP]] {
+        let mut world = ArchivedWorld::new(World::create());
+        OVERWRITTEN_KEYS.iter().for_each(|key| _ = world.get_store(PHONE).put(key, "old").unwrap());
+        [PHONE, LAPTOP, WATCH].into_iter().for_each(|index| world.sync(index));
+        world.advance_archive();
+        for key in OVERWRITTEN_KEYS {
+            world.get_store(PHONE).put(key, build_value(key)).unwrap();
+            [PHONE, LAPTOP, WATCH].into_iter().for_each(|index| world.sync(index));
+        }
+        world.restore();
+        let token = world.get_store(WATCH).get("second").unwrap().token;
+        world.get_store(WATCH).save_write(homestate::Write::put("second", "newer").with_replaces(token)).unwrap();
+        damage_overwrite(&mut world, PHONE, "second");
+        world.start_call(OVERRIDE);
+        world.advance_archive();
+        run_sessions(&mut world, &[PHONE; 3]);
+        run_sessions(&mut world, &order);
+        world.sync_all();
+        for index in [PHONE, LAPTOP, WATCH] {
+            let item = world.get_store(index).get("second").unwrap().item;
+            assert!(item.iter_values().eq(["newer"]), "store {index} in {order:?}: {:?}", item.get_version_ids());
+        }
+    }
+}

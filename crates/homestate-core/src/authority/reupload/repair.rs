@@ -25,7 +25,7 @@ use crate::{
     batch::{Batch, BatchBuilder, Operation, WriteHeader},
     contract::ReuploadWatches,
     item::{Item, LiveVersion},
-    restore::RestoreState,
+    restore::{RestoreState, SkippedWrites},
     system::{self, PURGE_HORIZON_KEY, is_system_key},
     view::ItemView,
     wire::{ReuploadActor, decode_positions},
@@ -137,9 +137,14 @@ impl Repair {
         let scanned_range = self.scanned_position + 1..=self.end_position;
         let entries = records.iter().flat_map(|record| record.iter_entries());
         let (mut retired_writes, mut suspect_keys) = (Vec::new(), BTreeSet::new());
+        // Another store may have delivered a write between the planning and the end of the reupload that skips it.
+        let (mut skipped, mut delivered_versions) = (SkippedWrites::load(overlay)?, Vec::new());
         for (position, entry) in entries.filter(|(position, _)| scanned_range.contains(position)) {
             let (header, is_live) = (entry.header, self.live_positions.contains(position));
             let is_retired = is_live && self.is_superseded_on_device(header.version);
+            if header.operation != Operation::Retire && skipped.contains(header.version) {
+                delivered_versions.push(header.version);
+            }
             if is_retired {
                 retired_writes.push((header.key, header.version));
             }
@@ -171,6 +176,7 @@ impl Repair {
         }
         overlay.run_transaction(DeviceId::CLOUD, |overlay| {
             flagged_keys.into_iter().try_for_each(|key| overlay.add_marker(key.to_owned(), None))?;
+            skipped.remove(overlay, &delivered_versions)?;
             retired_writes.iter().try_for_each(|(key, version)| overlay.retire(key, *version))?;
             if retired_writes.iter().all(|(key, _)| is_system_key(key)) { Ok(()) } else { overlay.record_retirement() }
         })?;

@@ -11,10 +11,16 @@ use homestate_core::{
     view::ItemView,
 };
 
-use super::{former_log, replay::scan_transactions};
+use super::{
+    former_log::{self, FormerLog},
+    replay::scan_transactions,
+};
 use crate::{
     Result, StoreTransaction,
-    store::pending::{self, PendingRow},
+    store::{
+        documents,
+        pending::{self, PendingRow},
+    },
 };
 
 impl StoreTransaction<'_> {
@@ -33,8 +39,11 @@ impl StoreTransaction<'_> {
             Ok(())
         };
         former_log::visit_writes(connection, |_, header, _| add_write(header))?;
+        // A write that had a position does not need the rest of its transaction.
+        let log: FormerLog = documents::read_document(connection, former_log::DOCUMENT_NAME)?.unwrap_or_default();
         scan_transactions(connection, |rows, is_intact| {
-            rows.iter().filter(|_| is_intact).try_for_each(|row| add_write(&row.decode_header()?))
+            let mut rows = rows.iter().filter(|row| is_intact || log.positioned.contains(row.version));
+            rows.try_for_each(|row| add_write(&row.decode_header()?))
         })?;
         keys.retain(|version, _| !superseded.contains(version));
         self.select_absent_writes(keys)

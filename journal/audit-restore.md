@@ -125,8 +125,8 @@ Errors of the driver: it took `not_run` after a command's timeout for a fault, a
 | The eleven of [the checker's review](checker.md#review-of-eleven-relaxations) | Accepted from the table. Only the code of the lost logs and the holds was read again |
 | A repair may lose what it reports | **Too loose.** It excused a write that a completed sync had uploaded, and a relayed write on its author's store. Any earlier restore made every write count as unsent. All three are narrowed, with tests |
 | A decision of an awaited submitter is waived after an override | **Too loose.** It is now waived only if the hold's log lacked it, its idempotency key or its writes. The inference behind it was right: 6 decisions in 12,000 seeds were known without their key |
-| A decision whose writes were applied again is waived | Wider than needed, and left: it also exempts the budget and the key |
-| The simulator's repair may lose an action if it reports any loss | Wider than needed, and left: it does not compare the names of the lost records |
+| A decision whose writes were applied again is waived | Wider than needed: it also exempted the budget and the key. [Narrowed since](bugs/simulator-seeds-of-restores-and-damage.md) |
+| The simulator's repair may lose an action if it reports any loss | Wider than needed: it did not compare the names of the lost records. Narrowed too |
 | The simulator's procedures | As strict as promised. The failed node stays down until no shard is stalled |
 | An added node may move replicas between others | Accepted: the total stays within twice its share, and the idle traffic's bound is stricter. The test now also requires that the node receives its share |
 | Cancellations are compared without their detail | Accepted: the state and the reason are the decision |

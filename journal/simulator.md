@@ -273,8 +273,10 @@ that the cloud has lost, and reports no loss. One store that was damaged while r
 | `pending` | The end of the hold leaves effects pending. Its start and each upload still end the webhooks | 0 | 0 |
 
 Wrong guess: more restores would be enough. With `restore-cycle` alone, `owner` and `fence` stayed at the control's rate.
-What helped was checking each rule where it applies, instead of waiting for its rare consequence. `copies` and `grant` have
-no such check that works, so the tests in `restore_rules` remain their only evidence.
+What helped was checking each rule where it applies, instead of waiting for its rare consequence. The last three got such checks
+later: the archive must list the downloading store and not only its device, it must have each spendable grant, and no effect of the
+restored log may stay pending after the hold. With the same three changes by hand, `copies` then failed 214 of the 500 seeds from 0,
+`grant` 214 and `pending` 7, and the control none.
 
 ### The stall after a node's removal, on release 0.1.0
 

@@ -86,6 +86,9 @@ impl StoreTransaction<'_> {
             if !awaited.is_empty() && (lost.needs_reupload() || !self.plan_replay(&salvage, &arrivals)?.is_empty()) {
                 return self.await_devices(&awaited, arrivals);
             }
+            if lost.needs_reupload() && lost.has_only_copies() {
+                self.add_lost_copies(&log, &mut lost)?;
+            }
             if lost.needs_reupload() {
                 self.start_reupload(&log, &lost, fork)?;
                 // An unsent write may supersede a destroyed one that nothing lists, so no replica may see the reupload alone.

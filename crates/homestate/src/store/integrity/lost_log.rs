@@ -60,7 +60,7 @@ pub(super) struct LostLog {
     pub has_unknown_damage: bool,
     /// A lost unsent write may have superseded a lost one that a rewind had made pending. No index lists the latter.
     has_unlisted_writes: bool,
-    /// The intact live puts that the cloud refuses as duplicates, and that it does not list as skipped.
+    /// The live writes that the cloud would refuse as duplicates, and may lack.
     pub passed_writes: BTreeMap<Version, String>,
     /// An item may keep a version that the former log had superseded.
     pub has_uncertain_item: bool,
@@ -194,6 +194,11 @@ impl LostLog {
         !self.sequences.is_empty() || !self.superseded_versions.is_empty()
     }
 
+    /// Reports whether an ordinary upload of the copies is all that the restored log needs.
+    pub fn has_only_copies(&self) -> bool {
+        self.superseded_versions.is_empty() && self.sequences.iter().count() == self.copied_writes.len()
+    }
+
     /// Adds the versions in the store's `row` that the former log superseded. `is_uploaded` tells that `key` gets another.
     fn compare_item(&mut self, liveness: &Liveness<'_>, key: &str, row: &IndexRow, fork: Position, is_uploaded: bool) {
         let (log, mut superseded, mut kept_count) = (liveness.log, Vec::new(), usize::from(is_uploaded));
@@ -318,6 +323,7 @@ impl StoreTransaction<'_> {
             lost.compare_item(&liveness, key, &row, fork, uploaded_keys.contains(key));
             ControlFlow::Continue(())
         })?;
+        let all_skipped = SkippedWrites::load(self)?;
         for (key, row) in liveness.rows.iter().filter(|(key, _)| log.has_all_blocks && !is_system_key(key)) {
             let is_lost_put = |entry: &&IndexEntry| {
                 entry.value_bytes.is_some() && entry.get_position().is_none_or(|position| position > fork)
@@ -328,6 +334,10 @@ impl StoreTransaction<'_> {
                     lost.passed_writes.insert(version, key.clone());
                 }
             }
+            let versions = row.entries.iter().map(|entry| entry.version);
+            lost.passed_writes.extend(
+                versions.filter(|version| all_skipped.contains(*version)).map(|version| (version, key.clone())),
+            );
         }
         if !uploaded_keys.contains(PURGE_HORIZON_KEY)
             && (lost.has_unknown_damage || lost.damaged_writes.values().any(|key| key == PURGE_HORIZON_KEY))
@@ -385,6 +395,19 @@ impl StoreTransaction<'_> {
         self.state = State { is_repairing: true, commit_count: self.state.commit_count, ..State::default() };
         self.last_local_version = None;
         Ok(())
+    }
+
+    /// Makes the copies of `lost` pending, after which it needs no reupload.
+    pub(super) fn add_lost_copies(&mut self, log: &FormerLog, lost: &mut LostLog) -> Result<()> {
+        let mut rows = Vec::new();
+        visit_positioned_writes(self.connection, log, |_, header, value| {
+            if lost.copied_writes.remove(&header.version) {
+                rows.push(pending::PendingRow::from_write(header, value)?);
+            }
+            Ok(())
+        })?;
+        lost.sequences = VersionVector::default();
+        self.add_copies(&rows)
     }
 
     /// Rewinds the store to `fork`, and adds `lost` to what it uploads again.

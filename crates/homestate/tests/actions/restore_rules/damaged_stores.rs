@@ -252,13 +252,17 @@ fn build_value(key: &str) -> Vec<u8> {
 
 /// The restore loses the phone's overwrites, which the laptop has received and the watch has not.
 fn lose_overwrites() -> ArchivedWorld {
+    lose_overwrites_of(&[PHONE, LAPTOP])
+}
+
+fn lose_overwrites_of(indexes: &[usize]) -> ArchivedWorld {
     let mut world = ArchivedWorld::new(World::create());
     OVERWRITTEN_KEYS.iter().for_each(|key| _ = world.get_store(PHONE).put(key, "old").unwrap());
     [PHONE, LAPTOP, WATCH].into_iter().for_each(|index| world.sync(index));
     world.advance_archive();
     for key in OVERWRITTEN_KEYS {
         world.get_store(PHONE).put(key, build_value(key)).unwrap();
-        [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+        indexes.iter().for_each(|index| world.sync(*index));
     }
     world.restore();
     world
@@ -490,23 +494,25 @@ fn held_action_waits_for_a_damaged_write_that_a_peer_has() {
     }
 }
 
+/// As [`lose_overwrites`], but every store has them. The phone's copy of the second is damaged, and the hold is overridden.
+fn lose_overwrites_of_every_store() -> ArchivedWorld {
+    let mut world = lose_overwrites_of(&[PHONE, LAPTOP, WATCH]);
+    damage_overwrite(&mut world, PHONE, "second");
+    world.start_call(OVERRIDE);
+    world.advance_archive();
+    world
+}
+
+fn overwrite_second_key(world: &mut ArchivedWorld, index: usize) {
+    let token = world.get_store(index).get("second").unwrap().token;
+    world.get_store(index).save_write(homestate::Write::put("second", "newer").with_replaces(token)).unwrap();
+}
+
 #[test]
 fn overwrite_of_a_skipped_write_supersedes_its_copy_in_either_order() {
     for order in [[LAPTOP, WATCH], [WATCH, LAPTOP]] {
-        let mut world = ArchivedWorld::new(World::create());
-        OVERWRITTEN_KEYS.iter().for_each(|key| _ = world.get_store(PHONE).put(key, "old").unwrap());
-        [PHONE, LAPTOP, WATCH].into_iter().for_each(|index| world.sync(index));
-        world.advance_archive();
-        for key in OVERWRITTEN_KEYS {
-            world.get_store(PHONE).put(key, build_value(key)).unwrap();
-            [PHONE, LAPTOP, WATCH].into_iter().for_each(|index| world.sync(index));
-        }
-        world.restore();
-        let token = world.get_store(WATCH).get("second").unwrap().token;
-        world.get_store(WATCH).save_write(homestate::Write::put("second", "newer").with_replaces(token)).unwrap();
-        damage_overwrite(&mut world, PHONE, "second");
-        world.start_call(OVERRIDE);
-        world.advance_archive();
+        let mut world = lose_overwrites_of_every_store();
+        overwrite_second_key(&mut world, WATCH);
         run_sessions(&mut world, &[PHONE; 3]);
         run_sessions(&mut world, &order);
         world.sync_all();
@@ -515,4 +521,26 @@ fn overwrite_of_a_skipped_write_supersedes_its_copy_in_either_order() {
             assert!(item.iter_values().eq(["newer"]), "store {index} in {order:?}: {:?}", item.get_version_ids());
         }
     }
+}
+
+#[test]
+fn write_that_arrives_before_the_reupload_that_skips_it_gets_no_copy() {
+    let mut world = lose_overwrites_of_every_store();
+    run_sessions(&mut world, &[PHONE, LAPTOP]);
+    overwrite_second_key(&mut world, LAPTOP);
+    run_sessions(&mut world, &[LAPTOP, PHONE, PHONE, WATCH]);
+    assert!(world.log.get_item("second").unwrap().iter_values().eq(["newer"]));
+}
+
+#[test]
+fn repair_reports_its_destroyed_write_that_another_store_has_skipped() {
+    let mut world = lose_overwrites();
+    // With this concurrent value the item does not look as if it had gone back to an older one.
+    world.get_store(WATCH).put("second", "concurrent").unwrap();
+    [PHONE, LAPTOP].into_iter().for_each(|index| damage_overwrite(&mut world, index, "second"));
+    world.start_call(OVERRIDE);
+    world.advance_archive();
+    run_sessions(&mut world, &[WATCH, PHONE, PHONE, PHONE, LAPTOP, LAPTOP]);
+    let losses = world.get_store(LAPTOP).get_losses().unwrap();
+    assert!(losses.writes.iter().any(|write| write.key.as_deref() == Some("second")), "{losses}");
 }

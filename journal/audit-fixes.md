@@ -3,7 +3,7 @@
 | Check | Commit | Result |
 |---|---|---|
 | Every bug's script, except those that need the wheel or a library build | 83f1601 | 211 of 229 exit 0, and 18 show their bug. Three of those were fixed afterwards, and the others are known issues |
-| 100,000 simulator seeds from 930000000 | 83f1601 | 28 fail. [`open-bugs/simulator-seeds.md`](open-bugs/simulator-seeds.md) has the causes. fd4c218 failed 1 of 150,000, but did not combine device damage with cloud restores |
+| 100,000 simulator seeds from 930000000 | 83f1601 | 28 fail. [A later trace](bugs/simulator-seeds-of-restores-and-damage.md) has the causes. fd4c218 failed 1 of 150,000, but did not combine device damage with cloud restores |
 | `storm-external-faults.toml` at scale 0.1 on one machine | 83f1601 | Passes the checker with 2,000 devices and 3,853 commits |
 | Two rolling upgrades from fd4c218 under load and faults, with its devices, by a model tester | 10c1ced | No violation in 14,308 writes and 9,266 submissions. Restores were excluded |
 | [Speed](../docs/performance.md#against-fd4c218) | 79523b4 | By the medians, a reconnect costs 4% more server CPU, within the runs' spread, and the gate commits 5% less per CPU second. Device writes were not timed |

@@ -6,7 +6,8 @@ digits need `--kinds device-damage restore-cycle`.
 The product's errors among these seeds are a [dropped relayed write](repair-drops-relayed-write-after-gap.md), a
 [removed item](reupload-passes-predecessor-of-destroyed-write.md), a [late overwrite](reupload-precedes-unsent-overwrite.md),
 [repeated reuploads](repair-repeats-reupload.md), an [endless hold](held-action-without-index-entry.md) and a
-[commit's lost writes](reported-writes-have-one-copy.md).
+[commit's lost writes](reported-writes-have-one-copy.md). The stricter checks found [errors of copies](copies-of-skipped-writes.md), and
+119047 was a [lost purge horizon](repair-loses-purge-horizon.md).
 
 | Seeds | False finding | Fix | Test |
 |---|---|---|---|
@@ -25,3 +26,19 @@ These checks were too weak:
 | A waived commit counted against no budget or idempotency key | It counts among the commits of its own cluster: `waived_commits_of_one_gate_count_against_its_budget_and_idempotency_keys` |
 | A commit whose writes the gate applied again counted as waived | Only its writes may have a second version: `reapplied_writes_excuse_a_second_version_and_no_second_commit` |
 | The ledger was compared with the charges only in seeds with one period and no restored or damaged store | It is compared in every seed. It must have the gate's charges of the current period, and at most all charges and the spends whose records are lost |
+
+## The seeds that failed at 83f1601
+
+All pass now and are in `failed-seeds.txt`. A change shifts a seed's random stream, so that alone proves no fix.
+
+| Seeds | Cause |
+|---|---|
+| 930033174 | A [corrupt device id](repair-waits-for-corrupt-device-id.md) |
+| 930027959 | One store's reupload passed an overwrite, and another's retired the older value. Such a write now returns as a copy |
+| 930008374, 930030630, 930056318, 930084083 | A lost action committed again. The guard now lists the gate's commits |
+| 930002537, 930006222, 930025934 | Two repairs without a loss made a store's report incomplete. A repaired store now keeps its sequence |
+| 930008863, 930009851, 930018865, 930048813, 930060570, 930080759 | The simulator did not read the log of a replaced cluster that still ran |
+| 930015597, 930045068 | The checker knew only a second commit's version, as above |
+| 930015934, 930043005 | [Repeated reuploads](repair-repeats-reupload.md) |
+| 930036490, 930084846 | Not confirmed: damage seems to have destroyed the last copy of a replaced cluster's commit, with an incomplete report |
+| 930061734, 930071163 | Never traced. They listed a store as incomplete |

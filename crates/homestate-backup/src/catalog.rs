@@ -5,10 +5,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use homestate_core::{HouseholdId, membership::directory::is_directory, restore::Generation};
-use homestate_storage::Storage;
+use homestate_storage::{ShardChange, Storage};
 
 use crate::{
-    BackupError, BackupId, BackupSummary, ClusterId, ReplayOptions, Repository, Result,
+    BackupError, BackupId, BackupSummary, ClusterId, LedShard, ReplayOptions, Repository, Result, ShardEntry,
     error::{Gaps, ignore_damage},
     layout::*,
     repository::encode_object,
@@ -17,25 +17,27 @@ use crate::{
 /// The requests of one operation that are in flight at once.
 pub(crate) const REQUEST_CONCURRENCY: usize = 16;
 
+/// The number of the last owner record, or 0, and the owner.
+type Ownership = (u64, Option<ClusterId>);
+
 impl Repository {
     /// Fails if another cluster owns the location. An unused location becomes the property of `cluster`.
     pub async fn acquire_ownership(&self, cluster: ClusterId) -> Result<()> {
-        self.check_ownership(cluster).await?;
-        self.take_ownership(cluster).await
+        self.take_ownership(cluster, self.check_ownership(cluster).await?).await
     }
 
     /// As [`Self::acquire_ownership`], for a location that is in use. It never initializes an empty mount point.
-    pub async fn renew_ownership(&self, cluster: ClusterId) -> Result<()> {
+    /// Returns the number of the owner record of `cluster`.
+    pub async fn renew_ownership(&self, cluster: ClusterId) -> Result<u64> {
         self.check_mounted().await?;
-        self.check_ownership(cluster).await?;
-        self.write_owner_record(cluster).await
+        self.write_owner_record(cluster, self.check_ownership(cluster).await?).await
     }
 
     /// Fails if another cluster owns the location.
-    pub async fn check_ownership(&self, cluster: ClusterId) -> Result<()> {
+    pub async fn check_ownership(&self, cluster: ClusterId) -> Result<Ownership> {
         match self.read_owner().await? {
             (_, Some(owner)) if owner != cluster => Err(BackupError::ForeignCluster(Some(owner))),
-            _ => Ok(()),
+            ownership => Ok(ownership),
         }
     }
 
@@ -84,16 +86,16 @@ impl Repository {
         Ok(())
     }
 
-    /// Makes `cluster` the owner, so that the previous one can neither back up nor prune here.
-    pub async fn take_ownership(&self, cluster: ClusterId) -> Result<()> {
+    /// Makes `cluster` the owner, so that the previous one can neither back up nor prune here. It replaces no
+    /// owner that has followed `previous`.
+    pub async fn take_ownership(&self, cluster: ClusterId, previous: Ownership) -> Result<()> {
         self.create_root().await?;
-        self.write_owner_record(cluster).await
+        self.write_owner_record(cluster, previous).await.map(drop)
     }
 
-    async fn write_owner_record(&self, cluster: ClusterId) -> Result<()> {
-        let (last_number, owner) = self.read_owner().await?;
+    async fn write_owner_record(&self, cluster: ClusterId, (last_number, owner): Ownership) -> Result<u64> {
         if last_number > 0 && owner == Some(cluster) && self.read_owner_record(last_number).await?.is_some() {
-            return Ok(());
+            return Ok(last_number);
         }
         let (name, bytes) = (locate_owners().build_name([last_number + 1]), encode_object(&cluster));
         if !self.claim_object(&name, bytes.clone()).await? {
@@ -104,11 +106,10 @@ impl Repository {
             let cause = "the store ignores conditional writes (If-None-Match), which restores rely on".to_owned();
             return Err(BackupError::InvalidLocation { location: name, cause });
         }
-        Ok(())
+        Ok(last_number + 1)
     }
 
-    /// Returns the number of the last owner record, or 0, and the owner.
-    pub async fn read_owner(&self) -> Result<(u64, Option<ClusterId>)> {
+    pub async fn read_owner(&self) -> Result<Ownership> {
         let last_number = self.list_numbers(&locate_owners()).await?.pop().map_or(0, |[number]| number);
         if last_number > 0
             && let Some(owner) = self.read_owner_record(last_number).await?
@@ -215,8 +216,7 @@ impl Repository {
 
     /// Stores the cluster's state, if `cluster` owns the location. A greater `version` replaces a lower one.
     pub async fn write_cluster_state(&self, cluster: ClusterId, version: u64, state: Bytes) -> Result<()> {
-        self.renew_ownership(cluster).await?;
-        let (numbers, directory) = ([self.read_owner().await?.0, version], locate_settings());
+        let (numbers, directory) = ([self.renew_ownership(cluster).await?, version], locate_settings());
         self.write_object(directory.build_name(numbers), &state).await?;
         let earlier = self.list_objects(&directory, None).await?.into_iter().filter(|(other, _)| *other < numbers);
         self.delete_objects(earlier.map(|(_, object)| object.name).collect()).await.map(drop)
@@ -317,14 +317,17 @@ impl Repository {
         ignore_damage(self.read_manifest(shard, id).await)
     }
 
-    /// Takes a generation of `shard` above `known_generation` and every other one, by a conditional write.
+    /// Takes a generation of the shard above `known_generation` and every other one, by a conditional write.
+    ///
+    /// The ownership check and the reservation follow the listings. So a claim that is written late is below that of the
+    /// next leader or owner, and does not fence it.
     pub(crate) async fn claim_generation(
         &self,
-        cluster: ClusterId,
-        shard: u32,
+        target: &impl LedShard,
         known_generation: Generation,
         household: Option<HouseholdId>,
     ) -> Result<Generation> {
+        let (cluster, shard) = (target.get_cluster_id(), target.get_shard());
         // The restore of one household takes no ownership, and may read a location of format version 1.
         if household.is_some() && !self.list_legacy_summaries().await?.is_empty() {
             self.create_root().await?;
@@ -334,6 +337,10 @@ impl Repository {
         let backed_up =
             self.list_numbers(&locate_manifests(shard)).await?.pop().map_or(0, |[generation, _]| generation);
         let generation = known_generation.0.max(claimed).max(backed_up) + 1;
+        if household.is_none() {
+            self.check_ownership(cluster).await?;
+        }
+        target.commit_entry(ShardEntry::Change(ShardChange::ReserveGeneration(Generation(generation)))).await?;
         let claim = GenerationClaim { cluster, nonce: rand::random(), household };
         match self.claim_object(&directory.build_name([generation]), encode_object(&claim)).await? {
             true => Ok(Generation(generation)),

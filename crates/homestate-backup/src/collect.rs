@@ -10,8 +10,8 @@ use homestate_core::{HouseholdId, Position};
 use homestate_storage::{ArchiveSession, ArchivedSet, HouseholdHandle, Storage, StorageError};
 
 use crate::{
-    Result,
-    repository::encode_object,
+    Result, UNKNOWN_TIME_MS,
+    repository::{decode_object, encode_object},
     segment::{IncrementEnd, IncrementReader, Piece, Section, Segment, count_bytes},
 };
 
@@ -30,6 +30,24 @@ pub struct Flush {
     pub is_full: bool,
     /// Some logs could not be read.
     pub has_read_failure: bool,
+}
+
+impl Flush {
+    /// Marks every time in the sections of `shards` as unknown. The clock of a node that another leader may have replaced
+    /// shows neither when a write was committed nor that a household had no later one.
+    pub fn remove_times(&mut self, shards: &[u32]) -> Result<()> {
+        let Segment::Sections(mut sections) = decode_object("the new segment", &self.bytes)? else { return Ok(()) };
+        for section in sections.iter_mut().filter(|section| shards.contains(&section.shard)) {
+            section.read_at_ms = UNKNOWN_TIME_MS;
+            for piece in &mut section.pieces {
+                if let Some(IncrementEnd::Consecutive { commit_times, .. }) = &mut piece.end {
+                    commit_times.clear();
+                }
+            }
+        }
+        self.bytes = encode_object(&Segment::Sections(sections));
+        Ok(())
+    }
 }
 
 /// Continues the increments of the last [`Flush`]. Drop it if that is not written.

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use futures::{StreamExt, TryStreamExt};
 
 use crate::{
-    BackupError, BackupSummary, ClusterId, Repository, Result, catalog::REQUEST_CONCURRENCY, error::ignore_damage,
-    layout::*, stream::encode_fence,
+    BackupError, BackupId, BackupSummary, ClusterId, Repository, Result, catalog::REQUEST_CONCURRENCY,
+    error::ignore_damage, layout::*, stream::encode_fence,
 };
 
 /// What one shard needs of the streams.
@@ -22,12 +22,13 @@ struct StreamUse {
 }
 
 impl Repository {
-    /// Keeps the newest `keep_count` complete backups, at least one, and the archive since the oldest of them.
-    /// Returns the number of deleted objects.
-    pub async fn prune_backups(&self, cluster: ClusterId, keep_count: usize) -> Result<u64> {
+    /// Keeps the newest `keep_count` complete backups through `last_id`, at least one, and everything since the oldest
+    /// of them. Returns the number of deleted objects.
+    pub async fn prune_backups(&self, cluster: ClusterId, keep_count: usize, last_id: BackupId) -> Result<u64> {
         self.renew_ownership(cluster).await?;
         self.delete_staging_files().await?;
-        let ids = self.list_backup_ids().await?;
+        let mut ids = self.list_backup_ids().await?;
+        ids.retain(|id| *id <= last_id);
         let Some(&first_kept_id) = ids.get(ids.len().saturating_sub(keep_count.max(1))) else { return Ok(0) };
         let (removed_ids, kept_ids): (Vec<_>, Vec<_>) =
             self.list_summary_ids().await?.into_iter().partition(|id| *id < first_kept_id);

@@ -68,7 +68,7 @@ impl Repository {
         }
         let generation = match status.phase {
             ShardPhase::Restoring { .. } => status.generation,
-            _ => self.claim_generation(cluster, shard, find_highest_generation(target).await?, None).await?,
+            _ => self.claim_generation(target, find_highest_generation(target).await?, None).await?,
         };
         target.commit_entry(ShardEntry::Change(ShardChange::BeginRestore(generation))).await?;
         let scope = ReplayScope { adds_fences: true, ..ReplayScope::default() };
@@ -169,7 +169,7 @@ impl Repository {
         household: HouseholdId,
         options: ReplayOptions,
     ) -> Result<RestoreReport> {
-        let (shard, storage, mut report) = (target.get_shard(), target.get_storage(), RestoreReport::default());
+        let (storage, mut report) = (target.get_storage(), RestoreReport::default());
         target.confirm_leadership().await?;
         // The deletion must precede the restored log in the archive.
         target.wait_until_archived(household, 0).await?;
@@ -186,10 +186,7 @@ impl Repository {
                 gaps.push(description);
             }
             report.gaps = gaps;
-            let known_generation = get_generation_bound(target)?;
-            let generation = self.claim_generation(target.get_cluster_id(), shard, known_generation, Some(household));
-            let generation = generation.await?;
-            target.commit_entry(ShardEntry::Change(ShardChange::ReserveGeneration(generation))).await?;
+            let generation = self.claim_generation(target, get_generation_bound(target)?, Some(household)).await?;
             // A damaged log, or one without an archive, lost its last writes with the deletion, so every device is awaited.
             let restore = (generation, RestoreSource::Snapshot);
             self.rebuild_household(target, household, &image, RestoreStep::Begin, restore).await?;

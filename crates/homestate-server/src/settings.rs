@@ -72,6 +72,20 @@ impl Node {
         self.change_cluster(build_record_change(key, value)?).await
     }
 
+    /// Keeps the value of a command that has changed the setting since `map_version`.
+    pub(crate) async fn set_setting_unless_changed(
+        &self,
+        map_version: u64,
+        key: &str,
+        value: &impl system::SystemValue,
+    ) -> NodeResult<()> {
+        let condition = CommandId { id: rand::random(), map_version };
+        match self.change_cluster(ClusterChange::Command(condition, build_record_change(key, value)?.into())).await {
+            Err(NodeError::Conflict(_)) => self.change_cluster(ClusterChange::Read).await,
+            result => result,
+        }
+    }
+
     pub(crate) async fn enforce_setting(
         &self,
         command: CommandId,

@@ -37,7 +37,7 @@ async fn check_incremental_backups(repository: Repository) {
     assert!(!node.flush_logs(true).await && !node.flush_logs(true).await);
     assert!(matches!(node.try_back_up().await, Err(BackupError::ForeignCluster(_))));
     assert!(matches!(repository.back_up_shard(&node, 1, None, false).await, Err(BackupError::Fenced { .. })));
-    assert!(matches!(repository.prune_backups(node.cluster, 1).await, Err(BackupError::ForeignCluster(_))));
+    assert!(matches!(repository.prune_backups(node.cluster, 1, u64::MAX).await, Err(BackupError::ForeignCluster(_))));
 
     restored.write_items(0..200, 10);
     assert!(restored.back_up().await.1 < 100_000);

@@ -4,6 +4,7 @@ mod archive;
 mod backups;
 mod directories;
 mod exports;
+mod late_steps;
 mod lost_objects;
 mod model;
 mod node;

@@ -61,7 +61,13 @@ impl Model {
             6 | 7 => _ = self.node.flush_logs(true).await,
             8 => self.node.replace_stream(),
             9..12 => self.back_up().await,
-            12 => _ = self.node.repository.prune_backups(self.node.cluster, self.random.random_range(1..4)).await,
+            12 => {
+                _ = self
+                    .node
+                    .repository
+                    .prune_backups(self.node.cluster, self.random.random_range(1..4), u64::MAX)
+                    .await
+            }
             13 if is_archived && !is_deleted => self.stop_archive().await,
             14 if is_archived && !is_deleted => {
                 self.node.delete_household().await;
@@ -96,7 +102,7 @@ impl Model {
         if fs::rename(&root, &unmounted).is_ok() {
             let node = &self.node;
             node.repository.back_up_shard(node, read_clock_ms(), Some(node.archive_id), false).await.unwrap_err();
-            node.repository.prune_backups(node.cluster, 1).await.unwrap_err();
+            node.repository.prune_backups(node.cluster, 1, u64::MAX).await.unwrap_err();
             fs::rename(unmounted, root).unwrap();
         }
     }

@@ -272,7 +272,7 @@ impl Node {
     }
 
     pub async fn prune_backups(&self, keep_count: usize) -> u64 {
-        self.repository.prune_backups(self.cluster, keep_count).await.unwrap()
+        self.repository.prune_backups(self.cluster, keep_count, BackupId::MAX).await.unwrap()
     }
 
     pub async fn verify_backup(&self) -> Result<VerifyReport> {
@@ -284,7 +284,7 @@ impl Node {
     }
 
     pub async fn try_restore(&self, options: ReplayOptions) -> Result<RestoreReport> {
-        self.repository.take_ownership(self.cluster).await?;
+        self.repository.take_ownership(self.cluster, self.repository.read_owner().await?).await?;
         let report = self.repository.restore_shard(self, options).await?;
         self.repository.back_up_shard(self, 0, Some(self.archive_id), false).await?;
         finish_restore(self).await.map(|()| report)

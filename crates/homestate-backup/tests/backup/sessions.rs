@@ -242,7 +242,7 @@ async fn a_prune_keeps_the_objects_of_a_kept_manifest_that_it_cannot_read() {
         if has_stat_error {
             std::os::unix::fs::symlink(&path, &path).unwrap();
         }
-        assert_eq!(node.repository.prune_backups(node.cluster, 2).await.is_err(), has_stat_error);
+        assert_eq!(node.repository.prune_backups(node.cluster, 2, u64::MAX).await.is_err(), has_stat_error);
         fs::rename(hidden_path, path).unwrap();
         node.repository.verify_shard(SHARD, Some(backup), None, directory.path()).await.unwrap();
     }
@@ -255,7 +255,7 @@ async fn no_write_of_a_running_archive_initializes_an_empty_mount_point() {
     fs::remove_dir_all(directory.path().join("homestate-v2")).unwrap();
     node.stream.lock().await.0.record_length().await.unwrap_err();
     node.repository.complete_backup(node.cluster, 1, SHARD_COUNT, Default::default()).await.unwrap_err();
-    node.repository.prune_backups(node.cluster, 1).await.unwrap_err();
+    node.repository.prune_backups(node.cluster, 1, u64::MAX).await.unwrap_err();
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
 }
 

@@ -35,6 +35,7 @@ pub async fn start_backup(
         begin_archive_command(&node, &headers).await?;
     }
     let (repository, setting) = (open_repository(&location).await?, node.read_archive_setting().await);
+    let previous_id = setting.as_ref().map(|setting| setting.id);
     check_not_restoring(setting.as_ref())?;
     check_legacy_ownership(&node, &repository).await?;
     let (cluster, setting) =
@@ -48,7 +49,7 @@ pub async fn start_backup(
         return Err(NodeError::from_invalid_input(format!("{error}; {remedy}")));
     }
     match is_archive {
-        true => repository.renew_ownership(cluster).await?,
+        true => _ = repository.renew_ownership(cluster).await?,
         false => repository.acquire_ownership(cluster).await?,
     }
     let backup = repository.allocate_backup_id(SystemClock.get_wall_time_ms()).await?;
@@ -62,11 +63,11 @@ pub async fn start_backup(
         }
         Some(_) if !is_archive && !move_archive => None,
         previous => {
-            let command = begin_archive_command(&node, &headers).await?;
+            let (command, _) = begin_archive_command(&node, &headers).await?;
             if let Some(previous) = previous {
                 node.prepare_archive_stop(&previous).await?;
             }
-            Some(node.create_archive(command, location.clone(), ArchivePhase::Starting).await?)
+            Some(node.create_archive(command, previous_id, location.clone(), ArchivePhase::Starting).await?)
         }
     };
     let shard_count = node.consensus.get_cluster_map().shard_count;
@@ -168,8 +169,7 @@ pub async fn complete_backup(
         }
         if let Some(keep_count) = keep_count {
             // The backups of later commands are not this one's to delete.
-            let later_count = repository.list_backup_ids().await?.iter().filter(|id| **id > plan.backup).count();
-            repository.prune_backups(cluster, keep_count.saturating_add(later_count)).await?;
+            repository.prune_backups(cluster, keep_count, plan.backup).await?;
         }
         Ok(BackupProgress { household_count, missed_shards, skipped_households, ..BackupProgress::default() })
     };
@@ -229,8 +229,9 @@ pub async fn get_archive_status(State(node): State<Arc<Node>>) -> NodeResult<Jso
 }
 
 pub async fn stop_archive(State(node): State<Arc<Node>>, headers: HeaderMap) -> NodeResult<Json<ArchiveStopped>> {
-    begin_archive_command(&node, &headers).await?;
-    let Some(setting) = node.read_archive_setting().await else { return Ok(Json(ArchiveStopped::default())) };
+    let (_, Some(setting)) = begin_archive_command(&node, &headers).await? else {
+        return Ok(Json(ArchiveStopped::default()));
+    };
     check_not_restoring(Some(&setting))?;
     Ok(Json(ArchiveStopped { location: Some(setting.location.clone()), marked: node.stop_archive(setting).await? }))
 }

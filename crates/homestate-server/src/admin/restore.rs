@@ -31,8 +31,8 @@ use super::{
 use crate::{
     Node, NodeError, NodeResult,
     archive::{
-        ArchivePhase, ArchiveSetting, ClusterState, LEASE_DURATION, NodeShard, PING_TIMEOUT, open_repository,
-        watch_location,
+        ArchivePhase, ArchiveSetting, ClusterState, LEASE_DURATION, NodeShard, PING_TIMEOUT, check_archive_unchanged,
+        open_repository, watch_location,
     },
     http::JsonBody,
     settings::BACKED_UP_RECORDS,
@@ -61,8 +61,9 @@ pub async fn start_restore(
     }
     let shard_count = summary.shard_count;
     let (cluster, setting) = (node.get_cluster_id().await?, node.read_archive_setting().await);
+    let previous_id = setting.as_ref().map(|setting| setting.id);
     let setting = setting.filter(|setting| setting.phase != ArchivePhase::Stopped);
-    let owner = repository.read_owner().await?.1;
+    let ownership @ (_, owner) = repository.read_owner().await?;
     if let Some(owner) = owner.filter(|owner| *owner != cluster && household.is_none()) {
         check_replaceable(&repository, cluster, owner, take_over).await?;
         if let Some(known_archive) = &known_archive {
@@ -77,13 +78,18 @@ pub async fn start_restore(
         {
             Some(setting.id)
         }
-        _ if owner == Some(cluster) => None,
+        _ if owner == Some(cluster) => {
+            // Another copy of the request may have taken the ownership since the setting was read.
+            node.read_cluster_map().await?;
+            check_archive_unchanged(node.get_archive_setting(), previous_id)?;
+            None
+        }
         previous => {
-            let command = begin_archive_command(&node, &headers).await?;
+            let (command, _) = begin_archive_command(&node, &headers).await?;
             if let Some(previous) = previous {
                 node.stop_archive(previous).await?;
             }
-            Some(node.create_archive(command, location.clone(), ArchivePhase::Restoring).await?)
+            Some(node.create_archive(command, previous_id, location.clone(), ArchivePhase::Restoring).await?)
         }
     };
     let map = node.consensus.get_cluster_map();
@@ -91,7 +97,7 @@ pub async fn start_restore(
         node.consensus.change_cluster(ClusterChange::SetShardCount(shard_count)).await?;
     }
     if archive.is_some() {
-        repository.take_ownership(cluster).await?;
+        repository.take_ownership(cluster, ownership).await?;
         tokio::time::sleep(LEASE_DURATION).await;
         node.raise_directive_generation(&records).await?;
         for (key, value) in records.into_iter().filter(|(key, _)| BACKED_UP_RECORDS.contains(&key.as_str())) {
@@ -410,6 +416,7 @@ pub async fn export_household(
         let location = body.location.or(node.get_archive_setting().map(|setting| setting.location));
         let location =
             location.ok_or_else(|| NodeError::Conflict("the cluster has no archive; name a location".into()))?;
+        node.consensus.read_barrier(household.shard, node.require_led_term(household.shard)?).await?;
         let head = node.storage.get_household(household).map_or(0, |handle| handle.get_head().position);
         let has_deleted_log = node.storage.is_deletion_unarchived(household);
         let current_head = if has_deleted_log { Some(u64::MAX) } else { Some(head).filter(|head| *head > 0) };

@@ -14,6 +14,7 @@ mod supervisor;
 mod writer;
 
 use std::{
+    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -29,17 +30,20 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::{
     sync::{Notify, watch},
-    time::Instant,
+    time::{Instant, timeout},
 };
 
 pub(crate) use self::{
     lease::{LEASE_DURATION, LeaseExpiry},
     led_shard::NodeShard,
     location::{open_repository, watch_location},
-    setting::{ArchivePhase, ArchiveSetting, ClusterState},
+    setting::{ArchivePhase, ArchiveSetting, ClusterState, check_archive_unchanged},
     supervisor::{PING_TIMEOUT, supervise_archive},
 };
 use crate::{Node, NodeError, NodeResult};
+
+/// Bounds the delay of a segment by one shard. A leader without a quorum steps down sooner.
+const LEADERSHIP_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct Archive {
@@ -98,6 +102,15 @@ impl Node {
             }
             let _ = progress.changed().await;
         }
+    }
+
+    /// Returns the shards in `terms` whose quorum does not confirm that this node still leads them in that term.
+    async fn list_unconfirmed_shards(&self, terms: BTreeMap<ShardId, u64>) -> Vec<ShardId> {
+        let checks = terms.into_iter().map(|(shard, term)| async move {
+            let result = timeout(LEADERSHIP_CHECK_TIMEOUT, self.consensus.read_barrier(shard, term)).await;
+            (!matches!(result, Ok(Ok(())))).then_some(shard)
+        });
+        futures::future::join_all(checks).await.into_iter().flatten().collect()
     }
 
     /// Reports whether `shard` has a session that has written its manifest.

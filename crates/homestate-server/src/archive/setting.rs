@@ -87,7 +87,9 @@ impl Node {
     }
 
     /// Adds the settings that `repository` has and a surviving cluster map may lack. A pause in either of them stays.
+    /// A setting that a command changes during the call keeps that value.
     pub(crate) async fn recover_settings(&self, repository: &Repository, allows_gaps: bool) -> NodeResult<()> {
+        let map_version = self.read_cluster_map().await?.version;
         let stored = match repository.read_cluster_state().await {
             Err(BackupError::Damaged { .. }) if allows_gaps => None,
             result => result?,
@@ -96,11 +98,11 @@ impl Node {
         let ClusterState { records, .. } = system::decode_value(&state)?;
         let directive = records.get(DIRECTIVE_RECORD).map(|value| system::decode_value(value)).transpose()?;
         if let Some(directive) = directive.filter(|_| directive > self.get_directive()) {
-            self.set_setting(DIRECTIVE_RECORD, &directive).await?;
+            self.set_setting_unless_changed(map_version, DIRECTIVE_RECORD, &directive).await?;
         }
         let is_paused = records.get(OUTBOX_PAUSED_RECORD).map(|value| system::decode_value(value)).transpose()?;
         if is_paused == Some(true) && !self.is_outbox_paused_by_operator() {
-            self.set_setting(OUTBOX_PAUSED_RECORD, &true).await?;
+            self.set_setting_unless_changed(map_version, OUTBOX_PAUSED_RECORD, &true).await?;
         }
         if version > self.encode_cluster_state()?.0 {
             self.set_setting(STATE_VERSION_OFFSET_RECORD, &StateVersionOffset(version)).await?;
@@ -195,15 +197,18 @@ impl Node {
         self.update_archive_setting(None, update).await.map(drop)
     }
 
-    /// Replaces the archive, if any, with one at `location`, and returns its id.
+    /// Replaces the archive `previous_id`, which may be stopped, with one at `location`, and returns its id. It fails
+    /// after another copy of `command` has done that.
     pub(crate) async fn create_archive(
         &self,
         command: CommandId,
+        previous_id: Option<u64>,
         location: String,
         phase: ArchivePhase,
     ) -> NodeResult<u64> {
-        let update = |previous: Option<ArchiveSetting>| {
-            let id = SystemClock.get_wall_time_ms().max(previous.map_or(0, |previous| previous.id + 1));
+        let update = |current: Option<ArchiveSetting>| {
+            check_archive_unchanged(current, previous_id)?;
+            let id = SystemClock.get_wall_time_ms().max(previous_id.map_or(0, |id| id + 1));
             Ok(Some(ArchiveSetting { id, location: location.clone(), phase }))
         };
         let id = self.update_archive_setting(Some(command), update).await?.expect("`update` returns a setting").id;
@@ -233,8 +238,12 @@ impl Node {
         };
         if let Some(id) = running_id.filter(|id| setting.as_ref().is_none_or(|setting| *id > setting.id)) {
             tracing::warn!(id, location, "continuing an archive that the cluster map lacked");
-            let current = ArchiveSetting { id, location: location.to_owned(), phase: ArchivePhase::Running };
-            return self.set_setting(ARCHIVE_RECORD, &current).await.map(|()| Some(current));
+            let found = ArchiveSetting { id, location: location.to_owned(), phase: ArchivePhase::Running };
+            let update = |current: Option<ArchiveSetting>| {
+                Ok(current.filter(|current| current.id >= id).or(Some(found.clone())))
+            };
+            let current = self.update_archive_setting(None, update).await?;
+            return Ok(current.filter(|current| current.phase != ArchivePhase::Stopped));
         }
         let Some(active) = active else { return Ok(None) };
         let check =
@@ -288,6 +297,14 @@ impl Node {
             // After a failure the mark is written again.
             let _ = self.consensus.change_cluster(ClusterChange::SetRecord { key, value: None }).await;
         }
+    }
+}
+
+/// The error is transient, because a client that is still waiting can continue with the `current` archive.
+pub(crate) fn check_archive_unchanged(current: Option<ArchiveSetting>, expected_id: Option<u64>) -> NodeResult<()> {
+    match current.map(|current| current.id) == expected_id {
+        true => Ok(()),
+        false => Err(NodeError::from_unavailable("another request has started an archive meanwhile")),
     }
 }
 

@@ -1,6 +1,10 @@
 //! Keeps the node's writer, and the sessions of the shards that it leads, in line with the cluster's setting.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+    time::Duration,
+};
 
 use homestate_consensus::{Priority, ShardId};
 use homestate_storage::{ShardChange, ShardPhase};
@@ -28,13 +32,13 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
     // The tasks of a set end when it is dropped.
     let (mut writer_id, mut writer, mut starter) = (None, JoinSet::new(), JoinSet::new());
     let (mut markers, mut ping_responders, mut writer_setting) = (HashMap::new(), HashMap::new(), None);
-    let mut backup_active_at = Instant::now();
+    let (mut backup_active_at, mut term_starts) = (Instant::now(), HashMap::new());
     loop {
         let setting = node.get_archive_setting();
         let active = setting.clone().filter(|setting| setting.phase != ArchivePhase::Stopped);
         if writer_id != active.as_ref().map(|setting| setting.id) || writer.try_join_next().is_some() {
             if let Some(previous) = std::mem::replace(&mut writer_setting, active.clone()) {
-                record_coverage(&node, previous);
+                record_coverage(&node, previous, &term_starts);
             }
             writer.shutdown().await;
             starter.shutdown().await;
@@ -61,6 +65,10 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
         });
         let mut unarchived_shards = Vec::new();
         let led = led_shards.borrow_and_update().clone();
+        term_starts.retain(|(shard, term), _| led.get(shard) == Some(term));
+        for (&shard, &term) in &led {
+            term_starts.entry((shard, term)).or_insert_with(Instant::now);
+        }
         for (shard, term) in led {
             if active.is_none() && node.storage.has_deleted_logs(shard) {
                 let entry = Entry::ChangeShard(ShardChange::DISCARD_DELETED_LOGS).encode();
@@ -106,13 +114,21 @@ fn update_tasks<F: Future<Output = ()> + Send + 'static>(
 }
 
 /// Tells the location of an archive that ends how far this node's writer has got, so that earlier exports succeed.
-fn record_coverage(node: &Node, ArchiveSetting { id, location, .. }: ArchiveSetting) {
+/// That covers only the shards that it has led since before its last flush. `term_starts` has each shard and term.
+fn record_coverage(
+    node: &Arc<Node>,
+    ArchiveSetting { id, location, .. }: ArchiveSetting,
+    term_starts: &HashMap<(ShardId, u64), Instant>,
+) {
     let current_at = *node.archive.current_at.lock();
     let (Some(now_ms), Some(current_at)) = (node.consensus.get_cluster_time_ms(), current_at) else { return };
     let until_ms = now_ms.saturating_sub(current_at.elapsed().as_millis() as u64 + 1);
-    let mut shards: Vec<_> = node.consensus.watch_led_shards().borrow().keys().copied().collect();
-    shards.retain(|shard| node.is_shard_archived(*shard));
+    let covered =
+        term_starts.iter().filter(|((shard, _), start)| **start <= current_at && node.is_shard_archived(*shard));
+    let (terms, node): (BTreeMap<_, _>, _) = (covered.map(|(key, _)| *key).collect(), node.clone());
     tokio::spawn(async move {
+        let unconfirmed_shards = node.list_unconfirmed_shards(terms.clone()).await;
+        let shards = terms.into_keys().filter(|shard| !unconfirmed_shards.contains(shard)).collect();
         NodeResult::Ok(open_repository(&location).await?.write_coverage(id, shards, until_ms).await?)
     });
 }

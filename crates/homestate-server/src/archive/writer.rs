@@ -226,8 +226,13 @@ impl Writer {
             let take_commit_times = |household, head| node.take_commit_times(household, head);
             (collector.collect_flush(&node.storage, &joined, get_time_ms, take_commit_times), collector)
         });
-        let flush;
+        let mut flush;
         (flush, self.collector) = collection.await.map_err(NodeError::from_unavailable)?;
+        let sections = flush.archived.iter().map(|(shard, ..)| (*shard, led[shard]));
+        let unconfirmed_shards = self.node.list_unconfirmed_shards(sections.collect()).await;
+        if !unconfirmed_shards.is_empty() {
+            flush.remove_times(&unconfirmed_shards).inspect_err(|_| self.collector = Collector::default())?;
+        }
         let is_complete = has_every_shard && !flush.is_full && !flush.has_read_failure;
         Ok((flush, is_complete.then_some(started_at)))
     }

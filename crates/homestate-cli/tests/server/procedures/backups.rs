@@ -6,6 +6,7 @@ mod exports;
 mod incomplete_archives;
 mod location_faults;
 mod missed_archives;
+mod paused_steps;
 mod repeated_restores;
 mod replaced_clusters;
 

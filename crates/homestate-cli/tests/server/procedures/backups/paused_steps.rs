@@ -1,0 +1,152 @@
+//! A step that is paused at its location, and resumes after later steps have finished, undoes none of them.
+
+use std::{io::Write, os::fd::AsRawFd};
+
+use homestate_server::{admin::COMMAND_HEADER, test_controls::TestControls};
+use tokio::task::JoinHandle;
+
+use super::{
+    super::commands::{connect_http, send_request},
+    *,
+};
+
+const OWNER_RECORD: &str = "homestate-v2/owners/0000000000000001";
+
+/// Returns an open end of a new FIFO at `path`, which it replaces atomically.
+fn create_fifo(path: &Path) -> fs::File {
+    let staged_path = path.with_file_name("fifo");
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&staged_path).status().unwrap().success());
+    let fifo = fs::File::options().read(true).write(true).open(&staged_path).unwrap();
+    fs::rename(staged_path, path).unwrap();
+    fifo
+}
+
+/// A request whose handler waits for the end of an object.
+struct PausedRequest {
+    fifo: fs::File,
+    status: JoinHandle<u16>,
+}
+
+impl PausedRequest {
+    /// Returns once the handler has read the content of the object at `path`. Other readers are then not paused.
+    async fn start(cluster: &Cluster, request: &str, path: &Path) -> Self {
+        let (content, staged_path) = (fs::read(path).unwrap(), path.with_file_name("original"));
+        let mut fifo = create_fifo(path);
+        fifo.write_all(&content).unwrap();
+        let (stream, request) = (connect_http(cluster, 1).await, request.to_owned());
+        let status = tokio::spawn(async move { send_request(stream, &request).await.0 });
+        wait_until("the handler has read the object", async || {
+            let mut unread_count: libc::c_int = 0;
+            // SAFETY: `fifo` is open, and `FIONREAD` writes one `c_int`.
+            assert_eq!(unsafe { libc::ioctl(fifo.as_raw_fd(), libc::FIONREAD, &mut unread_count) }, 0);
+            unread_count == 0
+        })
+        .await;
+        fs::write(&staged_path, content).and_then(|()| fs::rename(staged_path, path)).unwrap();
+        Self { fifo, status }
+    }
+
+    async fn resume(self) -> u16 {
+        drop(self.fifo);
+        self.status.await.unwrap()
+    }
+}
+
+/// Returns a request whose copies are one command.
+async fn build_command(cluster: &Cluster, path: &str, body: Value) -> String {
+    let (token, body) = (cluster.processes.get_directory().read_admin_token().unwrap(), body.to_string());
+    let map_version = cluster.admin.get_cluster_status().await.unwrap().map_version.unwrap();
+    format!(
+        "POST /v1/admin/{path} HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {token}\r\n\
+         {COMMAND_HEADER}: {map_version}/7\r\nContent-Length: {}\r\n\r\n{body}",
+        body.len()
+    )
+}
+
+async fn read_archive_status(cluster: &Cluster) -> Value {
+    expect_success("cluster show-archive", cluster.get_path()).await
+}
+
+/// Pauses one copy of `request`, and lets another copy and then the command `arguments` finish.
+async fn assert_late_copy_keeps_archive(cluster: &Cluster, location: &Location, request: &str, arguments: &str) {
+    let late_copy = PausedRequest::start(cluster, request, &location.path.join(OWNER_RECORD)).await;
+    assert_eq!(send_request(connect_http(cluster, 2).await, request).await.0, 200);
+    expect_success(&format!("{arguments} {}", location.option), cluster.get_path()).await;
+    let expected = read_archive_status(cluster).await;
+    late_copy.resume().await;
+    assert_eq!(read_archive_status(cluster).await, expected);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn paused_start_of_a_restore_does_not_replace_its_finished_archive() {
+    let (mut cluster, location) = (start_single_shard().await, Location::create());
+    location.back_up(&cluster).await;
+    erase_cluster(&mut cluster).await;
+    let request =
+        build_command(&cluster, "restores/start", json!({"location": location.path, "take_over": true})).await;
+    assert_late_copy_keeps_archive(&cluster, &location, &request, "cluster restore").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn paused_move_does_not_replace_its_running_archive() {
+    let (cluster, [first, second]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+    first.back_up(&cluster).await;
+    second.back_up(&cluster).await;
+    let request =
+        build_command(&cluster, "backups/start", json!({"location": second.path, "move_archive": true})).await;
+    assert_late_copy_keeps_archive(&cluster, &second, &request, "cluster backup").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn paused_recovery_of_the_settings_does_not_undo_resume_outbox() {
+    let (cluster, location) = (start_single_shard().await, Location::create());
+    expect_success("cluster pause-outbox", cluster.get_path()).await;
+    location.back_up(&cluster).await;
+    expect_success("cluster stop-archive", cluster.get_path()).await;
+    let settings_path = list_files(&location.path.join("homestate-v2/settings")).into_iter().max().unwrap();
+    let request = build_command(&cluster, "restores/metadata", json!({"location": location.path})).await;
+    let recovery = PausedRequest::start(&cluster, &request, &settings_path).await;
+    expect_success("cluster resume-outbox", cluster.get_path()).await;
+    assert_eq!(recovery.resume().await, 200);
+    assert!(!cluster.admin.get_cluster_status().await.unwrap().outbox_paused);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn segment_of_a_deposed_leader_does_not_hide_a_write_from_an_export() {
+    let (mut cluster, location) = (start_single_shard().await, Location::create());
+    let (household, other_household) = (cluster.create_household().await, cluster.create_household().await);
+    location.back_up(&cluster).await;
+    put_rule(&cluster, 1, household, "earlier").await;
+    let root = location.path.join("homestate-v2");
+    let count_registrations = || list_files(&root.join("shards/0/streams")).len();
+
+    // From now on, each new leader's writer waits for this object after its registration.
+    let (claim_path, registration_count) = (root.join("shards/0/generations/0000000000000001"), count_registrations());
+    let fifo = create_fifo(&claim_path);
+    (1..=3).for_each(|node| cluster.processes.kill_node(node).unwrap());
+    (1..=3).for_each(|node| cluster.processes.start_node(node).unwrap());
+    cluster.processes.wait_until_healthy().await.unwrap();
+    wait_until("the leader has registered", async || count_registrations() > registration_count).await;
+    let (deposed, follower) = cluster.find_leader_and_follower(household).await;
+    cluster.connect(deposed, other_household, 1).await.put("note", "unarchived").await.unwrap();
+    let others: Vec<_> = (1..=3).filter(|node| *node != deposed).collect();
+    let isolation = TestControls { blocked_peers: others.clone(), ..Default::default() };
+    cluster.admin.set_test_controls(deposed, &isolation).await.unwrap();
+    wait_until("another node leads", async || sum_metric(&cluster, &others, "led_shards").await == 1).await;
+    cluster.connect(follower, household, 1).await.put("later", "confirmed").await.unwrap();
+    let time_ms = jiff::Timestamp::now().as_millisecond() + 500;
+    others.iter().for_each(|node| cluster.processes.kill_node(*node).unwrap());
+    wait_until("that time has passed", async || jiff::Timestamp::now().as_millisecond() > time_ms + 500).await;
+
+    let count_segments = || list_files(&root.join("streams")).len();
+    let segment_count = count_segments();
+    fs::remove_file(claim_path).unwrap();
+    drop(fifo);
+    wait_until("the deposed leader has written a segment", async || count_segments() > segment_count).await;
+    others.iter().for_each(|node| cluster.processes.start_node(*node).unwrap());
+    cluster.admin.set_test_controls(deposed, &TestControls::default()).await.unwrap();
+    put_rule(&cluster, follower, other_household, "archived").await;
+    expect_refusal(&format!("household export --household {household} --at {time_ms}"), cluster.get_path(), "exact")
+        .await;
+}

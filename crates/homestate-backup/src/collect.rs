@@ -72,6 +72,7 @@ impl Collector {
         let (mut sections, mut readers, mut unfinished_deletions) = (Vec::new(), Vec::new(), HashSet::new());
         let Self { open_increments: mut previous, complete_increments: mut completed, deleted_increments: mut deleted } =
             std::mem::take(self);
+        let mut read_positions = HashMap::new();
         for &(shard, session) in shards {
             let unarchived = storage.list_unarchived(shard);
             for (household, _) in &unarchived.deletions {
@@ -103,6 +104,7 @@ impl Collector {
                 let position =
                     take_reader(&mut completed, id, archived_position).map_or(archived_position, |last| last.position);
                 let reader = take_reader(&mut previous, id, position).unwrap_or(IncrementReader::new(position, false));
+                read_positions.insert(id, position);
                 if position < household.get_head().position {
                     readers.push((sections.len(), household, reader));
                 }
@@ -156,12 +158,31 @@ impl Collector {
         }
         sections.retain(|section| !section.pieces.is_empty() || !section.deletions.is_empty());
         if !sections.is_empty() {
+            if byte_count < SEGMENT_BYTES {
+                sections.iter_mut().for_each(|section| mark_unread_households(storage, section, &read_positions));
+            }
             let summaries =
                 sections.iter().map(|section| summarize_section(section, &deleted_ids, &unfinished_deletions));
             flush.archived = summaries.collect();
             flush.bytes = encode_object(&Segment::Sections(sections));
         }
         flush
+    }
+}
+
+/// Adds an empty piece for each household that `section` lacks although it has writes after `read_positions`, or else
+/// after its archived position. It changed during the collection or could not be read, and must not pass for idle.
+fn mark_unread_households(storage: &Storage, section: &mut Section, read_positions: &HashMap<HouseholdId, Position>) {
+    let unarchived = storage.list_unarchived(section.shard);
+    let included: HashSet<_> = section.pieces.iter().map(|piece| piece.household).collect();
+    for (handle, archived_position) in unarchived.households.into_iter().chain(unarchived.deleted_logs) {
+        let household = handle.get_id();
+        let position = read_positions.get(&household).copied().unwrap_or(archived_position);
+        if !included.contains(&household) && position < handle.get_head().position {
+            // No other piece continues this position.
+            let (after, through) = (Position::MAX, Position::MAX);
+            section.pieces.push(Piece { household, after, through, records: Vec::new(), end: None });
+        }
     }
 }
 

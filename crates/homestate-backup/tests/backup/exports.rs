@@ -1,6 +1,7 @@
 //! An export is exact for its time, or it fails.
 
 use std::{
+    cell::Cell,
     collections::BTreeSet,
     fs::File,
     path::PathBuf,
@@ -9,7 +10,7 @@ use std::{
 };
 
 use homestate_backup::*;
-use homestate_core::{item::Item, system::is_system_key};
+use homestate_core::{HouseholdId, item::Item, memory_log::MemoryLog, system::is_system_key};
 use tempfile::TempDir;
 
 use crate::{archive::start_archive, node::*, support::*};
@@ -43,6 +44,35 @@ async fn an_export_fails_between_writes_whose_commit_times_are_lost() {
         assert!(node.export_items(time_ms).await.unwrap_err().to_string().contains("exact"));
         assert_eq!(node.export_items(read_clock_ms()).await.unwrap(), node.list_user_items());
     }
+}
+
+#[tokio::test]
+async fn a_write_during_the_collection_of_a_segment_is_not_taken_for_a_later_one() {
+    let directory = TempDir::new().unwrap();
+    let mut node = start_archive(&directory).await;
+    let build_batches = |actor| [vec![Write { actor, ..Write::put("key".to_owned(), generate_bytes(1, 10)) }]];
+    let other_append = build_append(&mut MemoryLog::default(), 98, &build_batches(98));
+    let other_household = HouseholdId { suffix: HOUSEHOLD.suffix + 1, ..HOUSEHOLD };
+    assert!(node.storage.apply(SHARD, node.get_next_index(), other_household, other_append).unwrap());
+    let (append, time_ms) = (build_append(&mut node.expected, 99, &build_batches(99)), Cell::new(0));
+    assert!(node.expected.apply(&append).unwrap());
+    let write_and_read_clock = || {
+        assert!(node.storage.apply(SHARD, node.get_next_index(), HOUSEHOLD, append.clone()).unwrap());
+        time_ms.set(read_clock_ms());
+        read_clock_ms()
+    };
+    let members = [(SHARD, node.storage.get_shard_status(SHARD).session.unwrap())];
+    let mut writer = StreamWriter::new(node.repository.clone());
+    writer.join_shards(&node.storage, &members).await.unwrap();
+    let mut flush =
+        Collector::default().collect_flush(&node.storage, &members, write_and_read_clock, |_, _| Vec::new());
+    writer.write_segment(&mut flush).await.unwrap();
+    writer.record_length().await.unwrap();
+    // The next leader does not know the time of that write.
+    node.replace_stream();
+    node.archive_logs().await;
+    assert!(matches!(node.export_items(time_ms.get()).await, Err(BackupError::InexactTime { .. })));
+    assert_eq!(node.export_items(read_clock_ms()).await.unwrap(), node.list_user_items());
 }
 
 #[tokio::test]

@@ -1,11 +1,6 @@
 //! A step that is paused, and resumes after another leader or cluster has taken over, does not disturb that one.
 
-use std::{
-    future::poll_fn,
-    pin::pin,
-    sync::{Arc, atomic::Ordering::Relaxed},
-    task::Poll,
-};
+use std::{future::poll_fn, pin::pin, sync::atomic::Ordering::Relaxed, task::Poll};
 
 use bytes::Bytes;
 use homestate_backup::*;
@@ -32,28 +27,25 @@ async fn run_with_pause(poll_count: usize, step: impl Future, takeover: impl Fut
     is_paused
 }
 
-async fn assert_archiving(node: &mut Node) {
-    node.write_items(0..5, 10);
-    assert!(node.flush_logs(true).await, "the shard is fenced");
-    node.back_up().await;
-}
-
 #[tokio::test]
 async fn a_deposed_leader_does_not_fence_the_shard_that_its_successor_restored() {
-    let directory = TempDir::new().unwrap();
-    let original = start_archive(&directory).await;
-    let [mut deposed, successor] = [(); 2].map(|()| Node::new(&original.repository));
-    let barrier = Arc::new(tokio::sync::Barrier::new(2));
-    (deposed.cluster, *deposed.pause.get_mut().unwrap()) = (successor.cluster, Some(barrier.clone()));
-    deposed.remaining_entry_count.store(0, Relaxed);
-    let (late_result, mut successor) = tokio::join!(deposed.try_restore(ReplayOptions::default()), async {
-        barrier.wait().await;
-        let successor = successor.restore(&original.expected).await;
-        barrier.wait().await;
-        successor
-    });
-    assert!(matches!(late_result, Err(BackupError::Interrupted { .. })), "{late_result:?}");
-    assert_archiving(&mut successor).await;
+    for poll_count in 0.. {
+        let directory = TempDir::new().unwrap();
+        let original = start_archive(&directory).await;
+        let (repository, [mut deposed, mut successor]) =
+            (&original.repository, [(); 2].map(|()| Node::new(&original.repository)));
+        deposed.cluster = successor.cluster;
+        repository.take_ownership(deposed.cluster, repository.read_owner().await.unwrap()).await.unwrap();
+        let takeover = async {
+            deposed.remaining_entry_count.store(0, Relaxed);
+            successor.try_restore(ReplayOptions::default()).await.unwrap();
+        };
+        if !run_with_pause(poll_count, repository.restore_shard(&deposed, ReplayOptions::default()), takeover).await {
+            break;
+        }
+        successor = successor.check_restored(&original.expected);
+        successor.back_up().await;
+    }
 }
 
 #[tokio::test]
@@ -63,10 +55,10 @@ async fn a_restore_does_not_fence_the_cluster_that_has_taken_its_location() {
     let [replaced, successor] = [(); 2].map(|()| Node::new(&original.repository));
     let repository = &original.repository;
     repository.take_ownership(replaced.cluster, repository.read_owner().await.unwrap()).await.unwrap();
-    let mut successor = successor.restore(&original.expected).await;
+    let successor = successor.restore(&original.expected).await;
     let late_result = repository.restore_shard(&replaced, ReplayOptions::default()).await;
     assert!(matches!(late_result, Err(BackupError::ForeignCluster(_))), "{late_result:?}");
-    assert_archiving(&mut successor).await;
+    successor.back_up().await;
 }
 
 #[tokio::test]

@@ -37,6 +37,7 @@ impl PausedRequest {
         let (stream, request) = (connect_http(cluster, 1).await, request.to_owned());
         let status = tokio::spawn(async move { send_request(stream, &request).await.0 });
         wait_until("the handler has read the object", async || {
+            assert!(!status.is_finished(), "the request ended before it read {path:?}");
             let mut unread_count: libc::c_int = 0;
             // SAFETY: `fifo` is open, and `FIONREAD` writes one `c_int`.
             assert_eq!(unsafe { libc::ioctl(fifo.as_raw_fd(), libc::FIONREAD, &mut unread_count) }, 0);
@@ -55,7 +56,8 @@ impl PausedRequest {
 
 /// Returns a request whose copies are one command.
 async fn build_command(cluster: &Cluster, path: &str, body: Value) -> String {
-    let (token, body) = (cluster.processes.get_directory().read_admin_token().unwrap(), body.to_string());
+    let (token, body) = (fs::read_to_string(cluster.get_path().join("admin.token")).unwrap(), body.to_string());
+    let token = token.trim();
     let map_version = cluster.admin.get_cluster_status().await.unwrap().map_version.unwrap();
     format!(
         "POST /v1/admin/{path} HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {token}\r\n\
@@ -105,7 +107,12 @@ async fn paused_recovery_of_the_settings_does_not_undo_resume_outbox() {
     location.back_up(&cluster).await;
     expect_success("cluster stop-archive", cluster.get_path()).await;
     let settings_path = list_files(&location.path.join("homestate-v2/settings")).into_iter().max().unwrap();
-    let request = build_command(&cluster, "restores/metadata", json!({"location": location.path})).await;
+    let request = build_command(
+        &cluster,
+        "restores/metadata",
+        json!({"location": location.path, "run_id": 1, "allow_gaps": false}),
+    )
+    .await;
     let recovery = PausedRequest::start(&cluster, &request, &settings_path).await;
     expect_success("cluster resume-outbox", cluster.get_path()).await;
     assert_eq!(recovery.resume().await, 200);
@@ -129,12 +136,12 @@ async fn segment_of_a_deposed_leader_does_not_hide_a_write_from_an_export() {
     cluster.processes.wait_until_healthy().await.unwrap();
     wait_until("the leader has registered", async || count_registrations() > registration_count).await;
     let (deposed, follower) = cluster.find_leader_and_follower(household).await;
-    cluster.connect(deposed, other_household, 1).await.put("note", "unarchived").await.unwrap();
+    put_rule(&cluster, deposed, other_household, "unarchived").await;
     let others: Vec<_> = (1..=3).filter(|node| *node != deposed).collect();
     let isolation = TestControls { blocked_peers: others.clone(), ..Default::default() };
     cluster.admin.set_test_controls(deposed, &isolation).await.unwrap();
     wait_until("another node leads", async || sum_metric(&cluster, &others, "led_shards").await == 1).await;
-    cluster.connect(follower, household, 1).await.put("later", "confirmed").await.unwrap();
+    put_rule(&cluster, follower, household, "later").await;
     let time_ms = jiff::Timestamp::now().as_millisecond() + 500;
     others.iter().for_each(|node| cluster.processes.kill_node(*node).unwrap());
     wait_until("that time has passed", async || jiff::Timestamp::now().as_millisecond() > time_ms + 500).await;

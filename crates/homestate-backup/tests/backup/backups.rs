@@ -232,10 +232,11 @@ async fn an_interrupted_restore_serves_nothing_and_can_be_repeated() {
         let target = Node::new(&node.repository);
         target.remaining_entry_count.store(entry_count, Relaxed);
         let Err(error) = target.try_restore(ReplayOptions::default()).await else {
-            return assert!(entry_count > 8, "a restore has only {entry_count} entries");
+            return assert!(entry_count > 9, "a restore has only {entry_count} entries");
         };
         assert!(matches!(error, BackupError::Interrupted { .. }), "{error}");
-        assert_eq!(target.storage.get_shard_status(SHARD).phase == ShardPhase::Serving, entry_count == 0);
+        // The first entry only reserves the generation.
+        assert_eq!(target.storage.get_shard_status(SHARD).phase == ShardPhase::Serving, entry_count <= 1);
         let report = target.try_restore(ReplayOptions::default()).await.unwrap();
         assert_eq!(report.restored_count + report.existing_count, 1);
         let target = target.check_restored(&node.expected);

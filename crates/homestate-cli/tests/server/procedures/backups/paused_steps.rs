@@ -123,8 +123,9 @@ async fn paused_recovery_of_the_settings_does_not_undo_resume_outbox() {
 async fn segment_of_a_deposed_leader_does_not_hide_a_write_from_an_export() {
     let (mut cluster, location) = (start_single_shard().await, Location::create());
     let (household, other_household) = (cluster.create_household().await, cluster.create_household().await);
-    location.back_up(&cluster).await;
     put_rule(&cluster, 1, household, "earlier").await;
+    location.back_up(&cluster).await;
+    put_rule(&cluster, 1, other_household, "earlier").await;
     let root = location.path.join("homestate-v2");
     let count_registrations = || list_files(&root.join("shards/0/streams")).len();
 

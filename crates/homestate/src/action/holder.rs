@@ -1,6 +1,8 @@
 //! This store's identity as an escrow holder, its standing with the rollback guard, and what it
 //! knows about the authority's clock.
 
+mod retention;
+
 use std::path::PathBuf;
 
 use homestate_core::{
@@ -16,7 +18,6 @@ use super::{
     RollbackGuard,
     clock_history::ClockHistory,
     download_count::DownloadCount,
-    entry::count_held_actions,
     guard::{Candidates, GuardLocation, GuardWrite, RelatedGuards, Search},
     report,
 };
@@ -126,7 +127,7 @@ impl Holder {
         let is_guard_due = !is_restored && guarded.sequence < stored.sequence;
         if is_guard_due {
             guarded = GuardState { commits: guarded.commits, ..stored };
-            guarded.commits.extend(document.last_commit.filter(|last| guarded.commits.back() != Some(last)));
+            guarded.commits.extend(document.last_commit.filter(|last| !guarded.commits.contains(last)));
         }
         let clock_history = ClockHistory::load(transaction)?;
         let download_count = location.with_guard(configured, |guard| {
@@ -205,6 +206,7 @@ impl Holder {
         let is_listed = !self.is_guard_full() && !contract::is_gated(transaction, principal, submission)?;
         if is_listed {
             self.add_commit(fingerprint);
+            retention::count_entry_without_write(transaction)?;
         }
         if is_listed || !self.is_restored { self.record_revertible_change(transaction) } else { Ok(()) }
     }
@@ -226,6 +228,7 @@ impl Holder {
             return Ok(());
         }
         self.add_commit(fingerprint);
+        retention::count_entry_without_write(transaction)?;
         self.record_revertible_change(transaction)
     }
 
@@ -255,8 +258,7 @@ impl Holder {
         // A restored store lacks writes that its guard lists, so its count proves nothing.
         if !self.is_restored && self.guarded.commits.len() > MIN_GUARDED_COMMITS {
             let commit_count = self.guarded.commits.len();
-            self.guarded
-                .drop_confirmed_commits(transaction.count_unpositioned_writes()? + count_held_actions(transaction)?);
+            self.guarded.drop_confirmed_commits(retention::count_required_entries(transaction)?);
             self.has_dropped_commits |= self.guarded.commits.len() < commit_count;
         }
         Ok(())
@@ -303,10 +305,8 @@ impl Holder {
         if self.is_guard_full() {
             return Ok(());
         }
-        // It must not displace a commit that the cloud lacks.
-        let unconfirmed_count = usize::try_from(transaction.count_unpositioned_writes()?).unwrap_or(usize::MAX);
-        let index = self.guarded.commits.len().saturating_sub(unconfirmed_count);
-        self.guarded.commits.insert(index, Fingerprint::for_gate_commit(submission));
+        self.guarded.commits.push_back(Fingerprint::for_gate_commit(submission));
+        retention::count_entry_without_write(transaction)?;
         self.record_guarded_change(transaction)
     }
 

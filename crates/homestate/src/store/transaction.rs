@@ -130,6 +130,21 @@ impl<'a> StoreTransaction<'a> {
         self.state.unpositioned.iter().map(count_writes).sum()
     }
 
+    /// Returns the last pending write of each actor that has one.
+    pub(crate) fn get_unpositioned_versions(&self) -> &VersionVector {
+        &self.state.unpositioned
+    }
+
+    /// Reports whether no write that `versions` cover is pending.
+    pub(crate) fn has_positions(&self, versions: &VersionVector) -> Result<bool> {
+        for last in versions.iter().filter(|last| self.state.unpositioned.get_sequence(last.actor) > 0) {
+            if self.state.actors.read_sequence(self.connection, last.actor)? < last.sequence {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// Ends the replicated transaction of the local writes so far. Later writes form another.
     pub(crate) fn end_local_transaction(&mut self) -> Result<()> {
         self.unterminated_id.take().map_or(Ok(()), |id| pending::end_transaction(self.connection, id))

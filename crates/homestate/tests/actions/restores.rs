@@ -1,6 +1,7 @@
 //! Restored and copied stores, and a restored cloud.
 
 mod coexisting_stores;
+mod guard_retention;
 mod lost_gate_commits;
 mod lost_state;
 mod related_guards;

@@ -98,6 +98,13 @@ pub(crate) fn restore_session(
     Ok(())
 }
 
+/// Makes the next session with the cloud wait for `Welcome`, which describes the prefix that the cloud has received.
+pub(crate) fn record_interrupted_upload(transaction: &StoreTransaction<'_>, now_ms: i64) -> Result<()> {
+    let mut index = read_index(transaction)?;
+    index.entry(DeviceId::CLOUD).or_insert(Entry { part_count: 0, byte_count: 0, stored_at_ms: now_ms });
+    transaction.update_document(INDEX_DOCUMENT, &index)
+}
+
 /// Stores what has changed in `session` since the last call.
 pub(crate) fn store_progress(
     transaction: &StoreTransaction<'_>,

@@ -11,7 +11,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::{growth::count_write_bytes, overlay::Overlay};
 use crate::{
     DeviceId, Error, Result, Version,
-    batch::{Batch, BatchBuilder, Operation},
+    batch::{Batch, BatchBuilder, Operation, WriteHeader},
     item::LiveVersion,
     view::ItemView,
 };
@@ -31,9 +31,11 @@ pub(super) struct Candidate {
     pub transaction_index: usize,
 }
 
-/// A marker that precedes the write at `index` of a batch.
+/// A marker that precedes the transaction at `index` of a batch, or is its last write.
 struct Marker<'a> {
     index: usize,
+    /// The transaction also has the value that the marker copies, as after a relay has merged several.
+    ends_transaction: bool,
     key: &'a str,
     value: Option<Bytes>,
 }
@@ -50,12 +52,12 @@ pub(super) fn append_with_markers(
     if is_complete {
         let batch_values = find_overwritten_values(&batch, candidates)?;
         markers.extend(select_markers(overlay, candidates, &batch_values, std::mem::take(copied_versions))?);
-        markers.sort_by_key(|marker| marker.index);
+        markers.sort_by_key(|marker| (marker.index, marker.ends_transaction));
     }
     let add_marker = |overlay: &mut Overlay<'_>, Marker { key, value, .. }: Marker<'_>| {
         overlay.run_transaction(DeviceId::CLOUD, |overlay| overlay.add_marker(key.to_owned(), value))
     };
-    if markers.iter().all(|marker| marker.index == 0) {
+    if markers.iter().all(|marker| marker.index == 0 && !marker.ends_transaction) {
         markers.into_iter().try_for_each(|marker| add_marker(overlay, marker))?;
         if is_complete {
             overlay.append_batch(batch);
@@ -64,16 +66,22 @@ pub(super) fn append_with_markers(
     }
     let (mut markers, mut builder) = (markers.into_iter().peekable(), BatchBuilder::default());
     batch.visit_writes(|entry, value| {
-        while let Some(marker) = markers.next_if(|marker| marker.index == entry.index) {
+        while let Some(marker) = markers.next_if(|marker| marker.index == entry.index && !marker.ends_transaction) {
             if !builder.is_empty() {
-                overlay.append_batch(std::mem::take(&mut builder).finish());
+                overlay.append_batch(std::mem::take(&mut builder).finish_for_transfer());
             }
             add_marker(overlay, marker)?;
         }
-        builder.push(&entry.header, value);
+        builder.push(&WriteHeader { ends_transaction: false, ..entry.header }, value);
+        if entry.header.ends_transaction {
+            while let Some(Marker { key, value, .. }) = markers.next_if(|marker| marker.index <= entry.index) {
+                overlay.add_marker_to_batch(&mut builder, key, &value.unwrap_or_default())?;
+            }
+            builder.end_transaction();
+        }
         Ok::<_, Error>(())
     })?;
-    overlay.append_batch(builder.finish());
+    overlay.append_batch(builder.finish_for_transfer());
     Ok(true)
 }
 
@@ -114,7 +122,7 @@ fn copy_logged_values<'a>(
                 }
                 let value = original.value.clone();
                 free_bytes = free_bytes.saturating_sub(count_write_bytes(key, value.as_ref().map_or(0, Bytes::len)));
-                markers.push(Marker { index: 0, key, value });
+                markers.push(Marker { index: 0, ends_transaction: false, key, value });
             }
             copied_versions.insert(original.version);
         }
@@ -122,8 +130,8 @@ fn copy_logged_values<'a>(
     Ok((markers, true))
 }
 
-/// Returns the authorized puts of `batch` that one of its unauthorized writes supersedes.
-fn find_overwritten_values(batch: &Batch, candidates: &[Candidate]) -> Result<FxHashMap<Version, Bytes>> {
+/// Returns the authorized puts of `batch` that one of its unauthorized writes supersedes, each with its index.
+fn find_overwritten_values(batch: &Batch, candidates: &[Candidate]) -> Result<FxHashMap<Version, (usize, Bytes)>> {
     let unauthorized = || candidates.iter().filter(|candidate| candidate.is_unauthorized);
     let mut versions: FxHashSet<_> = unauthorized().flat_map(|candidate| &candidate.supersedes).collect();
     unauthorized().for_each(|candidate| _ = versions.remove(&candidate.version));
@@ -131,7 +139,7 @@ fn find_overwritten_values(batch: &Batch, candidates: &[Candidate]) -> Result<Fx
     if !versions.is_empty() {
         batch.visit_writes(|entry, value| {
             if entry.header.operation == Operation::Put && versions.contains(&entry.header.version) {
-                values.insert(entry.header.version, Bytes::copy_from_slice(value));
+                values.insert(entry.header.version, (entry.index, Bytes::copy_from_slice(value)));
             }
             Ok::<_, Error>(())
         })?;
@@ -143,16 +151,17 @@ fn find_overwritten_values(batch: &Batch, candidates: &[Candidate]) -> Result<Fx
 fn select_markers<'a>(
     overlay: &mut Overlay<'_>,
     candidates: &'a [Candidate],
-    batch_values: &FxHashMap<Version, Bytes>,
+    batch_values: &FxHashMap<Version, (usize, Bytes)>,
     mut copied_versions: CopiedVersions,
 ) -> Result<Vec<Marker<'a>>> {
     let (mut settled_keys, mut markers) = (FxHashSet::default(), Vec::new());
     for Candidate { key, supersedes, operation, is_unauthorized, transaction_index, .. } in candidates {
         // Every value that an unauthorized write supersedes stays beside it.
         for version in supersedes.iter().filter(|_| *is_unauthorized) {
-            if let Some(value) = batch_values.get(version).filter(|_| copied_versions.insert(*version)) {
+            if let Some((value_index, value)) = batch_values.get(version).filter(|_| copied_versions.insert(*version)) {
                 // At the start of the batch, the copy would be visible before the dependencies of its original.
-                markers.push(Marker { index: *transaction_index, key, value: Some(value.clone()) });
+                let ends_transaction = value_index >= transaction_index;
+                markers.push(Marker { index: *transaction_index, ends_transaction, key, value: Some(value.clone()) });
             }
         }
         if settled_keys.contains(&(key, is_unauthorized)) {
@@ -167,7 +176,7 @@ fn select_markers<'a>(
                 continue;
             }
             // The put may bring back an item whose tombstone was purged.
-            markers.push(Marker { index: 0, key, value: None });
+            markers.push(Marker { index: 0, ends_transaction: false, key, value: None });
         }
         settled_keys.insert((key, is_unauthorized));
     }

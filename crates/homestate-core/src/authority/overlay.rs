@@ -215,9 +215,35 @@ impl<'a> Overlay<'a> {
     pub fn add_marker(&mut self, key: String, value: Option<Bytes>) -> Result<()> {
         let operation = if value.is_some() { Operation::Put } else { Operation::Delete };
         let basis = Basis { supersedes: Vec::new(), read_position: self.get_head_position() };
-        // Markers have their own actor, because the writes of one action must have consecutive sequences.
-        let author = (ActorId(!self.epoch.0), DeviceId::CLOUD);
+        let author = (self.get_marker_actor(), DeviceId::CLOUD);
         self.push_write_of(author, operation, key, value.unwrap_or_default(), basis).map(drop)
+    }
+
+    /// Adds a marker with `value` to the open transaction of `builder`, whose batch must be appended before any other write.
+    pub fn add_marker_to_batch(&mut self, builder: &mut BatchBuilder, key: &str, value: &[u8]) -> Result<()> {
+        let header = WriteHeader {
+            version: self.allocate_version(self.get_marker_actor())?,
+            device: DeviceId::CLOUD,
+            operation: Operation::Put,
+            key,
+            supersedes: Default::default(),
+            read_position: self.get_head_position(),
+            timestamp_ms: self.now_ms,
+            ends_transaction: false,
+        };
+        builder.push(&header, value);
+        Ok(())
+    }
+
+    /// Markers have their own actor, because the writes of one action must have consecutive sequences.
+    fn get_marker_actor(&self) -> ActorId {
+        ActorId(!self.epoch.0)
+    }
+
+    fn allocate_version(&mut self, actor: ActorId) -> Result<Version> {
+        let version = Version { actor, sequence: self.get_highest_sequence(actor)? + 1 };
+        self.sequences.insert(actor, version.sequence);
+        Ok(version)
     }
 
     /// Replaces a system item that no device receives. Without a value it leaves no tombstone.
@@ -269,8 +295,7 @@ impl<'a> Overlay<'a> {
         value: Bytes,
         basis: Basis,
     ) -> Result<Version> {
-        let version = Version { actor, sequence: self.get_highest_sequence(actor)? + 1 };
-        self.sequences.insert(actor, version.sequence);
+        let version = self.allocate_version(actor)?;
         let write = PendingWrite { version, device, operation, key, value, basis, ends_transaction: false };
         self.item_cache.apply_write(&write.get_header(self.now_ms), self.get_head_position() + 1, &write.value)?;
         self.round_bytes += count_write_bytes(&write.key, write.value.len());

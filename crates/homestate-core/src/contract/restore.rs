@@ -237,3 +237,11 @@ pub(super) fn mark_effects_unknown(
         .into_iter()
         .try_for_each(|(id, record)| record_outcome(transaction, &id, record, Outcome::Unknown.into()).map(drop))
 }
+
+impl ActionId {
+    /// Reports whether two consecutive writes of a device end one action's writes and start another's.
+    pub fn is_action_boundary(previous_key: &str, key: &str) -> bool {
+        let last_prefixes = [super::ACTION_PREFIX, REPORTED_WRITES_PREFIX, super::idempotency::IDEMPOTENCY_PREFIX];
+        key.starts_with(super::ACTION_PREFIX) && last_prefixes.iter().any(|prefix| previous_key.starts_with(prefix))
+    }
+}

@@ -133,6 +133,27 @@ fn marker_follows_the_transaction_of_the_value_that_it_copies() {
 }
 
 #[test]
+fn marker_is_part_of_a_merged_transaction_that_has_the_value_that_it_copies() {
+    let mut cloud = Cloud::new();
+    cloud.change_membership(membership::Request::RemoveDevice { device: DeviceId(LAPTOP) });
+    let (head, put) = (cloud.log.get_head().unwrap().position, build_put(PHONE, 2, "rule"));
+    let upload = build_upload(&[build_put(PHONE, 1, "dependency"), put, build_successor(LAPTOP, 1, put, None)]);
+    let (Message::Writes(Writes { cursor, batch }), mut builder) = (upload, BatchBuilder::default()) else { panic!() };
+    let merged = batch.visit_writes(|entry, value| {
+        builder.push(&WriteHeader { ends_transaction: false, ..entry.header }, value);
+        Ok::<_, homestate_core::Error>(())
+    });
+    merged.unwrap();
+    cloud.exchange_messages(PHONE, [Message::Writes(Writes { cursor, batch: builder.finish() })]);
+    let records = cloud.log.read_records(head, usize::MAX).unwrap();
+    let entries = records.iter().flat_map(|record| record.batch.iter_entries());
+    let boundaries: Vec<_> = entries.map(|entry| entry.header.ends_transaction).collect();
+    assert_eq!(boundaries, [false, false, false, true]);
+    let item = cloud.log.get_item("rule").unwrap();
+    assert!(item.is_conflict() && item.iter_values().eq(["value"]));
+}
+
+#[test]
 fn concurrent_requests_may_exceed_an_entry() {
     let mut cloud = Cloud::new();
     let replies = cloud.exchange_messages(OPERATOR, (0..5).map(|group| build_write_request(7 * group..7 * group + 7)));

@@ -78,6 +78,9 @@ impl Driver<'_> {
         let mut link = self.connect().await?;
         loop {
             let result = self.run_session(&mut link).await;
+            if result.is_err() {
+                link.store_unanswered_upload().await;
+            }
             let was_synchronized = std::mem::take(&mut self.is_synchronized);
             self.backoff.record_session(link.get_result(), was_synchronized);
             if let Ok(SessionEnd::Replaced(mut replacement)) = result {

@@ -14,6 +14,7 @@ use futures::future::OptionFuture;
 use homestate_core::{
     Position,
     limits::MAX_MESSAGE_BYTES,
+    sync::resumption::MIN_PREVIEWED_BYTES,
     wire::{AddressList, Message},
 };
 use homestate_net::{Framed, TlsStream, decode_frame};
@@ -31,7 +32,7 @@ use super::{
     liveness::{Alarm, Liveness},
     transport::translate_error,
 };
-use crate::{CloseReason, Error, Exchange, Result, exchange::Event};
+use crate::{CloseReason, Error, Exchange, Result, StoreTransaction, exchange::Event, partial_messages};
 
 const MAX_OUTPUT_BYTES: usize = 512 << 10;
 /// A catch-up is checkpointed after this much input, and otherwise at its end.
@@ -165,6 +166,23 @@ impl Link {
         let duration = self.welcome_time.map_or(Duration::ZERO, |time| time.elapsed());
         let has_awaited_request = self.exchange.as_ref().and_then(Exchange::find_awaited_request).is_some();
         SessionResult { has_made_progress: self.has_made_progress, duration, has_awaited_request }
+    }
+
+    /// Call it when a cloud session has ended. Without `Welcome`, the next one would send the same batch from its first byte.
+    pub fn store_unanswered_upload(&self) -> impl Future<Output = Option<()>> + use<> {
+        let is_unanswered =
+            self.welcome_time.is_none() && self.exchange.as_ref().is_some_and(Exchange::has_unacknowledged_writes);
+        OptionFuture::from((is_unanswered && self.framed.sent_bytes() >= MIN_PREVIEWED_BYTES as u64).then(|| {
+            self.context.spawn_blocking(|context| {
+                let now_ms = context.options.clock.get_wall_time_ms();
+                let write = |transaction: &mut StoreTransaction<'_>| {
+                    partial_messages::record_interrupted_upload(transaction, now_ms)
+                };
+                if let Err(error) = context.store.write_without_maintenance(write) {
+                    tracing::debug!(%error, "the interruption of the upload was not saved");
+                }
+            })
+        }))
     }
 
     /// Returns the traffic since the last call.

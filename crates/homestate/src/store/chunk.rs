@@ -16,7 +16,7 @@ use homestate_core::{
 use super::{
     StoreTransaction, history,
     index::Placement,
-    pending,
+    pending::{self, Deletion},
     records::{self, MIN_RECORD_BYTES, RecordBuilder},
 };
 use crate::Result;
@@ -53,6 +53,7 @@ pub(super) struct ChunkSummary {
     /// The last write of each actor in the chunk.
     pub actors: BTreeMap<ActorId, ActorEntry>,
     pub has_purge_horizon: bool,
+    pub deletion: Deletion,
 }
 
 pub(super) struct ChunkWriter<'a, 'b> {
@@ -186,14 +187,18 @@ impl<'a, 'b> ChunkWriter<'a, 'b> {
             let state = &mut self.transaction.state;
             state.compaction_horizon = state.compaction_horizon.max(run[index].0);
         }
-        if self.is_staged { Ok(()) } else { pending::delete_run(connection, first, run.len(), found_count) }
+        if self.is_staged {
+            Ok(())
+        } else {
+            self.summary.deletion.delete_run(connection, first, run.len(), found_count)
+        }
     }
 
     /// Returns whether the write was pending. A staged write stays pending until its catch-up ends.
     fn delete_pending_copy(&mut self, version: Version) -> Result<bool> {
         Ok(!self.is_staged
             && self.transaction.state.unpositioned.contains(version)
-            && pending::delete_write(self.transaction.connection, version)?)
+            && self.summary.deletion.delete_write(self.transaction.connection, version)?)
     }
 
     fn store_write(

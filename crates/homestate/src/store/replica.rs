@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 use homestate_core::{
     self as core, Cursor, Position, Version,
     batch::{Batch, BatchBuilder, Entry, Operation},
+    contract::ActionId,
     knowledge::{EpochHistory, VersionVector},
     limits::MAX_TRANSACTION_BYTES,
     log::{ActorEntry, LogSource, Replica, Withholding},
@@ -21,7 +22,7 @@ use super::{
     chunk::ChunkWriter,
     history,
     index::{self, IndexRow, KeyRange, Location, Placement, RowFilter, RowWriter},
-    pending,
+    pending::{self, Deletion},
     records::{self, RecordBuilder},
     withholding::ElidedPuts,
 };
@@ -96,9 +97,22 @@ impl LogSource for StoreTransaction<'_> {
 impl Replica for StoreTransaction<'_> {
     fn read_unpositioned(&mut self, excluded: &VersionVector, max_raw_bytes: usize) -> core::Result<Option<Batch>> {
         self.end_local_transaction()?;
-        let mut builder = BatchBuilder::default();
+        let (mut builder, mut previous_key) = (BatchBuilder::default(), String::new());
+        // The offset of the current transaction in the batch, unless it has a write without its value.
+        let mut divisible_offset = Some(0);
         pending::scan_writes(self.connection, &self.state.unpositioned, excluded, |header, value| {
+            // An earlier release saved a step over any number of actions as one transaction, which may exceed a message.
+            if divisible_offset.is_some_and(|offset| builder.get_raw_bytes() - offset >= MAX_TRANSACTION_BYTES)
+                && ActionId::is_action_boundary(&previous_key, header.key)
+            {
+                return Ok(ControlFlow::Break(()));
+            }
             builder.push(&header, value);
+            header.key.clone_into(&mut previous_key);
+            divisible_offset = match header.ends_transaction {
+                true => Some(builder.get_raw_bytes()),
+                false => divisible_offset.filter(|_| header.operation != Operation::Retire),
+            };
             // A reupload takes effect as a whole, and holds transactions of the log, which have no size limit.
             let can_end = header.ends_transaction
                 || (self.state.is_reuploading && builder.get_raw_bytes() >= MAX_TRANSACTION_BYTES);
@@ -153,7 +167,7 @@ impl Replica for StoreTransaction<'_> {
             let lacks_values = !this.state.unpositioned.is_empty() && !this.read_pending_required_writes()?.is_empty();
             let start = std::mem::replace(&mut this.state.head, chunk.through).position;
             let summary = ChunkWriter::store_chunk(this, chunk, start)?;
-            let has_dropped_writes = this.record_positioned_actors(summary.actors.values())?;
+            let has_dropped_writes = this.record_positioned_actors(summary.actors.values(), summary.deletion)?;
             if lacks_values {
                 this.state.compaction_horizon = chunk.through.position;
                 this.update_required_writes(|_| {})?;
@@ -231,7 +245,7 @@ impl Replica for StoreTransaction<'_> {
             (this.state.head, this.state.compaction_horizon, this.state.staged) = (end.head, end.head.position, None);
             this.state.is_reuploading = false;
             let dropped_writes = this.read_dropped_writes(&end.actors)?;
-            this.record_positioned_actors(&end.actors)?;
+            this.record_positioned_actors(&end.actors, Deletion::default())?;
             this.rebuild_overlay(Some(live_positions))?;
             end.writes.iter().try_for_each(|batch| this.apply_unpositioned(batch))?;
             this.add_required_writes(&required)?;
@@ -251,18 +265,23 @@ impl Replica for StoreTransaction<'_> {
 }
 
 impl StoreTransaction<'_> {
-    /// Updates the actor table. Returns whether that dropped pending writes, which happens if the log
+    /// Updates the actor table and finishes `deletion`. Returns whether that dropped pending writes, which happens if the log
     /// has a later write of the same actor, but not them.
-    fn record_positioned_actors<'e>(&mut self, entries: impl IntoIterator<Item = &'e ActorEntry>) -> Result<bool> {
+    fn record_positioned_actors<'e>(
+        &mut self,
+        entries: impl IntoIterator<Item = &'e ActorEntry>,
+        mut deletion: Deletion,
+    ) -> Result<bool> {
         let (mut positioned, mut dropped_count) = (VersionVector::default(), 0);
         for entry in entries {
             self.state.actors.raise_entry(self.connection, entry)?;
             if self.state.unpositioned.get_sequence(entry.actor) > 0 {
                 let version = Version { actor: entry.actor, sequence: entry.sequence };
-                dropped_count += pending::delete_writes_through(self.connection, version)?;
+                dropped_count += deletion.delete_writes_through(self.connection, version)?;
                 positioned.insert(version);
             }
         }
+        deletion.finish(self.connection)?;
         self.state.unpositioned.retain(|version| !positioned.contains(version));
         self.state.acknowledged.retain(|version| self.state.unpositioned.get_sequence(version.actor) > 0);
         Ok(dropped_count > 0)

@@ -11,7 +11,10 @@ use std::{
     path::Path,
 };
 
-use homestate::{Error, Losses, Options, Repair, Store, Version, Write, core::memory_log::MemoryLog};
+use homestate::{
+    Error, Losses, Options, Repair, Store, Version, Write,
+    core::{log::Replica, memory_log::MemoryLog},
+};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::{
@@ -320,6 +323,38 @@ fn damage_text(network: &mut Network, index: usize, text: &str) {
     };
     let store = network.stores[index].salvage_to_memory(&options, damage).unwrap();
     network.replace_store(index, store);
+}
+
+#[test]
+fn a_repair_keeps_the_rest_of_a_merged_transaction_of_which_some_writes_have_positions() {
+    // The authors in the order of their writes. The last one overwrites its value, so that a new peer gets one transaction.
+    for authors in [&[PHONE, LAPTOP][..], &[LAPTOP, PHONE, LAPTOP], &[LAPTOP, PHONE]] {
+        let mut network = Network::new(3);
+        let mut phone_copy = None;
+        for (index, &author) in authors.iter().enumerate() {
+            let values = if index + 1 == authors.len() { &["old", "new"][..] } else { &["new"] };
+            let store =
+                if author == PHONE { phone_copy.insert(network.copy_store(PHONE)) } else { &network.stores[author] };
+            values.iter().for_each(|value| _ = store.put(&format!("item/{index}"), *value).unwrap());
+            if author == PHONE {
+                // One way, so that the phone later uploads only its own writes.
+                let batch =
+                    store.write(|transaction| Ok(transaction.read_unpositioned(&Default::default(), usize::MAX)?));
+                let batch = batch.unwrap().unwrap();
+                network.stores[LAPTOP].write(|transaction| Ok(transaction.apply_unpositioned(&batch)?)).unwrap();
+            }
+        }
+        network.try_sync(HUB, Some(LAPTOP)).unwrap();
+        network.replace_store(PHONE, phone_copy.unwrap());
+        network.sync_cloud(PHONE);
+        network.try_sync(HUB, Some(PHONE)).unwrap();
+        network.stores[HUB].put("own", "value").unwrap();
+        let (expected, options) = (read_items(&network.stores[HUB]).unwrap(), network.build_options());
+        network.replace_store(HUB, network.stores[HUB].salvage_to_memory(&options, |_| {}).unwrap());
+        (0..2).for_each(|_| network.sync_cloud(HUB));
+        assert_eq!(network.stores[HUB].verify().unwrap(), Default::default(), "{authors:?}");
+        assert_eq!(read_items(&network.stores[HUB]).unwrap(), expected, "{authors:?}");
+    }
 }
 
 #[test]

@@ -5,9 +5,13 @@ use homestate::{
     core::{
         ActorId, EpochId, Version,
         batch::{BatchBuilder, Operation, WriteHeader},
-        log::LogSource,
+        contract::{ACTION_PREFIX, ActionId, ActionRecord, Cause, Decision, Reason, write_record},
+        item::{Basis, PreparedWrite},
+        knowledge::VersionVector,
+        limits::MAX_MESSAGE_BYTES,
+        log::{LogSource, Replica},
         record::{Append, Positions, Record},
-        view::ItemView,
+        view::{ItemView, Transaction},
     },
 };
 
@@ -107,4 +111,39 @@ fn obsolete_prefix_of_an_upload_does_not_block_a_large_backlog() {
     network.sync_cloud(1);
     assert!(!network.log.get_item("large/999").unwrap().is_absent());
     assert!(network.log.get_item("\0partial").unwrap().is_absent());
+}
+
+/// An earlier release saved the reports of all commits that a cloud restore had lost as one transaction.
+#[test]
+fn pending_transaction_of_several_actions_above_the_message_limit_is_uploaded_action_by_action() {
+    let mut network = Network::new(3);
+    network.sync_all();
+    let ids = [0, 1, 2, 3, 4, 5].map(|index| ActionId::new(&index.to_string(), DeviceId(2)));
+    let decision = Decision::Refused(Cause::new(Reason::Cancelled, ""));
+    let (content_hash, kind) = Default::default();
+    let record = ActionRecord { content_hash, kind, position: 0, decided_at_ms: None, decision };
+    let saved = network.stores[1].write(|transaction| {
+        for id in &ids {
+            write_record(transaction, id, &record)?;
+            let (key, value) = (id.build_key("\0reported/"), Some(vec![1; 7_000_000].into()));
+            transaction.write(PreparedWrite { key, value, basis: Basis::default() })?;
+        }
+        Ok(())
+    });
+    saved.unwrap();
+    let batches = network.stores[1].write(|transaction| {
+        let (mut excluded, mut batches) = (VersionVector::default(), Vec::new());
+        while let Some(batch) = transaction.read_unpositioned(&excluded, 1)? {
+            excluded.extend(batch.versions.iter_last_versions());
+            batches.push(batch);
+        }
+        Ok(batches)
+    });
+    let mut write_count = 0;
+    for batch in batches.unwrap() {
+        assert!(batch.get_encoded_bytes() < MAX_MESSAGE_BYTES, "a batch has {} bytes", batch.get_encoded_bytes());
+        assert!(batch.iter_entries().next().unwrap().header.key.starts_with(ACTION_PREFIX));
+        write_count += batch.get_write_count();
+    }
+    assert_eq!(write_count, 2 * ids.len());
 }

@@ -3,7 +3,10 @@
 use std::{
     io::{BufRead, BufReader, Read, Write},
     net::{Shutdown, TcpListener, TcpStream},
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering},
+    },
     thread,
     time::Duration,
 };
@@ -18,6 +21,8 @@ pub struct Behavior {
     pub max_connection_bytes: Option<usize>,
     /// Of each connection and direction.
     pub bytes_per_second: Option<f64>,
+    /// Of each segment to the client. It is lost if the client has reached `max_connection_bytes` meanwhile.
+    pub reply_delay: Option<Duration>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -72,12 +77,13 @@ fn serve_client(client: TcpStream, index: usize, behavior: &Behavior, traffic: &
     } else {
         TcpStream::connect(&behavior.targets[index % behavior.targets.len()])?
     };
-    let ends = [&client, &server];
+    let (ends, is_cut) = ([&client, &server], &AtomicBool::new(false));
     ends.iter().try_for_each(|end| end.set_nodelay(true))?;
     thread::scope(|scope| {
         for direction in 0..2 {
             scope.spawn(move || {
-                let _ = forward_bytes(ends[direction], ends[1 - direction], direction, behavior, traffic);
+                let _ = forward_bytes(ends[direction], ends[1 - direction], direction, behavior, traffic, is_cut);
+                is_cut.store(true, Ordering::Relaxed);
                 // The target closes in turn, after it has read what was forwarded.
                 let _ = ends[1 - direction].shutdown(Shutdown::Write);
             });
@@ -92,6 +98,7 @@ fn forward_bytes(
     direction: usize,
     behavior: &Behavior,
     traffic: &Mutex<Traffic>,
+    is_cut: &AtomicBool,
 ) -> std::io::Result<()> {
     let (mut buffer, mut total_bytes) = ([0; SEGMENT_BYTES], 0);
     loop {
@@ -102,6 +109,12 @@ fn forward_bytes(
         }
         if let Some(rate) = behavior.bytes_per_second {
             thread::sleep(Duration::from_secs_f64(byte_count as f64 / rate));
+        }
+        if let Some(delay) = behavior.reply_delay.filter(|_| direction == 1) {
+            thread::sleep(delay);
+            if is_cut.load(Ordering::Relaxed) {
+                return Ok(());
+            }
         }
         let mut traffic = traffic.lock().unwrap();
         traffic.byte_counts[direction] += byte_count;

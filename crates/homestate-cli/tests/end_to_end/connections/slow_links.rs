@@ -1,6 +1,6 @@
 //! Transfers through a proxy that is slow or cuts each connection.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use homestate::{RandomSource, SeededRandom};
 
@@ -53,6 +53,20 @@ fn largest_value_crosses_connections_that_are_cut_after_100_kb_and_little_is_sen
     assert!((0..40).any(|_| phone.run(&["sync", "--peer", &proxy.address]).exit_code == Some(0)));
     assert_same_value([&laptop, &phone], "photo");
     assert_same_value([&phone, &watch], "scan");
+}
+
+#[test]
+fn upload_resumes_if_its_first_batch_ends_each_connection_before_the_welcome() {
+    let fixture = Fixture::start();
+    let [laptop, watch] = fixture.join_owners(["laptop", "watch"]);
+    let (targets, reply_delay) = (list_node_addresses(&fixture), Some(Duration::from_millis(100)));
+    let proxy =
+        Proxy::start(Behavior { targets, max_connection_bytes: Some(100_000), reply_delay, ..Behavior::default() });
+    put_random_value(&laptop, "photo", 250_000);
+    laptop.call(&["cloud", "set", &proxy.address]);
+    laptop.call(&["sync", "--timeout", "60"]);
+    watch.call(&["sync"]);
+    assert_same_value([&laptop, &watch], "photo");
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Pending writes: those without a position, one row each, in the order of their arrival.
 
+mod deletion;
 mod row;
 
 use std::ops::ControlFlow;
@@ -13,8 +14,11 @@ use rusqlite::{Connection, OptionalExtension, Row};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-pub(super) use self::row::{PendingRow, add_checksums, scan_salvaged};
-use super::database::{get_blob, query_count, run_statement};
+pub(super) use self::{
+    deletion::Deletion,
+    row::{PendingRow, add_checksums, scan_salvaged},
+};
+use super::database::get_blob;
 use crate::Result;
 
 #[derive(Serialize, Deserialize)]
@@ -101,19 +105,6 @@ pub(super) fn scan_run(
     Ok(())
 }
 
-/// Deletes the writes of a run, `found_count` of which [`scan_run`] has visited.
-pub(super) fn delete_run(connection: &Connection, first: Version, count: usize, found_count: usize) -> Result<()> {
-    // SQLite empties a whole table without rebalancing it after each row.
-    const SPAN_QUERY: &str = "SELECT (SELECT max(id) FROM pending) - (SELECT min(id) FROM pending) + 1";
-    if found_count > 1 && query_count(connection, SPAN_QUERY)? == found_count as u64 {
-        return run_statement(connection, "DELETE FROM pending");
-    }
-    let mut statement =
-        connection.prepare_cached("DELETE FROM pending WHERE actor = ?1 AND sequence >= ?2 AND sequence < ?2 + ?3")?;
-    statement.execute((first.actor.0 as i64, first.sequence, count))?;
-    Ok(())
-}
-
 /// Calls `visit` in arrival order with the writes that `excluded` does not cover. `unpositioned`
 /// covers all pending writes. The cost follows the writes after the first one visited.
 pub(super) fn scan_writes(
@@ -143,18 +134,6 @@ pub(super) fn scan_writes(
         }
     }
     Ok(())
-}
-
-/// Returns whether the write was pending.
-pub(super) fn delete_write(connection: &Connection, version: Version) -> Result<bool> {
-    let mut statement = connection.prepare_cached("DELETE FROM pending WHERE actor = ? AND sequence = ?")?;
-    Ok(statement.execute((version.actor.0 as i64, version.sequence))? > 0)
-}
-
-/// Deletes the actor's writes through `version`, and returns their number.
-pub(super) fn delete_writes_through(connection: &Connection, version: Version) -> Result<usize> {
-    let mut statement = connection.prepare_cached("DELETE FROM pending WHERE actor = ? AND sequence <= ?")?;
-    Ok(statement.execute((version.actor.0 as i64, version.sequence))?)
 }
 
 /// Counts the actor's writes after `version`.

@@ -7,7 +7,7 @@ use std::borrow::Cow;
 
 use homestate_core::{ActorId, Version, batch::WriteHeader};
 use rusqlite::{
-    Connection,
+    Connection, Statement,
     types::ValueRef::{self, Blob, Integer},
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -106,15 +106,31 @@ pub(in crate::store) fn scan_salvaged(
     let row_ids = statement.query_map([], |row| row.get(0))?.collect::<Result<Vec<i64>, _>>()?;
     let mut statement = connection.prepare("SELECT * FROM salvaged WHERE rowid = ?")?;
     for row_id in row_ids {
-        let row = statement.query_row([row_id], |row| {
-            let columns = (0..8).map(|index| row.get_ref(index)).collect::<Result<Vec<_>, _>>()?;
-            Ok(PendingRow::parse_columns(row_id, &columns).filter(|(_, is_intact)| *is_intact).map(|(row, _)| {
-                PendingRow { header: row.header.into_owned().into(), value: row.value.into_owned().into(), ..row }
-            }))
-        })?;
+        let row = read_intact_row(&mut statement, row_id)?;
         visit(row.ok_or_else(|| Error::from_corruption("a salvaged write fails its checksum"))?)?;
     }
     Ok(())
+}
+
+/// Returns `None` if the row that `statement` selects fails its checksum.
+fn read_intact_row(statement: &mut Statement<'_>, row_id: i64) -> Result<Option<PendingRow<'static>>> {
+    Ok(statement.query_row([row_id], |row| {
+        let columns = (0..8).map(|index| row.get_ref(index)).collect::<Result<Vec<_>, _>>()?;
+        Ok(PendingRow::parse_columns(row_id, &columns).filter(|(_, is_intact)| *is_intact).map(|(row, _)| PendingRow {
+            header: row.header.into_owned().into(),
+            value: row.value.into_owned().into(),
+            ..row
+        }))
+    })?)
+}
+
+/// Replaces the pending row `id` by one with `new_id` and `starts_transaction`.
+pub(super) fn rewrite_row(connection: &Connection, id: i64, new_id: i64, starts_transaction: bool) -> Result<()> {
+    let row = read_intact_row(&mut *connection.prepare_cached("SELECT * FROM pending WHERE id = ?")?, id)?;
+    let row = row.ok_or_else(|| Error::from_corruption("a pending write fails its checksum"))?;
+    connection.prepare_cached("DELETE FROM pending WHERE id = ?")?.execute([id])?;
+    PendingRow { id: new_id, starts_transaction, ..row }
+        .insert(connection, "INSERT INTO pending VALUES (?, ?, ?, ?, ?, ?, ?, ?)")
 }
 
 /// Fills the columns that format version 2 added.

@@ -105,8 +105,9 @@ pub trait LogSource: ItemView {
     }
 
     /// Returns those of the writes `required`, and of their dependencies, that have no position and are not in `held`.
-    /// They form one transaction, in which a superseded put is an [`crate::batch::Operation::Retire`].
-    fn read_required(&mut self, _required: &VersionVector, _held: &VersionVector) -> Result<Option<Batch>> {
+    /// They form one transaction, in which a superseded put is an [`crate::batch::Operation::Retire`]. Adds the dependencies
+    /// to `required`.
+    fn read_required(&mut self, _required: &mut VersionVector, _held: &VersionVector) -> Result<Option<Batch>> {
         Ok(None)
     }
 }
@@ -196,6 +197,11 @@ pub trait Replica: LogSource {
     /// write that `end.actors` covers and that still has no position is dropped. Then it applies `end.writes`, and fails
     /// if a required write of a staged chunk is still missing.
     fn finish_catch_up(&mut self, end: &CatchUpEnd, live_positions: &RoaringTreemap) -> Result<()>;
+
+    /// Records that the `required` writes of a catch-up depend on no other write without a position.
+    fn record_required_closure(&mut self, _required: &VersionVector) -> Result<()> {
+        Ok(())
+    }
 
     /// Handles a restored cloud whose log agrees with this one only through `fork`.
     ///

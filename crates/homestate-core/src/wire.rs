@@ -176,8 +176,15 @@ impl Features {
     pub const POLICY_REFRESH: Self = Self(4);
     /// The authority accepts [`Request::Compare`].
     pub const COMPARISON: Self = Self(8);
-    pub const SUPPORTED: Self =
-        Self(Self::COMPARISON.0 | Self::POLICY_REFRESH.0 | Self::ORDERED_CHANGES.0 | Self::RECENT_EPOCHS.0);
+    /// [`CatchUpEnd::required_writes`] includes every write without a position on which they depend.
+    pub const REQUIRED_DEPENDENCIES: Self = Self(16);
+    pub const SUPPORTED: Self = Self(
+        Self::REQUIRED_DEPENDENCIES.0
+            | Self::COMPARISON.0
+            | Self::POLICY_REFRESH.0
+            | Self::ORDERED_CHANGES.0
+            | Self::RECENT_EPOCHS.0,
+    );
 
     pub fn contains(self, other: Self) -> bool {
         self.0 & other.0 == other.0

@@ -190,7 +190,7 @@ impl LogSender {
         if self.sent_position >= head.position {
             let Some(mut staging) = self.staging.take() else { return Ok(None) };
             let mut end = staging.pinned_end.take().map_or_else(|| staging.build_end(log), Ok)?;
-            end.writes = log.read_required(&end.required_writes, &self.held)?;
+            end.writes = log.read_required(&mut end.required_writes, &self.held)?;
             return Ok(Some(Message::CatchUpEnd(end)));
         }
         if self.sent_position < log.get_compaction_horizon()? {

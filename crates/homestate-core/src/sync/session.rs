@@ -468,6 +468,9 @@ impl Session {
             }
             Message::CatchUpEnd(end) => {
                 self.log_receiver.receive_catch_up_end(replica, &end)?;
+                if !end.required_writes.is_empty() && self.has_feature(Features::REQUIRED_DEPENDENCIES) {
+                    replica.record_required_closure(&end.required_writes)?;
+                }
                 self.advance_log_sender(end.head.position);
                 end.writes.iter().for_each(|batch| self.confirm_writes(batch));
             }

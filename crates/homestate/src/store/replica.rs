@@ -89,7 +89,7 @@ impl LogSource for StoreTransaction<'_> {
         Ok(self.select_withheld(held)?)
     }
 
-    fn read_required(&mut self, required: &VersionVector, held: &VersionVector) -> core::Result<Option<Batch>> {
+    fn read_required(&mut self, required: &mut VersionVector, held: &VersionVector) -> core::Result<Option<Batch>> {
         Ok(self.read_required_batch(required, held)?)
     }
 }
@@ -251,6 +251,10 @@ impl Replica for StoreTransaction<'_> {
             this.add_required_writes(&required)?;
             this.add_copies(&dropped_writes)
         })?)
+    }
+
+    fn record_required_closure(&mut self, required: &VersionVector) -> core::Result<()> {
+        Ok(self.extend_required_closure(required)?)
     }
 
     fn rewind(&mut self, fork: Position) -> core::Result<()> {

@@ -35,6 +35,8 @@ use crate::Result;
 const DOCUMENT_NAME: &str = "required-writes";
 /// Holds [`ElidedPuts`]. It exists while every visible required write has arrived by relay.
 const ELIDED_PUTS_DOCUMENT: &str = "elided-puts";
+/// Holds required writes that depend on no other pending write. Any other may depend on all that arrived before it.
+const CLOSURE_DOCUMENT: &str = "required-closure";
 /// A relay's own writes may precede the required ones that it received. The authority takes a batch of this size.
 const MAX_RELAYED_BYTES: usize = MAX_TRANSACTION_BYTES / 2 * 3;
 
@@ -97,6 +99,7 @@ impl StoreTransaction<'_> {
         required.visible = self.select_unpositioned(required.visible.iter())?;
         if required.visible.is_empty() && !was_empty {
             self.delete_document(ELIDED_PUTS_DOCUMENT)?;
+            self.delete_document(CLOSURE_DOCUMENT)?;
         }
         required.staged.retain(|_| self.state.staged.is_some());
         match (required.visible.is_empty() && required.staged.is_empty(), was_empty) {
@@ -135,6 +138,16 @@ impl StoreTransaction<'_> {
         let Some(earlier_puts) = earlier_puts else { return Ok(()) };
         elided_puts.extend(earlier_puts);
         self.write_document(ELIDED_PUTS_DOCUMENT, &elided_puts)
+    }
+
+    /// `required` depends on no other pending write.
+    pub(super) fn extend_required_closure(&mut self, required: &VersionVector) -> Result<()> {
+        if self.read_required_writes()?.visible.is_empty() {
+            return Ok(());
+        }
+        let mut closure: VersionVector = self.read_document(CLOSURE_DOCUMENT)?.unwrap_or_default();
+        closure.extend(required.iter());
+        self.update_document(CLOSURE_DOCUMENT, &closure)
     }
 
     /// Returns the visible required writes that are pending. A repair may have lost some.
@@ -196,39 +209,70 @@ impl StoreTransaction<'_> {
         Ok(withholding)
     }
 
-    /// Returns the pending writes through the last of `required`, except those in `held`, as one transaction.
+    /// Returns the pending writes among `required`, and those on which they may depend, in whole transactions.
+    fn select_dependencies(&self, required: &VersionVector) -> Result<VersionVector> {
+        let closure: VersionVector = self.read_document(CLOSURE_DOCUMENT)?.unwrap_or_default();
+        let [mut scanned, mut selected, mut transaction] = [(); 3].map(|()| VersionVector::default());
+        let mut is_needed = false;
+        self.scan_pending(|header, _| {
+            transaction.insert(header.version);
+            is_needed |= required.contains(header.version) || closure.contains(header.version);
+            if !header.ends_transaction {
+                return Ok(ControlFlow::Continue(()));
+            }
+            scanned.extend(transaction.iter());
+            if std::mem::take(&mut is_needed) {
+                selected.extend(if closure.contains_all(&transaction) { transaction.iter() } else { scanned.iter() });
+            }
+            transaction = VersionVector::default();
+            Ok(if scanned.contains_all(required) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        })?;
+        if is_needed {
+            selected.extend(scanned.iter().chain(transaction.iter()));
+        }
+        Ok(selected)
+    }
+
+    /// Adds their dependencies to `required`, and returns those that are pending and not in `held` as one transaction.
     pub(super) fn read_required_batch(
         &mut self,
-        required: &VersionVector,
+        required: &mut VersionVector,
         held: &VersionVector,
     ) -> Result<Option<Batch>> {
         self.end_local_transaction()?;
-        let missing = self.select_unpositioned(required.iter().filter(|version| !held.contains(*version)))?;
-        if missing.is_empty() {
+        let unpositioned = self.select_unpositioned(required.iter())?;
+        if unpositioned.is_empty() {
             return Ok(None);
         }
-        let (mut prefix, mut missing_count) = (PendingPrefix::default(), missing.iter().count());
-        self.scan_pending(|header, value| {
+        let selected = self.select_dependencies(&unpositioned)?;
+        required.extend(selected.iter());
+        let scan_selected = |visit: &mut dyn FnMut(WriteHeader<'_>, &[u8]) -> ControlFlow<()>| {
+            let mut remaining_count = selected.iter().count();
+            self.scan_pending(|header, value| {
+                remaining_count -= usize::from(selected.get_sequence(header.version.actor) == header.version.sequence);
+                let is_stopped = selected.contains(header.version) && visit(header, value).is_break();
+                Ok(if is_stopped || remaining_count == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+            })
+        };
+        let (mut prefix, mut builder) = (PendingPrefix::default(), BatchBuilder::default());
+        scan_selected(&mut |header, value| {
             prefix.push_write(&header, value.len());
-            missing_count -= usize::from(missing.get_sequence(header.version.actor) == header.version.sequence);
-            let is_complete = missing_count == 0 && header.ends_transaction;
-            Ok(if is_complete { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+            ControlFlow::Continue(())
         })?;
-        if prefix.raw_bytes > MAX_RELAYED_BYTES {
-            let cause = "this device has too many unsent writes to serve a catch-up; sync it with the cloud first";
-            return Err(core::Error::Protocol(cause.to_owned()).into());
-        }
-        let (mut builder, mut remaining_count) = (BatchBuilder::default(), prefix.write_count);
-        self.scan_pending(|header, value| {
+        let is_oversized = |builder: &BatchBuilder| prefix.raw_bytes.min(builder.get_raw_bytes()) > MAX_RELAYED_BYTES;
+        scan_selected(&mut |header, value| {
             if !held.contains(header.version) {
                 let is_withheld = header.operation == Operation::Put && prefix.withheld.contains_key(&header.version);
                 let (operation, value) =
                     if is_withheld { (Operation::Retire, &[][..]) } else { (header.operation, value) };
                 builder.push(&WriteHeader { operation, ends_transaction: false, ..header }, value);
             }
-            remaining_count -= 1;
-            Ok(if remaining_count == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+            if is_oversized(&builder) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })?;
+        if is_oversized(&builder) {
+            let cause = "this device has too many unsent writes to serve a catch-up; sync it with the cloud first";
+            return Err(core::Error::Protocol(cause.to_owned()).into());
+        }
         Ok((!builder.is_empty()).then(|| builder.finish()))
     }
 }

@@ -236,3 +236,44 @@ fn hub_with_a_large_backlog_serves_a_catch_up_after_it_received_a_write_without_
     assert_eq!(list_values(&network.stores[tablet]), list_values(&network.stores[HUB]));
     assert_eq!(count_decompressed(&network.stores[tablet], &superseded[..1]), 0);
 }
+
+#[test]
+fn peer_whose_large_backlog_precedes_its_first_catch_up_serves_a_catch_up_with_the_dependencies_of_its_required_writes()
+{
+    let (mut network, tablet) = (Network::new(4), 3);
+    network.stores[HUB].put("dependency", "saved by the hub").unwrap();
+    let batch = network.stores[HUB].write(|transaction| Ok(transaction.read_unpositioned(&Default::default(), 1)?));
+    (0..14).for_each(|index| _ = network.stores[HUB].put(&format!("memory/{index}"), vec![1; 1_000_000]).unwrap());
+    network.stores[LAPTOP].put("rule", "superseded value").unwrap();
+    network.sync_cloud(LAPTOP);
+    network.stores[LAPTOP].write(|transaction| Ok(transaction.apply_unpositioned(&batch.unwrap().unwrap())?)).unwrap();
+    network.stores[LAPTOP].put("rule", "new").unwrap();
+    network.try_sync(HUB, Some(LAPTOP)).unwrap();
+
+    let connection = network.connect(tablet, Some(HUB));
+    while network.run_step(connection, 0, 1).unwrap() | network.run_step(connection, 1, 1).unwrap() {
+        let [has_rule, has_dependency] =
+            ["rule", "dependency"].map(|key| !network.stores[tablet].get(key).unwrap().item.is_absent());
+        assert!(has_dependency || !has_rule, "the rule is visible without its dependency");
+    }
+    network.try_sync(PHONE, Some(tablet)).unwrap();
+    for index in [tablet, PHONE] {
+        assert!(list_values(&network.stores[index]) == list_values(&network.stores[HUB]), "replica {index}");
+        assert_eq!(count_decompressed(&network.stores[index], &[b"superseded value".to_vec()]), 0);
+    }
+}
+
+#[test]
+fn value_that_a_removed_device_deleted_survives_if_only_a_new_device_uploads_both_writes() {
+    let (mut network, tablet) = (Network::new(4), 3);
+    network.enroll_devices();
+    [PHONE, HUB].into_iter().for_each(|index| network.sync_cloud(index));
+    network.stores[PHONE].put("door-code", "1234").unwrap();
+    network.try_sync(PHONE, Some(HUB)).unwrap();
+    network.stores[HUB].delete("door-code").unwrap();
+    network.try_sync(tablet, Some(HUB)).unwrap();
+    network.remove_device(HUB);
+    [tablet, LAPTOP].into_iter().for_each(|index| network.sync_cloud(index));
+    let item = network.stores[LAPTOP].get("door-code").unwrap().item;
+    assert!(item.is_conflict() && item.iter_values().eq(["1234"]), "{item:?}");
+}

@@ -116,6 +116,14 @@ impl Network {
         self.authority.close_session(0);
     }
 
+    pub fn remove_device(&mut self, index: usize) {
+        let request = Request::Membership(membership::Request::RemoveDevice { device: build_principal(index).device });
+        self.authority.open_session(0, Principal::for_cloud(Role::Owner));
+        self.authority.receive(0, Message::Request { id: 0, request });
+        self.run_rounds();
+        self.authority.close_session(0);
+    }
+
     fn generate_id(&mut self) -> u64 {
         self.last_id += 1;
         self.last_id

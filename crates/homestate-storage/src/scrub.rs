@@ -67,12 +67,14 @@ impl Node {
         // A pass may take days, and a node with a damaged catalog cannot restart.
         let mut catalog_time = Instant::now();
         self.scrub_catalog();
+        self.recheck_unreadable_households();
         let mut households = self.list_all_households();
         let min_cost_bytes = STEP_BYTES.min(households.len() * MIN_COST_BYTES_PER_HOUSEHOLD) as u64;
         let mut pace = |byte_count: u64| {
             if catalog_time.elapsed() >= PASS_INTERVAL {
                 catalog_time = Instant::now();
                 self.scrub_catalog();
+                self.recheck_unreadable_households();
             }
             pace(byte_count.max(min_cost_bytes))
         };
@@ -98,25 +100,33 @@ impl Node {
         }
         // It pins nothing while it pauses, so a file may be deleted meanwhile. A failure is therefore confirmed.
         let (log, mut is_running) = (household.state.lock().written.clone(), true);
-        let open_files = || {
-            let mut files = FileSet::new(self.get_household_directory(&household));
-            files.is_uncached = true;
-            files
-        };
-        let result = verify_in_steps(open_files(), &log, |byte_count| {
+        let result = verify_in_steps(self.open_uncached_files(&household), &log, |byte_count| {
             is_running = pace(byte_count);
             is_running
         });
-        if result.is_err() {
-            let files = PinnedFiles::new(household.clone());
-            if !is_skipped()
-                && let Err(error) = verify_in_steps(open_files(), &files.log, |_| true)
-            {
-                let error = self.report_error(household.id, error);
-                tracing::warn!(household = %household.id, %error, "cannot verify the household's files");
-            }
+        if result.is_err()
+            && !is_skipped()
+            && let Err(error) = self.verify_uncached(&household)
+        {
+            tracing::warn!(household = %household.id, %error, "cannot verify the household's files");
         }
         is_running
+    }
+
+    fn open_uncached_files(&self, household: &Household) -> FileSet {
+        let mut files = FileSet::new(self.get_household_directory(household));
+        files.is_uncached = true;
+        files
+    }
+
+    /// Reads the household's files from the disk without a pause, and records their damage.
+    pub(crate) fn verify_uncached(&self, household: &Arc<Household>) -> Result<()> {
+        let files = PinnedFiles::new(household.clone());
+        if household.state.lock().is_removed {
+            return Ok(());
+        }
+        verify_in_steps(self.open_uncached_files(household), &files.log, |_| true)
+            .map_err(|error| self.report_error(household.id, error))
     }
 
     pub(crate) fn verify_household(&self, PinnedFiles { household, log }: &PinnedFiles) -> Result<()> {

@@ -56,7 +56,8 @@ pub(crate) struct Node {
     pub incoming_bytes: AtomicU64,
     pub signals: Signals,
     pub cache_budget: CacheBudget,
-    damaged_households: Mutex<BTreeSet<HouseholdId>>,
+    /// Each with whether only read errors have shown the damage, which may end.
+    damaged_households: Mutex<BTreeMap<HouseholdId, bool>>,
     _lock_file: File,
 }
 
@@ -202,7 +203,7 @@ impl Storage {
 
     /// Returns the households in which damage was found, in order. Each needs [`Self::start_repair`].
     pub fn list_damaged_households(&self) -> Vec<HouseholdId> {
-        self.node.damaged_households.lock().iter().copied().collect()
+        self.node.damaged_households.lock().keys().copied().collect()
     }
 
     /// Returns `None` if the household does not exist on this node. It does no I/O.
@@ -295,7 +296,7 @@ impl Node {
     }
 
     pub fn is_damaged(&self, household: HouseholdId) -> bool {
-        self.damaged_households.lock().contains(&household)
+        self.damaged_households.lock().contains_key(&household)
     }
 
     pub fn mark_dirty(&self) {
@@ -305,14 +306,36 @@ impl Node {
     /// Records the household as damaged if `error` is about its bytes, and returns `error`. The caller holds no lock of
     /// a shard or of a household's state.
     pub fn report_error(&self, household: HouseholdId, error: StorageError) -> StorageError {
+        let is_read_error = !error.is_damage();
         let error = call_blocking(self.options.run_blocking, || error.confirm_damage(self.directory.get_file_system()));
         if let (true, Some(shard)) = (error.is_damage(), self.find_shard(household.shard)) {
             let shard = shard.state.lock();
-            if shard.households.contains_key(&household) && self.damaged_households.lock().insert(household) {
+            let mut damaged_households = self.damaged_households.lock();
+            if let Some(has_only_read_errors) = damaged_households.get_mut(&household) {
+                *has_only_read_errors &= is_read_error;
+            } else if shard.households.contains_key(&household) {
+                damaged_households.insert(household, is_read_error);
                 tracing::error!(%household, %error, "the household is damaged, and will be copied from another replica");
             }
         }
         error
+    }
+
+    /// Verifies each household whose files were unreadable, and ends its damage if they are intact now.
+    pub fn recheck_unreadable_households(&self) {
+        let is_unreadable = |id| self.damaged_households.lock().get(&id) == Some(&true);
+        if self.damaged_households.lock().is_empty() {
+            return;
+        }
+        for household in self.list_all_households().into_iter().filter(|household| is_unreadable(household.id)) {
+            if self.verify_uncached(&household).is_ok() && !household.state.lock().is_removed {
+                let mut damaged_households = self.damaged_households.lock();
+                if damaged_households.get(&household.id) == Some(&true) {
+                    damaged_households.remove(&household.id);
+                    tracing::info!(household = %household.id, "the household's files are readable and intact again");
+                }
+            }
+        }
     }
 
     /// Calls `change` unless the entry at `index` was already applied.

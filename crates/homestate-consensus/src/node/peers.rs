@@ -25,6 +25,8 @@ pub(super) struct Peer {
     pub header: Header,
     /// Advanced by ticks, so it excludes time in which this node was itself paused.
     pub silence_ms: u64,
+    /// For how long its headers have reported a full disk.
+    pub disk_full_ms: u64,
     /// The peer's wall clock minus this node's monotonic clock.
     pub clock_offset_ms: Option<i64>,
     round_trip: RoundTrip,
@@ -171,6 +173,7 @@ impl Peers {
         let mut timed_out = Vec::new();
         self.table.retain(|node, peer| {
             peer.silence_ms += elapsed_ms;
+            peer.disk_full_ms = if peer.header.extension.is_disk_full { peer.disk_full_ms + elapsed_ms } else { 0 };
             if peer.is_monitored() && peer.silence_ms >= self.timeout_ms && !peer.is_unreachable {
                 peer.is_unreachable = true;
                 tracing::warn!(peer = node, cause = "peer_timeout_ms has passed", "lost a peer");

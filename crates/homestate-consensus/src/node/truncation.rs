@@ -9,14 +9,19 @@ const IDLE_CHECKPOINT_MS: u64 = 2_000;
 const CATCH_UP_FACTOR: u64 = 4;
 /// A follower retains its log for this long after a member's return, in case it becomes the leader.
 const RETURN_GRACE_MS: u64 = 5_000;
-/// No log is kept for a member that has been silent for this long, because its entries hold superseded values.
+/// No log is kept for a member that has been silent or full for this long, because its entries hold superseded values.
 const MAX_ABSENCE_MS: u64 = 6 * 3_600_000;
 
 impl Replica {
     /// The highest index that no other member needs, given the bytes in all logs of the node.
     fn get_unneeded_index(&self, node_log_bytes: u64, context: &Context) -> u64 {
         let retained_bytes = context.options.retained_log_bytes;
-        let is_gone = |node| context.peers.table.get(&node).is_some_and(|peer| peer.silence_ms > MAX_ABSENCE_MS);
+        let is_gone = |node| {
+            context.peers.table.get(&node).is_some_and(|peer| {
+                // A full node still takes the entries of the metadata group.
+                peer.silence_ms > MAX_ABSENCE_MS || (peer.disk_full_ms > MAX_ABSENCE_MS && self.shard != METADATA_SHARD)
+            })
+        };
         if self.leadership.is_none() {
             let has_returned = |node| context.peers.get_uptime_ms(node, context.get_now_ms()) >= Some(RETURN_GRACE_MS);
             let mut others = self.membership.iter_members().filter(|member| *member != self.id);

@@ -166,3 +166,20 @@ fn node_with_a_full_disk_occupies_no_snapshot_slot() {
     world.restart_with_disk(emptied, &Disk::default());
     world.wait_until("the rebuilt replica", 100, |world| world.get_replica(emptied, 0).is_some());
 }
+
+#[test]
+fn log_is_kept_for_a_follower_with_a_full_disk_for_six_hours() {
+    let mut world = World::start(1, 3, 1, Options { checkpoint_bytes: 1, ..Options::default() });
+    let leader = world.get_leader(0).node;
+    let state_machine = world.machines[&(leader % 3 + 1)].disk.state_machine.clone();
+    state_machine.set_disk_full(true);
+    world.run_for(5_000);
+    world.commit_entry(0, 1_000);
+    world.run_for(60_000);
+    assert!(world.get_replica(leader, 0).unwrap().log_bytes >= 1_000);
+    world.run_for(6 * 3_600_000);
+    assert_eq!(world.get_replica(leader, 0).unwrap().log_bytes, 0);
+    state_machine.set_disk_full(false);
+    world.wait_until_settled();
+    world.check_convergence();
+}

@@ -268,6 +268,23 @@ fn read_error_is_damage_only_if_it_persists() {
 }
 
 #[test]
+fn household_is_intact_again_when_its_read_errors_have_ended() {
+    let replica = Replica::create(8);
+    replica.storage.checkpoint().unwrap();
+    for path in replica.disk.list_files(Path::new("/storage/households")) {
+        let disk = replica.disk.copy_after_kill(1);
+        let storage = open_storage(&disk);
+        disk.fail_reads(&path, u32::MAX).unwrap();
+        (0..2).for_each(|_| storage.scrub_files());
+        assert_eq!(storage.list_damaged_households(), [HOUSEHOLD], "{path:?}");
+        disk.fail_reads(&path, 0).unwrap();
+        storage.scrub_files();
+        assert_eq!(storage.list_damaged_households(), [], "{path:?}");
+        assert!(!storage.get_household(HOUSEHOLD).unwrap().lock().unwrap().get_item("a/0").unwrap().is_absent());
+    }
+}
+
+#[test]
 fn write_under_a_clock_that_was_ahead_delays_no_erasure() {
     let mut replica = Replica::create(64);
     let correct_time = replica.disk.get_time();

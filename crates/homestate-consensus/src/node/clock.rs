@@ -44,12 +44,23 @@ pub(super) struct MemberClocks {
 }
 
 impl MemberClocks {
+    fn count_half(&self) -> usize {
+        (self.offsets_ms.len() - self.lost_count).div_ceil(2).max(1)
+    }
+
+    /// Whether some clocks are ahead of `offset_ms`, and those that have not been heard decide if they are half.
+    fn is_step_undecided(&self, offset_ms: i64) -> bool {
+        let is_ahead = |member_ms: &&i64| member_ms.saturating_sub(offset_ms) > MAX_LOCAL_STEP_MS;
+        let ahead_count = self.offsets_ms.iter().flatten().filter(is_ahead).count();
+        let unheard_count = self.offsets_ms.iter().filter(|member_ms| member_ms.is_none()).count() - self.lost_count;
+        (1..self.count_half()).contains(&ahead_count) && ahead_count + unheard_count >= self.count_half()
+    }
+
     /// The highest offset that half of the members reach, which include one with a right clock.
     fn find_supported_offset_ms(&self) -> Option<i64> {
-        let required_count = (self.offsets_ms.len() - self.lost_count).div_ceil(2).max(1);
         let mut heard_ms: Vec<_> = self.offsets_ms.iter().flatten().copied().collect();
         heard_ms.sort_unstable();
-        heard_ms.into_iter().nth_back(required_count - 1)
+        heard_ms.into_iter().nth_back(self.count_half() - 1)
     }
 }
 
@@ -287,7 +298,10 @@ impl ClusterClock {
         let lag_ms = steps_ms.filter(|step_ms| is_possible_downtime(*step_ms)).min();
         let lag_ms = lag_ms.or(self.error_ms.filter(|error_ms| *error_ms > 0));
         let member_count = members.offsets_ms.len() - if lag_ms.is_none() { members.lost_count } else { 0 };
-        if self.is_time_confirmed() || agreeing_count * 2 >= member_count.max(1) {
+        let time_offset_ms = self.get_time_ms(monotonic_ms).map_or(0, |time_ms| time_ms as i64 - monotonic_ms as i64);
+        // A slow clock agrees with a time that lacks a short downtime.
+        let is_agreed = agreeing_count * 2 >= member_count.max(1) && !members.is_step_undecided(time_offset_ms);
+        if self.is_time_confirmed() || is_agreed {
             (self.source, self.has_partial_step) = (Source::Median, false);
             self.synchronization_end_ms = monotonic_ms + SYNCHRONIZATION_PERIOD_MS;
         } else {

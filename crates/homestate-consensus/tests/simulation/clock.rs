@@ -395,3 +395,19 @@ fn minority_that_is_minutes_ahead_and_starts_first_does_not_move_the_time() {
     start_nodes(&mut world, &nodes);
     assert_time(&mut world, 60_000, false);
 }
+
+#[test]
+fn short_downtime_stays_open_while_a_slow_clock_may_hide_it() {
+    for slow_count in [1, 2] {
+        let (mut world, voters) = create_stopped_world(5);
+        let nodes = world.list_nodes();
+        set_clocks(&mut world, &nodes, 300_000);
+        set_clocks(&mut world, &voters[..slow_count], 0);
+        start_nodes(&mut world, &voters);
+        assert_waiting(&mut world, true);
+        start_nodes(&mut world, &nodes);
+        world.run_for(5_000);
+        assert_waiting(&mut world, false);
+        assert_time(&mut world, 300_000, false);
+    }
+}

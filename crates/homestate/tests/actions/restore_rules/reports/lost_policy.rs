@@ -259,3 +259,28 @@ fn forbidden_write_of_an_earlier_hold_is_flagged_although_the_operator_has_repla
         assert_eq!(list_values(&mut world, "rule/seat"), ["kim", "owner"], "{order:?}");
     }
 }
+
+#[test]
+fn settings_of_the_hold_outlast_lost_ones_that_have_a_later_time() {
+    let mut world = create_world(&["note"], "owner");
+    let set_settings = |world: &mut ArchivedWorld, json: &str, quota_bytes| {
+        let policy = serde_json::from_str(json).unwrap();
+        world.send_as_operator(Request::Contract(contract::Request::SetPolicy(policy))).unwrap();
+        world.send_as_operator(Request::SetQuota { quota_bytes }).unwrap();
+    };
+    world.advance_time(60_000);
+    set_settings(&mut world, UNRESTRICTED, 8 << 20);
+    world.sync_all();
+    // The clock of the restored cluster is behind that of the lost log.
+    world.now_ms -= 30_000;
+    world.restore();
+    set_settings(&mut world, OWNERS_ONLY, 4 << 20);
+    for index in [LAPTOP, PHONE, WATCH] {
+        world.sync(index);
+        assert_eq!(contract::get_policy(&mut world.log).unwrap(), serde_json::from_str(OWNERS_ONLY).unwrap());
+        assert_eq!(homestate_core::quota::get_quota_bytes(&mut world.log).unwrap(), 4 << 20);
+    }
+    world.sync_all();
+    assert!(world.list_awaited().is_empty());
+    world.get_store(WATCH).put("rule/seat", "kim").unwrap_err();
+}

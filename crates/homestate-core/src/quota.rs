@@ -14,7 +14,7 @@ use crate::{
 
 pub const DEFAULT_QUOTA_BYTES: u64 = 1 << 30;
 pub const MIN_QUOTA_BYTES: u64 = 1 << 20;
-const QUOTA_KEY: &str = "\0quota";
+pub(crate) const QUOTA_KEY: &str = "\0quota";
 
 /// The usage at which a kind of write is refused. Each leaves room for the next, which is more important.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,8 +45,8 @@ impl Limit {
 }
 
 #[derive(Serialize, Deserialize)]
-struct StoredQuota {
-    set_at_ms: i64,
+pub(crate) struct StoredQuota {
+    pub set_at_ms: i64,
     quota_bytes: u64,
 }
 

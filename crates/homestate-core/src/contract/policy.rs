@@ -83,6 +83,14 @@ struct ReplacedPolicy(Version, Bytes);
 impl system::SystemValue for ReplacedPolicy {}
 
 impl StoredPolicy {
+    /// Replaces every live policy with this one.
+    pub fn write(&self, transaction: &mut dyn Transaction) -> Result<()> {
+        if crate::restore::get_awaited_devices(transaction)?.is_some() {
+            Self::save_replaced(transaction)?;
+        }
+        system::write_value(transaction, POLICY_KEY, self)
+    }
+
     /// Keeps the live policies. A store may yet report writes of an earlier hold that one of them forbids.
     fn save_replaced(transaction: &mut dyn Transaction) -> Result<()> {
         for LiveVersion { version, value, .. } in transaction.get_item(POLICY_KEY)?.versions {
@@ -223,10 +231,7 @@ pub fn get_kind_policy(view: &mut dyn ItemView, kind: &str) -> Result<Option<Kin
 pub(super) fn set_policy(context: &mut Context<'_>, policy: Policy) -> Result<()> {
     policy.validate()?;
     super::sync_wait::extend_waits(context, &policy)?;
-    if crate::restore::get_awaited_devices(context.transaction)?.is_some() {
-        StoredPolicy::save_replaced(context.transaction)?;
-    }
-    system::write_value(context.transaction, POLICY_KEY, &StoredPolicy { set_at_ms: context.now_ms, policy })
+    StoredPolicy { set_at_ms: context.now_ms, policy }.write(context.transaction)
 }
 
 /// Checks that `principal` may make these user writes. Called before the local save.

@@ -12,6 +12,7 @@
 
 mod accepted;
 mod duplicates;
+mod later_settings;
 mod recheck;
 mod removed_reports;
 mod repair;
@@ -110,6 +111,7 @@ impl Evaluator<'_> {
         self.overlay.run_transaction(DeviceId::CLOUD, |overlay| {
             if reupload.batch_count > 0 {
                 Reuploads::record_range(overlay, reupload.start_position, reupload.fork)?;
+                later_settings::rewrite_later_settings(overlay, restore_position + 1..=reupload.start_position)?;
             }
             let head = overlay.get_head_position();
             if let Some(lost_horizon) = current.get_lost_purge_horizon() {

@@ -37,6 +37,8 @@ enum PageRequest {
 pub struct PagedRead {
     /// `None` for a listing of conflicts, which is not declared.
     pub id: Option<ReadId>,
+    /// [`ReadLog::get_recent_write_count`] at the start. Any page may lack the later writes.
+    pub write_count: usize,
     /// Is declared with the first page.
     initial_token: Option<ReadToken>,
     entries: VecDeque<Entry>,
@@ -52,6 +54,7 @@ pub struct PagedRead {
 /// What a page shows to a model that has it.
 #[derive(Default)]
 pub struct PageRecord {
+    write_count: usize,
     initial_token: Option<ReadToken>,
     item_tokens: Vec<ReadToken>,
     /// For a last page, the read's token, and if it is of a prefix, [`PagedRead::absent_tokens`].
@@ -61,6 +64,8 @@ pub struct PageRecord {
 impl PageRecord {
     /// A page that the client may have discarded can make an action stale, but renews no read.
     pub fn add_to_log(self, reads: &mut ReadLog, is_delivered: bool) {
+        let tokens = self.initial_token.iter().chain(&self.item_tokens).chain(self.end.iter().map(|(token, _)| token));
+        reads.replay_writes(self.write_count, &tokens.map(build_read_id).collect::<Vec<_>>());
         self.initial_token.into_iter().for_each(|token| reads.begin_read(token));
         if !is_delivered {
             return;
@@ -129,7 +134,11 @@ impl PagedRead {
 
     /// Returns the fetched page.
     pub fn take_page(&mut self) -> (Value, PageRecord) {
-        let mut record = PageRecord { initial_token: self.initial_token.take(), ..PageRecord::default() };
+        let mut record = PageRecord {
+            write_count: self.write_count,
+            initial_token: self.initial_token.take(),
+            ..PageRecord::default()
+        };
         if let Some(token) = &record.initial_token {
             self.id = Some(build_read_id(token));
         }

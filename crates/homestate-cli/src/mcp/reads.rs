@@ -29,6 +29,10 @@ pub struct ReadLog {
     item_tokens: HashMap<String, ReadToken>,
     /// By request id, the keys of the model's actions whose writes may still appear.
     expected_writes: HashMap<String, Vec<String>>,
+    /// The model's writes that a page which is not recorded yet may lack, oldest first.
+    recent_writes: Vec<OwnWrite>,
+    /// The writes to absorb again, because an older page has replaced their tokens.
+    replayed_writes: Vec<OwnWrite>,
 }
 
 impl ReadLog {
@@ -52,6 +56,21 @@ impl ReadLog {
     pub fn drop_covered_reads(&mut self, prefix: &str, absent_tokens: &HashMap<String, ReadToken>) {
         self.declared.retain(|(name, _), _| !name.starts_with(prefix));
         self.item_tokens.retain(|key, token| absent_tokens.get(key) != Some(token));
+    }
+
+    pub fn get_recent_write_count(&self) -> usize {
+        self.recent_writes.len()
+    }
+
+    /// Requires that no read is in progress.
+    pub fn clear_recent_writes(&mut self) {
+        self.recent_writes.clear();
+    }
+
+    /// Makes [`Self::absorb_action_writes`] repeat the recent writes from `start_index` on that one of `ids` covers.
+    pub fn replay_writes(&mut self, start_index: usize, ids: &[ReadId]) {
+        let writes = self.recent_writes[start_index..].iter();
+        self.replayed_writes.extend(writes.filter(|(key, _)| ids.iter().any(|id| covers_key(id, key))).cloned());
     }
 
     /// Notes that the model knows `item`.
@@ -107,7 +126,8 @@ impl ReadLog {
         }
     }
 
-    /// As [`Self::absorb_own_writes`], for the writes of the model's actions that have appeared since the last call.
+    /// As [`Self::absorb_own_writes`], for the writes of the model's actions that have appeared since the last call,
+    /// and for those of [`Self::replay_writes`].
     pub async fn absorb_action_writes(&mut self, target: &Target) -> Result<()> {
         let (mut writes, mut finished_ids) = (Vec::new(), Vec::new());
         for (request_id, keys) in &self.expected_writes {
@@ -130,13 +150,20 @@ impl ReadLog {
                 finished_ids.push(request_id.clone());
             }
         }
-        self.absorb_own_writes(target, &writes).await?;
+        self.renew_reads(target, &[&self.replayed_writes[..], &writes].concat()).await?;
+        self.replayed_writes.clear();
+        self.recent_writes.extend(writes);
         finished_ids.iter().for_each(|request_id| _ = self.expected_writes.remove(request_id));
         Ok(())
     }
 
     /// Renews the reads that only `writes` made stale.
     pub async fn absorb_own_writes(&mut self, target: &Target, writes: &[OwnWrite]) -> Result<()> {
+        self.recent_writes.extend_from_slice(writes);
+        self.renew_reads(target, writes).await
+    }
+
+    async fn renew_reads(&mut self, target: &Target, writes: &[OwnWrite]) -> Result<()> {
         let own_versions: HashSet<Version> = writes.iter().map(|(_, version)| *version).collect();
         let is_own = |item: &Item| {
             !item.conflict && get_versions(&item.token).iter().any(|version| own_versions.contains(version))

@@ -97,6 +97,9 @@ impl Session {
                 state => record.add_to_log(&mut self.reads, state == DeliveryState::Written),
             }
         }
+        if self.pending_pages.is_empty() && self.unfinished_reads.is_empty() {
+            self.reads.clear_recent_writes();
+        }
         (self.cancellation, self.delivery) = (cancellation, delivery);
     }
 
@@ -124,6 +127,7 @@ impl Session {
     }
 
     async fn present_first_page(&mut self, target: &Target, mut read: PagedRead) -> Result<Value> {
+        read.write_count = self.reads.get_recent_write_count();
         read.fetch_page(target).await?;
         self.check_delivery()?;
         Ok(self.present_page(read))

@@ -240,3 +240,47 @@ fn an_identical_retry_gets_its_decision_after_a_change_of_the_policy() {
     let response = agent.call_tool("submit_action", r#"{"request_id": "trip", "kind": "call"}"#);
     assert!(response.contains("succeeded") && !response.contains("; use a new request_id"), "{response}");
 }
+
+#[test]
+fn a_recall_that_is_delivered_after_an_own_write_keeps_that_write() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let _daemon = laptop.start_daemon(&[]);
+    for (key, arguments) in [("seat", r#"{"key": "seat"}"#), ("meal/1", r#"{"prefix": "meal/"}"#)] {
+        let mut agent = RawAgent::connect(&laptop, "true");
+        #[cfg(target_os = "linux")]
+        assert!(
+            unsafe { libc::fcntl(std::os::fd::AsRawFd::as_raw_fd(agent.output.get_ref()), libc::F_SETPIPE_SZ, 1) } > 0
+        );
+        laptop.call(&["put", key, &"x".repeat(47_000)]);
+        agent.send_call(2, "recall", arguments);
+        agent.output.fill_buf().unwrap();
+        agent.send_call(3, "remember", &json!({ "key": key, "value": "second" }).to_string());
+        wait_until("the write is stored", || laptop.get_values(key).iter().any(|value| value == "second"));
+        assert_eq!([(); 2].map(|()| agent.read_message()["id"].take()), [2, 3]);
+        agent.call_tool("remember", &json!({ "key": key, "value": "third" }).to_string());
+        assert_eq!(laptop.get_values(key), ["third"]);
+        let response = agent.call_tool("submit_action", &json!({ "request_id": key, "kind": "book" }).to_string());
+        assert!(response.contains("committed"), "{response}");
+    }
+}
+
+#[test]
+fn a_page_that_was_fetched_before_an_own_write_keeps_that_write() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    for key in ["note/1", "note/2"] {
+        laptop.call(&["put", key, &"x".repeat(30_000)]);
+    }
+    let mut agent = RawAgent::connect(&laptop, "true");
+    agent.call_tool("recall", r#"{"key": "note/2"}"#);
+    agent.send_call(2, "recall", r#"{"prefix": "note/"}"#);
+    let page = agent.read_message()["result"]["structuredContent"]["next_page"].take();
+    agent.call_tool("remember", r#"{"key": "note/2", "value": "second"}"#);
+    let response = agent.call_tool("recall", &json!({ "prefix": "note/", "page": page }).to_string());
+    assert!(response.contains("note/2") && !response.contains("next_page"));
+    let response = agent.call_tool("submit_action", r#"{"request_id": "trip", "kind": "book"}"#);
+    assert!(response.contains("committed"), "{response}");
+    agent.call_tool("remember", r#"{"key": "note/2", "value": "third"}"#);
+    assert_eq!(laptop.get_values("note/2"), ["third"]);
+}

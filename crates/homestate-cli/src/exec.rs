@@ -20,6 +20,8 @@ use tokio::{
 
 use crate::input::parse_seconds;
 
+/// Is set in a handler's environment, so that its commands connect to the daemon's `handler_address`.
+pub const HANDLER_VARIABLE: &str = "HOMESTATE_HANDLER";
 /// The only exit code with which a command states that nothing happened.
 const FAILED_EXIT_CODE: i32 = 10;
 /// The exit code of `sh` for a command that it cannot find.
@@ -29,6 +31,7 @@ const MAX_RUNNING_HANDLERS: u64 = 256;
 const DESCRIPTORS_PER_HANDLER: u64 = 8;
 /// For the store, the connections to the cloud and to peers, and the start of a handler.
 const RESERVED_DESCRIPTORS: u64 = 32;
+const MIN_CONNECTIONS: u64 = 4;
 const SPAWN_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Args, Clone)]
@@ -61,15 +64,6 @@ impl EffectCommand {
         StreamEffects { max_running: filter.max_running.or(Some(max_running)), ..filter }
     }
 
-    /// Returns how many connections may each wait for a handler of this process, which then has a descriptor too.
-    /// `max_running` does not limit the handlers of local commits, because a handler may wait for one.
-    pub fn get_max_submitters(&self) -> usize {
-        let descriptor_limit = get_descriptor_limit();
-        let available_count =
-            descriptor_limit.saturating_sub(RESERVED_DESCRIPTORS + descriptor_limit / DESCRIPTORS_PER_HANDLER);
-        (available_count / 2).max(2).try_into().unwrap_or(usize::MAX)
-    }
-
     /// Retries for up to the handler's timeout while descriptors or processes are exhausted, unless a permit would
     /// expire meanwhile.
     async fn spawn_handler(&self, command: &mut Command, is_local: bool) -> io::Result<Child> {
@@ -98,6 +92,7 @@ impl EffectCommand {
         }
         let mut command = Command::new("/bin/sh");
         command.arg("-c").arg(&self.command).stdin(Stdio::piped()).stdout(std::io::stderr()).process_group(0);
+        command.env(HANDLER_VARIABLE, "1");
         let mut child = match self.spawn_handler(&mut command, is_local).await {
             Ok(child) => child,
             Err(error) => {
@@ -125,6 +120,15 @@ impl EffectCommand {
             _ => Outcome::Unknown,
         }
     }
+}
+
+/// Returns how many connections a daemon accepts at its `http_address`. With `has_command`, each may wait for a handler,
+/// which then has a descriptor too: `max_running` does not limit the handlers of local commits.
+pub fn get_max_connections(has_command: bool) -> usize {
+    let descriptor_limit = get_descriptor_limit();
+    let available_count =
+        descriptor_limit.saturating_sub(RESERVED_DESCRIPTORS + descriptor_limit / DESCRIPTORS_PER_HANDLER);
+    (available_count / if has_command { 2 } else { 1 }).max(MIN_CONNECTIONS).try_into().unwrap_or(usize::MAX)
 }
 
 fn get_descriptor_limit() -> u64 {

@@ -117,7 +117,7 @@ impl Target {
         let call = async {
             let response = client.call(operation).await;
             // An effect may be on its way, so the daemon ends the stream.
-            if client.call(CloseEffectStream { stream_id }).await.is_ok() {
+            if client.build_handler_client().call(CloseEffectStream { stream_id }).await.is_ok() {
                 stream_end.run_until_cancelled(client.wait_for_failed_probe()).await;
             }
             stream_end.cancel();
@@ -126,7 +126,7 @@ impl Target {
         let run_effects = async {
             let mut running = JoinSet::new();
             while let Some(Some(Ok(effect))) = stream_end.run_until_cancelled(effects.next()).await {
-                let (client, command) = (client.clone(), command.clone());
+                let (client, command) = (client.build_handler_client(), command.clone());
                 running.spawn(async move {
                     let outcome = command.run_effect(&effect.action, effect.is_local).await;
                     let finish = FinishEffect { effect_id: effect.effect_id, outcome, charged: None, result: None };

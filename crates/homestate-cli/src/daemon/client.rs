@@ -8,7 +8,7 @@ use eventsource_stream::Eventsource;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use homestate_api::{Error, ErrorCode, Imported, Operation, PendingEffect, Result, StreamEffects};
 use http_body_util::BodyExt;
-use hyper::{Method, Request, body::Incoming, header};
+use hyper::{Method, Request, body::Incoming, header, http::request::Builder};
 use hyper_util::{
     client::legacy::{Client, connect::HttpConnector},
     rt::TokioExecutor,
@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 
 use super::Endpoint;
-use crate::input::CHUNK_BYTES;
+use crate::{exec::HANDLER_VARIABLE, input::CHUNK_BYTES};
 
 /// A request may take any time, but a running daemon answers a probe at once. A stopped one still accepts connections.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -27,6 +27,8 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 pub struct DaemonClient {
     client: Client<HttpConnector, Body>,
     base_url: String,
+    /// Is reachable while other clients occupy every connection of `http_address`.
+    handler_url: String,
     authorization: String,
     pid: u32,
 }
@@ -35,12 +37,20 @@ impl DaemonClient {
     pub fn new(endpoint: &Endpoint) -> Self {
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
+        let handler_address = endpoint.handler_address.unwrap_or(endpoint.http_address);
+        let address = std::env::var_os(HANDLER_VARIABLE).map_or(endpoint.http_address, |_| handler_address);
         Self {
             client: Client::builder(TokioExecutor::new()).build(connector),
-            base_url: format!("http://{}/v1", endpoint.http_address),
+            base_url: format!("http://{address}/v1"),
+            handler_url: format!("http://{handler_address}/v1"),
             authorization: format!("Bearer {}", endpoint.token),
             pid: endpoint.pid,
         }
+    }
+
+    /// Returns a client for the requests that end an effect or its stream.
+    pub fn build_handler_client(&self) -> Self {
+        Self { base_url: self.handler_url.clone(), ..self.clone() }
     }
 
     pub async fn call<O: Operation>(&self, operation: O) -> Result<O::Response> {
@@ -83,7 +93,7 @@ impl DaemonClient {
             .body(body)
             .map_err(Error::invalid_input)?;
         // A request that a stopped daemon has received would run when it resumes.
-        self.probe_daemon("the request was not sent").await?;
+        self.probe_daemon(Request::head(&self.base_url), "the request was not sent").await?;
         let response = tokio::select! {
             response = self.client.request(request) => response.map_err(build_transport_error)?,
             error = self.wait_for_failed_probe() => return Err(error),
@@ -95,8 +105,8 @@ impl DaemonClient {
     }
 
     /// Any response counts. A failed connection is left for the request itself to report.
-    async fn probe_daemon(&self, consequence: &str) -> Result<()> {
-        let request = Request::head(&self.base_url).body(Body::empty()).map_err(Error::invalid_input)?;
+    async fn probe_daemon(&self, request: Builder, consequence: &str) -> Result<()> {
+        let request = request.body(Body::empty()).map_err(Error::invalid_input)?;
         timeout(PROBE_TIMEOUT, self.client.request(request)).await.map(drop).map_err(|_| {
             let message = format!("the daemon (pid {}) did not respond within {PROBE_TIMEOUT:?}", self.pid);
             Error::new(ErrorCode::Unavailable, format!("{message}; {consequence}"))
@@ -106,7 +116,9 @@ impl DaemonClient {
     pub async fn wait_for_failed_probe(&self) -> Error {
         loop {
             sleep(PROBE_INTERVAL).await;
-            if let Err(error) = self.probe_daemon("the request may still take effect").await {
+            // An idle connection of each waiting client would use the descriptors that are reserved for handlers.
+            let request = Request::head(&self.handler_url).header(header::CONNECTION, "close");
+            if let Err(error) = self.probe_daemon(request, "the request may still take effect").await {
                 return error;
             }
         }

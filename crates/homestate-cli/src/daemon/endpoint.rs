@@ -26,6 +26,9 @@ const TOKEN_FILE: &str = "http-token";
 pub struct Endpoint {
     pub pid: u32,
     pub http_address: SocketAddr,
+    /// Serves the same API without a limit on connections, for the effect handlers that other clients wait for. A
+    /// daemon of an earlier release has none.
+    pub handler_address: Option<SocketAddr>,
     /// Where peers connect, if the daemon accepts them.
     pub listen_address: Option<SocketAddr>,
     pub token: String,

@@ -17,6 +17,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
+use futures::FutureExt;
 use homestate_core::membership::sync_time::SYNC_TIME_RESOLUTION_MS;
 use serde_json::json;
 use tokio::{
@@ -30,7 +31,7 @@ pub use self::{
     endpoint::{Endpoint, reserve_files},
 };
 use crate::{
-    exec::ExecArgs,
+    exec::{ExecArgs, get_max_connections},
     local::LocalBackend,
     output::Output,
     target::{LOCK_RETRY_INTERVAL, LOCK_TIMEOUT, Target},
@@ -106,6 +107,7 @@ pub async fn run_daemon(arguments: ServeArgs, directory: &Path, is_json: bool) -
     let backend = open_backend(directory).await?.with_cloud_disabled(arguments.offline);
     let device = backend.get_device().clone();
     let http_listener = bind_listener(arguments.http).await?;
+    let handler_listener = bind_listener((arguments.http.ip(), 0).into()).await?;
     let peer_listener = match arguments.listen {
         Some(address) => Some(device.listen_for_peers(&address.to_string()).await?),
         None => None,
@@ -116,6 +118,7 @@ pub async fn run_daemon(arguments: ServeArgs, directory: &Path, is_json: bool) -
     let endpoint = Endpoint {
         pid: std::process::id(),
         http_address: http_listener.local_addr()?,
+        handler_address: Some(handler_listener.local_addr()?),
         listen_address: peer_listener.as_ref().map(|listener| listener.get_address()),
         token: endpoint::load_or_create_token(directory)?,
     };
@@ -129,7 +132,7 @@ pub async fn run_daemon(arguments: ServeArgs, directory: &Path, is_json: bool) -
     describe_endpoint(&endpoint, directory).print(is_json)?;
     // The default limit of 1,024 is too low for a hub, and a lower one still works.
     let _ = homestate_server::raise_descriptor_limit();
-    let max_connections = arguments.exec.build_command().map_or(usize::MAX, |command| command.get_max_submitters());
+    let max_connections = get_max_connections(arguments.exec.build_command().is_some());
     let run_until_stopped = async {
         tokio::select! {
             () = record_sync_times(&backend) => {}
@@ -140,7 +143,11 @@ pub async fn run_daemon(arguments: ServeArgs, directory: &Path, is_json: bool) -
         drop(publication);
     };
     let routes = http::build_router(backend.clone(), endpoint.token);
-    connections::serve_clients(http_listener, routes, max_connections, run_until_stopped).await;
+    let stop = run_until_stopped.shared();
+    tokio::join!(
+        connections::serve_clients(handler_listener, routes.clone(), usize::MAX, stop.clone()),
+        connections::serve_clients(http_listener, routes, max_connections, stop),
+    );
     device.close().await;
     Ok(Output::default())
 }
@@ -196,16 +203,19 @@ fn describe_endpoint(Endpoint { http_address, listen_address, .. }: &Endpoint, d
 mod tests {
     use std::pin::pin;
 
-    use futures::FutureExt;
-
     use super::*;
 
     #[tokio::test(start_paused = true)]
     async fn daemon_opens_the_store_once_a_killed_daemons_lock_is_released() {
         let directory = tempfile::tempdir().unwrap();
         let expected_error = LocalBackend::open(directory.path()).err().unwrap().to_string();
-        let endpoint =
-            Endpoint { pid: 1, http_address: ([127, 0, 0, 1], 1).into(), listen_address: None, token: "token".into() };
+        let endpoint = Endpoint {
+            pid: 1,
+            http_address: ([127, 0, 0, 1], 1).into(),
+            handler_address: None,
+            listen_address: None,
+            token: "token".into(),
+        };
         let publication = endpoint.publish(directory.path()).unwrap();
 
         let error = open_backend(directory.path()).await.err().unwrap();

@@ -1,5 +1,7 @@
 //! A process requests a permit only for an effect that it can start at once.
 
+use std::{io::Write, net::TcpStream};
+
 use serde_json::json;
 
 use super::build_action;
@@ -214,4 +216,38 @@ fn an_mcp_sync_runs_a_backlog_that_exceeds_the_capacity() {
     // Only a sync that reports its timeout may leave actions held.
     wait_until("a sync is complete", || agent.call_tool("sync", json!({}))["complete"] == true);
     assert_eq!(fixture.read_effects().len(), ACTION_COUNT);
+}
+
+#[test]
+fn a_handler_reaches_a_daemon_whose_other_connections_are_exhausted() {
+    const DESCRIPTOR_LIMIT: usize = 96;
+    for is_daemon_handler in [true, false] {
+        let fixture = Fixture::start();
+        let [hub] = fixture.join_owners(["hub"]);
+        let signals = tempfile::tempdir().unwrap();
+        let [start_file, resume_file] = ["start", "resume"].map(|name| signals.path().join(name));
+        let handler = format!(
+            "touch {start_file:?}; until [ -e {resume_file:?} ]; do sleep 0.05; done; {PROGRAM} put note stored"
+        );
+        let daemon_option = if is_daemon_handler { format!("--exec '{handler}'") } else { String::new() };
+        let script = format!("ulimit -n {DESCRIPTOR_LIMIT}; exec {PROGRAM} serve {daemon_option}");
+        let daemon = hub.spawn_daemon(hub.build_command("sh").args(["-c", &script]));
+        let mut options = vec!["--timeout=100"];
+        options.extend(["--exec", &handler].iter().filter(|_| !is_daemon_handler));
+        std::thread::scope(|scope| {
+            let submission = scope.spawn(|| hub.submit_action(&build_action("mail"), &options));
+            wait_until("the handler has started", || start_file.exists());
+            let (address, token) = (daemon.get_field("http_address"), daemon.get_field("token"));
+            let request =
+                format!("GET /v1/changes/stream HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {token}\r\n\r\n");
+            let _streams = [(); DESCRIPTOR_LIMIT].map(|()| {
+                let mut stream = TcpStream::connect(address).unwrap();
+                stream.write_all(request.as_bytes()).unwrap();
+                stream
+            });
+            std::fs::write(&resume_file, "").unwrap();
+            assert_eq!(submission.join().unwrap().expect_json(0)["outcome"], "succeeded");
+        });
+        assert_eq!(hub.get_values("note"), ["stored"]);
+    }
 }

@@ -104,15 +104,18 @@ impl Record {
         mut visit: impl FnMut(Position, Entry<'_>, &[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
         self.positions.validate(self.batch.get_write_count())?;
+        let mut positions = self.positions.iter();
         if self.batch.values.validate_length().is_err() {
             let mut read_value = self.batch.values.build_stored_reader();
-            for (position, entry) in self.iter_entries().filter(|(position, entry)| is_selected(*position, entry)) {
+            return self.batch.visit_entries(self.batch.values.get_raw_length() as usize, |entry| {
+                let position = positions.next().unwrap_or(self.positions.last);
+                if !is_selected(position, &entry) {
+                    return Ok(());
+                }
                 let value = read_value(entry.value_range.clone())?;
-                visit(position, entry, &value)?;
-            }
-            return Ok(());
+                visit(position, entry, &value)
+            });
         }
-        let mut positions = self.positions.iter();
         self.batch.visit_writes(|entry, value| {
             let position = positions.next().unwrap_or(self.positions.last);
             if is_selected(position, &entry) { visit(position, entry, value) } else { Ok(()) }

@@ -147,6 +147,26 @@ fn decompression_stops_at_the_declared_length_and_the_limit() {
 }
 
 #[test]
+fn record_above_the_batch_limit_is_rejected_if_its_columns_disagree() {
+    let (mut builder, value) = (BatchBuilder::default(), vec![0; MAX_BATCH_VALUE_BYTES + 1]);
+    let header = WriteHeader {
+        version: Version { actor: ActorId(1), sequence: 1 },
+        device: DeviceId(1),
+        operation: Operation::Put,
+        key: "key",
+        supersedes: Default::default(),
+        read_position: 0,
+        timestamp_ms: 0,
+        ends_transaction: true,
+    };
+    builder.push(&header, &value);
+    let mut record = Record { positions: Positions::new_contiguous(1, 1), batch: builder.finish() };
+    assert_eq!(record.visit_writes(|_, _, _| Ok::<_, Error>(())), Ok(()));
+    record.batch.keys = BatchBuilder::default().finish().keys;
+    assert!(matches!(record.visit_writes(|_, _, _| Ok::<_, Error>(())), Err(Error::Malformed(_))));
+}
+
+#[test]
 fn limits_are_inclusive_and_errors_name_the_cause() {
     let (key, value) = ("k".repeat(limits::MAX_KEY_BYTES), vec![0; limits::MAX_VALUE_BYTES + 1]);
     let validate = |key: &str, value: &[u8], count| limits::validate_transaction(vec![(key, Some(value)); count]);

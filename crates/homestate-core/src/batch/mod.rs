@@ -145,29 +145,43 @@ impl Batch {
         &self,
         mut visit: impl FnMut(Entry<'_>, &[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
-        self.versions.validate()?;
         self.values.with_decompressed(|values| {
-            let (mut write_count, mut value_end, mut is_complete) = (0, 0, true);
-            for entry in self.iter_entries() {
-                let value = values.get(entry.value_range.clone()).ok_or_else(|| build_error("a value is truncated"))?;
-                (write_count, value_end) = (write_count + 1, entry.value_range.end);
-                is_complete = entry.header.ends_transaction;
-                if !self.keys.has_system_key() && crate::system::is_system_key(entry.header.key) {
-                    return Err(build_error("a system key is not declared").into());
-                }
-                visit(entry, value)?;
-            }
-            if write_count != self.get_write_count() || write_count != self.keys.get_row_count() {
-                return Err(build_error("the key column does not match the version column").into());
-            }
-            if value_end != values.len() {
-                return Err(build_error("the value column is longer than its values").into());
-            }
-            if !is_complete {
-                return Err(build_error("the last transaction is incomplete").into());
-            }
-            Ok(())
+            self.visit_entries(values.len(), |entry| {
+                let value = &values[entry.value_range.clone()];
+                visit(entry, value)
+            })
         })?
+    }
+
+    /// As [`Self::visit_writes`], without the values, which have `value_bytes` once decompressed.
+    pub(crate) fn visit_entries<E: From<Error>>(
+        &self,
+        value_bytes: usize,
+        mut visit: impl FnMut(Entry<'_>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.versions.validate()?;
+        let (mut write_count, mut value_end, mut is_complete) = (0, 0, true);
+        for entry in self.iter_entries() {
+            if entry.value_range.start > entry.value_range.end || entry.value_range.end > value_bytes {
+                return Err(build_error("a value is truncated").into());
+            }
+            (write_count, value_end) = (write_count + 1, entry.value_range.end);
+            is_complete = entry.header.ends_transaction;
+            if !self.keys.has_system_key() && crate::system::is_system_key(entry.header.key) {
+                return Err(build_error("a system key is not declared").into());
+            }
+            visit(entry)?;
+        }
+        if write_count != self.get_write_count() || write_count != self.keys.get_row_count() {
+            return Err(build_error("the key column does not match the version column").into());
+        }
+        if value_end != value_bytes {
+            return Err(build_error("the value column is longer than its values").into());
+        }
+        if !is_complete {
+            return Err(build_error("the last transaction is incomplete").into());
+        }
+        Ok(())
     }
 
     /// Checks that all three columns decode and agree with each other.

@@ -431,17 +431,19 @@ pub async fn export_household(
     Ok(Json(node.backup_tasks.poll_task(name, watch_location(watched_location, task)).await?.unwrap_or_default()))
 }
 
-/// Returns the household's current keys that `items` lacks.
+/// Returns the household's current keys that `items` lacks, from one snapshot.
 async fn list_later_keys(node: &Arc<Node>, household: HouseholdId, items: &[Item]) -> NodeResult<Vec<String>> {
     let earlier_keys: BTreeSet<_> = items.iter().map(|item| item.key.as_str()).collect();
-    let (mut later_keys, mut after_key) = (Vec::new(), None::<String>);
-    loop {
-        let page =
-            node.read_household(household, |log| log.list_items("", after_key.as_deref(), LIST_PAGE_ITEMS)).await?;
-        let Some(last) = page.last() else { return Ok(later_keys) };
-        after_key = Some(last.key.clone());
-        later_keys.extend(page.into_iter().map(|item| item.key).filter(|key| !earlier_keys.contains(key.as_str())));
-    }
+    node.read_household(household, |log| {
+        let (mut later_keys, mut after_key) = (Vec::new(), None::<String>);
+        loop {
+            let page = log.list_items("", after_key.as_deref(), LIST_PAGE_ITEMS)?;
+            let Some(last) = page.last() else { return Ok(later_keys) };
+            after_key = Some(last.key.clone());
+            later_keys.extend(page.into_iter().map(|item| item.key).filter(|key| !earlier_keys.contains(key.as_str())));
+        }
+    })
+    .await
 }
 
 fn convert_item(Item { key, versions }: Item) -> ExportedItem {

@@ -39,3 +39,42 @@ async fn export_omits_the_writes_and_backups_that_were_made_while_cluster_time_l
     .await;
     assert_ne!(export_value(DOWNTIME_MS / 2).await.as_deref(), Some("later"));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn deletions_of_an_export_include_each_concurrent_transaction_whole() {
+    let (cluster, location, root) = (Cluster::start().await, Location::create(), TempDir::new().unwrap());
+    let household = cluster.create_household().await;
+    let device = join_device(&cluster.admin, household, root.path()).await;
+    location.back_up(&cluster).await;
+    // Cluster time may differ from this clock by the time of a message.
+    let margin = Duration::from_millis(400);
+    let time = tokio::time::sleep(margin).map(|()| jiff::Timestamp::now()).await;
+    tokio::time::sleep(margin).await;
+    let writes: Vec<_> = (0..30_000).map(|index| homestate::Write::put(format!("middle/{index}"), "")).collect();
+    device.save_transaction(&writes).unwrap();
+    device.sync().await.unwrap();
+    let write_pairs = async {
+        for index in 0.. {
+            let writes = ["first", "tail"].map(|prefix| homestate::Write::put(format!("{prefix}/{index}"), ""));
+            device.save_transaction(&writes).unwrap();
+            device.sync().await.unwrap();
+        }
+    };
+    let check_exports = async {
+        let arguments = format!("household export --household {household} --at {time} --with-deletions");
+        for _ in 0..5 {
+            let mut command = tokio::process::Command::new(PROGRAM);
+            let output = command.args(arguments.split(' ')).arg("--cluster").arg(cluster.get_path()).output().await;
+            let output = output.unwrap();
+            assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+            let lines = String::from_utf8(output.stdout).unwrap();
+            let [first_count, middle_count, tail_count] =
+                ["first/", "middle/", "tail/"].map(|prefix| lines.matches(prefix).count());
+            assert_eq!((middle_count, tail_count), (writes.len(), first_count));
+        }
+    };
+    tokio::select! {
+        () = write_pairs => unreachable!(),
+        () = check_exports => {}
+    }
+}

@@ -8,6 +8,7 @@
 
 **Fix:** The downtime stays open while a clock is over 1 s ahead and the unheard members could give it half of the clocks.
 
-**Test:** `short_downtime_stays_open_while_a_slow_clock_may_hide_it`. It failed before the fix.
+**Test:** `short_downtime_stays_open_while_a_slow_clock_may_hide_it`. It failed before the fix. The tester's script awaits an outcome,
+so it now also starts the other two nodes, and passes.
 
 **Cost:** After a stop of all nodes, clocks that differ by over 1 s make the gate wait for further members, a correction or `confirm-clock`.

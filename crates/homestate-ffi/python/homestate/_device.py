@@ -123,7 +123,7 @@ class Device:
 
         In an effect handler it returns at once, and the rest follows the handler's return.
         """
-        if is_in_handler.get():
+        if is_in_handler(id(self)):
             self._device.start_shut_down()
         else:
             self._device.shut_down()
@@ -235,7 +235,7 @@ class Device:
         A return is `succeeded`, with the returned value, or that of an EffectResult, as the JSON result.
         EffectFailed is `failed`, and any other exception is `unknown`. A coroutine runs in its own event loop.
         """
-        self._device.set_effect_handler(EffectHandler(handler))
+        self._device.set_effect_handler(EffectHandler(handler, id(self)))
         # A library thread that calls Python while the interpreter exits would abort the process.
         weakref.finalize(self, self._device.shut_down)
 

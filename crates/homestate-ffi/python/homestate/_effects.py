@@ -3,7 +3,7 @@
 import asyncio
 import inspect
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextvars import ContextVar, copy_context
 from dataclasses import dataclass
@@ -15,7 +15,12 @@ from ._json import decode_json, encode_result
 from ._types import Spend
 
 _logger = logging.getLogger("homestate")
-is_in_handler = ContextVar("is_in_handler", default=False)
+# Has the key of the device of the handler that this context descends from, until that handler returns.
+_handled_devices: ContextVar[Sequence[object]] = ContextVar("handled_devices", default=())
+
+
+def is_in_handler(device_key: object) -> bool:
+    return device_key in _handled_devices.get()
 
 
 @dataclass(frozen=True)
@@ -54,7 +59,6 @@ def _convert_effect(effect: ffi.Effect) -> Effect:
 async def _await_result(awaitable: Awaitable[Any]) -> Any:
     loop = asyncio.get_running_loop()
     run_in_executor = loop.run_in_executor
-    is_in_handler.set(True)
 
     def run_in_executor_or_inline(executor: Any, function: Callable[..., Any], *arguments: Any) -> Any:
         """During the exit, thread pools accept no work. The loop serves only this handler, so it may block."""
@@ -86,12 +90,15 @@ def _build_result(outcome: ffi.Outcome, result: Any, charged: int | None = None)
 
 
 class EffectHandler(ffi.EffectHandler):
-    def __init__(self, handler: Callable[[Effect], Any]) -> None:
+    def __init__(self, handler: Callable[[Effect], Any], device_key: object) -> None:
         if not callable(handler) or inspect.isgeneratorfunction(handler) or inspect.isasyncgenfunction(handler):
             raise TypeError(f"handler must be a function or a coroutine function without `yield`, not {handler!r}")
         self._handler = handler
+        self._device_key = device_key
 
     def run_effect(self, effect: ffi.Effect) -> ffi.EffectResult:
+        device_keys = [self._device_key]
+        _handled_devices.set(device_keys)
         try:
             result = self._handler(_convert_effect(effect))
             while inspect.isawaitable(result):
@@ -103,6 +110,8 @@ class EffectHandler(ffi.EffectHandler):
         except BaseException:
             _logger.exception("the outcome of effect %r is unknown", effect.request_id)
             return ffi.EffectResult(outcome=ffi.Outcome.UNKNOWN)
+        finally:
+            device_keys.clear()
         if isinstance(result, EffectResult):
             return _build_result(ffi.Outcome.SUCCEEDED, result.result, result.charged)
         return _build_result(ffi.Outcome.SUCCEEDED, result)

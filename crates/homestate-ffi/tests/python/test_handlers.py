@@ -1,6 +1,7 @@
 """Effect handlers, process exit and fork."""
 
 import asyncio
+import contextvars
 import os
 import subprocess
 import sys
@@ -73,6 +74,22 @@ device.submit_action(action)
     run_script(laptop, script)
     with Device("laptop") as reopened:
         assert reopened.get_action_status("1").outcome is Outcome.SUCCEEDED
+
+
+def test_close_waits_in_a_context_that_outlives_its_handler(laptop: Device) -> None:
+    contexts = []
+
+    async def run_effect(effect: Effect) -> None:
+        contexts.append(contextvars.copy_context())
+
+    laptop.set_effect_handler(run_effect)
+    laptop.submit_action(ACTION)
+    device = laptop
+    for _ in range(20):
+        contexts[0].run(device.close)
+        device = Device("laptop")
+    with device:
+        assert device.get_action_status("1").outcome is Outcome.SUCCEEDED
 
 
 def test_coroutine_handler_resolves_a_name_during_the_exit(laptop: Device) -> None:

@@ -11,7 +11,10 @@ use homestate_core::{
 };
 use tokio::time::{Instant, MissedTickBehavior, timeout, timeout_at};
 
-use super::{EffectHandler, StartedEffect, coordinator::Coordinator, phase::Phase, progress::awaits_permit};
+use super::{
+    EffectHandler, StartedEffect, coordinator::Coordinator, phase::Phase, progress::awaits_permit,
+    submission::PreparedWrites,
+};
 use crate::{
     Caller, ConnectionPhase, Device, Error, Result, Store,
     network::{Context, run_blocking},
@@ -86,13 +89,21 @@ impl Device {
         query_actions(&self.context, move |store| get_wait(&store.actions.lock()).is_some()).await
     }
 
-    /// Returns once a submission of `action` would not be refused for the handler's capacity.
-    async fn wait_until_sendable(&self, action: &Action) -> Result<()> {
+    /// Saves `action`. Until `deadline` it waits for the handler's capacity where a lack of that would be a refusal.
+    async fn save_when_sendable(
+        &self,
+        caller: Option<Arc<Caller>>,
+        action: &Action,
+        prepared: Option<PreparedWrites>,
+        deadline: Instant,
+    ) -> Result<ActionStatus> {
         let mut changes = self.watch_actions();
         loop {
-            let (device, action) = (self.clone(), action.clone());
-            if !run_blocking(move || device.lacks_capacity(&action)).await? || changes.changed().await.is_err() {
-                return Ok(());
+            let may_wait = action.on_unavailable == OnUnavailable::Refuse && Instant::now() < deadline;
+            let (device, caller, action, prepared) = (self.clone(), caller.clone(), action.clone(), prepared.clone());
+            match run_blocking(move || device.save_action(caller, &action, prepared, may_wait)).await? {
+                Some(status) => return Ok(status),
+                None => _ = timeout_at(deadline, changes.changed()).await,
             }
         }
     }
@@ -166,19 +177,15 @@ impl Device {
             );
         let may_be_unavailable = preview.state == ActionState::Held && action.on_unavailable == OnUnavailable::Refuse;
         let (mut connection, mut prepared) = (None, None);
+        let deadline = Instant::now() + time_limit.min(CONNECT_TIMEOUT);
         if is_refusal_premature || may_be_unavailable {
             let (device, caller, unprepared) = (self.clone(), caller.clone(), action.clone());
             prepared = Some(run_blocking(move || device.prepare_action_writes(caller, &unprepared)).await?);
             connection = Some(self.hold_connection());
             let mut states = self.watch_sync_state();
-            let wait_until_available = async {
-                let _ = states.wait_for(|state| state.is_connected()).await;
-                self.wait_until_sendable(&action).await
-            };
-            let _ = timeout(time_limit.min(CONNECT_TIMEOUT), wait_until_available).await;
+            let _ = timeout_at(deadline, states.wait_for(|state| state.is_connected())).await;
         }
-        let (device, submitted) = (self.clone(), action.clone());
-        let mut status = run_blocking(move || device.save_action(caller, &submitted, prepared)).await?;
+        let mut status = self.save_when_sendable(caller, &action, prepared, deadline).await?;
         if status.state == ActionState::Held && status.reason != Some(Reason::NoHandler) {
             connection.get_or_insert_with(|| self.hold_connection());
             status = self.sync_action(&action, get_remaining_time()).await?;

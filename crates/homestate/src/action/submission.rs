@@ -39,6 +39,7 @@ enum Evaluation {
     New(Box<Submission>, LocalDecision),
 }
 
+#[derive(Clone)]
 pub(super) struct PreparedWrites {
     writes: Vec<PreparedWrite>,
     /// Identifies the log to which the read positions of `writes` belong.
@@ -84,20 +85,6 @@ impl Store {
         })
     }
 
-    /// Reports whether `action` would be refused now, because the handler has no capacity for it.
-    pub(super) fn lacks_capacity(&self, action: &Action) -> Result<bool> {
-        self.actions.lock().run_query(self, |step, entries| {
-            Ok(match evaluate_action(step, entries, action)? {
-                Evaluation::New(submission, LocalDecision::Hold { .. }) => {
-                    action.on_unavailable == OnUnavailable::Refuse
-                        && step.can_execute(&submission)
-                        && !has_free_slot(step, entries, &submission)?
-                }
-                _ => false,
-            })
-        })
-    }
-
     /// Commits or refuses `action` on the local copy if its contract allows that, and otherwise holds
     /// it for the gate. Submitting the same action again returns its status.
     pub fn submit_action(&self, action: Action) -> Result<ActionStatus> {
@@ -107,7 +94,7 @@ impl Store {
     /// As [`Self::submit_action`]. A write of a key that the action does not declare supersedes what `caller` last
     /// read, or what this handle did if it is `None`.
     pub fn submit_action_as(&self, caller: Option<Arc<Caller>>, action: Action) -> Result<ActionStatus> {
-        self.save_action(caller, &action, None)
+        Ok(self.save_action(caller, &action, None, false)?.expect("it does not wait"))
     }
 
     /// Fixes what the writes of `action` supersede, ahead of a download that `caller` does not see.
@@ -120,13 +107,19 @@ impl Store {
         })
     }
 
+    /// With `may_wait` it saves nothing and returns `None` in place of a refusal for the handler's capacity.
     pub(super) fn save_action(
         &self,
         caller: Option<Arc<Caller>>,
         action: &Action,
         prepared: Option<PreparedWrites>,
-    ) -> Result<ActionStatus> {
-        let status = self.actions.lock().run_step(self, |step, entries| {
+        may_wait: bool,
+    ) -> Result<Option<ActionStatus>> {
+        let mut coordinator = self.actions.lock();
+        if may_wait && coordinator.run_query(self, |step, entries| lacks_capacity(step, entries, action))? {
+            return Ok(None);
+        }
+        let status = coordinator.run_step(self, |step, entries| {
             caller.into_iter().for_each(|caller| step.transaction.set_caller(caller));
             step.holder.related_guards.lock_index(self)?;
             let evaluation = evaluate_action(step, entries, action)?;
@@ -159,7 +152,7 @@ impl Store {
                 escrow::record_demand(step.transaction, step.process.holder, spend)?;
             }
             let has_capacity =
-                !matches!(decision, LocalDecision::Hold { .. }) || has_free_slot(step, entries, &submission)?;
+                action.on_unavailable == OnUnavailable::Hold || has_free_slot(step, entries, &submission)?;
             let record = match apply_availability(step, action, &submission, decision, has_capacity) {
                 LocalDecision::Hold { cause, expiry_ms } => {
                     // Another instance of a restored store may have sent it.
@@ -214,11 +207,12 @@ impl Store {
             };
             Ok(publish_record(step, action, &record))
         })?;
+        drop(coordinator);
         // Maintenance may sync the disk, so an effect does not wait for it.
         if action.executor != Executor::Device {
             self.run_maintenance_step();
         }
-        Ok(status)
+        Ok(Some(status))
     }
 }
 
@@ -248,6 +242,16 @@ fn check_refusal_capacity(step: &mut Step<'_, '_>) -> Result<()> {
     }
     step.holder.drop_confirmed_commits(step.transaction)?;
     step.holder.check_refusal_capacity()
+}
+
+/// Reports whether `action` would be refused now, because the handler has no capacity for it.
+fn lacks_capacity(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) -> Result<bool> {
+    Ok(match evaluate_action(step, entries, action)? {
+        Evaluation::New(submission, LocalDecision::Hold { .. }) => {
+            step.can_execute(&submission) && !has_free_slot(step, entries, &submission)?
+        }
+        _ => false,
+    })
 }
 
 fn publish_record(step: &mut Step<'_, '_>, action: &Action, record: &ActionRecord) -> ActionStatus {

@@ -6,8 +6,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ActionId, ActionRecord, Cause, Charge, Commit, Consistency, Decision, Executor, Hold, Process, Reason, Submission,
-    Transition,
+    ActionId, ActionRecord, Cause, Charge, Commit, Consistency, Decision, Executor, Hold, Predecessors, Process,
+    Reason, Submission, Transition,
     checks::{Terms, build_expiry_cause, find_changed_state, find_flagged_reads},
     get_lost_commit,
     hold::{self, Condition, Content, HoldIndex, IndexEntry},
@@ -165,6 +165,9 @@ pub(super) fn evaluate_action(context: &mut Context<'_>, input: GateInput) -> Re
         insert_record(context.transaction, id, &record)?;
     }
     waits.remove_action(context, id)?;
+    if !submission.writes.is_empty() {
+        Predecessors::delete(context.transaction, id)?;
+    }
     let is_unclaimed = record.get_commit().is_some_and(Commit::is_unclaimed);
     if is_stored || is_unclaimed {
         let entry = IndexEntry { condition: Condition::Submitter, expires_at_ms };
@@ -260,7 +263,8 @@ fn apply_commit(
     if id.device == DeviceId::CLOUD {
         add_watch(context, &id.request_id, &submission.reads, position)?;
     }
-    let writes = resolve_listed_writes(context.transaction, submission)?;
+    let mut writes = resolve_listed_writes(context.transaction, submission)?;
+    Predecessors::extend_bases(context.transaction, id, &mut writes)?;
     Ok(Box::new(Commit {
         class: Consistency::Gated,
         executor: submission.executor,

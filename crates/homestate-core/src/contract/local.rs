@@ -153,6 +153,10 @@ pub fn record_locally(
     let position = transaction.get_knowledge()?.cursor.position;
     let (content_hash, kind) = (submission.content_hash, submission.kind.clone());
     let record = ActionRecord { content_hash, kind, position, decided_at_ms: None, decision };
-    insert_record(transaction, &ActionId::new(&submission.request_id, principal.device), &record)?;
+    let id = ActionId::new(&submission.request_id, principal.device);
+    insert_record(transaction, &id, &record)?;
+    if record.get_commit().is_none() && !submission.writes.is_empty() {
+        super::Predecessors::delete(transaction, &id)?;
+    }
     Ok(record)
 }

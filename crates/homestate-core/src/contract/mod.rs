@@ -8,6 +8,7 @@
 //! | `\0idempotency/<hash>` | authority | the [`ActionId`] that took the key |
 //! | `\0lost/<device>/<hash>` | device | the [`Fingerprint`] of a commit whose record a restore has lost |
 //! | `\0lost-report/<request id>\x01<device>` | device | the reports on such a commit |
+//! | `\0predecessors/<request id>\x01<device>` | device | the [`Predecessors`] of a held action |
 //! | `\0copies/<device>/<holder>` | device | when that store of a copied device last synchronized |
 //! | `\0reported/<request id>\x01<device>` | device | the writes of a commit that a cloud restore may have lost |
 //! | `\0settlement` | authority | that later rounds continue the outcomes and credits which follow a restore |
@@ -39,6 +40,7 @@ mod outbox;
 mod outcome;
 mod permit;
 mod policy;
+mod predecessors;
 mod record;
 pub(crate) mod repetition;
 mod restore;
@@ -89,6 +91,7 @@ pub use self::{
     policy::{
         GRANT_PREFIX, KindPolicy, POLICY_KEY, Policy, Writers, check_write_permission, get_kind_policy, get_policy,
     },
+    predecessors::Predecessors,
     record::{
         ACTION_PREFIX, ActionId, ActionRecord, Process, apply_transition, get_record, get_record_or_hold,
         get_record_position, list_actions, resolve_action, write_record,

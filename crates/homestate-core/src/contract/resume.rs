@@ -185,6 +185,7 @@ pub(super) fn refuse_action(
     write_record(context.transaction, id, &record)?;
     SyncWaits::load(context.transaction)?.remove_action(context, id)?;
     hold::delete_content(context, id)?;
+    super::Predecessors::delete(context.transaction, id)?;
     hold::set_index_entry(context, id, None)?;
     Ok(record)
 }

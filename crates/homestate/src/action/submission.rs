@@ -1,12 +1,12 @@
 //! Submitting an action: the duplicate lookup, the decision on the local copy, and the entry of one that must wait.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use homestate_core::{
     Cursor,
     contract::{
         self, Action, ActionId, ActionRecord, ActionState, ActionStatus, Cause, Commit, Decision, Executor,
-        Fingerprint, LocalDecision, OnUnavailable, Reason, Submission, WATCH_DURATION_MS,
+        Fingerprint, LocalDecision, OnUnavailable, Predecessors, Reason, Submission, WATCH_DURATION_MS,
     },
     escrow,
     item::PreparedWrite,
@@ -25,6 +25,8 @@ use crate::{Caller, Error, Result, Store};
 
 const MAX_UNFINISHED_ACTIONS: usize = 10_000;
 const MAX_UNFINISHED_BYTES: usize = 64 << 20;
+/// Per key. After more refusals in a row, a write conflicts with the last committed one.
+const MAX_PREDECESSORS: usize = 16;
 
 /// What a submission would do.
 enum Evaluation {
@@ -157,13 +159,17 @@ impl Store {
                 LocalDecision::Hold { cause, expiry_ms } => {
                     // Another instance of a restored store may have sent it.
                     let phase = if step.holder.is_restored { Phase::Sent(cause) } else { Phase::Unsent(cause) };
+                    let follows_backlog = record_predecessors(step, entries, &submission)?;
+                    let may_precede_backlog = !follows_backlog || action.on_unavailable == OnUnavailable::Refuse;
+                    let has_default_executor = action.executor == Executor::Default;
                     let entry = insert_entry(
                         step,
                         entries,
                         submission,
-                        action.executor == Executor::Default,
+                        has_default_executor,
                         phase,
                         expiry_ms,
+                        may_precede_backlog,
                     )?;
                     entry.must_send = action.on_unavailable == OnUnavailable::Refuse;
                     return step.publish_status(entry);
@@ -197,7 +203,7 @@ impl Store {
                             is_replicated: true,
                             effect: EffectPhase::Pending,
                         };
-                        let entry = insert_entry(step, entries, submission, false, phase, 0)?;
+                        let entry = insert_entry(step, entries, submission, false, phase, 0, false)?;
                         step.start_effect(entry)?;
                     } else {
                         step.holder.record_guarded_change(step.transaction)?;
@@ -358,6 +364,29 @@ fn has_free_slot(step: &mut Step<'_, '_>, entries: &[Entry], submission: &Submis
     Ok(take_slot(&submission.request_id, &submission.kind))
 }
 
+/// Stores the caller's earlier actions that write a key of `submission`, and whose writes the replica does not show.
+/// Returns whether one of them is in the backlog.
+fn record_predecessors(step: &mut Step<'_, '_>, entries: &[Entry], submission: &Submission) -> Result<bool> {
+    let mut free_counts = BTreeMap::from_iter(submission.writes.iter().map(|write| (&write.key, MAX_PREDECESSORS)));
+    let (mut predecessors, mut is_in_backlog) = (Predecessors::default(), false);
+    for entry in entries.iter().rev().filter(|entry| !entry.progress.phase.is_replicated()) {
+        let (Submission { request_id, content_hash, writes, .. }, mut is_predecessor) = (&entry.submission, false);
+        for write in writes {
+            if let Some(free_count @ 1..) = free_counts.get_mut(&write.key)
+                && step.transaction.is_own_action(&write.key, request_id)?
+            {
+                (*free_count, is_predecessor) = (*free_count - 1, true);
+            }
+        }
+        if is_predecessor {
+            predecessors.0.push((request_id.clone(), *content_hash));
+            is_in_backlog |= entry.is_held() && !entry.is_live;
+        }
+    }
+    predecessors.store(step.transaction, &ActionId::new(&submission.request_id, step.principal.device))?;
+    Ok(is_in_backlog)
+}
+
 /// Adds the entry of an action that was already sent to the gate.
 pub(super) fn track_submission(
     step: &mut Step<'_, '_>,
@@ -369,7 +398,7 @@ pub(super) fn track_submission(
     if has_requested_cancellation(step, &ActionId::new(&submission.request_id, step.principal.device))? {
         phase = phase.apply(Event::Cancel);
     }
-    insert_entry(step, entries, submission, false, phase, i64::MAX).map(drop)
+    insert_entry(step, entries, submission, false, phase, i64::MAX, true).map(drop)
 }
 
 fn build_sent_cause() -> Cause {
@@ -383,6 +412,7 @@ fn insert_entry<'a>(
     has_default_executor: bool,
     phase: Phase,
     expiry_ms: i64,
+    may_precede_backlog: bool,
 ) -> Result<&'a mut Entry> {
     let is_held = phase.is_held();
     let byte_count: usize = entries.iter().map(|entry| entry.encoded_bytes).sum();
@@ -393,7 +423,7 @@ fn insert_entry<'a>(
             entries.len()
         )));
     }
-    let is_live = is_held && step.is_connected && step.can_execute(&submission);
+    let is_live = is_held && may_precede_backlog && step.is_connected && step.can_execute(&submission);
     let is_sent_next = is_live && has_free_slot(step, entries, &submission)?;
     if is_sent_next {
         // The release is uploaded just before the request, and shares the guard's write with it.

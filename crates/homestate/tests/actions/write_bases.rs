@@ -1,8 +1,14 @@
 //! What the writes of an action supersede.
 
+use std::sync::Arc;
+
 use homestate::{
-    action::{Action, ActionWrite, Reason},
-    core::token::{Coverage, ReadToken},
+    Caller,
+    action::{Action, ActionWrite, Executor, Reason},
+    core::{
+        token::{Coverage, ReadToken},
+        view::ItemView,
+    },
 };
 
 use crate::world::*;
@@ -62,4 +68,66 @@ fn write_supersedes_what_a_listing_returned_on_any_replica() {
         assert_eq!(count_versions(&mut world), [1; 3], "{kind} on device {submitter}");
         assert_committed(&world.submit(submitter, action));
     }
+}
+
+fn build_write_action(value: &'static str) -> Action {
+    Action { writes: vec![ActionWrite { key: KEY.into(), value: Some(value.into()) }], ..Action::new(value, "gated") }
+}
+
+fn get_sorted_values(world: &mut World) -> Vec<String> {
+    (0..2).for_each(|_| world.sync_all());
+    let item = world.get_store(PHONE).get(KEY).unwrap().item;
+    let mut values: Vec<_> = item.iter_values().map(|value| String::from_utf8(value.to_vec()).unwrap()).collect();
+    values.sort_unstable();
+    values
+}
+
+#[test]
+fn held_action_supersedes_the_writes_of_its_callers_earlier_actions() {
+    for is_named in [false, true] {
+        let mut world = World::create();
+        for value in ["reserved", "cancelled", "booked"] {
+            let caller = is_named.then(|| Arc::new(Caller::with_name(b"planner", 16)));
+            world.get_store(LAPTOP).submit_action_as(caller, build_write_action(value)).unwrap();
+            world.restart_device(LAPTOP);
+        }
+        world.get_store(LAPTOP).cancel_action("cancelled").unwrap();
+        world.sync(LAPTOP);
+        assert_eq!(get_sorted_values(&mut world), ["booked"], "{is_named}");
+    }
+}
+
+#[test]
+fn held_action_keeps_the_writes_of_other_callers() {
+    let mut world = World::create();
+    for (name, value) in [("planner", "reserved"), ("shopper", "bought"), ("planner", "booked")] {
+        let caller = Arc::new(Caller::with_name(name.as_bytes(), 16));
+        world.get_store(LAPTOP).submit_action_as(Some(caller), build_write_action(value)).unwrap();
+    }
+    world.put_from_cloud(KEY, "cloud");
+    assert_eq!(get_sorted_values(&mut world), ["booked", "bought", "cloud"]);
+}
+
+#[test]
+fn action_that_waits_at_the_gate_is_superseded_by_its_callers_next_one() {
+    let mut world = World::create();
+    world.connect(LAPTOP);
+    for value in ["reserved", "booked"] {
+        let action = Action { fresh_from: vec![get_device_id(PHONE)], ..build_write_action(value) };
+        assert_held(&world.submit(LAPTOP, action), Reason::FreshFrom);
+    }
+    world.disconnect(LAPTOP);
+    assert_eq!(get_sorted_values(&mut world), ["booked"]);
+    assert_eq!(world.log.list_items("\0predecessors/", None, 1).unwrap(), []);
+}
+
+#[test]
+fn live_action_does_not_overtake_its_predecessor_in_the_backlog() {
+    let mut world = World::create();
+    world.get_store(LAPTOP).replace_effect_handler(None);
+    world.submit(LAPTOP, Action { executor: Executor::Device, ..build_write_action("reserved") });
+    world.connect(LAPTOP);
+    world.register_handler(LAPTOP);
+    assert_committed(&world.submit(LAPTOP, build_write_action("booked")));
+    assert_eq!(get_sorted_values(&mut world), ["booked"]);
 }

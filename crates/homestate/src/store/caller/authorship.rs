@@ -61,6 +61,14 @@ impl StoreTransaction<'_> {
         self.write_document(&build_bucket_name(key_hash), &bucket)
     }
 
+    /// Reports whether this transaction's caller submitted the action `request_id`, which writes `key`.
+    pub(crate) fn is_own_action(&self, key: &str, request_id: &str) -> Result<bool> {
+        let Some(caller) = &self.caller else { return Ok(true) };
+        let write = (xxh3_64(key.as_bytes()), request_id.into());
+        let is_remembered = caller.writes.lock().action_writes.iter().rev().any(|own| *own == write);
+        Ok(is_remembered || self.list_origins(key)?.contains(&Origin::Action { request_id: request_id.to_owned() }))
+    }
+
     /// Returns the stored origins of the writes of this transaction's caller to `key`.
     pub(super) fn list_origins(&self, key: &str) -> Result<Vec<Origin>> {
         let Some(name_hash) = self.get_caller().name_hash else { return Ok(Vec::new()) };

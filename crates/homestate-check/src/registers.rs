@@ -72,7 +72,7 @@ impl<'a> Registers<'a> {
         for (write, predecessor) in writes.zip(predecessors) {
             let mut bounds = match household.writes[write].read {
                 Some(read) => registers.bound_replacing_write(write, read),
-                None => registers.bound_blind_write(write),
+                None => registers.add_earlier_actions(write, registers.bound_blind_write(write)),
             };
             if let Some(inherited) = predecessor.and_then(|write| registers.superseded[write].as_ref()) {
                 bounds.certain.merge(&inherited.certain);
@@ -211,6 +211,30 @@ impl<'a> Registers<'a> {
         };
         possible.merge(&certain);
         Superseded { certain, possible }
+    }
+
+    /// An action's write may also supersede that of an earlier action of its store, if that can have committed first and
+    /// the store need not have held it at the submission.
+    fn add_earlier_actions(&self, write: usize, mut bounds: Superseded) -> Superseded {
+        let household = self.household;
+        let (key, transaction) = (household.writes[write].key, household.get_transaction(write));
+        let Some(action) = transaction.action else { return bounds };
+        let is_earlier = |other: &usize| {
+            let earlier = household.get_transaction(*other);
+            earlier.action.is_some_and(|index| index < action)
+                && earlier.client != Replica::Cloud
+                && household.is_same_device(earlier.client, transaction.client)
+                && earlier.start_ns <= transaction.end_ns
+                && !self.knowledge.submission_clocks[action].contains(self.get_dot(*other))
+        };
+        for other in self.runs[key].iter().flat_map(|run| &run.entries).map(|(_, other)| *other).filter(is_earlier) {
+            bounds.possible.insert(self.get_dot(other));
+            match &self.superseded[other] {
+                Some(earlier) => bounds.possible.merge(&earlier.possible),
+                None => bounds.possible.merge(&self.bound_blind_write(other).possible),
+            }
+        }
+        bounds
     }
 
     /// A write that names no read supersedes the item's only version or, in a conflict, only its

@@ -227,3 +227,22 @@ fn policy_detail_may_be_absent_and_never_changes() {
     assert_eq!(run(&[None, Some("a"), None, Some("a")]), []);
     assert_eq!(run(&[None, Some("a"), None, Some("b")]), [P3]);
 }
+
+#[test]
+fn held_action_may_supersede_only_an_earlier_action_of_its_own_device() {
+    let run = |first_device, shown_indexes: &[usize]| {
+        let mut scenario = Scenario::new();
+        let stored = [(); 2].map(|()| scenario.create_version("trip", true));
+        [LAPTOP, PHONE].into_iter().for_each(|device| scenario.set_online(device, false));
+        let write = Write { key: "trip".into(), value: stored[0].value, version: None, replaces: None };
+        let first = scenario.run_action(Action { writes: vec![write], ..build_action(first_device, &[]) }, Held);
+        let second = scenario.hold_blind_write(&stored[1]);
+        [LAPTOP, PHONE].into_iter().for_each(|device| scenario.set_online(device, true));
+        [first, second].into_iter().for_each(|id| scenario.reply(id, Committed));
+        let state = Vec::from_iter(shown_indexes.iter().map(|index| &stored[*index]));
+        scenario.record_final_states(&[LAPTOP, PHONE], &state);
+        scenario.check_complete()
+    };
+    assert_eq!((run(LAPTOP, &[1]), run(LAPTOP, &[0, 1])), (vec![], vec![]));
+    assert_eq!((run(LAPTOP, &[0]), run(PHONE, &[1])), (vec![P1], vec![P1]));
+}

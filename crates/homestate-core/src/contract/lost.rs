@@ -20,15 +20,19 @@ use crate::{
 };
 
 const LOST_PREFIX: &str = "\0lost/";
+/// In the fingerprint of a refusal, the bytes of `request_hash` after these are from the content hash.
+const REFUSAL_ID_BYTES: usize = 6;
 /// Takes the place of the content hash in the fingerprint of a refusal. The byte after it is the [`Reason`].
 const REFUSAL_TAG: [u8; 3] = *b"\xffR\xfe";
 /// Takes the place of the content hash in the fingerprint of a holder.
 const HOLDER_TAG: [u8; 4] = *b"\xffH\xfe\0";
+/// Takes the place of the content hash in an entry of the guard that has data about the preceding one.
+const ATTACHMENT_TAG: [u8; 4] = *b"\xffS\xfe\xfd";
 
 /// Identifies an action among those of its device. It is short, because each guard write has them all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Fingerprint {
-    request_hash: [u8; 8],
+    pub(super) request_hash: [u8; 8],
     content_hash: [u8; 4],
 }
 
@@ -80,10 +84,22 @@ impl Fingerprint {
         Self { request_hash: hash_request_id(&format!("{}\0\0", submission.request_id)), ..Self::new(submission) }
     }
 
+    /// `data` has up to 8 bytes.
+    pub(super) fn for_attachment(data: &[u8]) -> Self {
+        let request_hash = std::array::from_fn(|index| data.get(index).copied().unwrap_or(0));
+        Self { request_hash, content_hash: ATTACHMENT_TAG }
+    }
+
+    pub(super) fn get_attachment(&self) -> Option<[u8; 8]> {
+        (self.content_hash == ATTACHMENT_TAG).then_some(self.request_hash)
+    }
+
     /// Stands for a refusal by the device.
-    pub fn for_refusal(request_id: &str, reason: Reason) -> Self {
+    pub fn for_refusal(submission: &Submission, reason: Reason) -> Self {
         let [first, second, third] = REFUSAL_TAG;
-        Self { request_hash: hash_refusal(request_id), content_hash: [first, second, third, reason as u8] }
+        let mut request_hash = hash_refusal(&submission.request_id);
+        request_hash[REFUSAL_ID_BYTES..].copy_from_slice(&submission.content_hash[..8 - REFUSAL_ID_BYTES]);
+        Self { request_hash, content_hash: [first, second, third, reason as u8] }
     }
 
     /// One in about a billion other fingerprints is taken for a refusal's too.
@@ -93,21 +109,36 @@ impl Fingerprint {
 
     pub fn find_guarded_refusal<'a>(guarded: impl IntoIterator<Item = &'a Self>, request_id: &str) -> Option<Self> {
         let request_hash = hash_refusal(request_id);
-        guarded.into_iter().find(|known| known.request_hash == request_hash).copied()
+        let is_match = |known: &&Self| {
+            known.request_hash[..REFUSAL_ID_BYTES] == request_hash[..REFUSAL_ID_BYTES]
+                && known.get_refusal_reason().is_some()
+        };
+        guarded.into_iter().find(is_match).copied()
     }
 
-    /// Returns why the device refused the action, if `guarded` lists that or the guard did at a restore of its store.
+    /// Returns why `device` refused the action, if `guarded` lists that or the guard did at a restore of its store.
+    /// Fails if it refused other content.
     pub fn find_refusal<'a>(
         view: &mut dyn ItemView,
-        id: &ActionId,
+        device: DeviceId,
+        submission: &Submission,
         guarded: impl IntoIterator<Item = &'a Self>,
     ) -> Result<Option<Reason>> {
-        let mut fingerprint = Self::find_guarded_refusal(guarded, &id.request_id);
+        let request_id = &submission.request_id;
+        let mut fingerprint = Self::find_guarded_refusal(guarded, request_id);
         if fingerprint.is_none() && view.may_have_items(LOST_PREFIX)? {
-            fingerprint =
-                system::read_value(view, &build_key(id.device, hash_refusal(&id.request_id)), |left, _| left)?;
+            let key = build_key(device, hash_refusal(request_id));
+            for item in view.list_items(&key[..key.len() - 2 * (8 - REFUSAL_ID_BYTES)], None, usize::MAX)? {
+                let stored: Option<Self> = system::decode_item(&item, |left, _| left)?;
+                fingerprint = fingerprint.or(Self::find_guarded_refusal(&stored, request_id));
+            }
         }
-        Ok(fingerprint.and_then(|fingerprint| fingerprint.get_refusal_reason()))
+        match fingerprint.and_then(|fingerprint| fingerprint.get_refusal_reason()) {
+            Some(reason) if fingerprint != Some(Self::for_refusal(submission, reason)) => {
+                Err(ActionId::new(request_id, device).build_content_error())
+            }
+            reason => Ok(reason),
+        }
     }
 
     /// Returns the one of `fingerprints` that is a commit of `request_id`.
@@ -165,7 +196,8 @@ pub fn record_lost_commits<'a>(
     let records = find_records(transaction, |id, _| id.device == device)?;
     let recorded: BTreeSet<_> =
         records.iter().flat_map(|(id, _)| list_commit_hashes(hash_request_id(&id.request_id))).collect();
-    for fingerprint in guarded.into_iter().filter(|known| !recorded.contains(&known.request_hash)) {
+    let guarded = guarded.into_iter().filter(|known| known.get_attachment().is_none());
+    for fingerprint in guarded.filter(|known| !recorded.contains(&known.request_hash)) {
         let key = build_key(device, fingerprint.request_hash);
         let mut is_summarized = false;
         for request_hash in list_commit_hashes(fingerprint.request_hash) {

@@ -1,59 +1,147 @@
 //! Reports on [lost commits](super::lost). They have an item of their own, because a peer may still deliver the record.
 
 use super::{
-    ActionId, ActionRecord, ActionStatus, Commit, Decision, Outcome, PreparedReport, get_record, write_record,
+    ActionId, ActionRecord, ActionStatus, Charge, Commit, Decision, Outcome, PreparedReport, get_record,
+    lost_spend::{LOST_SPEND_PREFIX, get_lost_charge},
+    outcome::{apply_credit, credit_action},
+    write_record,
 };
 use crate::{
-    DeviceId, Principal, Result, system,
+    DeviceId, Principal, Result, membership,
+    request::Context,
+    restore, system,
     view::{ItemView, Transaction},
 };
 
 const LOST_REPORT_PREFIX: &str = "\0lost-report/";
 
-/// Returns a record that has only what the reports on the lost commit `id` have stated.
+fn find_reports(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<ActionRecord>> {
+    if !view.may_have_items(LOST_REPORT_PREFIX)? {
+        return Ok(None);
+    }
+    system::read_value(view, &id.build_key(LOST_REPORT_PREFIX), ActionRecord::merge)
+}
+
+pub(super) fn has_lost_reports(view: &mut dyn ItemView) -> Result<bool> {
+    Ok(view.may_have_items(LOST_REPORT_PREFIX)? && !view.list_items(LOST_REPORT_PREFIX, None, 1)?.is_empty())
+}
+
+fn list_reported_ids(view: &mut dyn ItemView) -> Result<Vec<ActionId>> {
+    let items = view.list_items(LOST_REPORT_PREFIX, None, usize::MAX)?;
+    Ok(items.iter().filter_map(|item| ActionId::parse_prefixed_key(LOST_REPORT_PREFIX, &item.key)).collect())
+}
+
+fn is_submitter_removed(view: &mut dyn ItemView, id: &ActionId) -> Result<bool> {
+    Ok(membership::get_device(view, id.device)?.is_some_and(|device| device.is_removed()))
+}
+
+/// Returns a record that has only the charge of the lost commit `id`, and what the reports on it have stated.
 fn read_reports(view: &mut dyn ItemView, id: &ActionId) -> Result<ActionRecord> {
-    let stored = system::read_value(view, &id.build_key(LOST_REPORT_PREFIX), ActionRecord::merge)?;
     let decision = Decision::Committed(Commit { outcome: Some(Outcome::Unknown), ..Commit::default() }.into());
     let (content_hash, kind) = Default::default();
-    Ok(stored.unwrap_or(ActionRecord { content_hash, kind, position: 0, decided_at_ms: None, decision }))
+    let unreported = ActionRecord { content_hash, kind, position: 0, decided_at_ms: None, decision };
+    let mut record = find_reports(view, id)?.unwrap_or(unreported);
+    if let Some(commit) = record.get_commit_mut().filter(|commit| commit.charge.is_none()) {
+        commit.charge = get_lost_charge(view, id)?;
+    }
+    Ok(record)
 }
 
 pub fn get_lost_commit_status(view: &mut dyn ItemView, id: &ActionId, kind: &str) -> Result<ActionStatus> {
-    let ActionStatus { outcome, result, reason, .. } = read_reports(view, id)?.get_status(id);
-    Ok(ActionStatus { outcome, result, reason, ..ActionStatus::for_lost_commit(id, kind) })
+    let ActionStatus { outcome, result, reason, spend, charged, overcharged, .. } =
+        read_reports(view, id)?.get_status(id);
+    Ok(ActionStatus { outcome, result, reason, spend, charged, overcharged, ..ActionStatus::for_lost_commit(id, kind) })
 }
 
-/// As [`PreparedReport::apply`], for a lost commit. It moves no money until the record arrives.
+/// As [`PreparedReport::apply`], for a lost commit. It moves money once the log has the spend or the record.
 pub fn report_lost_commit(
     transaction: &mut dyn Transaction,
     principal: &Principal,
     id: &ActionId,
     report: PreparedReport,
 ) -> Result<ActionStatus> {
-    report.check_no_charge("the restore of this store lost the action's spend")?;
     let record = read_reports(transaction, id)?;
+    if record.get_commit().is_none_or(|commit| commit.charge.is_none()) {
+        report.check_no_charge("this restored store knows no spend of the action, or has yet to synchronize")?;
+    }
     report.apply_to_item(transaction, principal, (LOST_REPORT_PREFIX, id), record)?;
     get_lost_commit_status(transaction, id, "")
 }
 
-/// Moves the reports on the lost commits of `device` into the records that have arrived. Returns whether any had.
-pub fn merge_lost_reports(transaction: &mut dyn Transaction, device: DeviceId) -> Result<bool> {
-    let items = transaction.list_items(LOST_REPORT_PREFIX, None, usize::MAX)?;
-    let ids = items.iter().filter_map(|item| ActionId::parse_prefixed_key(LOST_REPORT_PREFIX, &item.key));
-    let mut has_merged = false;
-    for id in ids.filter(|id| id.device == device) {
-        let (record, reports) = (get_record(transaction, &id)?, read_reports(transaction, &id)?);
-        let Some(record) = record.filter(|record| !record.get_commit().is_some_and(Commit::is_pending)) else {
-            continue;
-        };
-        let mut reported = record.clone();
-        if let Some((commit, report)) = reported.get_commit_mut().zip(reports.get_commit()) {
+/// Returns `record` with the reports that were made while it was lost, and with what the ledger has credited for them.
+pub(super) fn add_lost_reports(view: &mut dyn ItemView, id: &ActionId, record: ActionRecord) -> Result<ActionRecord> {
+    let reports = if record.get_commit().is_some() { find_reports(view, id)? } else { None };
+    let Some(report) = reports.as_ref().and_then(ActionRecord::get_commit) else { return Ok(record) };
+    let mut reported = record.clone();
+    if let Some(commit) = reported.get_commit_mut() {
+        let is_applied = !commit.is_pending() && !is_submitter_removed(view, id)?;
+        if is_applied {
             (commit.outcome, commit.report_hash) = (report.outcome, report.report_hash);
             commit.result = report.result.clone();
-            write_record(transaction, &id, &record.merge_later(reported))?;
         }
-        system::delete_value(transaction, &id.build_key(LOST_REPORT_PREFIX))?;
-        has_merged = true;
+        if let Some((charge, lost)) = commit.charge.as_mut().zip(report.charge.as_ref()) {
+            (charge.credited, charge.credit_count) = (lost.credited, lost.credit_count);
+            charge.reported = lost.reported.filter(|_| is_applied);
+        }
     }
-    Ok(has_merged)
+    Ok(record.merge_later(reported))
+}
+
+/// Moves the reports on `id` into its record, if that has arrived and has no pending effect. Returns whether it has.
+fn move_reports(transaction: &mut dyn Transaction, id: &ActionId) -> Result<bool> {
+    let record = get_record(transaction, id)?.filter(|record| !record.get_commit().is_some_and(Commit::is_pending));
+    let Some(record) = record else { return Ok(false) };
+    write_record(transaction, id, &record)?;
+    system::delete_value(transaction, &id.build_key(LOST_REPORT_PREFIX)).map(|()| true)
+}
+
+/// Moves the reports on the lost commits of `device` into the records that have arrived. Returns whether any had.
+pub fn merge_lost_reports(transaction: &mut dyn Transaction, device: DeviceId) -> Result<bool> {
+    let mut ids = list_reported_ids(transaction)?.into_iter().filter(|id| id.device == device);
+    ids.try_fold(false, |has_merged, id| Ok(move_reports(transaction, &id)? || has_merged))
+}
+
+/// Settles the reports that an upload of `keys` affects.
+pub(super) fn settle_uploaded_reports(context: &mut Context<'_>, keys: &[String]) -> Result<()> {
+    if keys.iter().any(|key| key.starts_with(LOST_SPEND_PREFIX)) {
+        return settle_lost_reports(context);
+    }
+    let parse_key =
+        |key: &String| ActionId::parse_key(key).or_else(|| ActionId::parse_prefixed_key(LOST_REPORT_PREFIX, key));
+    keys.iter().filter_map(parse_key).try_for_each(|id| settle_reports(context, &id))
+}
+
+pub(super) fn settle_lost_reports(context: &mut Context<'_>) -> Result<()> {
+    list_reported_ids(context.transaction)?.iter().try_for_each(|id| settle_reports(context, id))
+}
+
+/// Credits what the reports on the lost commit `id` state. A restore hold defers that, because it may reveal a removal.
+fn settle_reports(context: &mut Context<'_>, id: &ActionId) -> Result<()> {
+    if find_reports(context.transaction, id)?.is_none() || restore::get_awaited_devices(context.transaction)?.is_some()
+    {
+        return Ok(());
+    }
+    if get_record(context.transaction, id)?.is_some() {
+        move_reports(context.transaction, id)?;
+        return credit_action(context, id);
+    }
+    let mut record = read_reports(context.transaction, id)?;
+    if !is_submitter_removed(context.transaction, id)?
+        && let Some(credit) = apply_credit(context, &record)?
+    {
+        record.decision.apply(credit)?;
+        system::write_value(context.transaction, &id.build_key(LOST_REPORT_PREFIX), &record)?;
+    }
+    Ok(())
+}
+
+/// Returns the charges of the reported commits that have no record.
+pub(crate) fn list_lost_charges(view: &mut dyn ItemView) -> Result<Vec<Charge>> {
+    let mut charges = Vec::new();
+    for id in list_reported_ids(view)? {
+        if get_record(view, &id)?.is_none() {
+            charges.extend(read_reports(view, &id)?.get_commit_mut().and_then(|commit| commit.charge.take()));
+        }
+    }
+    Ok(charges)
 }

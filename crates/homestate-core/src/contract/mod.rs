@@ -8,6 +8,7 @@
 //! | `\0idempotency/<hash>` | authority | the [`ActionId`] that took the key |
 //! | `\0lost/<device>/<hash>` | device | the [`Fingerprint`] of a commit whose record a restore has lost |
 //! | `\0lost-report/<request id>\x01<device>` | device | the reports on such a commit |
+//! | `\0lost-spend/<device>/<hash>` | device | the [`Charge`] of such a commit |
 //! | `\0predecessors/<request id>\x01<device>` | device | the [`Predecessors`] of a held action |
 //! | `\0copies/<device>/<holder>` | device | when that store of a copied device last synchronized |
 //! | `\0reported/<request id>\x01<device>` | device | the writes of a commit that a cloud restore may have lost |
@@ -35,6 +36,7 @@ mod local;
 mod lookup;
 mod lost;
 mod lost_report;
+mod lost_spend;
 mod messages;
 mod outbox;
 mod outcome;
@@ -59,6 +61,7 @@ pub(crate) use self::{
     action::validate_name,
     gate::has_outdated_executor,
     hold::HoldIndex,
+    lost_report::list_lost_charges,
     policy::StoredPolicy,
     record::{find_charges, find_records, find_repeated_charges},
     restore::{apply_deferred_charges, apply_reported_writes, continue_settlement, has_due_reported_writes},
@@ -84,6 +87,7 @@ pub use self::{
     },
     lost::{Fingerprint, get_lost_commit, has_lost_fingerprint, list_unrefused_actions, record_lost_commits},
     lost_report::{get_lost_commit_status, merge_lost_reports, report_lost_commit},
+    lost_spend::GuardedSpends,
     messages::{Event, Request, Response},
     outbox::{Dispatch, Effect, EffectState, OUTBOX_KEY, Outbox, OutboxEntry, get_outbox},
     outcome::{EffectResult, PreparedReport, Report, record_not_run, record_outcome, report_outcome},
@@ -289,6 +293,7 @@ pub fn handle_event(context: &mut Context<'_>, event: Event) -> Result<()> {
             if keys.iter().any(|key| key.starts_with(restore::REPORTED_WRITES_PREFIX)) {
                 restore::apply_reported_writes(context)?;
             }
+            lost_report::settle_uploaded_reports(context, &keys)?;
             keys.iter().filter_map(|key| ActionId::parse_key(key)).try_for_each(|id| {
                 outbox::abandon_unlisted_effect(context, &id)?;
                 outcome::credit_action(context, &id)

@@ -249,6 +249,7 @@ pub(super) fn apply_while_room<T>(
 
 /// As [`credit_action`], for every action. Returns whether the transaction had room for all.
 pub(super) fn credit_actions(context: &mut Context<'_>) -> Result<bool> {
+    super::lost_report::settle_lost_reports(context)?;
     let unsettled =
         find_records(context.transaction, |_, commit| commit.is_void() || commit.find_due_credit().is_some())?;
     Ok(apply_while_room(context, unsettled, |context, (id, _)| credit_action(context, &id))?
@@ -271,7 +272,7 @@ fn credit_summarized_actions(context: &mut Context<'_>) -> Result<bool> {
 }
 
 /// Credits what is due to the ledger, and returns the transition that notes it in `record`.
-fn apply_credit(context: &mut Context<'_>, record: &ActionRecord) -> Result<Option<Transition>> {
+pub(super) fn apply_credit(context: &mut Context<'_>, record: &ActionRecord) -> Result<Option<Transition>> {
     let Some(commit) = record.get_commit() else { return Ok(None) };
     let (Some(due), Some(charge)) = (commit.find_due_credit(), &commit.charge) else { return Ok(None) };
     if crate::restore::get_awaited_devices(context.transaction)?.is_some()

@@ -15,6 +15,7 @@ use smallvec::SmallVec;
 use super::{
     ActionRecordV1, ActionState, ActionStatus, Cause, Charge, Commit, ContentHash, Decision, Hold, Outcome, Reason,
     Spend, Transition, is_same_content,
+    lost_report::{add_lost_reports, has_lost_reports},
     summary::{
         ActionHash, find_summarized_commits, find_summarized_records, has_summaries, hash_request_id, merge_summary,
     },
@@ -222,7 +223,7 @@ pub fn get_record(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<Actio
 
 pub fn get_record_or_hold(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<ActionRecord>> {
     let stored = system::with_item(view, &id.build_key(ACTION_PREFIX), |_, item| decode_record(item))?;
-    merge_summary(view, id, stored)
+    merge_summary(view, id, stored)?.map(|record| add_lost_reports(view, id, record)).transpose()
 }
 
 /// Merges the live versions of a record in the order of the log.
@@ -435,10 +436,13 @@ fn list_records(
 ) -> Result<Vec<(ActionId, ActionRecord)>> {
     let after_key = after.map(|id| id.build_key(ACTION_PREFIX));
     let (items, has_summaries) = (view.list_items(ACTION_PREFIX, after_key.as_deref(), limit)?, has_summaries(view)?);
+    let has_lost_reports = has_lost_reports(view)?;
     let read_entry = |item| {
         let (id, stored) = decode_entry(item)?;
         let merged = if has_summaries { merge_summary(view, &id, Some(stored.clone()))? } else { None };
-        Ok((id, merged.unwrap_or(stored)))
+        let record = merged.unwrap_or(stored);
+        let record = if has_lost_reports { add_lost_reports(view, &id, record)? } else { record };
+        Ok((id, record))
     };
     items.iter().map(read_entry).collect()
 }

@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     DeviceId, Error, Result,
-    contract::{ActionId, Charge, HoldIndex, Spend, find_charges},
+    contract::{ActionId, Charge, HoldIndex, Spend, find_charges, list_lost_charges},
     membership,
     request::Context,
     restore, system,
@@ -133,8 +133,9 @@ fn store_ledger(context: &mut Context<'_>, ledger: &Ledger) -> Result<()> {
 
 /// Computes `charged` again from the action records, after a cloud restore.
 fn audit_charges(view: &mut dyn ItemView, ledger: &mut Ledger) -> Result<()> {
-    let charges =
-        find_charges(view, |charge| charge.spend.budget == ledger.name && ledger.is_charged_now(charge.funding))?;
+    let is_current = |charge: &Charge| charge.spend.budget == ledger.name && ledger.is_charged_now(charge.funding);
+    let mut charges = find_charges(view, is_current)?;
+    charges.extend(list_lost_charges(view)?.into_iter().filter(is_current));
     let escrow_spends = ledger.accounts.iter().map(|account| account.spent.saturating_sub(account.spent_before_period));
     let mut total: i128 = escrow_spends.chain([ledger.get_carried_charge()]).map(i128::from).sum();
     for charge in charges {

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use homestate_core::{
     DeviceId, Position,
-    contract::{self, ActionId, Fingerprint, Submission},
+    contract::{self, ActionId, Fingerprint, GuardedSpends, Submission},
     escrow::{self, GuardState, HolderId, MAX_GUARDED_COMMITS, MIN_GUARDED_COMMITS},
     restore,
     view::ItemView,
@@ -76,6 +76,7 @@ pub(super) struct Holder {
     saved: Option<HolderDocument>,
     location: GuardLocation,
     guarded: GuardState,
+    pub spends: GuardedSpends,
     replaced: Option<ReplacedHolder>,
     /// The guard is ahead of the store, or the store is a copy, until a sync merges the guard.
     pub is_restored: bool,
@@ -111,6 +112,8 @@ impl Holder {
         }
         let mut replaced = transaction.read_document(REPLACED_DOCUMENT_NAME)?;
         let (document, location, mut guarded) = find_holder(transaction, &candidates, saved.as_ref(), &mut replaced)?;
+        // A successor's list is from the holder that it replaced, whose counters it does not merge.
+        let spends = Some(GuardedSpends::detach_from(&mut guarded.commits)).filter(|_| replaced.is_none());
         candidates.record_location(transaction, &location)?;
         let stored = GuardState::read(transaction, document.id, document.sequence)?;
         let is_restored = guarded.is_ahead_of(&stored);
@@ -142,6 +145,7 @@ impl Holder {
             saved,
             location,
             guarded,
+            spends: spends.unwrap_or_default(),
             replaced,
             is_restored,
             is_salvaged,
@@ -284,10 +288,11 @@ impl Holder {
     pub fn find_lost_refusal(
         &mut self,
         transaction: &mut StoreTransaction<'_>,
-        id: &ActionId,
+        device: DeviceId,
+        submission: &Submission,
     ) -> Result<Option<contract::Reason>> {
         let guarded = self.iterate_commits(transaction.get_store())?;
-        Ok(Fingerprint::find_refusal(transaction, id, guarded)?)
+        Ok(Fingerprint::find_refusal(transaction, device, submission, guarded)?)
     }
 
     /// Adds a decision of the device to the guard. Call [`Self::record_guarded_change`] in the same step.
@@ -351,8 +356,9 @@ impl Holder {
     pub fn prepare_guard(&mut self, store: &Store, configured: &dyn RollbackGuard) -> Result<()> {
         if self.is_guard_due {
             let (holder, directory) = (self.document.id, store.get_directory());
+            let state = self.spends.attach_to(&self.guarded)?;
             self.prepared_write =
-                self.location.with_guard(configured, |guard| guard.prepare_state(holder, directory, &self.guarded))?;
+                self.location.with_guard(configured, |guard| guard.prepare_state(holder, directory, &state))?;
         }
         Ok(())
     }
@@ -364,7 +370,8 @@ impl Holder {
             write()?;
         } else if is_guard_due {
             let (holder, directory) = (self.document.id, store.get_directory());
-            self.location.with_guard(configured, |guard| guard.store_state(holder, directory, &self.guarded))?;
+            let state = self.spends.attach_to(&self.guarded)?;
+            self.location.with_guard(configured, |guard| guard.store_state(holder, directory, &state))?;
         }
         self.related_guards.unlock_index();
         self.location.with_guard(configured, |guard| self.download_count.write_guard(store, guard, self.document.id));
@@ -393,6 +400,7 @@ impl Holder {
             let guarded = self.iterate_commits(transaction.get_store())?;
             contract::record_lost_commits(transaction, device, guarded)?;
             transaction.delete_document(UNSYNCED_DOCUMENT_NAME)?;
+            self.spends.record_lost_spends(transaction, (device, self.document.id), &self.guarded)?;
             self.document.last_commit = None;
             transaction.delete_document(REPAIRED_DOCUMENT_NAME)?;
             if let Some(replaced) = self.replaced.take() {

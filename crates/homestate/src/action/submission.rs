@@ -185,7 +185,7 @@ impl Store {
                 LocalDecision::Refuse(cause) => {
                     check_refusal_capacity(step)?;
                     if !step.is_removed()? {
-                        step.holder.add_commit(Fingerprint::for_refusal(&action.request_id, cause.reason));
+                        step.holder.add_commit(Fingerprint::for_refusal(&submission, cause.reason));
                         step.holder.record_revertible_change(step.transaction)?;
                     }
                     contract::record_locally(step.transaction, step.principal, &submission, Decision::Refused(cause))?
@@ -196,6 +196,7 @@ impl Store {
                     let context = step.get_local_context(&submission);
                     let record = contract::commit_locally(step.transaction, &context, &submission, class)?;
                     step.holder.add_commit(Fingerprint::new(&submission));
+                    step.holder.spends.add_spend(Fingerprint::new(&submission), &record)?;
                     step.watches.add_action(step.transaction, &submission, &record, step.now)?;
                     if submission.executor == Executor::Device {
                         let phase = Phase::Decided {
@@ -299,7 +300,7 @@ fn evaluate_action(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) 
             return get_lost_status(step);
         }
     }
-    if let Some(reason) = step.holder.find_lost_refusal(step.transaction, &id)? {
+    if let Some(reason) = step.holder.find_lost_refusal(step.transaction, id.device, &submission)? {
         let cause = Cause::new(reason, "the device refused the action before its store was restored or repaired");
         return Ok(Evaluation::LostRefusal(submission.into(), cause));
     }

@@ -96,6 +96,8 @@ fn refusal_of_the_device_survives_a_restore_of_its_store() {
         if syncs_first {
             world.connect(WATCH);
         }
+        let error = world.get_store(WATCH).submit_action(build_purchase("milk", 100)).unwrap_err();
+        assert!(error.to_string().contains("other content"), "{error}");
         assert_refused(&world.submit(WATCH, purchase), Reason::StaleRead);
         assert_refused(&world.submit(WATCH, build_immediate_booking("trip")), Reason::Unavailable);
         world.sync(WATCH);

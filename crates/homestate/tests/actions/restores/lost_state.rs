@@ -64,7 +64,7 @@ fn lost_commit_accepts_a_report() {
         [WATCH, PHONE, WATCH].into_iter().for_each(|index| world.sync(index));
         assert_eq!(world.get_status(WATCH, "milk").outcome, Some(Outcome::Failed));
         assert_eq!(world.get_store(WATCH).submit_action(action).unwrap().outcome, Some(Outcome::Failed));
-        assert_eq!((world.get_budget().spent, world.effects.len()), (if is_record_relayed { 0 } else { 100 }, 1));
+        assert_eq!((world.get_budget().spent, world.effects.len()), (0, 1));
     }
 }
 
@@ -132,4 +132,70 @@ fn sync_makes_room_in_the_guard_for_commits_that_follow_other_writes() {
     (0..MAX_GUARDED_COMMITS)
         .for_each(|index| _ = world.get_store(WATCH).put(&format!("note/{index}"), "text").unwrap());
     submit_timers(&world, MAX_GUARDED_COMMITS..MAX_GUARDED_COMMITS + 200);
+}
+
+#[test]
+fn report_on_a_lost_commit_stands_when_another_device_delivers_the_record() {
+    for is_removed in [false, true] {
+        let mut world = World::create_with_shares([0, 0, 300]);
+        let backup = world.take_backup(WATCH);
+        world.effect_outcome = Some(Outcome::Unknown);
+        world.submit(WATCH, Action { executor: Executor::Device, ..build_purchase("milk", 100) });
+        world.sync_peers(WATCH, PHONE);
+        world.reopen_device(WATCH, Some(&backup));
+        world.sync(WATCH);
+        world.get_store(WATCH).report_outcome("milk", Outcome::Succeeded.into()).unwrap();
+        world.sync_peers(WATCH, PHONE);
+        assert_eq!([WATCH, PHONE].map(|index| world.get_status(index, "milk").outcome), [Some(Outcome::Succeeded); 2]);
+        assert!(world.get_store(PHONE).report_outcome("milk", Outcome::Failed.into()).is_err());
+        let removal = homestate::core::membership::Request::RemoveDevice { device: get_device_id(WATCH) };
+        if is_removed {
+            world.change_membership(removal.clone());
+        }
+        world.sync(PHONE);
+        world.change_membership(removal);
+        world.sync(LAPTOP);
+        let expected = if is_removed { Outcome::Unknown } else { Outcome::Succeeded };
+        assert_eq!(world.get_store(LAPTOP).list_actions().unwrap()[0].outcome, Some(expected));
+    }
+}
+
+#[test]
+fn reports_on_lost_commits_move_their_amounts_once() {
+    for (is_report_first, executor_outcome, expected_spent) in
+        [(false, Outcome::Unknown, 70), (true, Outcome::Failed, 50), (false, Outcome::Succeeded, 170)]
+    {
+        let mut world = World::create_with_shares([0, 0, 300]);
+        let backup = world.take_backup(WATCH);
+        for (request_id, amount, outcome) in
+            [("milk", 100, executor_outcome), ("bread", 30, Outcome::Unknown), ("tea", 40, Outcome::Unknown)]
+        {
+            world.effect_outcome = Some(outcome);
+            world.submit(WATCH, Action { executor: Executor::Device, ..build_purchase(request_id, amount) });
+            world.restart_device(WATCH);
+        }
+        world.sync_peers(WATCH, PHONE);
+        world.reopen_device(WATCH, Some(&backup));
+        if !is_report_first {
+            world.sync(WATCH);
+        }
+        world.get_store(WATCH).report_outcome("milk", Outcome::Failed.into()).unwrap();
+        world.sync(WATCH);
+        assert_eq!(world.get_budget().spent, 70);
+        if is_report_first {
+            let report = Report { charged: Some(10), ..Outcome::Succeeded.into() };
+            assert_eq!(world.get_store(WATCH).report_outcome("bread", report).unwrap().charged, Some(10));
+            world.sync(WATCH);
+            world.restore_snapshot(world.log.clone());
+            world
+                .send_as_operator(homestate::core::request::Request::Restore(
+                    homestate::core::restore::Request::OverrideHold,
+                ))
+                .unwrap();
+            assert_eq!(world.get_budget().spent, 50);
+        }
+        // The phone delivers the records.
+        (0..2).for_each(|_| [PHONE, WATCH].into_iter().for_each(|index| world.sync(index)));
+        assert_eq!(world.get_budget().spent, expected_spent, "{executor_outcome}");
+    }
 }

@@ -1,0 +1,136 @@
+//! The spends of [lost commits](super::lost), so that a report on one can move its money.
+//!
+//! The rollback guard's encoding is fixed, so a spend is stored in tagged entries that follow the commit's fingerprint.
+
+use std::collections::{HashMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    ActionId, ActionRecord, Charge, Fingerprint, Spend, action::compute_hash, has_lost_fingerprint,
+    summary::hash_request_id,
+};
+use crate::{
+    DeviceId, Result,
+    escrow::{Funding, GuardState, HolderId},
+    system,
+    view::{ItemView, Transaction},
+};
+
+pub(super) const LOST_SPEND_PREFIX: &str = "\0lost-spend/";
+/// With its counters, a guard of this many entries fits in 256 KiB. The oldest spends make room.
+const MAX_GUARD_ENTRIES: usize = 19_000;
+
+impl system::SystemValue for Charge {}
+
+/// It usually fits in one entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct GuardedSpend {
+    budget_hash: [u8; 3],
+    amount: u64,
+    /// The holder's counter after the spend.
+    spent: u64,
+}
+
+fn hash_budget(name: &str) -> Result<[u8; 3]> {
+    compute_hash(&name).map(|hash| std::array::from_fn(|index| hash[index]))
+}
+
+fn build_key(device: DeviceId, request_hash: [u8; 8]) -> String {
+    format!("{LOST_SPEND_PREFIX}{device}/{:016x}", u64::from_be_bytes(request_hash))
+}
+
+/// The escrow spends of the commits that one guard lists.
+#[derive(Debug, Default)]
+pub struct GuardedSpends(HashMap<Fingerprint, GuardedSpend>);
+
+impl GuardedSpends {
+    /// Removes the entries that [`Self::attach_to`] has added to `commits`, and decodes them.
+    pub fn detach_from(commits: &mut VecDeque<Fingerprint>) -> Self {
+        let entries = commits.make_contiguous().chunk_by(|_, next| next.get_attachment().is_some());
+        let decode_spend = |entries: &[Fingerprint]| {
+            let bytes = Vec::from_iter(entries[1..].iter().filter_map(Fingerprint::get_attachment).flatten());
+            Some((entries[0], postcard::from_bytes(&bytes).ok()?))
+        };
+        let spends = Self(entries.filter_map(decode_spend).collect());
+        commits.retain(|entry| entry.get_attachment().is_none());
+        spends
+    }
+
+    /// Returns `state` with the spends of its commits, and forgets the other spends.
+    pub fn attach_to(&mut self, state: &GuardState) -> Result<GuardState> {
+        let mut free_count = MAX_GUARD_ENTRIES.saturating_sub(state.commits.len());
+        let (mut commits, mut spends) = (VecDeque::new(), std::mem::take(&mut self.0));
+        for commit in state.commits.iter().rev() {
+            if let Some(spend) = spends.remove(commit) {
+                let bytes = postcard::to_stdvec(&spend)?;
+                if let Some(rest) = free_count.checked_sub(bytes.chunks(8).len()) {
+                    bytes.chunks(8).rev().for_each(|chunk| commits.push_front(Fingerprint::for_attachment(chunk)));
+                    free_count = rest;
+                }
+                self.0.insert(*commit, spend);
+            }
+            commits.push_front(*commit);
+        }
+        Ok(GuardState { sequence: state.sequence, counters: state.counters.clone(), commits })
+    }
+
+    /// Adds the escrow spend of `record`, if it has one.
+    pub fn add_spend(&mut self, commit: Fingerprint, record: &ActionRecord) -> Result<()> {
+        if let Some(Charge { spend, funding: Funding::Share { spent, .. }, .. }) =
+            record.get_commit().and_then(|commit| commit.charge.as_ref())
+        {
+            let budget_hash = hash_budget(&spend.budget)?;
+            self.0.insert(commit, GuardedSpend { budget_hash, amount: spend.amount, spent: *spent });
+        }
+        Ok(())
+    }
+
+    /// Writes the charge of each lost commit. Call it in the transaction that merges `state` into the log.
+    pub fn record_lost_spends(
+        &self,
+        transaction: &mut dyn Transaction,
+        (device, holder): (DeviceId, HolderId),
+        state: &GuardState,
+    ) -> Result<()> {
+        for (commit, guarded) in state.commits.iter().filter_map(|commit| Some((*commit, self.0.get(commit)?))) {
+            let mut budgets =
+                state.counters.0.keys().filter(|name| hash_budget(name).ok() == Some(guarded.budget_hash));
+            let key = build_key(device, commit.request_hash);
+            if let (Some(budget), None) = (budgets.next(), budgets.next())
+                && has_lost_fingerprint(transaction, device, commit)?
+                && transaction.get_item(&key)?.is_absent()
+            {
+                let spend = Spend { budget: budget.clone(), amount: guarded.amount };
+                let charge = Charge::new(spend, Funding::Share { holder, spent: guarded.spent });
+                system::write_value(transaction, &key, &charge)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn get_lost_charge(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<Charge>> {
+    system::read_value(view, &build_key(id.device, hash_request_id(&id.request_id)), |first, _| first)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::escrow::{MAX_AMOUNT, MAX_GUARDED_COMMITS};
+
+    #[test]
+    fn full_guard_keeps_every_commit_and_the_newest_spends() {
+        let commits = (0..MAX_GUARDED_COMMITS).map(|index| Fingerprint::from_hash(&index.to_string(), &[1; 16]));
+        let state = GuardState { commits: commits.collect(), ..GuardState::default() };
+        for (amount, expected_count) in [(100, 9000), (MAX_AMOUNT, 3000)] {
+            let spend = GuardedSpend { budget_hash: [7; 3], amount, spent: amount };
+            let mut spends = GuardedSpends(state.commits.iter().map(|commit| (*commit, spend)).collect());
+            let mut stored = spends.attach_to(&state).unwrap();
+            assert_eq!(stored.commits.len(), MAX_GUARD_ENTRIES);
+            let decoded = GuardedSpends::detach_from(&mut stored.commits).0;
+            assert_eq!((&stored, decoded.len()), (&state, expected_count));
+            assert!(state.commits.iter().rev().take(expected_count).all(|commit| decoded[commit] == spend));
+        }
+    }
+}

@@ -1,11 +1,12 @@
 //! The stores of a device whose store was copied, or has lost its guard.
 //!
 //! At its first sync a new holder replaces the device's other stores. One that synchronizes afterwards coexists with it.
-//! A device that never had a second holder has no item.
+//! A device that never had a second holder has no such record. An earlier release wrote none, so each of its stores
+//! announces itself once.
 
 use serde::{Deserialize, Serialize};
 
-use super::{restore::mark_effects_unknown, sync_wait::SyncWaits};
+use super::{Process, restore::mark_effects_unknown, sync_wait::SyncWaits};
 use crate::{
     DeviceId, Position, Result,
     escrow::HolderId,
@@ -38,6 +39,15 @@ fn build_prefix(device: DeviceId) -> String {
     format!("\0copies/{device}/")
 }
 
+fn build_announcement_prefix(device: DeviceId) -> String {
+    format!("\0upgraded-store/{device}/")
+}
+
+/// Lets the other stores of `device` find `holder`, which an earlier release has created.
+pub fn announce_store(transaction: &mut dyn Transaction, device: DeviceId, holder: HolderId) -> Result<()> {
+    system::write_value(transaction, &format!("{}{holder}", build_announcement_prefix(device)), &true)
+}
+
 /// The records of one device, as one of its stores reads them.
 struct DeviceStores {
     own_key: String,
@@ -61,24 +71,37 @@ impl DeviceStores {
 }
 
 /// Records that `holder` has synchronized with the cloud. With `is_replacement` it replaces the other stores of
-/// `device`, whose pending effects become `unknown` unless they report an outcome.
+/// `device`, whose pending effects become `unknown` unless they report an outcome. It also replaces the idle ones,
+/// unless `now_ms` is from the device's wall clock.
 pub fn record_store_sync(
     transaction: &mut dyn Transaction,
     (device, holder): (DeviceId, HolderId),
-    now_ms: i64,
+    (now_ms, is_cloud_time): (i64, bool),
     is_replacement: bool,
 ) -> Result<bool> {
     let stores = DeviceStores::load(transaction, device, holder)?;
     let mut record = StoreRecord { synced_at_ms: now_ms, ..stores.own.unwrap_or_default() };
     if is_replacement {
         record.replacement_position = Some(transaction.get_knowledge()?.cursor.position);
-        stores.others.iter().try_for_each(|(key, _)| system::delete_value(transaction, key))?;
         mark_effects_unknown(transaction, |id, commit| {
             id.device == device && commit.process.is_some_and(|process| process.holder != holder)
         })?;
     }
-    let is_outdated = |own: StoreRecord| own.synced_at_ms.abs_diff(now_ms) > REFRESH_INTERVAL_MS;
-    let is_due = is_replacement || stores.own.map_or(!stores.others.is_empty(), is_outdated);
+    let ended_keys =
+        stores.others.iter().filter(|(_, other)| is_replacement || (is_cloud_time && !other.is_active(now_ms)));
+    let ended_keys = Vec::from_iter(ended_keys.map(|(key, _)| key.clone()));
+    ended_keys.iter().try_for_each(|key| system::delete_value(transaction, key))?;
+    if !is_replacement && !ended_keys.is_empty() {
+        let is_idle = |process: Process| ended_keys.contains(&format!("{}{}", build_prefix(device), process.holder));
+        mark_effects_unknown(transaction, |id, commit| id.device == device && commit.process.is_some_and(is_idle))?;
+    }
+    let is_due = match stores.own {
+        _ if is_replacement || !ended_keys.is_empty() => true,
+        Some(own) => own.synced_at_ms.abs_diff(now_ms) > REFRESH_INTERVAL_MS,
+        None => {
+            !stores.others.is_empty() || transaction.list_items(&build_announcement_prefix(device), None, 2)?.len() > 1
+        }
+    };
     if is_due {
         system::write_value(transaction, &stores.own_key, &record)?;
     }

@@ -11,6 +11,7 @@
 //! | `\0lost-spend/<device>/<hash>` | device | the [`Charge`] of such a commit |
 //! | `\0predecessors/<request id>\x01<device>` | device | the [`Predecessors`] of a held action |
 //! | `\0copies/<device>/<holder>` | device | when that store of a copied device last synchronized |
+//! | `\0upgraded-store/<device>/<holder>` | device | that a store of an earlier release has synchronized under this one |
 //! | `\0reported/<request id>\x01<device>` | device | the writes of a commit that a cloud restore may have lost |
 //! | `\0settlement` | authority | that later rounds continue the outcomes and credits which follow a restore |
 //! | `\0receipt/<hash>` | authority or device | the versions of a transaction that has a [`WriteId`], or of a report |
@@ -76,7 +77,7 @@ pub use self::{
     action::{Action, Consistency, ContentHash, Executor, MAX_RESULT_BYTES, OnUnavailable, Spend, Submission},
     checks::find_refusal,
     content_hash::is_same_content,
-    copies::{answer_sync_waits, has_had_copies, record_store_sync},
+    copies::{announce_store, answer_sync_waits, has_had_copies, record_store_sync},
     dispatcher::{Command, Delivery, Dispatcher, Input, TargetTerms},
     gate::{Attempt, GateReply},
     hold::{MAX_HELD_ACTIONS, count_free_hold_slots, get_held_submission},

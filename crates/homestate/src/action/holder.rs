@@ -29,6 +29,8 @@ const REPLACED_DOCUMENT_NAME: &str = "replaced_holder";
 const REPAIRED_DOCUMENT_NAME: &str = "repaired_sequence";
 /// Has the id of a successor that has not synchronized, and the sequence that its guard has reached by then.
 const UNSYNCED_DOCUMENT_NAME: &str = "unsynced_sequence";
+/// Absent from a store of an earlier release until its next sync.
+const ANNOUNCED_DOCUMENT_NAME: &str = "is_holder_announced";
 /// The monotonic clock is assumed to lose at most one part in this many against the authority's.
 pub(super) const MAX_DRIFT_DIVISOR: u64 = 1000;
 /// Covers the difference between the median clocks of two leaders.
@@ -417,9 +419,16 @@ impl Holder {
     pub fn record_store_sync(&self, transaction: &mut StoreTransaction<'_>) -> Result<bool> {
         let store = transaction.get_store();
         let (device, clock) = (store.get_principal().device, store.get_clock());
-        let now_ms = self.get_latest_cloud_ms(clock.get_boot_time()).unwrap_or_else(|| clock.get_wall_time_ms());
+        let cloud_ms = self.get_latest_cloud_ms(clock.get_boot_time());
+        let time = (cloud_ms.unwrap_or_else(|| clock.get_wall_time_ms()), cloud_ms.is_some());
         let is_replacement = self.is_restored && self.replaced.is_some();
-        Ok(contract::record_store_sync(transaction, (device, self.document.id), now_ms, is_replacement)?)
+        let is_unannounced = transaction.read_document::<bool>(ANNOUNCED_DOCUMENT_NAME)?.is_none();
+        if is_unannounced {
+            contract::announce_store(transaction, device, self.document.id)?;
+            transaction.write_document(ANNOUNCED_DOCUMENT_NAME, &true)?;
+        }
+        Ok(contract::record_store_sync(transaction, (device, self.document.id), time, is_replacement)?
+            || is_unannounced)
     }
 
     pub fn get_guard_directory(&self) -> Option<PathBuf> {
@@ -516,6 +525,8 @@ fn create_holder(
         guarded.commits = remains.commits;
         document.audited_position = Some(transaction.get_knowledge()?.cursor.position);
         document.is_removed = original.is_removed;
+    } else {
+        transaction.write_document(ANNOUNCED_DOCUMENT_NAME, &true)?;
     }
     let location = candidates.create_guard(store, document.id, &guarded)?;
     Ok((document, location, guarded))

@@ -299,3 +299,30 @@ fn request_id_of_the_maximum_length_has_a_qualified_name() {
     assert_eq!(world.get_status(WATCH, &name).device, get_device_id(PHONE));
     world.send_request(Request::GetStatus { request_id: name }).unwrap();
 }
+
+#[test]
+fn rollbacks_of_store_and_guard_add_up_for_forks_of_any_length() {
+    for (common_count, first_count, second_count) in
+        [(0, 31, 31), (5, 32, 33), (33, 40, 5), (31, 1, 40), (0, 100, 33), (40, 0, 33), (40, 33, 0)]
+    {
+        let mut world = World::create_with_shares([0, 0, 300]);
+        let spend_in_processes = |world: &mut World, prefix: &str, count: u64, is_online: bool| {
+            for index in 0..count {
+                world.restart_device(WATCH);
+                assert_committed(&world.submit(WATCH, build_purchase(&format!("{prefix} {index}"), 1)));
+                if is_online {
+                    world.sync(WATCH);
+                }
+            }
+        };
+        spend_in_processes(&mut world, "common", common_count, true);
+        let (backup, old_guard) = (world.take_backup(WATCH), MemoryGuard::clone(&world.devices[WATCH].guard));
+        spend_in_processes(&mut world, "first", first_count, true);
+        world.devices[WATCH].guard = Arc::new(old_guard);
+        world.reopen_device(WATCH, Some(&backup));
+        spend_in_processes(&mut world, "second", second_count, false);
+        (0..2).for_each(|_| world.sync(WATCH));
+        let expected = (common_count + first_count + second_count, first_count.min(second_count));
+        assert_eq!((world.get_budget().spent, world.get_budget().overdraft), expected, "{common_count} {first_count}");
+    }
+}

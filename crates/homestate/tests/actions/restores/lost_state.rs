@@ -199,3 +199,47 @@ fn reports_on_lost_commits_move_their_amounts_once() {
         assert_eq!(world.get_budget().spent, expected_spent, "{executor_outcome}");
     }
 }
+
+#[test]
+fn copy_that_became_idle_holds_neither_its_effect_nor_an_earlier_wait() {
+    let mut world = World::create();
+    let copy = world.copy_device(PHONE);
+    [copy, PHONE].into_iter().for_each(|index| world.sync(index));
+    world.effect_outcome = None;
+    world.submit_and_sync(copy, Action { executor: Executor::Device, ..Action::new("print", "print") });
+    let (fresh_from, expires_in_s) = (vec![get_device_id(PHONE)], Some(30 * 24 * 3600));
+    world.submit_and_sync(LAPTOP, Action { fresh_from, expires_in_s, ..Action::new("trip", "book") });
+    let states = [7, 2].map(|day_count| {
+        world.advance_time(day_count * DAY_MS);
+        [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+        (world.get_status(LAPTOP, "print").outcome, world.get_status(LAPTOP, "trip").state)
+    });
+    assert_eq!(states, [(None, ActionState::Held), (Some(Outcome::Unknown), ActionState::Committed)]);
+    world.get_store(copy).finish_effect("print", Outcome::Failed.into()).unwrap();
+    [copy, LAPTOP].into_iter().for_each(|index| world.sync(index));
+    assert_eq!(world.get_status(LAPTOP, "print").outcome, Some(Outcome::Failed));
+}
+
+#[test]
+fn fresh_from_awaits_a_copy_that_first_synchronized_under_an_earlier_release() {
+    use homestate::core::{system, view::ItemView};
+
+    let mut world = World::create();
+    let copy = world.copy_device(PHONE);
+    world.sync(copy);
+    // An earlier release wrote neither these items nor the document.
+    let key = world.log.list_items("\0copies/", None, 1).unwrap().remove(0).key;
+    world.get_store(copy).write(|transaction| Ok(system::delete_value(transaction, &key)?)).unwrap();
+    world.sync_peers(copy, LAPTOP);
+    world.sync(LAPTOP);
+    for index in [PHONE, copy] {
+        world.get_store(index).write(|transaction| transaction.delete_document("is_holder_announced")).unwrap();
+    }
+    [copy, PHONE, copy].into_iter().for_each(|index| world.sync(index));
+    world.submit_and_sync(LAPTOP, Action { fresh_from: vec![get_device_id(PHONE)], ..Action::new("trip", "book") });
+    let states = [PHONE, copy].map(|index| {
+        [index, LAPTOP].into_iter().for_each(|index| world.sync(index));
+        world.get_status(LAPTOP, "trip").state
+    });
+    assert_eq!(states, [ActionState::Held, ActionState::Committed]);
+}

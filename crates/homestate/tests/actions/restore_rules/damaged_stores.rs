@@ -117,6 +117,24 @@ fn store_that_lost_a_commit_leaves_its_cancellation_to_the_gate() {
 }
 
 #[test]
+fn store_that_lost_a_received_commit_does_not_cancel_it() {
+    let mut world = ArchivedWorld::create();
+    pay(&mut world, PHONE);
+    world.sync(LAPTOP);
+    world.restore();
+    [PHONE, LAPTOP].into_iter().for_each(|index| world.damage_device(index, |bytes| bytes.truncate(4096)));
+    [LAPTOP, PHONE].into_iter().for_each(|index| repair_store(&mut world, index));
+    let effect_count = world.effects.len();
+    world.submit(PHONE, build_payment("first"));
+    let status = world.get_store(PHONE).cancel_action("first").unwrap();
+    assert_committed(&status);
+    assert_eq!((status.outcome, status.reason), (Some(Outcome::Unknown), Some(Reason::NotCancelled)));
+    [PHONE, LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
+    assert_committed(&world.get_status(PHONE, "first"));
+    assert_eq!(world.effects.len(), effect_count);
+}
+
+#[test]
 fn write_of_the_gate_does_not_end_a_repairs_wait_for_its_submitter() {
     let mut world = ArchivedWorld::new(World::create());
     let (fresh_from, writes) = (

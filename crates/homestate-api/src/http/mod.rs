@@ -19,7 +19,7 @@ use subtle::ConstantTimeEq;
 
 pub use self::{
     budget::{SMALL_BODY_BYTES, limit_memory},
-    connection::serve_connection,
+    connection::{serve_connection, serve_connection_until},
     keep_alive::announce_close,
     openapi::build_openapi_document,
     reservation::{MemoryBudget, MemoryReservation, PAGE_BYTES},

@@ -1,20 +1,24 @@
 //! Accepts the connections of the daemon's HTTP API, and ends them before the runtime shuts down.
 
-use std::{pin::pin, time::Duration};
+use std::{io, pin::pin, time::Duration};
 
-use axum::Router;
-use homestate_api::http::serve_connection;
+use axum::{Router, body::Body, extract::State, http::header, middleware, response::Response};
+use futures::{StreamExt, future::ready, stream};
+use homestate_api::http::serve_connection_until;
 use tokio::{
     net::{TcpListener, TcpStream},
     task::JoinSet,
     time::timeout,
 };
+use tokio_util::sync::CancellationToken;
 
 /// A connection that sends nothing is closed after this long, so that idle ones cannot use up the descriptors.
 const FIRST_BYTE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long the requests in progress may delay the stop.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Serves up to `max_connections` at a time until `stop` completes. It then waits for the requests that are in a
-/// blocking call, because their tasks would panic if they resumed without a runtime.
+/// Serves up to `max_connections` at a time until `stop` completes, and drains them. Beyond [`DRAIN_TIMEOUT`] it waits
+/// for the requests that are in a blocking call, because their tasks would panic if they resumed without a runtime.
 pub async fn serve_clients(
     mut listener: TcpListener,
     routes: Router,
@@ -22,36 +26,101 @@ pub async fn serve_clients(
     stop: impl Future<Output = ()>,
 ) {
     let (mut connections, mut stop) = (JoinSet::new(), pin!(stop));
+    let drain = CancellationToken::new();
+    let routes = routes.layer(middleware::map_response_with_state(drain.clone(), limit_event_stream));
     loop {
         tokio::select! {
             () = &mut stop => break,
             Some(_) = connections.join_next() => {}
             // This retries after an error, such as the descriptor limit.
             (stream, _) = axum::serve::Listener::accept(&mut listener), if connections.len() < max_connections => {
-                connections.spawn(serve_client(routes.clone(), stream));
+                connections.spawn(serve_client(routes.clone(), stream, drain.clone()));
             }
         }
     }
     drop(listener);
+    drain.cancel();
+    let _ = timeout(DRAIN_TIMEOUT, async { while connections.join_next().await.is_some() {} }).await;
     connections.shutdown().await;
 }
 
-async fn serve_client(routes: Router, stream: TcpStream) -> Option<()> {
+/// Makes an event stream fail when `drain` starts, because it has no end to wait for.
+async fn limit_event_stream(State(drain): State<CancellationToken>, response: Response) -> Response {
+    if response.headers().get(header::CONTENT_TYPE).is_none_or(|value| value != "text/event-stream") {
+        return response;
+    }
+    response.map(|body| {
+        let events = body.into_data_stream().take_until(drain.clone().cancelled_owned());
+        let error = stream::iter([Err(axum::Error::new(io::Error::other("the daemon is stopping")))]);
+        Body::from_stream(events.chain(error.filter(move |_| ready(drain.is_cancelled()))))
+    })
+}
+
+async fn serve_client(routes: Router, stream: TcpStream, drain: CancellationToken) -> Option<()> {
     stream.set_nodelay(true).ok()?;
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(Duration::from_secs(60))).ok()?;
-    timeout(FIRST_BYTE_TIMEOUT, stream.peek(&mut [0])).await.ok()?.ok()?;
-    serve_connection(routes, stream).await.ok()
+    drain.run_until_cancelled(timeout(FIRST_BYTE_TIMEOUT, stream.peek(&mut [0]))).await?.ok()?.ok()?;
+    serve_connection_until(routes, stream, drain.cancelled()).await.ok()
 }
 
 #[cfg(test)]
 mod tests {
     use std::sync::{Arc, Barrier};
 
+    use axum::{
+        response::sse::{Event, Sse},
+        routing::get,
+    };
     use futures::FutureExt;
-    use tokio::{io::AsyncWriteExt, sync::Notify, task::block_in_place};
+    use tokio::{
+        io::{AsyncReadExt, AsyncWriteExt},
+        sync::Notify,
+        task::block_in_place,
+    };
 
     use super::*;
+
+    /// The clock is paused, and a blocking task keeps it from advancing, so no timeout expires.
+    #[tokio::test(start_paused = true)]
+    async fn a_stop_finishes_a_request_and_waits_for_no_stream_or_idle_connection() {
+        let (_clock_guard, receiver) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || receiver.recv());
+        let (start, release, stop) = (Arc::new(Notify::new()), Arc::new(Notify::new()), Notify::new());
+        let (handler_start, handler_release) = (start.clone(), release.clone());
+        let submit_action = move || async move {
+            handler_start.notify_one();
+            handler_release.notified().await;
+            "succeeded"
+        };
+        let stream_events = async || Sse::new(futures::stream::pending::<std::io::Result<Event>>());
+        let routes = Router::new().route("/submit", get(submit_action)).route("/stream", get(stream_events));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let send_request = async |path: &str| {
+            let mut client = TcpStream::connect(address).await.unwrap();
+            client.write_all(format!("GET {path} HTTP/1.1\r\nHost: localhost\r\n\r\n").as_bytes()).await.unwrap();
+            client
+        };
+        let run_clients = async {
+            let unused = TcpStream::connect(address).await.unwrap();
+            let (mut stream, mut idle) = (send_request("/stream").await, send_request("/other").await);
+            for client in [&mut stream, &mut idle] {
+                client.read_u8().await.unwrap();
+            }
+            let mut submitter = send_request("/submit").await;
+            start.notified().await;
+            stop.notify_one();
+            for mut client in [unused, stream, idle] {
+                client.read_to_end(&mut Vec::new()).await.unwrap();
+            }
+            release.notify_one();
+            let mut response = String::new();
+            submitter.read_to_string(&mut response).await.unwrap();
+            assert!(response.ends_with("succeeded"), "{response:?}");
+        };
+        tokio::join!(serve_clients(listener, routes, 4, stop.notified()), run_clients);
+    }
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn the_server_stops_only_after_a_blocking_call_has_returned() {

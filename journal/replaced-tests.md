@@ -20,7 +20,7 @@ the author had not listed the change.
 | `held_actions_that_become_due_together_may_exceed_an_entry` | A `Settle` releases the 5 actions, because a removal refuses them | Accepted: same sizes and assertions |
 | `concurrent_revocations_leave_every_shard_its_quorum` | It required exactly one revocation, but both were safe in 9 of 120 runs. It asserts the quorums | Accepted |
 | `written_off_holder_that_returns_is_not_charged_twice` | It expects 100 and not 400, because the report replaces the write-off | Accepted: the docs already said so |
-| `put_that_the_service_repeats_during_the_hold_is_stored_once`, and its counterpart in `summaries.rs` | Undeclared at first. They override the hold, because the repeated put gets 503 during it | Partly restored: both run in the hold again, require the original version, and have an override variant. Still not as strict: they expect 503 first, so the promise of writes during a hold is narrower. `docs/restore.md` states the exception, and `repeated_put_waits_for_the_report_of_its_first_version` tests it |
+| `put_that_the_service_repeats_during_the_hold_is_stored_once`, and its counterpart in `summaries.rs` | Undeclared at first. They override the hold, because the repeated put gets 503 during it | Partly restored: both run in the hold again, and have an override variant. `put_that_the_service_has_repeated_is_stored_once_if_the_original_is_reported_during_a_hold` has every assertion of fd4c218, in a second hold. Still not as strict: a put whose id the restore may have lost gets 503 in the first hold, where fd4c218 gave it a second version. `docs/restore.md` states that exception. The test now requires that the 503 writes nothing, and that a put without an id is stored |
 | `the_wait_ends_when_the_author_has_lost_the_dependency_too` | The wait also lasts while a third store has the dependency, so the test damages that store too | Accepted: one more assertion, same final state |
 | `snapshot_replaces_an_outdated_copy_that_leaves_no_room_for_it` | It asserted the deletion of a live household. Two tests require the refusal, and that only deleted households are freed | Accepted: every item must survive, also a power loss. The import needs free space |
 | The script `lost-rotation-blocks-token-rotation` | `forced_rotation_revokes_both_tokens_of_a_lost_directory` replaces it, because the cluster cannot tell a lost directory from a live one | Stricter on the result: both tokens get 401. Restored: `tokens_of_all_started_rotations_work_until_the_newest_is_finished` needs no `--force` |
@@ -94,20 +94,54 @@ These verdicts come from the diff alone. Changes that only add tests or move the
 | Test or check | Change and reason | Verdict |
 |---|---|---|
 | `write_off_is_reverted_only_within_the_escrow_cap` | It asserted the bug, and expects `spent` 0 | As strict: exact, with the same cap and share |
-| `forks_of_any_length_add_up_in_either_order` | Forks of 31 or more histories also get `add_overlap`, as in the product | Not as strict: the test's ranges alone give the expected overdraft, so for those forks it catches only a merge that counts too much. The merge now promises only a lower bound |
+| `forks_of_any_length_add_up_in_either_order` | Forks of 31 or more histories also get `add_overlap`, as in the product | Not as strict: the test's ranges alone give the expected overdraft, so for those forks it catches only a merge that counts too much. The merge now promises only a lower bound. Restored: `rollbacks_of_store_and_guard_add_up_for_forks_of_any_length` supplies no ranges, and requires the exact `spent` and `overdraft` of real stores. It has 7 combinations of lengths, where the unit test has 343 in both orders |
 | `one_of_two_concurrent_rotations_is_refused` | Undeclared. It became `concurrent_rotations_write_only_accepted_tokens`, because both may succeed | As strict on the promise: each written token is accepted, and the count is exact. It requires no refusal |
 | `forced_rotation_revokes_both_tokens_of_a_lost_directory` | Undeclared. The refusal without `--force` was the bug | As strict: it adds a 401 before `--finish`, and another test has the refusal at 8 tokens |
-| `store_that_lost_a_commit_leaves_its_cancellation_to_the_gate` | Undeclared. The reply is lost, because the guard now lists a received commit | Same assertion, but not as strict: it no longer cancels a commit whose reply had arrived |
+| `store_that_lost_a_commit_leaves_its_cancellation_to_the_gate` | Undeclared. The reply is lost, because the guard now lists a received commit | Same assertion, but not as strict: it no longer cancels a commit whose reply had arrived. Restored: `store_that_lost_a_received_commit_does_not_cancel_it` has that case, and requires the commit and no second effect |
 | `repeated_shard_restore_refuses_a_node_that_missed_only_the_end_of_a_rotation` | Undeclared. A third run uses a copy of the directory | Stricter |
 | `superseded_values_stay_until_a_restore_hold_ends`, `record_last_request`, the outbox's `Link` | Undeclared. Shared setup, a shared proxy, and a term and pause that default to the old behavior | As strict |
 | The users of `unmount`, the service's repeated puts, `record_sync_times`, tokens after a repair | Undeclared. See their rows above | Stricter |
-| `record_repair_restart` | Undeclared. The limit of 2 became 2 for each store that reuploads | Not as strict: a limit that seeds 930015934 and 930043005 exceeded was raised, whether or not another store brought anything back |
+| `record_repair_restart` | Undeclared. The limit of 2 became 2 for each store that reuploads | Not as strict: a limit that seeds 930015934 and 930043005 exceeded was raised, whether or not another store brought anything back. Restored: the limit is 2, and both seeds pass. Three others exceed it, which is a known issue |
 | Unlisted losses: `destroyed_versions`, `check_surviving_writes` | Undeclared. An intact row is not waived, and a live one must return | Stricter. It trusts the product's `list_salvaged_versions` for what is intact |
 | Unlisted losses: `iter_replaced_logs` | Undeclared. It also reads a replaced cluster that still runs | The same rule on complete input, which waives more writes |
-| Unlisted losses: `destroyed_actions` | Undeclared. The missing writes of an action that lost a document are waived | Not as strict: any reported loss suffices, and the report need not name the action. It also applies if only the progress is destroyed, where the writes may have to return |
-| `has_copy`, `resolve_copies` | Undeclared. A destroyed write that returns as a copy counts as lost without a report, and the copy is read as the original | Not as strict: a new waiver, though only if the current log has the copy's version |
-| The scripts `combined-losses-drop-put`, `lost-action-commits-again`, `two-repairs-lose-replaced-value`, `two-repairs-need-override` | Undeclared. Removed with their fixes, which have Rust tests | Not as strict: seeds 1275, 920004740, 930027959 and 930002537 are not in `failed-seeds.txt` |
-| The script `python-handler-timeout` | Undeclared. `foreign_handler_that_runs_for_a_year_keeps_its_outcome` replaces it | Not as strict: it covers the cause, and not Python's `close` after 300 s |
+| Unlisted losses: `destroyed_actions` | Undeclared. The missing writes of an action that lost a document are waived | Not as strict: any reported loss suffices, and the report need not name the action. It also applies if only the progress is destroyed, where the writes may have to return. Restored: the report must name the action or its content, or be incomplete while the content is destroyed |
+| `has_copy`, `resolve_copies` | Undeclared. A destroyed write that returns as a copy counts as lost without a report, and the copy is read as the original | Not as strict: a new waiver, though only if the current log has the copy's version. Restored: the waiver is removed, and a copy gets the checks of its original |
+| The scripts `combined-losses-drop-put`, `lost-action-commits-again`, `two-repairs-lose-replaced-value`, `two-repairs-need-override` | Undeclared. Removed with their fixes, which have Rust tests | Not as strict: seeds 1275, 920004740, 930027959 and 930002537 are not in `failed-seeds.txt`. Restored: they are listed now |
+| The script `python-handler-timeout` | Undeclared. `foreign_handler_that_runs_for_a_year_keeps_its_outcome` replaces it | Not as strict: it covers the cause, and not Python's `close` after 300 s. Restored: the script is back with the same check, and must pass |
 | The other removed scripts | Their bugs are fixed, and each file in `bugs/` names a Rust test | Not compared assertion by assertion |
 | The scripts `upgrade-refuses-exact-export`, `lost-local-commit-cannot-be-settled` | Undeclared. Renamed and changed to show what their fixes left | Accepted: still expected failures, and Rust tests have the fixed cases |
-| `RACE_SCRIPT_NAMES` | Undeclared. The new script `commands-fail-beside-silent-zone` may pass or fail | As strict for every earlier script. That one detects no fix |
+| `RACE_SCRIPT_NAMES` | Undeclared. The new script `commands-fail-beside-silent-zone` may pass or fail | As strict for every earlier script. That one detects no fix. Both are removed now |
+
+## Changes since f968406
+
+These verdicts come from the diff alone. Changes that only add tests, pass a new argument or move support code are omitted.
+
+| Test or script | Change and reason | Verdict |
+|---|---|---|
+| `cursor_covers_exactly_its_prefix_unless_its_run_was_dropped` | It asserted the bug, and became `cursor_covers_exactly_its_prefix_in_every_segment` | Stricter: every position, and three refusals. It compares the covered versions, and no longer the translated cursor |
+| `lost_commit_accepts_a_report` | It asserted the bug, and expects `spent` 0 | As strict: exact |
+| `put_that_the_service_repeats_during_the_hold_is_stored_once`, `refusal_of_the_device_survives_a_restore_of_its_store` | More assertions | Stricter |
+| `shard_restore_continues_at_the_location_whose_move_the_survivor_missed` | It expects a new refusal, and then removes the directory's record | Stricter: every old assertion follows |
+| `an_interrupted_restore_serves_nothing_and_can_be_repeated` | Both counts rose by one, for the entry `ReserveGeneration` | Accepted: still exact. The empty shard serves until the second entry, and no longer until the first |
+| `each_seeded_bug_overspends` | It asserts a flag that the property sets, because `stateright` panics when it replays the discovery | Accepted: same seed, limits and condition. It no longer replays or prints the trace |
+| `a_write_that_supersedes_a_lost_relayed_one_leaves_all_replicas_equal` | The setup enrolls its devices, which the repair now awaits | Accepted: same assertions, and real devices are enrolled |
+| `write_of_a_held_action_conflicts_everywhere_with_one_that_its_submitter_lost` | It relied on a fixed bug. An outdated copy of the phone now ends the repair's wait | Same assertions, but the setup now relies on the open bug [peer-copy-ends-repair-wait](open-bugs/peer-copy-ends-repair-wait.md). Its fix will need another setup |
+| The script `device_read_error_is_never_repaired` | `a_sync_repairs_an_unreadable_page_and_uploads_the_unsent_write` replaces it | Stricter on the result: exact values, one sync and no loss. Not as strict in scope: a test hook fails the read, so no passing test runs the commands on a device's real `EIO` |
+| The script `wrong-clocks-at-restart-reset-the-budget` | Its setup failed, because `cluster status` exits 1 while the gate waits for the clocks. It reads `healthy` whatever the exit code | As strict on the promise: same faults and check, and the full health check precedes the second payment. A run on fd4c218 shows the bug |
+| The scripts `restore-from-old-copy-repeats-webhook`, `earlier-migration-keeps-damaged-value` | They show what their fixes left. The second was renamed, undeclared | Accepted: still expected failures, and Rust tests have the fixed cases |
+| The other 17 removed scripts | Their bugs are fixed, and each file in `bugs/` names a Rust test | Not compared assertion by assertion. The rebuild that fixed `snapshot-fills-disk` is now tested only in the consensus simulation |
+| The scripts in `simulator/` | New expected failures, one seed each | They have no control, and a shifted random stream makes one pass without a fix |
+
+| Check | Change and reason | Verdict |
+|---|---|---|
+| `add_earlier_actions` | An action's blind write may supersede that of an earlier action of its device, which is the new rule | Not as strict as fd4c218, and wider than the rule: it admits any caller and any copy of the store, and never requires the supersession. A test rejects another device and the reverse order |
+| `build_commit` | The search for a serial order skips a write that a repair reported as lost | Not as strict as fd4c218. Accepted: it is the rule of the other checks, and has a test |
+| `check_surviving_writes` | It accepts the new version that the repaired store showed, because an upload omits an overwritten value | Not as strict: that version need only be in the log. The check requires neither its value nor an overwrite, and only a seed tests it |
+| `Losses::build` | It runs again after the versions are resolved | Accepted: it waives more writes, but only those that a repair listed |
+| `WritesReapplied` | It replaces `DecisionWaived` for a commit whose writes the gate applied again | Stricter for such a commit, and seed 1469049 now fails. It applies to more commits, because it reads every later log |
+| `record_copies` | A copy gets its original's version, also a relayed one or one with the same key, author, value and timestamp | Stricter than the waiver, and not as strict as fd4c218, which had no copies. It maps a copy whether or not a repair needed one, and the reading found no check that rejects a copy beside its original |
+| `record_final_state` | Undeclared. It omits keys under `protected/` | Accepted: only the new kind `policy` writes them, and has its own check |
+| Budgets and idempotency keys | A waived commit counts in its own cluster | Stricter: the last period is the old check |
+| The ledger's total | It is compared in every seed | Stricter: still exact where it was compared, and a range elsewhere |
+| Activations, grants, pending effects, lost actions | New or narrower checks | Stricter |
+| `failed-seeds.txt` | It gains the seeds that failed | Not judged: four of them pass without a [confirmed cause](bugs/simulator-seeds-of-restores-and-damage.md) |

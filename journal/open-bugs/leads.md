@@ -4,48 +4,67 @@ Suspected bugs with no script, model-labelled. Each comes from reading the code 
 known issues, and `../bugs/` the limits of each fix.
 
 ## Sync and device store
-- A reupload's last round, the outcomes at a hold's end and the list of contested ids have no size bound.
-- An unsent transaction above 32 MiB that fd4c218 saved probably stays stuck.
-- `Uploader::reserve_batch` restarts at byte 0 if each connection dies before `Welcome`. `ChunkWriter::delete_pending_copy` may lose a write at a repair.
-- Markers may precede their value's transaction if a relay merged transactions.
-- `sync` exits 0 if its repair lost only held actions. A repair that lost `repair/salvage` did not set `is_incomplete` (seen once).
-- All confirmed records on a damaged page count as lost.
-- A daemon whose disk is full keeps downloading. `File::try_lock` is unsupported on Android. mDNS drops the IPv6 scope id.
+- All confirmed records on a damaged page count as lost. So does a pending transaction that fd4c218 left partly positioned.
+- A page that fd4c218 or a rebuild wrote last has no hash, so a lost write of it is found only if it contradicts another page.
+- A peer with a longer log of another lineage starts a rebuild that only the cloud can end.
+- `record_store_sync` may write a wrong wall-clock time in a peer sync after a reboot.
+- The library's `export` holds its snapshot while the caller's writer blocks, and so does a daemon's with less than 64 MiB free. `compact`, `verify` and a repair then wait.
+- A daemon whose disk is full downloads again after each `max_backoff`. `File::try_lock` is unsupported on Android. mDNS drops the IPv6 scope id.
 
-## Cluster, nodes and commands
-- The WAL that is kept for a full follower has no time limit.
-- Held uploads can exceed `max_bulk_bytes`. `list_later_keys` reads several snapshots. A paused follower that is short of space gets a needless snapshot.
+## Copied and restored stores
+- A second holder that fd4c218 created is not in the holder index, so a restore from before it can repeat its unsynchronized local action.
+- A copy that a library caller opens with another guard directory reads the original's guard only at its first open.
+- A guard with 10,000 entries omits the cancellation of a sent action. A lost commit that an earlier release guarded has no amount.
+
+## Cluster and nodes
+- Losing a voter during a replica's rebuild was not tried. The shard has two voters then.
+- Held uploads can exceed `max_bulk_bytes`: only new sessions are refused, and a frame that is still arriving is not charged.
+- A paused follower that is short of space gets a needless snapshot.
+- With only the leader's listening port cut, a follower accepted no write for 60 s (1 of 2 runs).
+- Once a cluster stayed unhealthy for 60 s after a node's pause during `move-archive` (four reruns passed).
 - Delivery to 600 change streams took 2.5 s against 0.76 s on fd4c218 (one run, different build profiles).
 
-## Backup and hold
-- A shard restore compares the location's shard count only if a data shard stalled.
+## Backup and restore
+- `--stalled-shards` prefers the applied index to the longer log. The right choice needs the last entry's term in `ReplicaStatus`.
 - An empty shard that an API client recreates before the metadata group is not marked as needing a backup until its restore reaches a location.
-- Archived settings are not recovered if only the metadata group stalled. A missed move that could not mark the old location is not detected.
-- `--stalled-shards` prefers the applied index to the longer log. `--keep` cannot free a full location.
-- A restored cluster is refused at its second location. Some `restore --household` calls returned 404 (seen, not traced).
-- From 0.1.0: a retried put with `replaces` gets 400 (seen once).
+- A recreated group's only voter that is paused before it claims its generation may fence the group of a repeated restore. A paused `recreate-group` request is not checked again.
+- A missed move is not detected if neither the old location nor the cluster directory recorded it.
+- A household that is held at the archive's end is restored with its overwritten writes, which can fill a disk. `--keep` cannot free a full location.
+- An interrupted shard restore from a replica alone does not list its gap again. A repeated restore counts only its own `snapshot_count`.
+- A dropped step's thread can finish one write to a directory that resumes.
+- Backups of earlier releases have no read times, so an export at their end time can lack writes. An fd4c218 prune may delete the read-times object.
+- A leader that dies between `StartArchive` and the first manifest leaves a session that an fd4c218 successor never completes. One run of five lacked a new shard's backup after 8 s.
+- Seen, not traced: some `restore --household` calls returned 404. One export under S3 faults omitted a delete, and [two causes that fit](../bugs/export-trusts-deposed-leader.md) are fixed.
 
-## Gate and clients
+## Restore hold
+- Large cloud actions may skip the content recheck after a hold.
+- If a later report shows that the overwrite of a skipped write was forbidden, the skipped value does not return beside it.
+- A budget's definition merges by time, so one that is set after an override, under a clock that is behind, may lose to a lost one.
+- An unawaited copy of a store that reveals a device begins an ended hold again, and pending webhooks become `unknown`. This is deliberate.
+- A reupload's last round deletes one key for each batch that a hold has kept, which matters only for tens of GiB.
+- `contested` misses a copy's write that arrives in a reupload, and a write that read the log between a store's cursor and that store's upload of the commit.
+- After two restores, `contested` counts a write as concurrent if its author's log and the submitter's left the restored one at different forks.
+
+## Gate and escrow
 - A new leader records `unknown` after 4 s if the former one is paused or cut off. A repeated permit claim recomputes the expiry.
-- A webhook's UTF-16 body that says "failed" counts as `succeeded`. A `Retry-After` is lost if the leader changes before it is stored.
 - A late `Settle` can cancel or revert a write-off. The share stays reserved, so nothing is overspent.
-- If a release and its `fresh_from` spend arrive in different rounds, the release may be granted back before the hold exists.
-- The outcome and charge of a removed device's own executor apply when a peer relays them. An allowed report that follows a removed device's on a relay keeps that one's outcome and charge.
-- During a rolling upgrade: an agreeing report that fd4c218 applied can be overturned, `Session.features` survives a change to an old leader, and an old relay may drop a value that a model replaced.
-- `fresh_from` never awaits the other stores of the submitter's own device.
+- A transfer that reaches a written-off holder returns to the free pool. A lost transfer counts twice in the period of its donor's write-off.
+- If a removed owner reports a running effect as `succeeded` on its submitter's store, the revert drops the executor's outcome too, and the effect stays pending until that store restarts.
+- A held action's write conflicts with that of its caller's earlier action if that one commits later.
 - A write with an outdated token, or by a named caller that has not read a delete, may contest a commit that its device had received.
-- An open effect stream with `max_running=0` makes a sync with a matching held action time out. Each MCP write leaves a tombstone.
-- A `has_more` cursor may exceed a header's limit. Any handler's result above 16 KiB is dropped.
+- During a rolling upgrade: an agreeing report that fd4c218 applied can be overturned, `Session.features` survives a change to an old leader, and an old relay may drop a value that a model replaced.
+- From 0.1.0: an escrow spend by a slow clock stays uncounted if its period has no gate decision. A retried put with `replaces` got 400 (seen once).
+
+## Daemon and clients
+- Submissions behind a busy handler slow down with thousands of held actions (a model tester's lead).
+- A daemon without `--exec` has no limit on connections, so at its descriptor limit waiting submitters may lock out a stream client's `effect/finish`.
+- An MCP recall counts once its response is in the pipe, even if the client never reads it. The protocol has no acknowledgement.
 
 ## Missing tests
-- The simulator changes no policy in a lost period, shrinks no batch limit, and compares the ledger with the charges only in some seeds.
+- No tester has lately injected power loss or partitions between nodes. Not tried on the real programs: tombstone purges, Kotlin and Swift under faults.
+- The record checker has no named check for many promises.
+- The simulator shrinks no batch limit. Its kind `policy` has no overrides, removals, damaged stores or overwrites.
+- `../seeded-restore-bugs.patch` was not refreshed for today's code. The checks of copies, grants and pending effects were seeded by hand.
 - The backup model test drives the library, not the commands.
 - No fixture has the Raft, proxy or enrollment frames of version 2.
-- Not tried on the real programs: power loss, tombstone purges, S3 under faults, Kotlin and Swift under faults.
 - `../replaced-tests.md` lists the checks that are not yet as strict as they should be.
-- The scripts of the device's read errors covered SQLite's own reads, which the Rust tests do not reach. CI keeps one of them.
-
-## Removed devices
-- An outcome or overcharge that a removed device's own executor records still applies if a peer relays it.
-- An allowed report that follows a removed device's report on a relay inherits its outcome and charge.
-- The check of a removal that is reported late after a restore does not handle an upload that omits every earlier version.

@@ -159,12 +159,14 @@ impl Repository {
                 }
                 Err(_) if storage.is_deleted(id) => {}
                 Err(BackupError::Storage(_) | BackupError::Core(_))
-                    if storage.list_damaged_households().contains(&id) && !is_archived(storage, manifest, id) =>
+                    if storage.list_damaged_households().contains(&id)
+                        && !is_archived(storage, manifest, id)
+                        && !target.wait_for_repair(id).await? =>
                 {
                     tracing::error!(household = %id, "the backup lacks a damaged household");
                     manifest.households.push(HouseholdBackup::build_placeholder(id));
                 }
-                // This replica is damaged or was replaced. The other shards are backed up without it.
+                // This replica is damaged, or was repaired or replaced. The other shards are backed up without it.
                 Err(error @ (BackupError::Storage(_) | BackupError::Core(_))) => {
                     return Err(target.build_interruption(error));
                 }

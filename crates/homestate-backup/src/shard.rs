@@ -51,6 +51,11 @@ pub trait LedShard: Sync {
         position: Position,
     ) -> impl Future<Output = Result<()>> + Send;
 
+    /// Resolves to `true` once this replica's `household` is no longer damaged, and to `false` if no replica repairs it.
+    fn wait_for_repair(&self, _household: HouseholdId) -> impl Future<Output = Result<bool>> + Send {
+        async { Ok(false) }
+    }
+
     fn build_interruption(&self, cause: impl std::fmt::Display) -> BackupError {
         BackupError::build_interrupted(self.get_shard(), cause)
     }

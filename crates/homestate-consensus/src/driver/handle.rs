@@ -179,6 +179,12 @@ impl Consensus {
         call!(self, Request::GetNodeReport, Reply::NodeReport)
     }
 
+    /// Reports whether this node has tried every reachable member for its damaged `part` of `shard`, or has no room
+    /// for a copy. Its attempts continue.
+    pub async fn has_repair_failed(&self, shard: ShardId, part: u64) -> Result<bool> {
+        call!(self, Request::CheckRepairFailed { shard, part }, Reply::RepairFailed)
+    }
+
     /// Collects a report from every node. A node that is silent for a second is down.
     pub async fn get_cluster_status(&self) -> Result<ClusterStatus> {
         call!(self, Request::GetClusterStatus, Reply::ClusterStatus)

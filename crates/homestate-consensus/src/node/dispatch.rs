@@ -134,6 +134,10 @@ impl Node {
                 let report = self.build_report();
                 self.context.reply(request_id, Ok(Reply::NodeReport(report)));
             }
+            Request::CheckRepairFailed { shard, part } => {
+                let has_failed = self.has_repair_failed(shard, part);
+                self.context.reply(request_id, Ok(Reply::RepairFailed(has_failed)));
+            }
             Request::GetClusterStatus => self.start_collection(request_id),
             Request::RecreateGroup { shard, first_entry } => {
                 let result = self.recreate_group(shard, first_entry);

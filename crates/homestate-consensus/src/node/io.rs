@@ -38,6 +38,10 @@ pub enum Request {
     },
     ChangeCluster(ClusterChange),
     GetNodeReport,
+    CheckRepairFailed {
+        shard: ShardId,
+        part: u64,
+    },
     GetClusterStatus,
     TransferLeadership {
         shard: ShardId,
@@ -66,6 +70,7 @@ pub enum Reply {
     Leader(Leader),
     Map(Arc<ClusterMap>),
     NodeReport(NodeReport),
+    RepairFailed(bool),
     ClusterStatus(ClusterStatus),
     Shards(Vec<ShardId>),
 }

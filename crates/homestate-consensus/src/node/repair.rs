@@ -11,7 +11,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
-use super::{Lane, Message, Node, Output, RepairChunk, RepairRequest, Task, TaskResult};
+use super::{
+    Lane, Message, Node, Output, RepairChunk, RepairRequest, Task, TaskResult, context::Context, replica::Replica,
+};
 use crate::{NodeId, ReplicaId, ShardId};
 
 /// A transfer with no progress for this long is abandoned.
@@ -19,6 +21,8 @@ const TRANSFER_TIMEOUT_MS: u64 = 30_000;
 /// The sender verifies the whole part before its first chunk, so the timeout for that doubles with each expiry.
 const MAX_TIMEOUT_DOUBLING_COUNT: u32 = 6;
 const MAX_RETRY_INTERVAL_MS: u64 = 10_000;
+/// A repair counts as failed after this many attempts for each member. An intact member refuses while it is behind.
+const FAILED_ROUND_COUNT: usize = 4;
 
 enum Phase {
     /// The state machine is starting to record changes.
@@ -68,6 +72,11 @@ pub(super) struct Repairs {
     attempts: BTreeMap<(ShardId, u64), Attempts>,
 }
 
+fn list_sources(replica: &Replica, context: &Context) -> Vec<NodeId> {
+    let members = replica.membership.iter_members().map(ReplicaId::get_node);
+    members.filter(|node| *node != context.node && context.peers.is_reachable(*node)).collect()
+}
+
 impl Node {
     pub(super) fn tick_repairs(&mut self) {
         let (now_ms, context) = (self.context.get_now_ms(), &mut self.context);
@@ -102,6 +111,17 @@ impl Node {
         self.start_repairs();
     }
 
+    pub(super) fn has_repair_failed(&self, shard: ShardId, part: u64) -> bool {
+        let running = self.repairs.incoming.values().find(|running| (running.shard, running.part) == (shard, part));
+        if running.is_some_and(|running| running.offset > 0) {
+            return false;
+        }
+        let source_count = self.replicas.get(&shard).map_or(0, |replica| list_sources(replica, &self.context).len());
+        let attempt_count = self.repairs.attempts.get(&(shard, part)).map_or(0, |attempts| attempts.count);
+        let ended_count = attempt_count.saturating_sub(usize::from(running.is_some()));
+        self.context.health.is_disk_full || ended_count >= FAILED_ROUND_COUNT * source_count
+    }
+
     /// Each attempt asks the next member, and a part that nobody has delays no other.
     fn start_repairs(&mut self) {
         let (context, Repairs { incoming, attempts, .. }) = (&mut self.context, &mut self.repairs);
@@ -115,9 +135,7 @@ impl Node {
             let Some(replica) = self.replicas.get(&shard).filter(|replica| replica.has_usable_state()) else {
                 continue;
             };
-            let members = replica.membership.iter_members().map(ReplicaId::get_node);
-            let sources: Vec<_> =
-                members.filter(|node| *node != context.node && context.peers.is_reachable(*node)).collect();
+            let sources = list_sources(replica, context);
             // A leader's incoming snapshot is obsolete.
             let is_being_replaced = self.snapshots.is_receiving(shard) && replica.leadership.is_none();
             if is_running || is_being_replaced || now_ms < attempts.next_ms || sources.is_empty() {

@@ -50,6 +50,9 @@ pub struct BackupPlan {
     /// With `allow_gaps`: the missing or damaged objects that belong to no shard.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub gaps: Vec<String>,
+    /// As in [`StartRestore`], for the restore of a household into a cluster that has never had an archive.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub known_archive: Option<ArchiveRecord>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -106,6 +109,9 @@ pub struct RecoverShard {
     pub backup: Option<u64>,
     #[serde(default)]
     pub allow_gaps: bool,
+    /// As in [`StartRestore`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub known_archive: Option<ArchiveRecord>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]

@@ -12,6 +12,7 @@ mod external_ids;
 mod households;
 mod life_cycle;
 mod nonces;
+mod outdated_copies;
 mod quota;
 mod restore;
 mod restore_losses;

@@ -26,7 +26,8 @@ use super::{
     backup_types::*,
     command::begin_archive_command,
     external_ids::EXTERNAL_ID_CONCURRENCY,
-    restore_losses::{check_copy_current, record_gap, tolerate_gap},
+    outdated_copies::{CopyScope, check_copy_current},
+    restore_losses::{record_gap, tolerate_gap},
 };
 use crate::{
     Node, NodeError, NodeResult,
@@ -66,9 +67,7 @@ pub async fn start_restore(
     let ownership @ (_, owner) = repository.read_owner().await?;
     if let Some(owner) = owner.filter(|owner| *owner != cluster && household.is_none()) {
         check_replaceable(&repository, cluster, owner, take_over).await?;
-        if let Some(known_archive) = &known_archive {
-            check_copy_current(&repository, (cluster, owner), known_archive, allow_gaps).await?;
-        }
+        check_copy_current(&node, &location, CopyScope::Cluster, known_archive.clone(), allow_gaps).await?;
     }
     let archive = match setting {
         _ if household.is_some() => None,
@@ -117,6 +116,8 @@ pub async fn start_restore(
         run_id: rand::random(),
         allow_gaps,
         gaps,
+        // A cluster with an archive of its own needs no record, and its leaders may be of a release that refuses one.
+        known_archive: known_archive.filter(|_| household.is_some() && previous_id.is_none()),
     }))
 }
 
@@ -161,6 +162,10 @@ pub async fn restore_shard(
             (Some(household), _) if household.shard != shard => RestoreReport::default(),
             (Some(household), _) => {
                 node.check_household_id(household).and(node.check_serving(shard))?;
+                if node.storage.get_household(household).is_none() {
+                    let scope = CopyScope::Household(household);
+                    check_copy_current(&node, &plan.location, scope, plan.known_archive, plan.allow_gaps).await?;
+                }
                 repository.restore_household(&target, household, options).await?
             }
             (None, Some(setting)) => {
@@ -389,6 +394,8 @@ pub async fn recover_shard(
         }
         if let Some(location) = &body.location {
             node.recover_cluster_id(location).await?;
+            // It precedes the reconciliation, which may make `location` the cluster's archive.
+            check_copy_current(node, location, CopyScope::Shard(shard), body.known_archive, body.allow_gaps).await?;
         }
         let target = NodeShard::acquire(node, shard).await?;
         let archive = node.reconcile_archive_setting(body.location.as_deref()).await?;

@@ -4,9 +4,8 @@ use std::sync::Arc;
 
 use axum::{Json, extract::State};
 use homestate_backup::{ClusterId, Repository, RestoreReport};
-use tokio::time::timeout;
 
-use super::{Done, backup::LOCATION_COMPARISON_TIMEOUT, backup_types::*};
+use super::{Done, backup_types::*};
 use crate::{Node, NodeError, NodeResult, archive::open_repository, http::JsonBody};
 
 pub async fn list_restore_losses(
@@ -36,28 +35,4 @@ pub(super) fn tolerate_gap(gap: String, remedy: &str, allows_gaps: bool) -> Node
 pub(super) async fn record_gap(repository: &Repository, cluster: ClusterId, gap: &str) -> NodeResult<()> {
     let report = RestoreReport { gaps: vec![gap.to_owned()], ..RestoreReport::default() };
     Ok(repository.record_losses(cluster, None, &report).await?)
-}
-
-/// It is a gap if `copy` has a running archive of `owner` that has continued at the location of `known`. The archive in
-/// `copy` then counts as stopped. A location that fails or is silent shows nothing.
-pub(super) async fn check_copy_current(
-    copy: &Repository,
-    (cluster, owner): (ClusterId, ClusterId),
-    known: &ArchiveRecord,
-    allows_gaps: bool,
-) -> NodeResult<()> {
-    let Some(id) = copy.find_running_archive(owner).await?.filter(|id| *id <= known.id) else { return Ok(()) };
-    let opening = timeout(LOCATION_COMPARISON_TIMEOUT, async {
-        let original = open_repository(&known.location).await?;
-        NodeResult::Ok((original.read_owner().await?.1 == Some(owner)).then_some(original))
-    });
-    let Ok(Ok(Some(original))) = opening.await else { return Ok(()) };
-    // The original is read first, because it may be the same location, and be growing.
-    let Ok(original_end) = original.read_archive_end().await else { return Ok(()) };
-    if copy.read_archive_end().await?.includes(&original_end) {
-        return Ok(());
-    }
-    let gap = format!("the location is an outdated copy of {}", known.location);
-    record_gap(copy, cluster, &tolerate_gap(gap, "restore from there", allows_gaps)?).await?;
-    Ok(copy.mark_archive_stopped(id).await?)
 }

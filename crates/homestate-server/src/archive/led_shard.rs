@@ -1,6 +1,6 @@
 //! A shard that this node leads, as backups and restores use it.
 
-use std::{path::Path, sync::Arc};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use homestate_backup::{BackupError, ClusterId, LedShard, Result, ShardEntry};
 use homestate_consensus::{Priority, ShardId};
@@ -9,6 +9,8 @@ use homestate_storage::{ShardChange, Storage};
 use tokio::sync::OwnedMutexGuard;
 
 use crate::{Node, NodeResult, state_machine::Entry};
+
+const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// It excludes other backups and restores of the shard on this node.
 pub(crate) struct NodeShard {
@@ -85,6 +87,18 @@ impl LedShard for NodeShard {
             households.for_each(|household| self.node.households.stop_driver(household));
         }
         result.map(drop).map_err(|error| self.build_interruption(error))
+    }
+
+    async fn wait_for_repair(&self, household: HouseholdId) -> Result<bool> {
+        while self.node.storage.list_damaged_households().contains(&household) {
+            self.node.require_led_term(self.shard).map_err(|error| self.build_interruption(error))?;
+            let has_failed = self.node.consensus.has_repair_failed(self.shard, household.suffix).await;
+            if has_failed.map_err(|error| self.build_interruption(error))? {
+                return Ok(false);
+            }
+            tokio::time::sleep(REPAIR_POLL_INTERVAL).await;
+        }
+        Ok(true)
     }
 
     async fn wait_until_archived(&self, household: HouseholdId, position: Position) -> Result<()> {

@@ -1,5 +1,7 @@
 //! The cluster directory's record of the last archive that a command started or used. It outlives the nodes' disks.
 
+use std::path::Path;
+
 use anyhow::Result;
 
 use super::ClusterDirectory;
@@ -17,6 +19,15 @@ impl ClusterDirectory {
         if self.read_archive_record().is_ok_and(|stored| stored.as_ref() == Some(record)) {
             return Ok(());
         }
-        files::write_private_file(&self.get_path().join(ARCHIVE_RECORD_FILE), serde_json::to_vec(record)?)
+        write_record(self.get_path(), record)
     }
+
+    /// Copies the record, if there is one, to the cluster directory that is about to be created at `path`.
+    pub(super) fn copy_archive_record(&self, path: &Path) -> Result<()> {
+        self.read_archive_record()?.map_or(Ok(()), |record| write_record(path, &record))
+    }
+}
+
+fn write_record(directory: &Path, record: &ArchiveRecord) -> Result<()> {
+    files::write_private_file(&directory.join(ARCHIVE_RECORD_FILE), serde_json::to_vec(record)?)
 }

@@ -111,7 +111,8 @@ impl ClusterDirectory {
     }
 
     /// Creates the directory of an empty cluster on `options.nodes`, for a restore. It has this cluster's authority
-    /// and tokens, so devices trust it. Its nodes get new ids, and it refuses the nodes of this cluster.
+    /// and tokens, so devices trust it, and the record of its archive. Its nodes get new ids, and it refuses the
+    /// nodes of this cluster.
     pub fn create_successor(&self, path: &Path, mut options: ClusterOptions) -> Result<Self> {
         let (highest_node_id, bootstrap) = (self.get_highest_node_id(), &self.manifest.bootstrap);
         let (node_count, replication_factor) = (options.nodes.len(), bootstrap.replication_factor);
@@ -124,6 +125,10 @@ impl ClusterDirectory {
             (Some(bootstrap.initial_shard_count), Some(replication_factor));
         let configs = self.get_nodes().iter().filter_map(|node| Config::load(&self.get_config_path(node.id)).ok());
         let webhooks = configs.map(|config| config.webhooks).find(|webhooks| !webhooks.is_empty()).unwrap_or_default();
+        // The record precedes the manifest, after which a repeated command changes nothing.
+        if !Self::exists(path) {
+            self.copy_archive_record(path)?;
+        }
         Self::create_with(path, options, (1..=highest_node_id).collect(), &ClusterSecrets::load(&self.path)?, &webhooks)
     }
 

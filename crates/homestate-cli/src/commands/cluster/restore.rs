@@ -74,11 +74,14 @@ pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
     let location = location.context("the cluster has no archive; name the backups with --location")?;
     directory.prepare_restore(args.household.is_none()).await?;
     let RestoreArgs { backup, household, allow_gaps, take_over, .. } = args;
-    let known_archive =
-        directory.read_archive_record()?.filter(|known| household.is_none() && known.location != location);
-    let request = StartRestore { location, backup, household, allow_gaps, take_over, known_archive };
-    let plan: BackupPlan =
-        client.begin_command().await?.call(Method::POST, "/v1/admin/restores/start", &request).await?;
+    let start_client = client.begin_command().await?;
+    let start = async |known_archive| {
+        let request =
+            StartRestore { location: location.clone(), backup, household, allow_gaps, take_over, known_archive };
+        start_client.call(Method::POST, "/v1/admin/restores/start", &request).await
+    };
+    let known_archive = directory.read_archive_record()?.filter(|known| known.location != location);
+    let plan: BackupPlan = send_with_archive_record(known_archive, start).await?;
     record_archive(&directory, &plan);
     if let Some(household) = args.household {
         ensure!(household.shard < plan.shard_count, "the backup location has no household {household}");
@@ -120,6 +123,22 @@ async fn run_optional_step(client: &AdminClient, path: &str, body: &impl serde::
     match run_step(client, path, body).await {
         Err(AdminError::Refused { status: 404, .. }) => Ok(BackupProgress::default()),
         result => Ok(result?),
+    }
+}
+
+/// Calls `send` with `known_archive`, and again without it if the node is of release fd4c218, which refuses the field.
+async fn send_with_archive_record<T>(
+    known_archive: Option<ArchiveRecord>,
+    send: impl AsyncFn(Option<ArchiveRecord>) -> Result<T, AdminError>,
+) -> Result<T, AdminError> {
+    match (send(known_archive.clone()).await, known_archive) {
+        (Err(AdminError::Refused { status: 400, message }), Some(known))
+            if message.contains("unknown field `known_archive`") =>
+        {
+            eprintln!("warning: a node of an earlier release cannot compare the location with {}", known.location);
+            send(None).await
+        }
+        (result, _) => result,
     }
 }
 
@@ -177,7 +196,8 @@ async fn restore_stalled_shards(client: &AdminClient, args: &RestoreArgs, archiv
     // An earlier run, from any copy of the directory, may have recreated it and then failed.
     let is_metadata_recreated = stalled_shards.contains(&METADATA_SHARD)
         || replicas.get(&METADATA_SHARD).is_none_or(|group| group.iter().any(|(_, replica)| replica.is_recreated()));
-    let archive_gap = check_archive_known(args, &archive, directory.read_archive_record()?)?;
+    let known_archive = directory.read_archive_record()?;
+    let archive_gap = check_archive_known(args, &archive, known_archive.clone())?;
     // The metadata group goes first, because the others' restores read the cluster map.
     for &shard in stalled_shards.iter().rev() {
         let survivors = replicas.get(&shard).into_iter().flatten();
@@ -198,8 +218,16 @@ async fn restore_stalled_shards(client: &AdminClient, args: &RestoreArgs, archiv
         location: args.location.clone(),
         backup: args.backup,
         allow_gaps: args.allow_gaps,
+        known_archive: None,
     };
-    let run = async |shard| run_step(client, &format!("/v1/admin/shards/{shard}/recover"), &request).await;
+    let known_archive =
+        known_archive.filter(|known| args.location.as_ref().is_some_and(|named| *named != known.location));
+    let run = async |shard| {
+        let path = format!("/v1/admin/shards/{shard}/recover");
+        let recover =
+            async |known_archive| run_step(client, &path, &RecoverShard { known_archive, ..request.clone() }).await;
+        send_with_archive_record(known_archive.clone(), recover).await
+    };
     let mut total = run_shard_steps(shards, "restore", args.concurrency, run).await?;
     total.gaps.extend(archive_gap);
     if is_metadata_recreated && stalled_shards.iter().all(|shard| *shard == METADATA_SHARD) {
@@ -290,4 +318,25 @@ fn build_output(total: BackupProgress, source_name: &str, source: serde_json::Va
         "gaps": gaps,
     });
     Output::new(&document, text)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn archive_record_is_omitted_only_for_a_node_that_refuses_the_field() {
+        let record = ArchiveRecord { id: 1, location: "/backups".to_owned() };
+        for (status, message, is_repeated) in [
+            (400, "invalid body: unknown field `known_archive`, expected one of `location`, `backup`", true),
+            (400, "the location does not exist", false),
+            (409, "the location is an outdated copy of /backups", false),
+        ] {
+            let send = async |known_archive: Option<ArchiveRecord>| match known_archive {
+                Some(_) => Err(AdminError::Refused { status, message: message.to_owned() }),
+                None => Ok(()),
+            };
+            assert_eq!(send_with_archive_record(Some(record.clone()), send).await.is_ok(), is_repeated, "{message}");
+        }
+    }
 }

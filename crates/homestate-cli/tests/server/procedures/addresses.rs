@@ -1,7 +1,7 @@
 //! Creating a cluster on other addresses, and moving a node.
 
 use homestate_server::{
-    admin::Method,
+    admin::{ArchiveRecord, Method},
     config::{Config, NodeAddresses},
     launcher::{LocalCluster, parse_node_addresses},
 };
@@ -162,6 +162,17 @@ async fn backup_is_restored_on_hosts_with_new_addresses() {
     let reader = crate::effects::join_device(&admin, household, &root.path().join("reader")).await;
     reader.sync().await.unwrap();
     assert!(["before", "after"].iter().all(|key| !reader.get(key).unwrap().item.is_absent()));
+}
+
+#[test]
+fn successor_keeps_the_record_of_the_archive() {
+    let (root, hosts) = (tempfile::tempdir().unwrap(), ["127.0.0.1".to_owned()]);
+    let [predecessor, successor] = ["predecessor", "successor"].map(|name| root.path().join(name));
+    assert_eq!(init_cluster(&predecessor, &hosts, &[]).0, 0);
+    let record = ArchiveRecord { id: 7, location: "/backups".to_owned() };
+    ClusterDirectory::open(&predecessor).unwrap().write_archive_record(&record).unwrap();
+    assert_eq!(init_cluster(&successor, &hosts, &["--from", predecessor.to_str().unwrap()]).0, 0);
+    assert_eq!(ClusterDirectory::open(&successor).unwrap().read_archive_record().unwrap(), Some(record));
 }
 
 #[test]

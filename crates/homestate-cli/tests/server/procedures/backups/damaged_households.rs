@@ -1,28 +1,32 @@
-//! Backups of a shard with a household that is damaged on every replica.
+//! Backups of a shard with a household that is damaged on one replica or on all.
 
 use super::*;
 
+fn flip_replica_bit(cluster: &Cluster, node: NodeId, household: HouseholdId) {
+    let mut paths = list_files(&cluster.processes.get_directory().get_data_directory(node).join("storage"));
+    paths.retain(|path| {
+        path.extension().is_some_and(|extension| extension == "log")
+            && path.to_str().unwrap().contains(&household.to_string())
+    });
+    assert!(!paths.is_empty());
+    for path in paths {
+        let mut content = fs::read(&path).unwrap();
+        let index = content.len() / 2;
+        content[index] ^= 1;
+        fs::write(&path, content).unwrap();
+    }
+}
+
+async fn stop_node(cluster: &mut Cluster, node: NodeId) {
+    cluster.processes.signal_node(node, libc::SIGTERM).unwrap();
+    wait_until("the node has stopped", async || !cluster.processes.reap_exited().unwrap().is_empty()).await;
+}
+
 /// Flips a bit in the log of `household` on every node. A second call repairs it.
 async fn flip_log_bit(cluster: &mut Cluster, household: HouseholdId) {
-    let list_logs = |cluster: &Cluster, node| {
-        let mut paths = list_files(&cluster.processes.get_directory().get_data_directory(node).join("storage"));
-        paths.retain(|path| {
-            path.extension().is_some_and(|extension| extension == "log")
-                && path.to_str().unwrap().contains(&household.to_string())
-        });
-        paths
-    };
     for node in 1..=3 {
-        cluster.processes.signal_node(node, libc::SIGTERM).unwrap();
-        wait_until("the node has stopped", async || !cluster.processes.reap_exited().unwrap().is_empty()).await;
-        let paths = list_logs(cluster, node);
-        assert!(!paths.is_empty());
-        for path in paths {
-            let mut content = fs::read(&path).unwrap();
-            let index = content.len() / 2;
-            content[index] ^= 1;
-            fs::write(&path, content).unwrap();
-        }
+        stop_node(cluster, node).await;
+        flip_replica_bit(cluster, node, household);
     }
     (1..=3).for_each(|node| cluster.processes.start_node(node).unwrap());
     wait_for_leaders(cluster).await;
@@ -91,4 +95,23 @@ async fn archive_adds_a_household_that_is_repaired_after_its_backup() {
     let restore = expect_success(&format!("cluster restore {}", second.option), cluster.get_path()).await;
     assert_eq!((&restore["restored_count"], &restore["snapshot_count"]), (&json!(2), &json!(0)));
     assert_eq!(cluster.list_keys(cluster.inspect_household(damaged).await.leader, damaged).await.unwrap(), ["rule"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backup_awaits_the_repair_of_a_household_that_is_damaged_on_the_leader_alone() {
+    let (mut cluster, location) = (start_single_shard().await, Location::create());
+    let household = cluster.create_household().await;
+    // The damage is in this value, which only the backup reads.
+    let value: String = (0..8192).map(|_| format!("{:016x}", rand::random::<u64>())).collect();
+    let (path, body) = (format!("/v1/households/{household}/put"), json!({"key": "photo", "value": value}));
+    let service = build_service_client(&cluster, 1);
+    wait_until("the put is confirmed", async || service.call::<Value>(Method::POST, &path, &body).await.is_ok()).await;
+    for node in 1..=3 {
+        stop_node(&mut cluster, node).await;
+    }
+    (1..=3).for_each(|node| cluster.processes.start_node(node).unwrap());
+    cluster.processes.wait_until_healthy().await.unwrap();
+    flip_replica_bit(&cluster, cluster.inspect_household(household).await.leader, household);
+    let backup = location.back_up(&cluster).await;
+    assert_eq!((&backup["household_count"], &backup["skipped_households"]), (&json!(1), &json!([])));
 }

@@ -11,6 +11,11 @@ async fn create_outdated_backup(cluster: &Cluster, outdated: &Location, current:
     expect_success(&format!("cluster move-archive {}", current.option), cluster.get_path()).await;
 }
 
+async fn copy_location(original: &Location, copy: &Location) {
+    let run_copy = || std::process::Command::new("cp").arg("-aT").args([&original.path, &copy.path]).status().unwrap();
+    wait_until("the location is copied", async || run_copy().success()).await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn household_restore_refuses_a_backup_that_ends_before_the_deletion() {
     for is_copy in [true, false] {
@@ -88,13 +93,10 @@ async fn restore_refuses_a_copy_that_is_behind_the_location() {
         (start_single_shard().await, [(); 3].map(|()| Location::create()));
     let household = cluster.create_household().await;
     original.back_up(&cluster).await;
-    let copy_original = |copy: &Location| {
-        std::process::Command::new("cp").arg("-aT").args([&original.path, &copy.path]).status().unwrap().success()
-    };
-    wait_until("the location is copied", async || copy_original(&outdated)).await;
+    copy_location(&original, &outdated).await;
     put_rule(&cluster, 1, household, "later").await;
     erase_cluster(&mut cluster).await;
-    assert!(copy_original(&current));
+    copy_location(&original, &current).await;
     let record_path = cluster.get_path().join("archive.json");
     let arguments = format!("cluster restore {}", outdated.option);
     expect_refusal(&arguments, cluster.get_path(), "outdated copy").await;
@@ -108,6 +110,99 @@ async fn restore_refuses_a_copy_that_is_behind_the_location() {
     fs::write(&record_path, record).unwrap();
     let restore = expect_success(&format!("cluster restore {}", current.option), cluster.get_path()).await;
     assert_eq!((&restore["gaps"], &restore["snapshot_count"]), (&json!([]), &json!(0)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_refuses_a_copy_from_before_an_earlier_restore() {
+    let (mut cluster, [original, copy]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+    let household = cluster.create_household().await;
+    original.back_up(&cluster).await;
+    erase_cluster(&mut cluster).await;
+    copy_location(&original, &copy).await;
+    expect_success(&format!("cluster restore {}", original.option), cluster.get_path()).await;
+    put_rule(&cluster, 1, household, "later").await;
+    erase_cluster(&mut cluster).await;
+    expect_refusal(&format!("cluster restore {}", copy.option), cluster.get_path(), "outdated copy").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn failed_restore_continues_from_a_current_copy_and_not_from_an_outdated_one() {
+    let mut cluster = Cluster::start_with(|options| options.shard_count = Some(2)).await;
+    let [original, outdated, current] = [(); 3].map(|()| Location::create());
+    let household = cluster.create_household().await;
+    original.back_up(&cluster).await;
+    copy_location(&original, &outdated).await;
+    put_rule(&cluster, 1, household, "later").await;
+    erase_cluster(&mut cluster).await;
+    copy_location(&original, &current).await;
+    for path in list_files(&original.path.join(format!("homestate-v2/shards/{}/manifests", 1 - household.shard))) {
+        fs::write(path, "damaged").unwrap();
+    }
+    let format_restore = |location: &Location| format!("cluster restore {}", location.option);
+    expect_refusal(&format_restore(&original), cluster.get_path(), "damaged").await;
+    // The restored shard adds a stream to `original`.
+    put_rule(&cluster, 1, household, "restored").await;
+    expect_refusal(&format_restore(&outdated), cluster.get_path(), "outdated copy").await;
+    let restore = expect_success(&format_restore(&current), cluster.get_path()).await;
+    assert_eq!((&restore["gaps"], &restore["snapshot_count"]), (&json!([]), &json!(0)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn shard_restore_refuses_a_copy_that_is_behind_the_location() {
+    // The archive is known to the survivor, to the cluster directory, or to both.
+    for (has_survivor_setting, has_record) in [(true, false), (false, true), (true, true)] {
+        let (mut cluster, [original, outdated, current]) =
+            (start_single_shard().await, [(); 3].map(|()| Location::create()));
+        // Without node 1, every commit needs node 3.
+        let household = cluster.create_household().await;
+        cluster.processes.kill_node(1).unwrap();
+        put_rule(&cluster, 3, household, "old").await;
+        cluster.processes.start_node(1).unwrap();
+        cluster.processes.wait_until_healthy().await.unwrap();
+        if has_survivor_setting {
+            original.back_up(&cluster).await;
+            // It returns once every node has the cluster map, and so the archive's setting.
+            expect_success("cluster resume-outbox", cluster.get_path()).await;
+        }
+        cluster.processes.kill_node(3).unwrap();
+        wait_for_success(&cluster, &format!("cluster backup {}", original.option)).await;
+        copy_location(&original, &outdated).await;
+        put_rule(&cluster, 1, household, "later").await;
+        original.back_up(&cluster).await;
+        erase_disks(&mut cluster, &[1, 2]);
+        copy_location(&original, &current).await;
+        cluster.processes.start_node(3).unwrap();
+        wait_until("node 3 answers", async || cluster.admin.get_node_status(3).await.is_ok()).await;
+        if !has_record {
+            remove_archive_record(&cluster);
+        }
+
+        let format_restore = |location: &Location| format!("cluster restore --stalled-shards {}", location.option);
+        expect_refusal(&format_restore(&outdated), cluster.get_path(), "outdated copy").await;
+        let allows_gaps = has_survivor_setting && has_record;
+        let arguments =
+            if allows_gaps { format_restore(&outdated) + " --allow-gaps" } else { format_restore(&current) };
+        let restore = expect_success(&arguments, cluster.get_path()).await;
+        assert_eq!(restore["gaps"].to_string().contains("outdated copy"), allows_gaps, "{restore}");
+        assert_eq!(restore["snapshot_count"], u64::from(allows_gaps));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn household_restore_refuses_a_copy_that_lacks_its_later_writes() {
+    let (cluster, [original, copy]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+    let households @ [changed, unchanged] = [cluster.create_household().await, cluster.create_household().await];
+    original.back_up(&cluster).await;
+    copy_location(&original, &copy).await;
+    put_rule(&cluster, 1, changed, "later").await;
+    for household in households {
+        expect_success(&format!("household delete --household {household} --yes"), cluster.get_path()).await;
+    }
+    let format_restore = |household| format!("cluster restore --household {household} {}", copy.option);
+    expect_refusal(&format_restore(changed), cluster.get_path(), "outdated copy").await;
+    let restore = expect_success(&format!("{} --allow-gaps", format_restore(changed)), cluster.get_path()).await;
+    assert!(restore["gaps"][0].as_str().unwrap().contains("outdated copy"), "{restore}");
+    assert_eq!(expect_success(&format_restore(unchanged), cluster.get_path()).await["gaps"], json!([]));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -8,4 +8,4 @@
 - **Tests:** `a_write_that_a_peer_uploaded_before_it_received_the_damaged_one_does_not_end_the_wait`.
   `two_damaged_peers_that_wait_for_each_other_both_finish` checks that the wait ends.
 - **Cost:** a peer that has lost the write too must sync after the repair's first sync.
-- **Not covered:** a copy of the peer's store can answer for it, because a peer session does not identify the store.
+- **Later fix:** [a copy of the peer's store](peer-copy-ends-repair-wait.md).

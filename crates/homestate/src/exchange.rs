@@ -81,6 +81,8 @@ enum Counterpart {
 pub struct Exchange {
     session: Session,
     counterpart: Counterpart,
+    /// From the peer's `Hello`. An earlier release sends none.
+    peer_holder: Option<core::escrow::HolderId>,
     /// When `Hello` was built.
     started_at: Option<BootTime>,
     /// The session has been given what an interrupted one left in the store.
@@ -131,6 +133,7 @@ impl Exchange {
         Self {
             session: Session::new(kind),
             counterpart,
+            peer_holder: None,
             started_at: None,
             is_restored: false,
             rebuild_count: 0,
@@ -279,9 +282,7 @@ impl Exchange {
 
     fn start_session(&mut self, store: &Store, now: BootTime) {
         self.rebuild_count = store.get_rebuild_count();
-        if self.is_cloud() {
-            self.session.set_holder(store.find_holder_id());
-        }
+        self.session.set_holder(store.find_holder_id());
         self.session.set_time_ms(now.uptime_ms);
         self.started_at = Some(now);
     }
@@ -290,7 +291,8 @@ impl Exchange {
     fn record_transfer(&self, store: &Store, outgoing: &[Message]) {
         if let Counterpart::Peer(peer) = self.counterpart
             && outgoing.iter().any(|message| message.get_bulk_bytes() > 0)
-            && let Err(error) = store.write_without_maintenance(|transaction| transaction.record_peer_transfer(peer))
+            && let Err(error) = store
+                .write_without_maintenance(|transaction| transaction.record_peer_transfer((peer, self.peer_holder)))
         {
             tracing::warn!(%error, %peer, "the transfer to a peer was not recorded");
         }
@@ -322,8 +324,12 @@ impl Exchange {
             }
             let (position, acknowledged) =
                 (transaction.get_received_position(), transaction.get_acknowledged_versions().clone());
+            let previous_versions = (!self.is_cloud()).then(|| transaction.get_unpositioned_versions().clone());
             // The messages before a bad one are kept. The store refuses to commit half of one.
             result = self.receive_messages(transaction, incoming, following_messages, step, &mut events);
+            if let Some(versions) = &previous_versions {
+                transaction.record_peer_delivery((counterpart, self.peer_holder), versions)?;
+            }
             partial_messages::store_progress(transaction, counterpart, &mut self.session, now_ms)?;
             let has_download = self.is_cloud()
                 && (position != transaction.get_received_position()
@@ -402,10 +408,11 @@ impl Exchange {
         let Some(message) = self.session.expand_message(message) else { return Ok(()) };
         match (&self.counterpart, &message) {
             (Counterpart::Peer(_), Message::Hello(hello)) => {
+                self.peer_holder = hello.holder;
                 transaction.check_peer_log(hello.knowledge.cursor.position)?
             }
             (Counterpart::Peer(peer), Message::Seen(seen) | Message::Welcome(Welcome { seen, .. })) => {
-                transaction.record_peer_copies(*peer, seen)?
+                transaction.record_peer_copies((*peer, self.peer_holder), seen)?
             }
             (Counterpart::Peer(_), _) => {}
             // The session finds the last restore in the log, which a rebuilt store lacks.

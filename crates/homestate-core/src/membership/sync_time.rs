@@ -5,6 +5,7 @@
 
 use crate::{
     DeviceId, Result, Version,
+    escrow::HolderId,
     item::{Basis, LiveVersion, PreparedWrite},
     system,
     view::{ItemView, Transaction},
@@ -25,27 +26,33 @@ pub fn write_sync_time(transaction: &mut dyn Transaction, device: DeviceId, now_
     system::write_value(transaction, &build_key(device), &now_ms)
 }
 
-fn build_request_key(device: DeviceId) -> String {
-    format!("\0sync-request/{device}")
+/// The store of a device that has this holder, or any of its stores.
+pub type SyncTarget = (DeviceId, Option<HolderId>);
+
+fn build_request_key(target: SyncTarget) -> String {
+    match target {
+        (device, None) => format!("\0sync-request/{device}"),
+        (device, Some(holder)) => format!("\0sync-request/{device}/{holder}"),
+    }
 }
 
-/// Asks `device` for a write, whose arrival shows that it has uploaded everything that it had. The request supersedes no
+/// Asks `target` for a write, whose arrival shows that it has uploaded everything that it had. The request supersedes no
 /// other store's, so only an answer supersedes the returned version.
-pub fn request_sync(transaction: &mut dyn Transaction, device: DeviceId) -> Result<Version> {
-    let key = build_request_key(device);
+pub fn request_sync(transaction: &mut dyn Transaction, target: SyncTarget) -> Result<Version> {
+    let key = build_request_key(target);
     let answers = transaction.get_item(&key)?.versions.into_iter().filter(|live| live.value.is_none());
     let basis = Basis { supersedes: answers.map(|live| live.version).collect(), read_position: 0 };
     transaction.write(PreparedWrite { key, value: Some(system::encode_value(&true)?), basis })
 }
 
-/// Returns the request `version` to `device`, unless that has answered it.
-pub fn find_sync_request(view: &mut dyn ItemView, device: DeviceId, version: Version) -> Result<Option<LiveVersion>> {
-    Ok(view.get_item(&build_request_key(device))?.versions.into_iter().find(|live| live.version == version))
+/// Returns the request `version` to `target`, unless that has answered it.
+pub fn find_sync_request(view: &mut dyn ItemView, target: SyncTarget, version: Version) -> Result<Option<LiveVersion>> {
+    Ok(view.get_item(&build_request_key(target))?.versions.into_iter().find(|live| live.version == version))
 }
 
-/// Deletes the request to `device`, which is the write that it asks for. Returns whether there was one.
-pub fn answer_sync_request(transaction: &mut dyn Transaction, device: DeviceId) -> Result<bool> {
-    let key = build_request_key(device);
+/// Deletes the request to `target`, which is the write that it asks for. Returns whether there was one.
+pub fn answer_sync_request(transaction: &mut dyn Transaction, target: SyncTarget) -> Result<bool> {
+    let key = build_request_key(target);
     let is_requested = !transaction.get_item(&key)?.is_absent();
     if is_requested {
         system::delete_value(transaction, &key)?;

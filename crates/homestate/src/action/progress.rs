@@ -55,7 +55,9 @@ pub(super) fn advance_actions(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>)
     }
     // A connected store may download its replacement, and be offline before its next confirmation.
     step.output.needs_session |= !step.holder.is_restored && step.holder.record_store_sync(step.transaction)?;
-    step.output.needs_session |= answer_sync_request(step.transaction, step.principal.device)?;
+    for holder in [None, Some(step.process.holder)] {
+        step.output.needs_session |= answer_sync_request(step.transaction, (step.principal.device, holder))?;
+    }
     step.transaction.end_local_transaction()?;
     mark_contested_actions(step, entries)
 }

@@ -99,13 +99,18 @@ impl Store {
     /// Returns the id under which the cloud activates this store, or `None` while its guard is unavailable.
     pub(crate) fn find_holder_id(&self) -> Option<HolderId> {
         if self.is_repairing() {
-            return self.read(|transaction| super::holder::Holder::read_id(transaction)).ok()?;
+            return self.read(|transaction| transaction.read_holder_id()).ok()?;
         }
         self.actions.lock().run_query(self, |step, _| Ok(step.process.holder)).ok()
     }
 }
 
 impl StoreTransaction<'_> {
+    /// Returns the stored id, without consulting the guard. It also works during a repair.
+    pub(crate) fn read_holder_id(&self) -> Result<Option<HolderId>> {
+        super::holder::Holder::read_id(self)
+    }
+
     /// Reports whether an action of this store has writes, and no record in the log. It also works during a repair.
     pub(crate) fn has_undecided_action_writes(&mut self) -> Result<bool> {
         let device = self.get_store().get_principal().device;

@@ -315,7 +315,7 @@ fn a_peer_that_lacks_a_part_of_the_log_causes_no_rebuild() {
 
 /// Replaces the replica `index` with one whose copy of `text` is overwritten.
 fn damage_text(network: &mut Network, index: usize, text: &str) {
-    let options = network.build_options();
+    let options = network.build_guarded_options(index);
     let damage = |bytes: &mut Vec<u8>| {
         let mut files = Files::from([(DATABASE.to_owned(), std::mem::take(bytes))]);
         overwrite_text(&mut files, text);
@@ -388,7 +388,7 @@ fn a_write_that_supersedes_a_lost_relayed_one_leaves_all_replicas_equal() {
         let mut network = Network::new(3);
         network.enroll_devices();
         network.sync_all();
-        let phone_backup = network.copy_store(PHONE);
+        let phone_backup = network.back_up_store(PHONE);
         let versions = [("limit", "max=1000"), ("seat", "aisle")]
             .map(|(key, value)| network.stores[PHONE].put(key, value).unwrap());
         [LAPTOP, HUB].into_iter().for_each(|peer| network.try_sync(PHONE, Some(peer)).unwrap());
@@ -396,6 +396,7 @@ fn a_write_that_supersedes_a_lost_relayed_one_leaves_all_replicas_equal() {
         network.stores[LAPTOP].save_write(Write::put("limit", "max=2000").with_replaces(token)).unwrap();
         damage_text(&mut network, LAPTOP, "max=1000");
         if is_lost_by_author {
+            network.sync_cloud(LAPTOP);
             network.replace_store(PHONE, phone_backup);
             network.stores[PHONE].put("note", "after the restore").unwrap();
             network.sync_cloud(PHONE);

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use homestate::{
     DeviceId, Error, Exchange, Options, Principal, Role, SeededRandom, Store,
-    action::MemoryGuard,
+    action::{MemoryGuard, RollbackGuard},
     core::{
         EpochId,
         authority::{Authority, Round, is_reupload_running},
@@ -64,6 +64,8 @@ pub struct Network {
     pub withholds_last_preview: bool,
     pub withheld_preview: Option<Message>,
     pub paces_downloads: bool,
+    /// The guard with which each store was created.
+    guards: Vec<Arc<dyn RollbackGuard>>,
     authority: Authority,
     last_id: u64,
 }
@@ -84,6 +86,7 @@ impl Network {
             withholds_last_preview,
             withheld_preview,
             paces_downloads: false,
+            guards: Vec::new(),
             authority,
             last_id: 1,
         };
@@ -95,6 +98,7 @@ impl Network {
         network.authority.close_session(0);
         for index in 0..store_count {
             let options = network.build_options();
+            network.guards.push(options.guard.clone());
             network.stores.push(Store::create_in_memory(build_principal(index), &options).unwrap());
         }
         network
@@ -133,6 +137,17 @@ impl Network {
         let random = Arc::new(SeededRandom::new(self.generate_id()));
         // The tests' checks read through the same handles, and must not change what a write supersedes.
         Options { random, guard: Arc::new(MemoryGuard::default()), max_remembered_reads: 0, ..Options::default() }
+    }
+
+    /// As [`Self::build_options`], with the guard of the store `index`.
+    pub fn build_guarded_options(&mut self, index: usize) -> Options {
+        Options { guard: self.guards[index].clone(), ..self.build_options() }
+    }
+
+    /// Returns a copy that keeps the store's holder, as a backup does that is restored beside its guard.
+    pub fn back_up_store(&mut self, index: usize) -> Store {
+        let options = self.build_guarded_options(index);
+        self.stores[index].copy_to_memory(&options).unwrap()
     }
 
     pub fn copy_store(&mut self, index: usize) -> Store {

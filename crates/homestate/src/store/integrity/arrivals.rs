@@ -12,7 +12,10 @@ use homestate_core::{
     ActorId, DeviceId, Position, Version,
     batch::WriteHeader,
     knowledge::VersionVector,
-    membership::{self, sync_time},
+    membership::{
+        self,
+        sync_time::{self, SyncTarget},
+    },
     restore::may_be_copy_version,
     view::ItemView,
 };
@@ -24,13 +27,13 @@ pub(super) const DOCUMENT_NAME: &str = "repair/arrivals";
 /// The actors that have a pending write. It names the author of a write whose row is destroyed, and shows that the
 /// write's transfers to peers were recorded.
 pub(super) const RELAYED_ACTORS_DOCUMENT: &str = "repair/relayed-actors";
-/// The pending writes that each peer has acknowledged, or that were sent to it.
+/// The pending writes that each peer's store has delivered or acknowledged, or that were sent to it.
 pub(super) const PEER_COPIES_DOCUMENT: &str = "repair/peer-copies";
 
 /// Stands for every device in [`Arrivals::peer_copies`].
 pub(super) const ANY_PEER: DeviceId = DeviceId::CLOUD;
 
-pub(super) type PeerCopies = BTreeMap<DeviceId, VersionVector>;
+pub(super) type PeerCopies = BTreeMap<SyncTarget, VersionVector>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Arrivals {
@@ -47,8 +50,8 @@ pub(super) struct Arrivals {
     pub has_sync_time: bool,
     /// The devices that only damaged rows name. Their ids may be corrupt.
     pub unchecked_authors: BTreeSet<DeviceId>,
-    /// The repair's request for a sync of each device.
-    pub requests: BTreeMap<DeviceId, Version>,
+    /// The repair's request for a sync of each device and store.
+    pub requests: BTreeMap<SyncTarget, Version>,
 }
 
 /// A lost write.
@@ -60,14 +63,14 @@ pub(super) struct Gap {
 
 impl Arrivals {
     pub fn list_holders(&self, version: Version) -> Vec<DeviceId> {
-        let peers = self.peer_copies.iter().filter(|(_, copies)| copies.contains(version)).map(|(peer, _)| peer);
+        let peers = self.peer_copies.iter().filter(|(_, copies)| copies.contains(version)).map(|((peer, _), _)| peer);
         peers.chain(self.devices.get(&version.actor)).copied().collect()
     }
 
     /// Reports whether `device` may have received a pending write of another device from this store.
     fn may_have_received(&self, device: DeviceId) -> bool {
-        let mut copies = [device, ANY_PEER].into_iter().filter_map(|peer| self.peer_copies.get(&peer));
-        copies.any(|versions| versions.iter().any(|last| self.devices.get(&last.actor) != Some(&device)))
+        let mut copies = self.peer_copies.iter().filter(|((peer, _), _)| [device, ANY_PEER].contains(peer));
+        copies.any(|(_, versions)| versions.iter().any(|last| self.devices.get(&last.actor) != Some(&device)))
     }
 
     /// Returns the first row id that the lost write `version` can have had. `intact_ids` are sorted, and `previous_id`
@@ -97,12 +100,18 @@ impl StoreTransaction<'_> {
     }
 
     /// Call it before a message to `peer` leaves, because its acknowledgement may never arrive.
-    pub(crate) fn record_peer_transfer(&mut self, peer: DeviceId) -> Result<()> {
+    pub(crate) fn record_peer_transfer(&mut self, peer: SyncTarget) -> Result<()> {
         self.record_peer_copies(peer, &self.state.unpositioned.clone())
     }
 
+    /// Records that `peer` has the writes that became pending since `previous_versions` were the last pending ones.
+    pub(crate) fn record_peer_delivery(&mut self, peer: SyncTarget, previous_versions: &VersionVector) -> Result<()> {
+        let delivered = self.state.unpositioned.iter().filter(|last| !previous_versions.contains(*last)).collect();
+        self.record_peer_copies(peer, &delivered)
+    }
+
     /// Records that `peer` may have the writes that `seen` covers.
-    pub(crate) fn record_peer_copies(&mut self, peer: DeviceId, seen: &VersionVector) -> Result<()> {
+    pub(crate) fn record_peer_copies(&mut self, peer: SyncTarget, seen: &VersionVector) -> Result<()> {
         let is_pending = |version: Version| self.state.unpositioned.get_sequence(version.actor) > 0;
         if !seen.iter().any(is_pending) {
             return Ok(());
@@ -127,9 +136,9 @@ impl StoreTransaction<'_> {
     /// Returns `arrivals` with each enrolled device in place of [`ANY_PEER`].
     pub(super) fn resolve_unknown_peers(&mut self, arrivals: &Arrivals) -> Result<Arrivals> {
         let mut arrivals = arrivals.clone();
-        if let Some(versions) = arrivals.peer_copies.remove(&ANY_PEER) {
+        if let Some(versions) = arrivals.peer_copies.remove(&(ANY_PEER, None)) {
             for record in membership::list_devices(self)? {
-                arrivals.peer_copies.entry(record.device).or_default().extend(versions.iter());
+                arrivals.peer_copies.entry((record.device, None)).or_default().extend(versions.iter());
             }
         }
         Ok(arrivals)
@@ -138,23 +147,42 @@ impl StoreTransaction<'_> {
     /// Asks each of `devices` once for a write at its next sync, which ends the wait for it.
     pub(super) fn request_syncs(&mut self, devices: &BTreeSet<DeviceId>, arrivals: &mut Arrivals) -> Result<()> {
         for &device in devices {
-            if self.find_request_version(arrivals, device)?.is_none() {
-                arrivals.requests.insert(device, sync_time::request_sync(self, device)?);
+            for target in self.list_awaited_stores(arrivals, device)?.into_iter().chain([(device, None)]) {
+                if self.find_request_version(arrivals, target)?.is_none() {
+                    arrivals.requests.insert(target, sync_time::request_sync(self, target)?);
+                }
             }
         }
         Ok(())
     }
 
+    /// Returns the identified stores of `device` that may have a write which this store lacks, and have yet to answer
+    /// the repair's request. A copy of such a store may lack that write, so its sync proves nothing.
+    fn list_awaited_stores(&mut self, arrivals: &Arrivals, device: DeviceId) -> Result<Vec<SyncTarget>> {
+        let mut stores = Vec::new();
+        for (&target @ (peer, holder), copies) in &arrivals.peer_copies {
+            if peer != device || holder.is_none() || self.read_sequences(copies.iter())?.contains_all(copies) {
+                continue;
+            }
+            let is_answered = match self.find_request_version(arrivals, target)? {
+                Some(version) => sync_time::find_sync_request(self, target, version)?.is_none(),
+                None => false,
+            };
+            stores.extend((!is_answered).then_some(target));
+        }
+        Ok(stores)
+    }
+
     /// Omits a request that was discarded with the repair's download.
-    fn find_request_version(&mut self, arrivals: &Arrivals, device: DeviceId) -> Result<Option<Version>> {
-        let Some(&version) = arrivals.requests.get(&device) else { return Ok(None) };
+    fn find_request_version(&mut self, arrivals: &Arrivals, target: SyncTarget) -> Result<Option<Version>> {
+        let Some(&version) = arrivals.requests.get(&target) else { return Ok(None) };
         Ok((version.sequence <= self.get_highest_sequence(version.actor)?).then_some(version))
     }
 
     /// Reports whether `device` has saved a write after it received the repair's request.
     fn has_followed_request(&mut self, arrivals: &Arrivals, device: DeviceId) -> Result<bool> {
-        let Some(version) = self.find_request_version(arrivals, device)? else { return Ok(false) };
-        let Some(request) = sync_time::find_sync_request(self, device, version)? else { return Ok(true) };
+        let Some(version) = self.find_request_version(arrivals, (device, None))? else { return Ok(false) };
+        let Some(request) = sync_time::find_sync_request(self, (device, None), version)? else { return Ok(true) };
         let (Some(position), mut has_later_write) = (request.position, false) else { return Ok(false) };
         // An earlier release does not answer.
         self.scan_headers(
@@ -192,7 +220,9 @@ impl StoreTransaction<'_> {
             }
         }
         for device in uploaders {
-            if !arrivals.may_have_received(device) || self.has_followed_request(arrivals, device)? {
+            if (!arrivals.may_have_received(device) || self.has_followed_request(arrivals, device)?)
+                && self.list_awaited_stores(arrivals, device)?.is_empty()
+            {
                 devices.insert(device);
             }
         }

@@ -53,7 +53,7 @@ impl StoreTransaction<'_> {
         let Some(mut salvage) = self.read_document::<Salvage>(salvage::DOCUMENT_NAME)? else {
             // A store's actions answer too, but only while its guard is available.
             let device = self.store.get_principal().device;
-            sync_time::answer_sync_request(self, device)?;
+            sync_time::answer_sync_request(self, (device, None))?;
             return Ok(RepairProgress::Idle);
         };
         let mut arrivals: Arrivals = self.read_document(arrivals::DOCUMENT_NAME)?.unwrap_or_default();
@@ -135,6 +135,8 @@ impl StoreTransaction<'_> {
         if losses.write_count > 0 || losses.is_incomplete {
             self.write_sync_time()?;
         }
+        // A store that has also lost its guard gets another holder after its repair.
+        self.answer_sync_requests()?;
         former_log::delete_documents(self.connection)?;
         self.delete_document(AWAITED_DOCUMENT)?;
         self.write_document(LOSSES_DOCUMENT, &losses)?;
@@ -163,11 +165,18 @@ impl StoreTransaction<'_> {
             self.write_sync_time()?;
         }
         // Two damaged stores may wait for each other.
-        let device = self.store.get_principal().device;
-        sync_time::answer_sync_request(self, device)?;
+        self.answer_sync_requests()?;
         self.request_syncs(devices, &mut arrivals)?;
         self.update_document(arrivals::DOCUMENT_NAME, &arrivals)?;
         self.update_document(AWAITED_DOCUMENT, devices).map(|()| RepairProgress::Waiting)
+    }
+
+    fn answer_sync_requests(&mut self) -> Result<()> {
+        let device = self.store.get_principal().device;
+        for holder in [None, self.read_holder_id()?] {
+            sync_time::answer_sync_request(self, (device, holder))?;
+        }
+        Ok(())
     }
 
     /// Saves a new write, which ends the wait of another damaged store for what this one cannot deliver.

@@ -235,9 +235,10 @@ impl Collector<'_> {
                 arrivals.peer_copies.entry(peer).or_default().extend(copies.iter());
             }
         }
-        arrivals.peer_copies.entry(ANY_PEER).or_default().extend(untracked.iter());
+        arrivals.peer_copies.entry((ANY_PEER, None)).or_default().extend(untracked.iter());
         let known_devices = BTreeMap::from_iter([relayed, log.devices, arrivals.devices].into_iter().flatten());
-        let known_ids = BTreeSet::from_iter(known_devices.values().chain(arrivals.peer_copies.keys()));
+        let peers = arrivals.peer_copies.keys().map(|(peer, _)| peer);
+        let known_ids = BTreeSet::from_iter(known_devices.values().chain(peers));
         arrivals.unchecked_authors.extend(unchecked_devices.values().filter(|author| !known_ids.contains(author)));
         arrivals.devices = unchecked_devices.into_iter().chain(known_devices).collect();
         arrivals.known = salvage.pending.iter().chain(log.positioned.iter()).collect();

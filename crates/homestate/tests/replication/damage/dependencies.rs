@@ -138,12 +138,12 @@ fn a_sync_of_the_awaited_device_ends_the_wait_although_its_application_writes_no
     for referrer in [PHONE, LAPTOP] {
         let mut network = Network::new(4);
         network.sync_all();
-        let hub_backup = network.copy_store(HUB);
+        let hub_backup = network.back_up_store(HUB);
         network.stores[HUB].put("document", "max=1000").unwrap();
         network.try_sync(HUB, Some(PHONE)).unwrap();
         network.replace_store(HUB, hub_backup);
         // The phone saves the reference itself, or relays it.
-        let laptop_backup = network.copy_store(LAPTOP);
+        let laptop_backup = network.back_up_store(LAPTOP);
         network.stores[referrer].put("reference", "document").unwrap();
         network.try_sync(LAPTOP, Some(PHONE)).unwrap();
         network.replace_store(LAPTOP, laptop_backup);
@@ -210,6 +210,25 @@ fn a_write_that_a_peer_uploaded_before_it_received_the_damaged_one_does_not_end_
     damage_text(&mut network, PHONE, "max=1000");
     assert_eq!(sync_and_list_keys(&mut network, [PHONE, PHONE]), ["photo"]);
     assert_eq!(sync_and_list_keys(&mut network, [HUB, PHONE]), ["document", "photo", "reference"]);
+}
+
+#[test]
+fn a_copy_of_a_store_that_has_the_damaged_write_does_not_end_the_wait() {
+    // The hub receives the write, is its author, or relays it.
+    for (author, copied) in [(PHONE, HUB), (HUB, HUB), (LAPTOP, LAPTOP)] {
+        let mut network = Network::new(4);
+        network.sync_all();
+        let copy = network.copy_store(copied);
+        network.stores[author].put("document", "max=1000").unwrap();
+        [LAPTOP, PHONE].into_iter().for_each(|index| network.try_sync(index, Some(HUB)).unwrap());
+        network.stores[PHONE].put("reference", "document").unwrap();
+        damage_text(&mut network, PHONE, "max=1000");
+        assert!(sync_and_list_keys(&mut network, [PHONE, PHONE]).is_empty());
+        let original = std::mem::replace(&mut network.stores[copied], copy);
+        assert!(sync_and_list_keys(&mut network, [copied, PHONE]).is_empty(), "author {author}");
+        network.replace_store(copied, original);
+        assert_eq!(sync_and_list_keys(&mut network, [copied, PHONE]), ["document", "reference"]);
+    }
 }
 
 #[test]

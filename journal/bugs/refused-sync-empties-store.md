@@ -10,4 +10,4 @@
 - **Cost:** one more scan of the pages for each rebuild, and one for each refused session. A bad sector adds 2 s to each.
 - **Failed attempt:** the damaged store's own `Hello` needs its pages and a second connection.
 - **Not covered:** the open rebuilds a store whose WAL is damaged, because none of its pages can be trusted. A removal or an outage
-  during the download also leaves the store without items.
+  during the download also leaves the store without items. A removed device [can export them](rebuilt-removed-store-exports-nothing.md).

@@ -476,6 +476,7 @@ impl Exchange {
             }
             sync::Event::Response { .. } => {}
             sync::Event::Closed(reason) => {
+                store.record_repair_refusal(&reason);
                 if reason == CloseReason::DeviceRemoved && !self.is_cloud() {
                     store.record_peer_refusal();
                 }

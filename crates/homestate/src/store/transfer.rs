@@ -13,7 +13,7 @@ use std::{
 use base64::{Engine, engine::general_purpose::STANDARD};
 use bytes::Bytes;
 use homestate_core::{
-    DeviceId, Version,
+    DeviceId, Knowledge, Version,
     contract::JsonText,
     item::{Basis, Item, LiveVersion, PreparedWrite},
     limits,
@@ -22,7 +22,7 @@ use homestate_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Caller, Store, StoreTransaction, Write, index::RowFilter};
+use super::{Caller, Store, StoreTransaction, Write, index::RowFilter, integrity::SalvagedItems};
 use crate::{Error, Result};
 
 /// JSON escapes a control character in six bytes.
@@ -81,6 +81,20 @@ fn write_lines(item: &Item, replaces_conflict: bool, output: &mut impl io::Write
         serde_json::to_writer(&mut *output, &Line { replaces_conflict, ..Line::from_version(item, live) })?;
         output.write_all(b"\n")
     })
+}
+
+/// Returns the number of lines. Fails after the last one if a write is known to be missing.
+fn write_salvaged_items(salvaged: &SalvagedItems, output: &mut impl io::Write) -> Result<u64> {
+    salvaged.items.iter().try_for_each(|item| write_lines(item, false, output))?;
+    output.flush()?;
+    if salvaged.damaged_write_count > 0 {
+        let count = salvaged.damaged_write_count;
+        return Err(Error::Damaged(format!("the export has its intact items, and lacks {count} damaged writes")));
+    }
+    if salvaged.is_incomplete {
+        tracing::warn!("the store was damaged, so the export of its intact items may lack writes");
+    }
+    Ok(salvaged.items.iter().map(|item| item.versions.len() as u64).sum())
 }
 
 /// The state between the lines of one item.
@@ -161,6 +175,10 @@ impl Store {
     /// As [`Self::export`], but it is no read until the returned token is passed to [`Caller::record_read`].
     pub fn export_with_token(&self, mut output: impl io::Write) -> Result<(u64, ReadToken)> {
         self.read_snapshot(|transaction| {
+            if let Some(salvaged) = transaction.read_salvaged_items()? {
+                let token = ReadToken::for_prefix("", false, Knowledge::default());
+                return Ok((write_salvaged_items(&salvaged, &mut output)?, token));
+            }
             transaction.read_ahead = Some(Default::default());
             let token = transaction.get_prefix_token("")?;
             let (mut after_key, mut line_count) = (None, 0);

@@ -149,6 +149,7 @@ impl Store {
 
     /// Stores a removal or a deletion that the cloud has reported outside a session, as a session would.
     pub(crate) fn record_close_reason(&self, reason: CloseReason) -> Result<()> {
+        self.record_repair_refusal(&reason);
         let mut session = ActionSession::new(self, false);
         session.handle_event(self, &Event::Closed(reason));
         session.poll(self, None)

@@ -26,6 +26,7 @@ mod recovery;
 mod repair;
 mod replay;
 mod salvage;
+mod salvaged_items;
 mod skipped_writes;
 pub(super) mod spare;
 pub(super) mod vfs;
@@ -43,6 +44,7 @@ pub(super) use self::{
     recovery::{discard_migrated_wal, prepare_wal, seal_checkpointed_pages},
     repair::has_damaged_page,
     salvage::rebuild_files,
+    salvaged_items::SalvagedItems,
     witness::Witness,
 };
 use crate::Result;

@@ -67,3 +67,22 @@ fn a_failed_rebuild_leaves_intact_items_readable() {
     assert!(run_accepted_session(Exchange::for_peer(DeviceId(2)), Message::Hello(Hello::default())).is_none());
     assert!(store.is_repairing());
 }
+
+#[test]
+fn a_rebuilt_store_exports_its_intact_items_once_its_repair_is_refused() {
+    for reason in [CloseReason::DeviceRemoved, CloseReason::HouseholdDeleted, CloseReason::Unavailable] {
+        let (_directory, store) = create_damaged_store();
+        store.put("rule", "changed").unwrap();
+        store.rebuild_files(0).unwrap();
+        let (mut exchange, mut output) = (Exchange::for_cloud(), Vec::new());
+        exchange.run_step(&store, Vec::new(), usize::MAX);
+        exchange.run_step(&store, vec![Message::Close(reason.clone())], usize::MAX);
+        let error = store.export(&mut output).unwrap_err().to_string();
+        if reason == CloseReason::Unavailable {
+            assert!(output.is_empty());
+        } else {
+            assert_eq!(String::from_utf8(output).unwrap(), "{\"key\":\"rule\",\"value\":\"changed\"}\n");
+            assert!(error.contains("lacks 1 damaged"), "{error}");
+        }
+    }
+}

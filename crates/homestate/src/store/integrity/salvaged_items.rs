@@ -1,0 +1,106 @@
+//! The items of a rebuilt store whose repair cannot end, because its device was removed or its household deleted.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use homestate_core::{
+    Position, Version,
+    batch::{Operation, WriteHeader},
+    item::{Item, LiveVersion},
+    system,
+    wire::CloseReason,
+};
+use rusqlite::Connection;
+
+use super::{
+    completion::predict_losses,
+    former_log::{self, FormerLog},
+    replay::scan_transactions,
+    salvage::{self, Salvage},
+};
+use crate::{Result, Store, StoreTransaction};
+
+/// The end of the repair deletes it with the former log.
+const REFUSAL_DOCUMENT: &str = "repair/log/refusal";
+
+pub(in crate::store) struct SalvagedItems {
+    /// Sorted by key.
+    pub items: Vec<Item>,
+    /// The writes that are known to be missing from `items`.
+    pub damaged_write_count: u64,
+    /// More may be missing.
+    pub is_incomplete: bool,
+}
+
+impl Store {
+    /// Stores the refusal if `reason` leaves a store under repair without a download.
+    pub(crate) fn record_repair_refusal(&self, reason: &CloseReason) {
+        if self.is_repairing()
+            && matches!(reason, CloseReason::DeviceRemoved | CloseReason::HouseholdDeleted)
+            && let Err(error) =
+                self.write_without_maintenance(|transaction| transaction.update_document(REFUSAL_DOCUMENT, &()))
+        {
+            tracing::warn!(%error, "the refusal of the repair was not stored");
+        }
+    }
+}
+
+impl StoreTransaction<'_> {
+    /// Returns `None` unless the store is under a repair that was refused.
+    pub(in crate::store) fn read_salvaged_items(&self) -> Result<Option<SalvagedItems>> {
+        if !self.state.is_repairing || self.read_document::<()>(REFUSAL_DOCUMENT)?.is_none() {
+            return Ok(None);
+        }
+        let log: FormerLog = self.read_document(former_log::DOCUMENT_NAME)?.unwrap_or_default();
+        let salvage: Salvage = self.read_document(salvage::DOCUMENT_NAME)?.unwrap_or_default();
+        let head = salvage.head.unwrap_or(Position::MAX);
+        let rows = log.read_index(self.connection, head)?;
+        let mut superseded = BTreeSet::new();
+        visit_intact_writes(self.connection, |_, header, _| superseded.extend(header.supersedes.iter().copied()))?;
+        let user_rows = rows.iter().filter(|(key, _)| !system::is_system_key(key));
+        let indexed =
+            BTreeSet::from_iter(user_rows.flat_map(|(_, row)| row.iter_visible(head)).map(|live| live.version));
+        let mut missing = &indexed - &superseded;
+        let mut items = BTreeMap::<String, BTreeMap<Version, LiveVersion>>::new();
+        visit_intact_writes(self.connection, |position, header, value| {
+            let &WriteHeader { version, device, operation, key, read_position, timestamp_ms, .. } = header;
+            if operation == Operation::Retire || system::is_system_key(key) || superseded.contains(&version) {
+                return;
+            }
+            // Only the index shows that no compacted or damaged write has superseded a confirmed one.
+            if position.is_none() || indexed.contains(&version) {
+                missing.remove(&version);
+                let value = (operation == Operation::Put).then(|| Bytes::copy_from_slice(value));
+                let live = LiveVersion { version, device, value, position, read_position, timestamp_ms };
+                items.entry(key.to_owned()).or_default().insert(version, live);
+            } else if operation == Operation::Put && !log.has_all_blocks && !rows.contains_key(key) {
+                missing.insert(version);
+            }
+        })?;
+        let losses = predict_losses(self.connection, self.store.get_principal().device)?;
+        losses.writes.iter().for_each(|write| _ = missing.remove(&write.version));
+        let items = items.into_iter().map(|(key, versions)| Item::new(key, versions.into_values().collect()));
+        Ok(Some(SalvagedItems {
+            items: items.filter(|item| !item.is_absent()).collect(),
+            damaged_write_count: losses.write_count + missing.len() as u64,
+            is_incomplete: losses.is_incomplete || !log.has_all_blocks,
+        }))
+    }
+}
+
+/// Calls `visit` with the writes of the former log and their positions, and then with those of the intact pending transactions.
+fn visit_intact_writes(
+    connection: &Connection,
+    mut visit: impl FnMut(Option<Position>, &WriteHeader<'_>, &[u8]),
+) -> Result<()> {
+    former_log::visit_writes(connection, |position, header, value| {
+        visit(Some(position), header, value);
+        Ok(())
+    })?;
+    scan_transactions(connection, |rows, is_intact| {
+        for row in rows.iter().filter(|_| is_intact) {
+            visit(None, &row.decode_header()?, &row.value);
+        }
+        Ok(())
+    })
+}

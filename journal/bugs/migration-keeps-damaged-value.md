@@ -8,4 +8,4 @@
   store, which showed that the digest must omit the authority's private items.
 - **Cost:** once for each migrated store, a round trip for every 1,024 items or 1 MiB, which the node reads. The new request needs the feature `COMPARISON`.
 - **Rejected:** a rebuild of every migrated store, because a healthy one would show nothing after an interrupted download.
-- **Not covered:** a store that fd4c218 has migrated, and [unsent values](../limits/only-copy-on-a-device.md). While the log keeps growing, a later sync continues.
+- **Not covered:** [unsent values](../limits/only-copy-on-a-device.md). While the log keeps growing, a later sync continues.

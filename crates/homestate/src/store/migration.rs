@@ -2,7 +2,6 @@
 //!
 //! All steps run on a copy, so an interrupted migration leaves the old store intact.
 
-use homestate_core::comparison::FIRST_AFTER_KEY;
 use homestate_net::{Credentials, Identity};
 use rusqlite::Connection;
 
@@ -13,7 +12,7 @@ use super::{
 };
 use crate::{Error, Result};
 
-/// Has the last key that was compared with the cloud's items, until all were.
+/// Has the last key that was compared with the cloud's items, or `None` if no comparison is due. An earlier release's store lacks it.
 pub(crate) const COMPARISON_DOCUMENT: &str = "migration/compared-key";
 
 pub(super) fn migrate_store(connection: &Connection) -> Result<()> {
@@ -29,8 +28,7 @@ fn migrate_version_1(connection: &Connection) -> Result<()> {
     add_document_checksums(connection)?;
     record_household(connection)?;
     extend_state(connection)?;
-    crate::action::migrate_actions(connection, |name, bytes| documents::write_bytes(connection, name, bytes))?;
-    documents::write_document(connection, COMPARISON_DOCUMENT, &FIRST_AFTER_KEY)
+    crate::action::migrate_actions(connection, |name, bytes| documents::write_bytes(connection, name, bytes))
 }
 
 fn add_document_checksums(connection: &Connection) -> Result<()> {

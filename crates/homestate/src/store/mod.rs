@@ -148,7 +148,10 @@ impl Store {
         initialize: impl FnOnce(&Connection) -> Result<Principal>,
     ) -> Result<Self> {
         let (connection, files) = Files::create(directory, options)?;
-        Self::initialize_database(&connection, options, initialize)?;
+        Self::initialize_database(&connection, options, |connection| {
+            documents::write_document(connection, COMPARISON_DOCUMENT, &None::<String>)?;
+            initialize(connection)
+        })?;
         Self::from_connection(connection, Some(files), options)
     }
 

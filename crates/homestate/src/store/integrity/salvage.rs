@@ -163,6 +163,8 @@ impl Collector<'_> {
         salvage.is_incomplete = is_behind || !has_all_names;
         // The cloud has what it lists.
         document_names.remove(revocations::DOCUMENT_NAME);
+        // Its loss only repeats the comparison.
+        document_names.remove(crate::store::COMPARISON_DOCUMENT);
         for name in document_names {
             if documents::read_bytes(target, &name)?.is_none() {
                 salvage.lost_documents.insert(name);

@@ -12,6 +12,7 @@ use crate::{
     escrow::HolderId,
     restore::DEFAULT_STORE_IDLE_TIMEOUT_MS,
     system,
+    token::ReadSet,
     view::{ItemView, Transaction},
 };
 
@@ -113,14 +114,34 @@ pub fn has_had_copies(view: &mut dyn ItemView, device: DeviceId) -> Result<bool>
     Ok(!view.list_items(&build_prefix(device), None, 1)?.is_empty())
 }
 
-/// Reports whether `device` has several stores that are not idle.
-pub(super) fn has_coexisting_stores(view: &mut dyn ItemView, device: DeviceId, now_ms: i64) -> Result<bool> {
-    let mut active_count = 0;
-    for item in view.list_items(&build_prefix(device), None, usize::MAX)? {
-        let record = system::decode_item(&item, StoreRecord::max)?;
-        active_count += usize::from(record.is_some_and(|record| record.is_active(now_ms)));
-    }
-    Ok(active_count > 1)
+fn list_store_records(view: &mut dyn ItemView, device: DeviceId) -> Result<Vec<StoreRecord>> {
+    let items = view.list_items(&build_prefix(device), None, usize::MAX)?;
+    items.iter().filter_map(|item| system::decode_item(item, StoreRecord::max).transpose()).collect()
+}
+
+/// Reports whether `device` has several stores, all of which existed when the log ended at `position`.
+pub fn have_stores_coexisted(view: &mut dyn ItemView, device: DeviceId, position: Position) -> Result<bool> {
+    let records = list_store_records(view, device)?;
+    Ok(records.len() > 1 && records.iter().all(|record| record.replacement_position < Some(position)))
+}
+
+/// Reports whether `device` may have an active store besides the one that has submitted `reads`. A replaced store writes
+/// its record when it downloads the replacement, so a single record is the submitter's only if `reads` follow that.
+pub(super) fn may_have_other_store(
+    view: &mut dyn ItemView,
+    device: DeviceId,
+    reads: Option<&ReadSet>,
+    now_ms: i64,
+) -> Result<bool> {
+    let mut records = list_store_records(view, device)?;
+    records.retain(|record| record.is_active(now_ms));
+    let groups = reads.into_iter().flat_map(|reads| &reads.groups);
+    let read_position = groups.map(|(knowledge, _)| knowledge.cursor.position).min();
+    Ok(match records[..] {
+        [] => false,
+        [record] => record.replacement_position.is_none_or(|position| read_position <= Some(position)),
+        _ => true,
+    })
 }
 
 /// Returns the end of the log at which `holder` replaced the other stores of `device`.

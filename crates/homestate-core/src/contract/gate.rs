@@ -210,7 +210,7 @@ fn check_action(
     if !submission.fresh_from.is_empty() || !terms.policy.fresh_from.is_empty() {
         let (content_hash, kind) = (submission.content_hash, submission.kind.clone());
         let action = WaitingAction { id: id.clone(), content_hash, kind, expires_at_ms: hold.expires_at_ms };
-        match waits.wait_for_devices(context, action, &submission.fresh_from, &terms.policy.fresh_from)? {
+        match waits.wait_for_devices(context, action, submission, &terms.policy.fresh_from)? {
             Some(cause) if cause.reason == Reason::Policy => return Ok(CheckResult::Refuse(cause)),
             Some(cause) => {
                 let awaited_count = waits.count_awaited_devices(id);

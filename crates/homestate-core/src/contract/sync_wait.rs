@@ -9,9 +9,9 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ActionId, ActionRecord, ActionState, ActionStatus, Cause, ContentHash, Policy, Reason,
+    ActionId, ActionRecord, ActionState, ActionStatus, Cause, ContentHash, Policy, Reason, Submission,
     checks::build_expiry_cause,
-    copies::has_coexisting_stores,
+    copies::may_have_other_store,
     get_policy, get_record_or_hold,
     hold::{Condition, HoldIndex},
     resume::refuse_action,
@@ -115,7 +115,7 @@ impl SyncWaits {
         &mut self,
         context: &mut Context<'_>,
         action: WaitingAction,
-        devices: &[DeviceId],
+        Submission { fresh_from: devices, reads, .. }: &Submission,
         members: &[String],
     ) -> Result<Option<Cause>> {
         let mut enrolled = list_devices(context.transaction)?;
@@ -146,7 +146,9 @@ impl SyncWaits {
         let mut awaited =
             select_devices(&enrolled, |record| devices.contains(&record.device) || members.contains(&record.member));
         let submitter = action.id.device;
-        if awaited.contains(&submitter) && !has_coexisting_stores(context.transaction, submitter, context.now_ms)? {
+        if awaited.contains(&submitter)
+            && !may_have_other_store(context.transaction, submitter, Some(reads), context.now_ms)?
+        {
             awaited.remove(&submitter);
         }
         if awaited.is_empty() {
@@ -255,7 +257,8 @@ pub(super) fn extend_waits(context: &mut Context<'_>, next_policy: &Policy) -> R
         for wait in &mut waits.open {
             let Subject::Action(action) = &wait.subject else { continue };
             let content = super::hold::get_content(context.transaction, &action.id)?;
-            let has_other_store = has_coexisting_stores(context.transaction, action.id.device, context.now_ms)?;
+            let reads = content.as_ref().map(|content| &content.submission.reads);
+            let has_other_store = may_have_other_store(context.transaction, action.id.device, reads, context.now_ms)?;
             for record in enrolled.iter().filter(|record| record.device != action.id.device || has_other_store) {
                 let is_named = |policy: &Policy| {
                     policy.get_kind(&action.kind).is_some_and(|terms| terms.fresh_from.contains(&record.member))

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use homestate_core::{
     DeviceId, Knowledge, Position, Version,
     batch::WriteHeader,
-    contract::{ACTION_PREFIX, ActionId, ActionRecord, Submission, get_record},
+    contract::{ACTION_PREFIX, ActionId, ActionRecord, Submission, get_record, have_stores_coexisted},
     knowledge::VersionVector,
     restore::{self, Reuploads},
     token::{Read, Selector},
@@ -444,7 +444,9 @@ fn is_contested<'a>(
             commit_position = commit_position.min(position.unwrap_or(Position::MAX));
         })?;
     }
+    // A store that was copied after a local commit has it without a position, which `read_position` cannot show.
+    let includes_copies = watch.is_gated || have_stores_coexisted(transaction, device, watch.position)?;
     Ok(changes
-        .filter(|change| change.get_sort_position() > watch.position)
+        .filter(|change| change.get_sort_position() > watch.position && (includes_copies || !change.is_from_copy))
         .any(|change| change.contests(device, watch, moved.translate_position(watch, commit_position, change))))
 }

@@ -319,10 +319,17 @@ impl Holder {
 
     /// Reports whether the guard lists a cancellation of the action, or another refusal by the device.
     pub fn has_cancelled(&mut self, transaction: &StoreTransaction<'_>, submission: &Submission) -> Result<bool> {
-        let request_id = &submission.request_id;
-        Ok(self.is_guarded(transaction, Fingerprint::for_cancellation(submission))?
-            || self.is_guarded(transaction, Fingerprint::for_cancellation_request(request_id))?
-            || Fingerprint::find_guarded_refusal(self.iterate_commits(transaction.get_store())?, request_id).is_some())
+        Ok(contains_cancellation(self.guarded.commits.iter(), submission)
+            || self.has_related_cancellation(transaction, submission)?)
+    }
+
+    /// As [`Self::has_cancelled`], for the guards of the device's other stores on this machine only.
+    pub fn has_related_cancellation(
+        &mut self,
+        transaction: &StoreTransaction<'_>,
+        submission: &Submission,
+    ) -> Result<bool> {
+        Ok(contains_cancellation(self.related_guards.read_commits(transaction.get_store())?.iter(), submission))
     }
 
     /// Reports whether the guard has `fingerprint`, or had it at a restore.
@@ -459,6 +466,14 @@ impl Holder {
         let elapsed_ms = now.get_elapsed_ms(reading.requested_at)?;
         reading.cloud_ms.checked_add_unsigned(elapsed_ms + elapsed_ms / MAX_DRIFT_DIVISOR + CLOCK_MARGIN_MS)
     }
+}
+
+/// Reports whether `commits` has a cancellation of `submission`, or another refusal by the device.
+fn contains_cancellation<'a>(commits: impl Iterator<Item = &'a Fingerprint> + Clone, submission: &Submission) -> bool {
+    let request_id = &submission.request_id;
+    let cancellations = [Fingerprint::for_cancellation(submission), Fingerprint::for_cancellation_request(request_id)];
+    commits.clone().any(|known| cancellations.contains(known))
+        || Fingerprint::find_guarded_refusal(commits, request_id).is_some()
 }
 
 /// Reports whether the successor `holder`, whose guard has the state `guarded`, has neither synchronized nor run anything.

@@ -16,7 +16,7 @@ use crate::{
         EffectCapacity,
         coordinator::Step,
         entry::Entry,
-        phase::Phase,
+        phase::{Event, Phase},
         progress::{awaits_permit, set_hold_cause},
     },
 };
@@ -109,6 +109,10 @@ impl ActionSession {
                     step.output.needs_session |= entry.awaits_capacity.as_mut().is_some_and(std::mem::take);
                     continue;
                 }
+                if step.holder.has_related_cancellation(step.transaction, &entry.submission)? {
+                    entry.apply(step.transaction, Event::Cancel)?;
+                }
+                let request_id = entry.submission.request_id.as_str();
                 let must_send = std::mem::take(&mut entry.must_send);
                 if claims_permit(step, entry) && !take_slot(request_id, &entry.submission.kind) && !must_send {
                     entry.awaits_capacity = Some(true);

@@ -77,3 +77,39 @@ fn concurrent_write_of_a_copy_contests_and_a_later_one_of_the_submitter_does_not
         assert!(world.get_status(PHONE, "trip").contested, "{kind}");
     }
 }
+
+#[test]
+fn write_of_a_store_that_has_the_local_commit_does_not_contest_it() {
+    for is_copy_writing in [false, true] {
+        let mut world = World::create();
+        let reads = vec![world.get_store(PHONE).list("rule/").unwrap().token];
+        assert_committed(&world.submit(PHONE, Action { reads, ..Action::new("wake", "timer") }));
+        let copy = world.copy_device(PHONE);
+        let (writer, reader) = if is_copy_writing { (copy, PHONE) } else { (PHONE, copy) };
+        world.restart_device(writer);
+        world.get_store(writer).put("rule/alarm", "8:00").unwrap();
+        [writer, reader, reader, writer].into_iter().for_each(|index| world.sync(index));
+        assert!(!world.get_status(reader, "wake").contested, "{is_copy_writing}");
+    }
+}
+
+#[test]
+fn replaced_store_awaits_its_copy_in_its_first_sync() {
+    let mut world = World::create();
+    let copy = world.copy_device(PHONE);
+    world.sync(copy);
+    world.get_store(copy).put("rule/red-eye", "no").unwrap();
+    let booking = build_booking_after_rules(&world, PHONE);
+    assert_held(&world.submit_and_sync(PHONE, booking), Reason::FreshFrom);
+    [copy, PHONE, copy, PHONE].into_iter().for_each(|index| world.sync(index));
+    assert_eq!(world.get_status(PHONE, "trip").state, homestate::action::ActionState::Refused);
+}
+
+#[test]
+fn only_store_answers_its_own_wait_in_the_same_sync() {
+    let mut world = World::create();
+    let copy = world.copy_device(PHONE);
+    world.sync(copy);
+    let booking = Action { reads: Vec::new(), ..build_booking_after_rules(&world, copy) };
+    assert_committed(&world.submit_and_sync(copy, booking));
+}

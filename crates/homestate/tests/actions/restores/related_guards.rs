@@ -133,3 +133,18 @@ fn explanation_fails_like_the_submission_if_the_guard_has_no_room_for_a_refusal(
     let error = store.explain_action(&action).unwrap_err();
     assert_eq!(error.to_string(), store.submit_action(action).unwrap_err().to_string());
 }
+
+#[test]
+fn synchronized_copy_does_not_run_what_its_original_has_cancelled() {
+    let mut world = World::create();
+    let copy = open_copy(&mut world);
+    world.sync(copy);
+    for index in [WATCH, copy] {
+        world.submit(index, Action { executor: Executor::Device, ..Action::new("trip", "book") });
+    }
+    assert_refused(&world.get_store(WATCH).cancel_action("trip").unwrap(), Reason::Cancelled);
+    for index in [copy, WATCH] {
+        world.sync(index);
+        assert_refused(&world.get_status(index, "trip"), Reason::Cancelled);
+    }
+}

@@ -159,7 +159,11 @@ impl Collector {
         sections.retain(|section| !section.pieces.is_empty() || !section.deletions.is_empty());
         if !sections.is_empty() {
             if byte_count < SEGMENT_BYTES {
-                sections.iter_mut().for_each(|section| mark_unread_households(storage, section, &read_positions));
+                let mut included =
+                    sections.iter().flat_map(|section| &section.pieces).map(|piece| piece.household).collect();
+                for section in &mut sections {
+                    mark_unread_households(storage, section, &read_positions, &mut included);
+                }
             }
             let summaries =
                 sections.iter().map(|section| summarize_section(section, &deleted_ids, &unfinished_deletions));
@@ -170,16 +174,20 @@ impl Collector {
     }
 }
 
-/// Adds an empty piece for each household that `section` lacks although it has writes after `read_positions`, or else
+/// Adds an empty piece for each household that is not `included` although it has writes after `read_positions`, or else
 /// after its archived position. It changed during the collection or could not be read, and must not pass for idle.
-fn mark_unread_households(storage: &Storage, section: &mut Section, read_positions: &HashMap<HouseholdId, Position>) {
+fn mark_unread_households(
+    storage: &Storage,
+    section: &mut Section,
+    read_positions: &HashMap<HouseholdId, Position>,
+    included: &mut HashSet<HouseholdId>,
+) {
     let unarchived = storage.list_unarchived(section.shard);
-    let included: HashSet<_> = section.pieces.iter().map(|piece| piece.household).collect();
     for (handle, archived_position) in unarchived.households.into_iter().chain(unarchived.deleted_logs) {
         let household = handle.get_id();
         let position = read_positions.get(&household).copied().unwrap_or(archived_position);
-        if !included.contains(&household) && position < handle.get_head().position {
-            // No other piece continues this position.
+        if position < handle.get_head().position && included.insert(household) {
+            // No piece continues this position, so it also ends an open increment: `included` must cover every section.
             let (after, through) = (Position::MAX, Position::MAX);
             section.pieces.push(Piece { household, after, through, records: Vec::new(), end: None });
         }

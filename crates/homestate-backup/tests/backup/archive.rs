@@ -255,3 +255,18 @@ async fn restore_writes_no_overwritten_value_of_a_long_tail() {
     original.compact().unwrap();
     restored.check_restored(&original);
 }
+
+#[tokio::test]
+async fn a_deletion_leaves_no_gap_in_an_increment_that_spans_segments() {
+    let directory = TempDir::new().unwrap();
+    let mut node = start_archive(&directory).await;
+    node.write_items(0..12, 1 << 20);
+    assert!(node.flush_logs(true).await);
+    let other_household = homestate_core::HouseholdId { suffix: HOUSEHOLD.suffix + 1, ..HOUSEHOLD };
+    let batches = [vec![Write { actor: 98, ..Write::put("key".to_owned(), generate_bytes(1, 10)) }]];
+    let append = build_append(&mut homestate_core::memory_log::MemoryLog::default(), 98, &batches);
+    assert!(node.storage.apply(SHARD, node.get_next_index(), other_household, append).unwrap());
+    node.storage.delete_household(node.get_next_index(), other_household);
+    node.archive_logs().await;
+    Node::new(&node.repository).restore(&node.expected).await;
+}

@@ -20,6 +20,8 @@ use crate::{
 #[derive(Clone, Copy)]
 pub(super) enum CopyScope {
     Cluster,
+    /// A cluster map that lacks the archive, and would continue it at the location of the restore.
+    Metadata,
     Shard(ShardId),
     Household(HouseholdId),
 }
@@ -48,6 +50,7 @@ pub(super) async fn check_copy_current(
             CopyScope::Cluster => {
                 lacks_segments(&copy, &original, Some(known.id).filter(|_| original_owner == cluster)).await?
             }
+            CopyScope::Metadata => lacks_segments(&copy, &original, None).await?,
             CopyScope::Shard(shard) => lacks_changes(node, &copy, (&original, &known), shard, None).await?,
             CopyScope::Household(id) => lacks_changes(node, &copy, (&original, &known), id.shard, Some(id)).await?,
         };

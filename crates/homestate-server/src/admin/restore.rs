@@ -340,6 +340,10 @@ pub async fn recover_metadata(
         let node = &task_node;
         if let Some(location) = &body.location {
             node.recover_cluster_id(location).await?;
+            let last_id = node.read_archive_setting().await.map(|setting| setting.id);
+            if body.known_archive.as_ref().map(|known| known.id) > last_id {
+                check_copy_current(node, location, CopyScope::Metadata, body.known_archive, body.allow_gaps).await?;
+            }
         }
         let archive = node.reconcile_archive_setting(body.location.as_deref()).await?;
         let Some(location) = archive.map(|archive| archive.location).or(body.location) else {
@@ -394,8 +398,10 @@ pub async fn recover_shard(
         }
         if let Some(location) = &body.location {
             node.recover_cluster_id(location).await?;
-            // It precedes the reconciliation, which may make `location` the cluster's archive.
-            check_copy_current(node, location, CopyScope::Shard(shard), body.known_archive, body.allow_gaps).await?;
+        }
+        // It precedes the reconciliation, which may make a copy the cluster's archive, as that of another shard may have.
+        if let Some(location) = body.location.clone().or_else(|| get_archive_location(node)) {
+            check_copy_current(node, &location, CopyScope::Shard(shard), body.known_archive, body.allow_gaps).await?;
         }
         let target = NodeShard::acquire(node, shard).await?;
         let archive = node.reconcile_archive_setting(body.location.as_deref()).await?;

@@ -220,17 +220,17 @@ async fn restore_stalled_shards(client: &AdminClient, args: &RestoreArgs, archiv
         allow_gaps: args.allow_gaps,
         known_archive: None,
     };
-    let known_archive =
-        known_archive.filter(|known| args.location.as_ref().is_some_and(|named| *named != known.location));
+    let known_archive = known_archive.filter(|known| location.as_ref().is_some_and(|used| *used != known.location));
+    let build_request = |known_archive| RecoverShard { known_archive, ..request.clone() };
     let run = async |shard| {
         let path = format!("/v1/admin/shards/{shard}/recover");
-        let recover =
-            async |known_archive| run_step(client, &path, &RecoverShard { known_archive, ..request.clone() }).await;
+        let recover = async |known_archive| run_step(client, &path, &build_request(known_archive)).await;
         send_with_archive_record(known_archive.clone(), recover).await
     };
     let mut total = run_shard_steps(shards, "restore", args.concurrency, run).await?;
     total.gaps.extend(archive_gap);
     if is_metadata_recreated && stalled_shards.iter().all(|shard| *shard == METADATA_SHARD) {
+        let request = build_request(known_archive.clone());
         total.gaps.extend(run_optional_step(client, "/v1/admin/restores/metadata", &request).await?.gaps);
     } else if let Some(location) = args.location.clone().filter(|_| stalled_shards.is_empty()) {
         run_optional_step(client, "/v1/admin/restores/owner", &BackupLocation { location }).await?;

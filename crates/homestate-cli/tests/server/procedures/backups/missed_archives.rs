@@ -189,6 +189,36 @@ async fn shard_restore_refuses_a_copy_that_is_behind_the_location() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn survivor_that_missed_the_archive_does_not_continue_an_outdated_copy() {
+    let (mut cluster, [original, copy]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+    // Without node 1, every commit needs node 3.
+    let household = cluster.create_household().await;
+    cluster.processes.kill_node(1).unwrap();
+    put_rule(&cluster, 3, household, "old").await;
+    cluster.processes.start_node(1).unwrap();
+    cluster.processes.wait_until_healthy().await.unwrap();
+    cluster.processes.kill_node(3).unwrap();
+    wait_for_success(&cluster, &format!("cluster backup {}", original.option)).await;
+    copy_location(&original, &copy).await;
+    put_rule(&cluster, 1, household, "later").await;
+    original.back_up(&cluster).await;
+    erase_disks(&mut cluster, &[1, 2]);
+    cluster.processes.start_node(3).unwrap();
+    wait_until("node 3 answers", async || cluster.admin.get_node_status(3).await.is_ok()).await;
+    let arguments = format!("cluster restore --shard {} {}", homestate_server::admin::METADATA_SHARD, copy.option);
+    expect_refusal(&arguments, cluster.get_path(), "outdated copy").await;
+
+    // A request without the record makes the copy the cluster's archive. Only node 3 has a household that identifies it.
+    let request = json!({"run_id": 1, "location": copy.path});
+    wait_until("the copy is the archive", async || {
+        let step = cluster.admin.call_node::<Value>(3, Method::POST, "/v1/admin/restores/metadata", &request);
+        step.await.is_ok_and(|progress| progress["done"] == true)
+    })
+    .await;
+    expect_refusal("cluster restore --stalled-shards", cluster.get_path(), "outdated copy").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn household_restore_refuses_a_copy_that_lacks_its_later_writes() {
     let (cluster, [original, copy]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
     let households @ [changed, unchanged] = [cluster.create_household().await, cluster.create_household().await];

@@ -260,7 +260,7 @@ async fn restore_writes_no_overwritten_value_of_a_long_tail() {
 async fn a_deletion_leaves_no_gap_in_an_increment_that_spans_segments() {
     let directory = TempDir::new().unwrap();
     let mut node = start_archive(&directory).await;
-    node.write_items(0..12, 1 << 20);
+    (0..120).for_each(|number| node.write_items(number..number + 1, 100_000));
     assert!(node.flush_logs(true).await);
     let other_household = homestate_core::HouseholdId { suffix: HOUSEHOLD.suffix + 1, ..HOUSEHOLD };
     let batches = [vec![Write { actor: 98, ..Write::put("key".to_owned(), generate_bytes(1, 10)) }]];

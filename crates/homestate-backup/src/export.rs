@@ -7,7 +7,7 @@ use homestate_core::{
     Error, HouseholdId, Position,
     item::{Item, LiveVersion},
     record::Record,
-    restore::{RESTORE_KEY, ReuploadScan},
+    restore::RESTORE_KEY,
     system::is_system_key,
 };
 use homestate_storage::RestoreStep;
@@ -95,7 +95,7 @@ impl Repository {
     }
 
     /// Reports whether the restore that wrote `manifest` found no user's write after `head`, on a replica or in a
-    /// store's reupload.
+    /// store's report.
     async fn is_restored_unchanged(
         &self,
         household: HouseholdId,
@@ -104,31 +104,24 @@ impl Repository {
         spool_directory: &Path,
     ) -> Result<bool> {
         let Some(backup) = manifest.households.iter().find(|backup| backup.id == household) else { return Ok(false) };
-        let restored_head = backup.head.position;
-        let (mut restore_end, mut user_writes, mut scan) = (restored_head, Vec::new(), ReuploadScan::default());
+        let (mut restore_end, mut first_user_write) = (backup.head.position, Position::MAX);
         let base = Base { manifest, gaps: Gaps::new(false), is_session_open: false };
         let scope = ReplayScope { household: Some(household), ..ReplayScope::default() };
         let image = self.replay_shard(household.shard, base, scope, None, spool_directory).await?;
         let Some(image) = image.households.get(&household) else { return Ok(false) };
         let visit_record = |record: &Record| {
-            Ok(record.visit_writes(|position, entry, value| {
-                if position > restored_head {
-                    scan.add_write(position, entry.header.key, value);
-                }
+            Ok(record.visit_writes(|position, entry, _| {
                 // Each report follows its store's upload, and changes this item.
                 if entry.header.key == RESTORE_KEY {
                     restore_end = restore_end.max(position);
                 } else if position > head && !is_system_key(entry.header.key) {
-                    user_writes.push(position);
+                    first_user_write = first_user_write.min(position);
                 }
                 Ok::<_, Error>(())
             })?)
         };
         self.visit_records(household, image, visit_record).await?;
-        // Without a range, any write before the end of a reupload may be part of it.
-        let lost_end =
-            scan.unranged_ends.into_iter().filter(|end| *end <= restore_end).fold(restored_head, Position::max);
-        Ok(user_writes.into_iter().all(|position| position > lost_end && scan.reuploads.find_fork(position).is_none()))
+        Ok(first_user_write > restore_end)
     }
 
     async fn visit_records(

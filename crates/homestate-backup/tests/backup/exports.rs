@@ -10,13 +10,7 @@ use std::{
 };
 
 use homestate_backup::*;
-use homestate_core::{
-    HouseholdId,
-    item::Item,
-    memory_log::MemoryLog,
-    restore::RESTORE_KEY,
-    system::{SystemValue, encode_value, is_system_key},
-};
+use homestate_core::{HouseholdId, item::Item, memory_log::MemoryLog, system::is_system_key};
 use tempfile::TempDir;
 
 use crate::{archive::start_archive, node::*, support::*};
@@ -111,42 +105,6 @@ async fn an_export_before_a_restore_fails_if_that_kept_unarchived_writes() {
         node.write_items(0..5, 10);
         node.archive_logs().await;
         assert_eq!(node.export_items(time_ms).await.ok(), (!has_unarchived_writes).then_some(items));
-    }
-}
-
-/// The stored form of `Reuploads`: each range's start position, end position, end epoch and fork.
-#[derive(serde::Serialize, serde::Deserialize)]
-struct StoredRanges(Vec<[u64; 4]>);
-
-impl SystemValue for StoredRanges {}
-
-#[tokio::test]
-async fn an_export_before_a_restore_fails_only_if_a_reupload_returned_a_user_write() {
-    let (range_key, horizon_key) = ("\0reuploads", "\0repair");
-    // A range covers the one write before it.
-    for (keys, is_exact) in [
-        (&["note", RESTORE_KEY][..], true),
-        (&["note", "\0other", range_key, horizon_key, RESTORE_KEY], true),
-        (&["note", range_key, horizon_key, RESTORE_KEY], false),
-        (&[RESTORE_KEY, "note", range_key, horizon_key], false),
-        // The previous release records no range.
-        (&["note", horizon_key, RESTORE_KEY], false),
-        (&[horizon_key, "note", RESTORE_KEY], true),
-    ] {
-        let directory = TempDir::new().unwrap();
-        let node = start_archive(&directory).await;
-        let (time_ms, items) = (read_clock_ms(), node.list_user_items());
-        let mut node = node.create_survivor().restore(&node.expected).await;
-        for key in keys {
-            let head = node.storage.get_household(HOUSEHOLD).unwrap().get_head().position;
-            let value = encode_value(&StoredRanges(vec![[head - 1, head, 0, 0]])).unwrap();
-            let actor = node.get_next_index();
-            let write = Write { actor, ..Write::put(key.to_string(), value.to_vec()) };
-            let append = build_append(&mut node.expected, actor, &[vec![write]]);
-            node.apply_append(append);
-        }
-        node.archive_logs().await;
-        assert_eq!(node.export_items(time_ms).await.ok(), is_exact.then_some(items), "{keys:?}");
     }
 }
 

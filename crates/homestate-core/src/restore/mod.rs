@@ -37,7 +37,7 @@ pub use self::{
     archive::{ArchiveProgress, DEFAULT_STORE_IDLE_TIMEOUT_MS},
     history::list_retained_positions,
     incomplete::{list_incomplete_reports, record_incomplete_report},
-    reuploads::{ReuploadScan, Reuploads},
+    reuploads::Reuploads,
     skipped::{SkippedWrites, get_copy_version, get_relinked_copy_version, may_be_copy_version},
     state::{Generation, Input, RestoreId, RestoreSource, StoreId},
 };

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Cursor, EpochId, Position, Result,
-    system::{self, REPAIR_HORIZON_KEY, SystemValue},
+    system::{self, SystemValue},
     view::{ItemView, Transaction},
 };
 
@@ -66,29 +66,5 @@ impl Reuploads {
     pub fn find_fork(&self, position: Position) -> Option<Position> {
         let has_write = |range: &&Range| range.start_position < position && position <= range.end_position;
         self.0.iter().find(has_write).map(|range| range.fork)
-    }
-}
-
-/// Finds the reuploads in a sequence of a log's writes.
-#[derive(Default)]
-pub struct ReuploadScan {
-    pub reuploads: Reuploads,
-    /// The ends of the reuploads that recorded no range, as those of an earlier release.
-    pub unranged_ends: Vec<Position>,
-    /// A range was written since the last end.
-    has_range: bool,
-}
-
-impl ReuploadScan {
-    pub fn add_write(&mut self, position: Position, key: &str, value: &[u8]) {
-        if key == REUPLOADS_KEY
-            && let Ok(stored) = system::decode_value::<Reuploads>(value)
-        {
-            self.reuploads.0.extend(stored.0);
-            self.has_range = true;
-        // A placeholder has the key of the end, and no value.
-        } else if key == REPAIR_HORIZON_KEY && !value.is_empty() && !std::mem::take(&mut self.has_range) {
-            self.unranged_ends.push(position);
-        }
     }
 }

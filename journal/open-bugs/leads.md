@@ -7,6 +7,7 @@ known issues, and `../bugs/` the limits of each fix.
 - All confirmed records on a damaged page count as lost. So does a pending transaction that fd4c218 left partly positioned.
 - A page that fd4c218 or a rebuild wrote last has no hash, so a lost write of it is found only if it contradicts another page.
 - A peer with a longer log of another lineage starts a rebuild that only the cloud can end.
+- A file may be created in a store's directory after `Device::close` returns: one of two runs of `workloads/short-sessions.toml` failed with "Directory not empty".
 - `record_store_sync` may write a wrong wall-clock time in a peer sync after a reboot.
 - The library's `export` holds its snapshot while the caller's writer blocks, and so does a daemon's with less than 64 MiB free. `compact`, `verify` and a repair then wait.
 - A daemon whose disk is full downloads again after each `max_backoff`. `File::try_lock` is unsupported on Android. mDNS drops the IPv6 scope id.
@@ -15,6 +16,9 @@ known issues, and `../bugs/` the limits of each fix.
 - A second holder that fd4c218 created is not in the holder index, so a restore from before it can repeat its unsynchronized local action.
 - A copy that a library caller opens with another guard directory reads the original's guard only at its first open.
 - A guard with 10,000 entries omits the cancellation of a sent action. A lost commit that an earlier release guarded has no amount.
+- A copy of a peer's store that is damaged before its first open has the original's holder id, and answers a repair's request for it.
+- A store that is copied between the gate's reply and the commit's download may take the other store's later write for concurrent, and set `contested`.
+- A replaced store that submits another device's read tokens in its first sync may not await its copy.
 
 ## Cluster and nodes
 - Losing a voter during a replica's rebuild was not tried. The shard has two voters then.
@@ -29,6 +33,9 @@ known issues, and `../bugs/` the limits of each fix.
 - An empty shard that an API client recreates before the metadata group is not marked as needing a backup until its restore reaches a location.
 - A recreated group's only voter that is paused before it claims its generation may fence the group of a repeated restore. A paused `recreate-group` request is not checked again.
 - A missed move is not detected if neither the old location nor the cluster directory recorded it.
+- `restore --shard 4294967295` beside a survivor that missed the first backup fails with "another cluster" if a node with an empty disk serves it (seen once in a Rust test).
+- A copy of a location is not compared if its archive is marked stopped, or if the original needs over 3 s to open. `verify-backup` does not predict the gap of an outdated copy.
+- A survivor that missed the archive continues it at a named copy that is current for its shard, although other shards may use the original.
 - A household that is held at the archive's end is restored with its overwritten writes, which can fill a disk. `--keep` cannot free a full location.
 - An interrupted shard restore from a replica alone does not list its gap again. A repeated restore counts only its own `snapshot_count`.
 - A dropped step's thread can finish one write to a directory that resumes.
@@ -57,7 +64,6 @@ known issues, and `../bugs/` the limits of each fix.
 
 ## Daemon and clients
 - Submissions behind a busy handler slow down with thousands of held actions (a model tester's lead).
-- A daemon without `--exec` has no limit on connections, so at its descriptor limit waiting submitters may lock out a stream client's `effect/finish`.
 - An MCP recall counts once its response is in the pipe, even if the client never reads it. The protocol has no acknowledgement.
 
 ## Missing tests

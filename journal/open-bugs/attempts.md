@@ -1,2 +1,0 @@
-# Attempted fixes that are not merged
-

@@ -92,6 +92,11 @@ impl LocalBackend {
         self.caller.clone()
     }
 
+    /// An action or a report of the handle would supersede the writes of other clients' held actions.
+    fn get_action_caller(&self) -> Arc<Caller> {
+        self.get_caller().unwrap_or_else(|| Caller::for_anonymous_clients().into())
+    }
+
     pub fn get_device(&self) -> &Device {
         &self.device
     }
@@ -151,7 +156,7 @@ impl LocalBackend {
             }
             Request::CancelAction(request) => return Ok(self.cancel_action(&request.request_id).await?.into()),
             Request::ReportOutcome(ReportOutcome { request_id, report }) => {
-                let (device, caller) = (&self.device, self.caller.clone());
+                let (device, caller) = (&self.device, Some(self.get_action_caller()));
                 let status = match self.is_cloud_disabled {
                     true => block_in_place(|| device.report_outcome_as(caller, &request_id, report))?,
                     false => device.sync_and_report_outcome(caller, &request_id, report, OPTIONAL_SYNC_TIMEOUT).await?,
@@ -352,10 +357,11 @@ impl LocalBackend {
 
     async fn submit_action(&self, request: SubmitAction) -> Result<ActionStatus, Failure> {
         let timeout = convert_timeout(request.timeout_s.unwrap_or(DEFAULT_ACTION_TIMEOUT_S))?;
+        let caller = Some(self.get_action_caller());
         Ok(if !request.offline && !self.is_cloud_disabled {
-            self.device.run_action_as(self.caller.clone(), request.action, timeout).await?
+            self.device.run_action_as(caller, request.action, timeout).await?
         } else {
-            self.device.run_action_offline_as(self.caller.clone(), request.action).await?
+            self.device.run_action_offline_as(caller, request.action).await?
         })
     }
 

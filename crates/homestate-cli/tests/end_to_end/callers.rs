@@ -186,3 +186,19 @@ fn a_read_that_the_memory_budget_refuses_is_no_read() {
     planner.post("put", json!({ "key": "seat", "value": "planned" }));
     assert_eq!(laptop.call(&["status"])["conflict_count"], 1);
 }
+
+#[test]
+fn a_held_action_without_a_caller_keeps_the_writes_of_earlier_held_actions() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    laptop.call(&["put", "seat", "old"]);
+    let daemon = laptop.start_daemon(&["--offline"]);
+    let (planner, anonymous) = (connect_caller(&daemon, "planner"), HttpClient::for_daemon(&daemon));
+    for (client, value) in [(&planner, "a"), (&anonymous, "b"), (&anonymous, "c")] {
+        let action = json!({ "request_id": value, "kind": "book", "writes": [{ "key": "seat", "value": value }] });
+        assert_eq!(client.post("action/submit", json!({ "action": action }))["state"], "held");
+    }
+    drop(daemon);
+    laptop.call(&["sync"]);
+    assert_eq!(laptop.get_values("seat"), ["a", "b", "c"]);
+}

@@ -128,6 +128,10 @@ impl Report {
 }
 
 impl PreparedReport {
+    pub fn get_writes_mut(&mut self) -> &mut [PreparedWrite] {
+        &mut self.writes
+    }
+
     /// See [`report_outcome`]. The record names only the last report, so one with writes or a result gets a receipt.
     pub fn apply(
         self,

@@ -19,6 +19,8 @@ const HELD_PREFIX: &str = "action/held/";
 const DECIDED_PREFIX: &str = "action/decided/";
 /// Exists if the caller named no executor. It has the action's content hash, because ids are reused.
 const DEFAULT_EXECUTOR_PREFIX: &str = "action/default-executor/";
+/// Exists for [`Entry::is_from_handle`], and has the content hash too.
+const FROM_HANDLE_PREFIX: &str = "from-handle/";
 const MAX_SENDERS: usize = 8;
 
 /// A moment on this device, from which an age can be computed in any later boot.
@@ -66,6 +68,8 @@ pub(super) struct Entry {
     pub submission: Submission,
     /// The caller named no executor.
     pub has_default_executor: bool,
+    /// It has writes and was held without a [`crate::Caller`], so later handles of the store inherit it.
+    pub is_from_handle: bool,
     pub progress: Progress,
     pub encoded_bytes: usize,
     /// The actions' revision before the submission, or 0 if an earlier process submitted it.
@@ -106,6 +110,8 @@ impl Entry {
         for entry in &mut entries {
             let name = build_document_name(DEFAULT_EXECUTOR_PREFIX, entry.id);
             entry.has_default_executor = transaction.read_document(&name)? == Some(entry.submission.content_hash);
+            let name = build_document_name(FROM_HANDLE_PREFIX, entry.id);
+            entry.is_from_handle = transaction.read_document(&name)? == Some(entry.submission.content_hash);
         }
         // Only damage to the store separates the two documents.
         progresses
@@ -150,6 +156,7 @@ impl Entry {
             id,
             submission,
             has_default_executor: false,
+            is_from_handle: false,
             progress,
             encoded_bytes,
             revision: 0,
@@ -173,6 +180,15 @@ impl Entry {
         transaction.write_document(&build_document_name(CONTENT_PREFIX, id), &submission)?;
         transaction.write_document(&progress.build_document_name(id), &progress)?;
         Ok(Self { has_default_executor, ..Self::new(id, submission, progress)? })
+    }
+
+    /// Sets [`Self::is_from_handle`] if it applies. `transaction` is that of the submission.
+    pub fn record_submitter(&mut self, transaction: &StoreTransaction<'_>) -> Result<()> {
+        if transaction.has_caller() || self.submission.writes.is_empty() {
+            return Ok(());
+        }
+        self.is_from_handle = true;
+        transaction.write_document(&build_document_name(FROM_HANDLE_PREFIX, self.id), &self.submission.content_hash)
     }
 
     /// Gives a held action whose caller named no executor that of the replica's policy.
@@ -222,6 +238,7 @@ impl Entry {
 
     pub fn delete(&self, transaction: &StoreTransaction<'_>) -> Result<()> {
         transaction.delete_document(&build_document_name(DEFAULT_EXECUTOR_PREFIX, self.id))?;
+        transaction.delete_document(&build_document_name(FROM_HANDLE_PREFIX, self.id))?;
         transaction.delete_document(&self.progress.build_document_name(self.id))?;
         transaction.delete_document(&build_document_name(CONTENT_PREFIX, self.id))
     }

@@ -279,11 +279,14 @@ impl Device {
         let (started_at, report) = (Instant::now(), Arc::new(report));
         // The caller has not seen what the sync delivers, so the report's writes must not supersede that.
         let (device, reader, unprepared) = (self.clone(), caller.clone(), report.clone());
-        let prepared = run_blocking(move || device.prepare_report(reader, &unprepared)).await?;
+        let prepared = match report.writes.is_empty() {
+            true => None,
+            false => Some(run_blocking(move || device.prepare_report(reader, &unprepared)).await?),
+        };
         let _connection = self.hold_connection();
         let _ = self.sync_without_effects(time_limit / 2).await;
         let (device, saved_id) = (self.clone(), request_id.to_owned());
-        run_blocking(move || device.save_report(caller, &saved_id, &report, Some(prepared))).await?;
+        run_blocking(move || device.save_report(caller, &saved_id, &report, prepared)).await?;
         if let Err(error) = self.sync_without_effects(time_limit.saturating_sub(started_at.elapsed())).await {
             tracing::warn!("the change is saved on this device and has not reached the cloud: {error}");
         }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use homestate_core::{
     DeviceId,
     contract::{
-        self, ActionId, ActionRecord, ActionStatus, Commit, EffectResult, Policy, PreparedReport, Report, WriteId,
+        self, ActionId, ActionRecord, ActionStatus, Commit, EffectResult, Policy, Predecessors, PreparedReport, Report,
+        WriteId,
     },
     escrow::{self, BudgetStatus, HolderId},
 };
@@ -17,7 +18,7 @@ use super::{
     entry::Entry,
     lost_cancellations::{read_lost_status, save_cancellation},
     progress::{advance_actions, advance_entries, cancel_entry, record_late_cancellation},
-    submission::track_submission,
+    submission::{find_predecessors, track_submission},
 };
 use crate::{Caller, Error, Result, Store};
 
@@ -108,11 +109,18 @@ impl Store {
         self.save_report(caller, request_id, &report, None)
     }
 
-    /// Fixes what the writes of `report` supersede, for a later [`Self::save_report`].
-    pub(super) fn prepare_report(&self, caller: Option<Arc<Caller>>, report: &Report) -> Result<PreparedReport> {
-        self.read(|transaction| {
-            caller.into_iter().for_each(|caller| transaction.set_caller(caller));
-            Ok(report.prepare(transaction, self.get_principal().device)?)
+    /// Fixes what the writes of `report` supersede, for a later [`Self::save_report`]. They also supersede what the returned
+    /// predecessors have written by then.
+    pub(super) fn prepare_report(
+        &self,
+        caller: Option<Arc<Caller>>,
+        report: &Report,
+    ) -> Result<(PreparedReport, Predecessors)> {
+        self.actions.lock().run_query(self, |step, entries| {
+            caller.into_iter().for_each(|caller| step.transaction.set_caller(caller));
+            let mut prepared = report.prepare(step.transaction, step.principal.device)?;
+            let (predecessors, _) = find_predecessors(step, entries, prepared.get_writes_mut())?;
+            Ok((prepared, predecessors))
         })
     }
 
@@ -121,7 +129,7 @@ impl Store {
         caller: Option<Arc<Caller>>,
         request_id: &str,
         report: &Report,
-        prepared: Option<PreparedReport>,
+        prepared: Option<(PreparedReport, Predecessors)>,
     ) -> Result<ActionStatus> {
         self.actions.lock().run_step(self, |step, entries| {
             caller.into_iter().for_each(|caller| step.transaction.set_caller(caller));
@@ -137,7 +145,17 @@ impl Store {
             }
             let decided = (!is_lost).then(|| resolve_decided_action(step, entries, request_id)).transpose()?;
             step.transaction.check_report_quota(report)?;
-            let prepared = prepared.map_or_else(|| report.prepare(step.transaction, step.principal.device), Ok)?;
+            let prepared = match prepared {
+                Some((mut prepared, predecessors)) => {
+                    predecessors.supersede_versions(
+                        step.transaction,
+                        step.principal.device,
+                        prepared.get_writes_mut(),
+                    )?;
+                    prepared
+                }
+                None => report.prepare(step.transaction, step.principal.device)?,
+            };
             let status = match decided {
                 Some((id, record)) => prepared.apply(step.transaction, step.principal, &id, record)?.get_status(&id),
                 None => {

@@ -46,6 +46,8 @@ pub(super) struct PreparedWrites {
     writes: Vec<PreparedWrite>,
     /// Identifies the log to which the read positions of `writes` belong.
     cursor: Cursor,
+    /// The download may deliver their writes and end their entries.
+    predecessors: Predecessors,
 }
 
 impl Store {
@@ -101,11 +103,12 @@ impl Store {
 
     /// Fixes what the writes of `action` supersede, ahead of a download that `caller` does not see.
     pub(super) fn prepare_action_writes(&self, caller: Option<Arc<Caller>>, action: &Action) -> Result<PreparedWrites> {
-        self.read(|transaction| {
-            caller.into_iter().for_each(|caller| transaction.set_caller(caller));
-            let Submission { writes, cursor, .. } = action.prepare(transaction, self.get_principal().device)?;
-            transaction.record_action_bases(action)?;
-            Ok(PreparedWrites { writes, cursor })
+        self.actions.lock().run_query(self, |step, entries| {
+            caller.into_iter().for_each(|caller| step.transaction.set_caller(caller));
+            let Submission { writes, cursor, .. } = action.prepare(step.transaction, step.principal.device)?;
+            step.transaction.record_action_bases(action)?;
+            let (predecessors, _) = find_predecessors(step, entries, &writes)?;
+            Ok(PreparedWrites { writes, cursor, predecessors })
         })
     }
 
@@ -141,7 +144,8 @@ impl Store {
                 }
                 Evaluation::New(submission, decision) => (*submission, decision),
             };
-            if let Some(PreparedWrites { mut writes, cursor }) = prepared {
+            if let Some(PreparedWrites { mut writes, cursor, predecessors }) = prepared {
+                predecessors.supersede_versions(step.transaction, step.principal.device, &mut writes)?;
                 if !step.transaction.contains_cursor(cursor)? {
                     writes.iter_mut().for_each(|write| write.basis.read_position = 0);
                 }
@@ -159,7 +163,8 @@ impl Store {
                 LocalDecision::Hold { cause, expiry_ms } => {
                     // Another instance of a restored store may have sent it.
                     let phase = if step.holder.is_restored { Phase::Sent(cause) } else { Phase::Unsent(cause) };
-                    let follows_backlog = record_predecessors(step, entries, &submission)?;
+                    let (predecessors, follows_backlog) = find_predecessors(step, entries, &submission.writes)?;
+                    predecessors.store(step.transaction, &ActionId::new(&action.request_id, step.principal.device))?;
                     let may_precede_backlog = !follows_backlog || action.on_unavailable == OnUnavailable::Refuse;
                     let has_default_executor = action.executor == Executor::Default;
                     let entry = insert_entry(
@@ -171,6 +176,7 @@ impl Store {
                         expiry_ms,
                         may_precede_backlog,
                     )?;
+                    entry.record_submitter(step.transaction)?;
                     entry.must_send = action.on_unavailable == OnUnavailable::Refuse;
                     return step.publish_status(entry);
                 }
@@ -365,16 +371,21 @@ fn has_free_slot(step: &mut Step<'_, '_>, entries: &[Entry], submission: &Submis
     Ok(take_slot(&submission.request_id, &submission.kind))
 }
 
-/// Stores the caller's earlier actions that write a key of `submission`, and whose writes the replica does not show.
-/// Returns whether one of them is in the backlog.
-fn record_predecessors(step: &mut Step<'_, '_>, entries: &[Entry], submission: &Submission) -> Result<bool> {
-    let mut free_counts = BTreeMap::from_iter(submission.writes.iter().map(|write| (&write.key, MAX_PREDECESSORS)));
+/// Returns the caller's earlier actions that write a key of `writes`, and whose writes the replica does not show.
+/// Also returns whether one of them is in the backlog.
+pub(super) fn find_predecessors(
+    step: &Step<'_, '_>,
+    entries: &[Entry],
+    writes: &[PreparedWrite],
+) -> Result<(Predecessors, bool)> {
+    let mut free_counts = BTreeMap::from_iter(writes.iter().map(|write| (&write.key, MAX_PREDECESSORS)));
     let (mut predecessors, mut is_in_backlog) = (Predecessors::default(), false);
     for entry in entries.iter().rev().filter(|entry| !entry.progress.phase.is_replicated()) {
         let (Submission { request_id, content_hash, writes, .. }, mut is_predecessor) = (&entry.submission, false);
+        let is_inherited = entry.is_from_handle && !step.transaction.has_caller();
         for write in writes {
             if let Some(free_count @ 1..) = free_counts.get_mut(&write.key)
-                && step.transaction.is_own_action(&write.key, request_id)?
+                && (is_inherited || step.transaction.is_own_action(&write.key, request_id)?)
             {
                 (*free_count, is_predecessor) = (*free_count - 1, true);
             }
@@ -384,8 +395,7 @@ fn record_predecessors(step: &mut Step<'_, '_>, entries: &[Entry], submission: &
             is_in_backlog |= entry.is_held() && !entry.is_live;
         }
     }
-    predecessors.store(step.transaction, &ActionId::new(&submission.request_id, step.principal.device))?;
-    Ok(is_in_backlog)
+    Ok((predecessors, is_in_backlog))
 }
 
 /// Adds the entry of an action that was already sent to the gate.

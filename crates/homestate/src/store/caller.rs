@@ -31,6 +31,7 @@ const MAX_LISTING_COUNT: usize = 256;
 pub struct Caller {
     capacity: usize,
     name_hash: Option<u64>,
+    is_anonymous: bool,
     table: Mutex<Table>,
     writes: Mutex<OwnWrites>,
 }
@@ -104,7 +105,7 @@ impl Caller {
     /// Remembers the reads of at least the last `capacity / 2` keys, and of at most `capacity`. It also remembers the
     /// last `capacity` transactions, and as many writes of actions.
     pub fn new(capacity: usize) -> Self {
-        Self { capacity, name_hash: None, table: Mutex::default(), writes: Mutex::default() }
+        Self { capacity, name_hash: None, is_anonymous: false, table: Mutex::default(), writes: Mutex::default() }
     }
 
     /// As [`Self::new`], for a client that may have read through an earlier `Caller` with this `name`, as before a
@@ -113,6 +114,12 @@ impl Caller {
         let caller = Self { name_hash: Some(xxh3_64(name)), ..Self::new(capacity) };
         caller.table.lock().evicted.add_read(0, Cursor::default());
         caller
+    }
+
+    /// Stands for all clients that have no identity, and remembers nothing. A write supersedes the item's only version
+    /// or, in a conflict, this device's versions. That of an action supersedes no write of an earlier held action.
+    pub fn for_anonymous_clients() -> Self {
+        Self { is_anonymous: true, ..Self::new(0) }
     }
 
     /// As [`Self::new`], for a store's handle, which inherits the `unsent` writes of earlier handles.
@@ -318,6 +325,11 @@ impl StoreTransaction<'_> {
         Ok(false)
     }
 
+    /// Reports whether [`Self::set_caller`] was called.
+    pub(crate) fn has_caller(&self) -> bool {
+        self.caller.is_some()
+    }
+
     pub(super) fn get_caller(&self) -> &Caller {
         self.caller.as_deref().unwrap_or(&self.store.caller)
     }
@@ -328,8 +340,9 @@ impl StoreTransaction<'_> {
         let (mut tokens, evicted_cursor) = (table.find_reads(&item.key), table.evicted.get_cursor());
         drop(table);
         if tokens.iter().all(Option::is_none) {
+            let is_anonymous = self.caller.as_ref().is_none_or(|caller| caller.is_anonymous);
             let cursor = match evicted_cursor {
-                None if self.caller.is_none() || !item.is_conflict() => return Ok(None),
+                None if is_anonymous || !item.is_conflict() => return Ok(None),
                 Some(cursor) if !item.is_conflict() => cursor,
                 // The caller may never have read the key, so in a conflict it supersedes only its own versions.
                 _ => Cursor::default(),

@@ -131,3 +131,15 @@ fn live_action_does_not_overtake_its_predecessor_in_the_backlog() {
     assert_committed(&world.submit(LAPTOP, build_write_action("booked")));
     assert_eq!(get_sorted_values(&mut world), ["booked"]);
 }
+
+#[test]
+fn held_action_of_the_handle_keeps_the_write_of_a_caller() {
+    for caller in [Caller::with_name(b"planner", 16), Caller::new(16)] {
+        let mut world = World::create();
+        world.submit(LAPTOP, build_write_action("draft"));
+        world.get_store(LAPTOP).submit_action_as(Some(caller.into()), build_write_action("reserved")).unwrap();
+        world.restart_device(LAPTOP);
+        world.submit(LAPTOP, build_write_action("bought"));
+        assert_eq!(get_sorted_values(&mut world), ["bought", "reserved"]);
+    }
+}

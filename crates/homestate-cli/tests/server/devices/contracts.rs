@@ -1,6 +1,6 @@
 //! What a device's connection contributes to contracts: refused renewals, checked reports and ordered changes.
 
-use homestate::action::{ActionWrite, Outcome, Reason, Report, Spend};
+use homestate::action::{ActionWrite, OnUnavailable, Outcome, Reason, Report, Spend};
 
 use super::*;
 
@@ -69,4 +69,44 @@ async fn change_whose_reply_was_lost_is_not_applied_again() {
     drop(downloads);
     first_change.await.unwrap();
     assert_eq!(get_limit().await, 5_000);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn write_that_is_prepared_before_a_sync_supersedes_the_predecessor_that_it_commits() {
+    let (household, time_limit) = (Household::create().await, Duration::from_secs(180));
+    let ((laptop, _), (phone, _)) = (household.join("laptop").await, household.join("phone").await);
+    for key in ["action", "report"] {
+        let build_writes = |value: &'static str| vec![ActionWrite { key: key.into(), value: Some(value.into()) }];
+        wait_for_phase(&laptop, ConnectionPhase::Offline).await;
+        phone.put(key, "unseen").unwrap();
+        phone.sync().await.unwrap();
+        laptop.submit_action(Action { writes: build_writes("reserved"), ..Action::new(key, "book") }).unwrap();
+        let mut request = std::pin::pin!(async {
+            let writes = build_writes("booked");
+            if key == "action" {
+                let action = Action { writes, on_unavailable: OnUnavailable::Refuse, ..Action::new("next", "book") };
+                laptop.run_action(action, time_limit).await
+            } else {
+                let report = Report { writes, ..Outcome::Succeeded.into() };
+                laptop.sync_and_report_outcome(None, key, report, time_limit).await
+            }
+        });
+        // The request is not polled from the start of its connection until the predecessor is replicated.
+        let mut states = laptop.watch_sync_state();
+        tokio::select! {
+            biased;
+            _ = states.wait_for(|state| state.phase != ConnectionPhase::Offline) => {}
+            result = &mut request => panic!("the request ended without a connection: {result:?}"),
+        }
+        laptop.wait_for_decision(key).await.unwrap();
+        request.await.unwrap();
+        laptop.sync().await.unwrap();
+    }
+    let values = ["action", "report"].map(|key| {
+        let item = laptop.get(key).unwrap().item;
+        let mut values = Vec::from_iter(item.iter_values().map(|value| String::from_utf8(value.to_vec()).unwrap()));
+        values.sort_unstable();
+        values
+    });
+    assert_eq!(values, [["booked", "unseen"]; 2]);
 }

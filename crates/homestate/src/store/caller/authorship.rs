@@ -63,9 +63,8 @@ impl StoreTransaction<'_> {
 
     /// Reports whether this transaction's caller submitted the action `request_id`, which writes `key`.
     pub(crate) fn is_own_action(&self, key: &str, request_id: &str) -> Result<bool> {
-        let Some(caller) = &self.caller else { return Ok(true) };
         let write = (xxh3_64(key.as_bytes()), request_id.into());
-        let is_remembered = caller.writes.lock().action_writes.iter().rev().any(|own| *own == write);
+        let is_remembered = self.get_caller().writes.lock().action_writes.iter().rev().any(|own| *own == write);
         Ok(is_remembered || self.list_origins(key)?.contains(&Origin::Action { request_id: request_id.to_owned() }))
     }
 

@@ -6,27 +6,32 @@ use std::{
 };
 
 use futures::{StreamExt, TryStreamExt};
-use homestate_core::{HouseholdId, Position, restore::Generation};
+use homestate_core::{
+    Cursor, HouseholdId, knowledge::EpochHistory, membership::directory::is_directory, restore::Generation,
+};
 use homestate_storage::StreamLengths;
 
 use crate::{
     BackupError, BackupId, ReplayOptions, Repository, Result,
     catalog::REQUEST_CONCURRENCY,
-    layout::{locate_registrations, locate_stream_lengths},
+    error::ignore_damage,
+    layout::{locate_archive_summaries, locate_registrations, locate_stream_lengths},
     replay::ReplayScope,
 };
 
 #[derive(Debug)]
 pub struct ArchiveEnd {
     last_backup: Option<BackupId>,
+    archive_ids: BTreeSet<u64>,
     stream_lengths: StreamLengths,
 }
 
 impl ArchiveEnd {
-    /// Reports whether `other` has no later backup and no further segment.
+    /// Reports whether `other` has no later backup and no further archive or segment.
     pub fn includes(&self, other: &Self) -> bool {
         let get_length = |stream| self.stream_lengths.get(stream).copied().unwrap_or(0);
         self.last_backup >= other.last_backup
+            && other.archive_ids.is_subset(&self.archive_ids)
             && other.stream_lengths.iter().all(|(stream, length)| get_length(stream) >= *length)
     }
 }
@@ -35,16 +40,33 @@ impl ArchiveEnd {
 #[derive(Debug, Default)]
 pub struct ShardEnd {
     generation: Option<Generation>,
-    heads: BTreeMap<HouseholdId, Position>,
+    /// The id of the last archive or, at a second location, of the last backup. Both are Unix times.
+    source_id: u64,
+    heads: BTreeMap<HouseholdId, Cursor>,
+    /// Those of a single household. Its log can fork without a change of the shard's generation or of the owner.
+    epochs: Option<EpochHistory>,
     deleted_households: BTreeSet<HouseholdId>,
 }
 
 impl ShardEnd {
     /// Reports whether `other` has no later generation, and no further write or deletion.
     pub fn includes(&self, other: &Self) -> bool {
+        // If `other` is older, a household may have been deleted or brought back since.
+        let is_later = |id| self.source_id > other.source_id && self.has_household(id);
+        let includes_head = |(id, head): (_, &Cursor)| match self.heads.get(id) {
+            Some(own) => {
+                own.position >= head.position
+                    && self.epochs.as_ref().is_none_or(|epochs| epochs.get_cursor(head.position) == *head)
+            }
+            None => is_later(id),
+        };
         self.generation >= other.generation
-            && other.heads.iter().all(|(household, head)| self.heads.get(household) >= Some(head))
-            && other.deleted_households.is_subset(&self.deleted_households)
+            && other.heads.iter().all(includes_head)
+            && other.deleted_households.difference(&self.deleted_households).all(is_later)
+    }
+
+    fn has_household(&self, id: &HouseholdId) -> bool {
+        self.heads.contains_key(id) || self.deleted_households.contains(id)
     }
 }
 
@@ -58,13 +80,57 @@ impl Repository {
     ) -> Result<ShardEnd> {
         let options = ReplayOptions { backup: None, allows_gaps: true };
         if let Some(household) = household {
-            let head = self.replay_household(household, options, None, spool_directory).await?.image.head;
-            return Ok(ShardEnd { heads: [(household, head.position)].into(), ..ShardEnd::default() });
+            let image = match self.replay_household(household, options, None, spool_directory).await {
+                Err(BackupError::UnknownHousehold(_) | BackupError::DamagedHousehold(_)) => {
+                    return Ok(ShardEnd::default());
+                }
+                result => result?.image,
+            };
+            let mut epochs = match image.state {
+                Some((_, source)) => ignore_damage(source.load_state(self).await)?.map(|state| state.epochs),
+                None => Some(EpochHistory::default()),
+            };
+            if let Some(epochs) = &mut epochs {
+                image.epochs.into_iter().for_each(|epoch| epochs.push(epoch));
+            }
+            return Ok(ShardEnd { heads: [(household, image.head)].into(), epochs, ..ShardEnd::default() });
         }
         let base = self.read_base(shard, options, None).await?;
+        let source_id = base.manifest.session.map_or(base.manifest.backup, |session| session.archive_id);
         let image = self.replay_shard(shard, base, ReplayScope::default(), None, spool_directory).await?;
-        let heads = image.households.iter().map(|(household, image)| (*household, image.head.position)).collect();
-        Ok(ShardEnd { generation: Some(image.generation), heads, deleted_households: image.deleted_households })
+        let heads = image.households.iter().map(|(household, image)| (*household, image.head)).collect();
+        Ok(ShardEnd {
+            generation: Some(image.generation),
+            source_id,
+            heads,
+            epochs: None,
+            deleted_households: image.deleted_households,
+        })
+    }
+
+    /// Reports whether the location has households, and the last backup of `other` has none of them. Household ids are
+    /// random, so the two then belong to different clusters.
+    pub async fn has_disjoint_households(&self, other: &Self, spool_directory: &Path) -> Result<bool> {
+        let mut has_household = false;
+        for shard in 0..self.count_shards().await? {
+            let mut ids = self.read_household_ids(shard).await?;
+            if ids.is_empty() && !has_household {
+                let heads = self.read_shard_end(shard, None, spool_directory).await?.heads;
+                ids.extend(heads.into_keys().filter(|id| !is_directory(*id)));
+            }
+            if !ids.is_empty() && !ids.is_disjoint(&other.read_household_ids(shard).await?) {
+                return Ok(false);
+            }
+            has_household |= !ids.is_empty();
+        }
+        Ok(has_household)
+    }
+
+    /// Returns the users' households in the newest manifest of `shard`, the deleted ones included.
+    async fn read_household_ids(&self, shard: u32) -> Result<BTreeSet<HouseholdId>> {
+        let manifest = self.read_newest_manifest(shard).await?.unwrap_or_default();
+        let ids = manifest.households.iter().map(|backup| backup.id).chain(manifest.deleted_households);
+        Ok(ids.filter(|id| !is_directory(*id)).collect())
     }
 
     /// The result omits the streams of the archive with id `excluded_archive`.
@@ -81,6 +147,7 @@ impl Repository {
             Ok::<_, BackupError>((stream, self.read_stream_length(stream).await?.unwrap_or(0)))
         });
         let stream_lengths = reads.buffer_unordered(REQUEST_CONCURRENCY).try_collect().await?;
-        Ok(ArchiveEnd { last_backup: self.list_summary_ids().await?.pop(), stream_lengths })
+        let archive_ids = self.list_numbers(&locate_archive_summaries()).await?.into_iter().flatten().collect();
+        Ok(ArchiveEnd { last_backup: self.list_summary_ids().await?.pop(), archive_ids, stream_lengths })
     }
 }

@@ -66,6 +66,10 @@ pub(crate) fn locate_stopped_archives() -> Directory<1> {
     Directory(format!("{ROOT}/stopped"))
 }
 
+pub(crate) fn locate_successors() -> Directory<1> {
+    Directory(format!("{ROOT}/successors"))
+}
+
 pub(crate) fn locate_coverage() -> Directory<3> {
     Directory(format!("{ROOT}/coverage"))
 }

@@ -21,6 +21,7 @@
 //! | `stream-lengths/<stream>` | the stream's length, which covers every segment that counts as archived |
 //! | `pings/<cluster>` | nothing: the cluster deletes it to show that it is running |
 //! | `stopped/<archive>` | nothing: the cluster went on without that archive |
+//! | `successors/<archive>` | the location of the cluster's next archive |
 //! | `coverage/<archive>-<time>-<random>` | the shards that the stopped archive has through that Unix time |
 //!
 //! Objects are versioned, checksummed and, except for the lengths, immutable. Later backups share earlier data objects.
@@ -39,6 +40,7 @@ mod image;
 mod layout;
 mod legacy;
 mod length;
+mod lineage;
 mod losses;
 mod prune;
 mod replay;
@@ -56,6 +58,7 @@ pub use self::{
     collect::{Collector, Flush},
     error::{BackupError, Result},
     layout::{BackupId, BackupSummary, ClusterId},
+    lineage::Lineage,
     replay::{ReplayOptions, VerifyReport},
     repository::Repository,
     restore::{RestoreReport, finish_restore, restore_from_replica},

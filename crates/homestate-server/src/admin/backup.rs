@@ -14,10 +14,14 @@ use futures::StreamExt;
 use homestate_backup::{BackupError, BackupSummary, ReplayOptions, Repository};
 use homestate_consensus::{Clock, ShardId, SystemClock};
 
-use super::{backup_types::*, command::begin_archive_command};
+use super::{
+    backup_types::*,
+    command::begin_archive_command,
+    outdated_copies::{CopyScope, find_copy_gap},
+};
 use crate::{
     Node, NodeError, NodeResult,
-    archive::{ArchivePhase, ArchiveSetting, NodeShard, open_repository, watch_location},
+    archive::{ArchivePhase, ArchiveSetting, NodeShard, open_repository, try_write_stop_mark, watch_location},
     http::JsonBody,
 };
 
@@ -36,6 +40,7 @@ pub async fn start_backup(
     }
     let (repository, setting) = (open_repository(&location).await?, node.read_archive_setting().await);
     let previous_id = setting.as_ref().map(|setting| setting.id);
+    let stopped = setting.clone().filter(|setting| setting.phase == ArchivePhase::Stopped);
     check_not_restoring(setting.as_ref())?;
     check_legacy_ownership(&node, &repository).await?;
     let (cluster, setting) =
@@ -65,7 +70,9 @@ pub async fn start_backup(
         previous => {
             let (command, _) = begin_archive_command(&node, &headers).await?;
             if let Some(previous) = previous {
-                node.prepare_archive_stop(&previous).await?;
+                node.prepare_archive_stop(&previous, Some(&location)).await?;
+            } else if let Some(stopped) = stopped.filter(|stopped| !is_same_name(&stopped.location, &location)) {
+                try_write_stop_mark(&stopped, Some(&location)).await;
             }
             Some(node.create_archive(command, previous_id, location.clone(), ArchivePhase::Starting).await?)
         }
@@ -197,7 +204,7 @@ pub async fn verify_shard(
             repository.read_restore_summary(ReplayOptions { backup: body.backup, allows_gaps: false }).await?;
             repository.read_owner().await?;
         }
-        // A copy of the location is expected to be behind the cluster.
+        // A copy is compared with the archive's location, not with the shard.
         let is_archive = match node.get_archive_setting() {
             Some(setting) if setting.location == body.location => true,
             // The opening bounds the threads that a hung directory takes.
@@ -210,7 +217,20 @@ pub async fn verify_shard(
         let replica = is_archive.then_some(&node.storage);
         let report = repository.verify_shard(body.shard, body.backup, replica, &node.config.data_directory).await?;
         let snapshot_count = if report.is_continuous { 0 } else { report.household_count };
-        Ok(BackupProgress { household_count: report.household_count, snapshot_count, ..BackupProgress::default() })
+        let mut gaps = Vec::new();
+        if body.shard == 0 {
+            let is_restoring = check_not_restoring(node.get_archive_setting().as_ref()).is_err();
+            let scope = if is_restoring { CopyScope::Cluster } else { CopyScope::Verification };
+            gaps.extend(
+                find_copy_gap(&node, &body.location, scope, body.known_archive).await?.map(|gap| gap.description),
+            );
+        }
+        Ok(BackupProgress {
+            household_count: report.household_count,
+            snapshot_count,
+            gaps,
+            ..BackupProgress::default()
+        })
     };
     node.backup_tasks.poll_progress(name, watch_location(watched_location, task)).await
 }

@@ -132,6 +132,9 @@ pub struct VerifyShard {
     pub shard: u32,
     /// Random for each verification, and the same in its polls, so that it never gets an abandoned one's result.
     pub verification_id: u32,
+    /// As in [`StartRestore`]. The step of shard 0 compares the whole location.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub known_archive: Option<ArchiveRecord>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -155,7 +158,8 @@ pub struct BackupProgress {
     #[serde(default)]
     #[schemars(with = "Vec<String>")]
     pub skipped_households: Vec<HouseholdId>,
-    /// With `allow_gaps`: the first 16 missing or damaged parts of the shard.
+    /// With `allow_gaps`: the first 16 missing or damaged parts of the shard. In a verification: why a restore would
+    /// refuse the location as an outdated copy.
     #[serde(default)]
     pub gaps: Vec<String>,
 }

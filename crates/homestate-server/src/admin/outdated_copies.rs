@@ -1,7 +1,12 @@
 //! Compares the location of a restore with the cluster's known archives, of which it may be an outdated copy. An
-//! archive whose location fails or is silent shows nothing.
+//! archive whose location no longer exists shows nothing, and one whose location fails or is silent is a gap.
 
-use homestate_backup::{ClusterId, Repository, RestoreReport};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use homestate_backup::{Lineage, Repository, RestoreReport};
 use homestate_consensus::ShardId;
 use homestate_core::HouseholdId;
 use tokio::time::timeout;
@@ -12,22 +17,48 @@ use super::{
     restore_losses::{record_gap, tolerate_gap},
 };
 use crate::{
-    Node, NodeResult,
+    Node, NodeError, NodeResult,
     archive::{open_repository, watch_location},
 };
 
+/// With the lease that a restore then awaits, this stays within a client's timeout.
+const LINEAGE_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// The part of the cluster that a restore replaces.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) enum CopyScope {
     Cluster,
     /// A cluster map that lacks the archive, and would continue it at the location of the restore.
     Metadata,
+    /// As `Cluster`, for a restore after the loss of every disk.
+    Verification,
     Shard(ShardId),
     Household(HouseholdId),
 }
 
-/// It is a gap if `location` has a running archive that has continued, within `scope`, at the location of `recorded` or
-/// of the cluster's own archive. Unless `scope` is a household, the archive at `location` then counts as stopped.
+/// Why a location may lack a part of the archive.
+pub(super) struct CopyGap {
+    pub description: String,
+    remedy: &'static str,
+    copy: ComparedCopy,
+}
+
+impl CopyGap {
+    /// Fails unless `allows_gaps`. Unless the scope is a household, the archive at the location then counts as stopped.
+    pub async fn accept_loss(self, node: &Node, allows_gaps: bool) -> NodeResult<()> {
+        let gap = tolerate_gap(self.description, self.remedy, allows_gaps)?;
+        let (ComparedCopy { repository, lineage, scope }, cluster) = (self.copy, node.get_cluster_id().await?);
+        if let CopyScope::Household(household) = scope {
+            let report = RestoreReport { gaps: vec![gap], ..RestoreReport::default() };
+            return Ok(repository.record_losses(cluster, Some(household), &report).await?);
+        }
+        record_gap(&repository, cluster, &gap).await?;
+        let Some(id) = lineage.get_running_archive() else { return Ok(()) };
+        Ok(repository.mark_archive_stopped(id).await?)
+    }
+}
+
+/// Calls [`CopyGap::accept_loss`] for the result of [`find_copy_gap`].
 pub(super) async fn check_copy_current(
     node: &Node,
     location: &str,
@@ -35,81 +66,138 @@ pub(super) async fn check_copy_current(
     recorded: Option<ArchiveRecord>,
     allows_gaps: bool,
 ) -> NodeResult<()> {
+    let Some(gap) = find_copy_gap(node, location, scope, recorded).await? else { return Ok(()) };
+    gap.accept_loss(node, allows_gaps).await
+}
+
+/// It is a gap if the archive at `location` has continued, within `scope`, at the location of `recorded` or of the
+/// cluster's own archive, or at one to which any of the three has moved.
+pub(super) async fn find_copy_gap(
+    node: &Node,
+    location: &str,
+    scope: CopyScope,
+    recorded: Option<ArchiveRecord>,
+) -> NodeResult<Option<CopyGap>> {
+    let repository = open_repository(location).await?;
+    let lineage = repository.read_lineage().await?;
+    let Some(lineage) = lineage.filter(|lineage| !lineage.is_second_location) else { return Ok(None) };
     let own = node.get_archive_setting().map(|setting| ArchiveRecord { id: setting.id, location: setting.location });
-    let mut known_archives: Vec<_> =
-        recorded.into_iter().chain(own).filter(|known| known.location != location).collect();
-    known_archives.dedup();
-    for known in known_archives {
-        let (copy, cluster) = (open_repository(location).await?, node.get_cluster_id().await?);
-        let Some(owner) = copy.read_owner().await?.1 else { break };
-        let Some(id) = copy.find_running_archive(owner).await? else { break };
-        let opening = timeout(LOCATION_COMPARISON_TIMEOUT, open_original(&copy, (owner, id), &known));
-        let Ok(Ok(Some((original, original_owner)))) = opening.await else { continue };
-        let is_behind = match scope {
-            // The cluster has whatever it has archived itself, in a restore that failed.
-            CopyScope::Cluster => {
-                lacks_segments(&copy, &original, Some(known.id).filter(|_| original_owner == cluster)).await?
-            }
-            CopyScope::Metadata => lacks_segments(&copy, &original, None).await?,
-            CopyScope::Shard(shard) => lacks_changes(node, &copy, (&original, &known), shard, None).await?,
-            CopyScope::Household(id) => lacks_changes(node, &copy, (&original, &known), id.shard, Some(id)).await?,
-        };
-        if !is_behind {
+    // Each has whether it may be later than the copy. A move records its target before the archive there has an id.
+    let build_successor = |location, may_be_later| (may_be_later, ArchiveRecord { id: 0, location });
+    let mut known_archives: VecDeque<_> =
+        recorded.into_iter().chain(own).map(|known| (!lineage.has_archive_after(known.id), known)).collect();
+    known_archives.extend(lineage.successor.clone().map(|location| build_successor(location, true)));
+    known_archives.make_contiguous().sort_by_key(|(may_be_later, known)| std::cmp::Reverse((*may_be_later, known.id)));
+    let (copy, mut visited) = (ComparedCopy { repository, lineage, scope }, BTreeSet::from([location.to_owned()]));
+    while let Some((may_be_later, known)) = known_archives.pop_front() {
+        if !visited.insert(known.location.clone()) {
             continue;
         }
-        let gap = format!("the location is an outdated copy of {}", known.location);
-        let gap = tolerate_gap(gap, "restore from there", allows_gaps)?;
-        if let CopyScope::Household(household) = scope {
-            let report = RestoreReport { gaps: vec![gap], ..RestoreReport::default() };
-            return Ok(copy.record_losses(cluster, Some(household), &report).await?);
-        }
-        record_gap(&copy, cluster, &gap).await?;
-        return Ok(copy.mark_archive_stopped(id).await?);
-    }
-    Ok(())
-}
-
-/// Returns the location of `known` and its owner, if it shares its history with `copy` and was in use since the start of
-/// archive `id`, which `owner` runs in `copy`.
-async fn open_original(
-    copy: &Repository,
-    (owner, id): (ClusterId, u64),
-    known: &ArchiveRecord,
-) -> NodeResult<Option<(Repository, ClusterId)>> {
-    let original = open_repository(&known.location).await?;
-    let Some(original_owner) = original.read_owner().await?.1 else { return Ok(None) };
-    // Each restore of the cluster changes a location's owner.
-    let is_related = original_owner == owner
-        || original.is_former_owner(owner).await?
-        || copy.is_former_owner(original_owner).await?;
-    // The ids of backups and of archives are both Unix times. Another cluster directory may have started a later archive.
-    let is_in_use = id <= known.id
-        || match original.find_running_archive(original_owner).await? {
-            Some(running_id) => id <= running_id || Some(id) < original.list_backup_ids().await?.pop(),
-            None => false,
+        let is_behind = match open_original(&known.location).await {
+            Ok(Some((original, lineage))) => {
+                let may_be_later = !copy.lineage.is_successor_of(&lineage, known.id);
+                known_archives
+                    .extend(lineage.successor.clone().map(|location| build_successor(location, may_be_later)));
+                if !may_be_later {
+                    continue;
+                }
+                watch_location(Some(known.location.clone()), copy.is_behind(node, &original, &lineage, known.id)).await
+            }
+            Err(error) if may_be_later => Err(error),
+            _ => continue,
         };
-    Ok((is_related && is_in_use).then_some((original, original_owner)))
-}
-
-async fn lacks_segments(copy: &Repository, original: &Repository, excluded_archive: Option<u64>) -> NodeResult<bool> {
-    // The original is read first, because it may be the same location, and be growing.
-    let Ok(original_end) = original.read_archive_end(excluded_archive).await else { return Ok(false) };
-    Ok(!copy.read_archive_end(None).await?.includes(&original_end))
-}
-
-/// Compares only `shard`, or only `household`, because the rest of the cluster keeps archiving to `original`.
-async fn lacks_changes(
-    node: &Node,
-    copy: &Repository,
-    (original, known): (&Repository, &ArchiveRecord),
-    shard: ShardId,
-    household: Option<HouseholdId>,
-) -> NodeResult<bool> {
-    if copy.is_same_location(original, LOCATION_COMPARISON_TIMEOUT).await? {
-        return Ok(false);
+        let (description, remedy) = match is_behind {
+            Ok(false) => continue,
+            Ok(true) => {
+                let is_stopped = copy.lineage.get_running_archive().is_none();
+                let remedy = if is_stopped {
+                    "its archive was stopped or moved, so restore from there"
+                } else {
+                    "restore from there"
+                };
+                (format!("the location is an outdated copy of {}", known.location), remedy)
+            }
+            Err(error) => (
+                format!("the location cannot be compared with the archive at {} ({error})", known.location),
+                "make that readable",
+            ),
+        };
+        return Ok(Some(CopyGap { description, remedy, copy }));
     }
-    let spool_directory = &node.config.data_directory;
-    let read = async { Ok(original.read_shard_end(shard, household, spool_directory).await?) };
-    let Ok(original_end) = watch_location(Some(known.location.clone()), read).await else { return Ok(false) };
-    Ok(!copy.read_shard_end(shard, household, spool_directory).await?.includes(&original_end))
+    Ok(None)
+}
+
+/// Returns `None` if `location` is a directory that does not exist, or has no owner.
+async fn open_original(location: &str) -> NodeResult<Option<(Repository, Lineage)>> {
+    let opening = async {
+        let original = match open_repository(location).await {
+            Err(NodeError::Core(homestate_core::Error::InvalidInput(_)))
+                if location.starts_with('/') && matches!(tokio::fs::try_exists(location).await, Ok(false)) =>
+            {
+                return Ok(None);
+            }
+            result => result?,
+        };
+        original.check_mounted().await?;
+        Ok(original.read_lineage().await?.map(|lineage| (original, lineage)))
+    };
+    let build_timeout = |_| NodeError::from_storage(format!("it did not answer in {LINEAGE_TIMEOUT:?}"));
+    timeout(LINEAGE_TIMEOUT, opening).await.map_err(build_timeout)?
+}
+
+struct ComparedCopy {
+    repository: Repository,
+    lineage: Lineage,
+    scope: CopyScope,
+}
+
+impl ComparedCopy {
+    /// `lineage` is that of `original`, which has had archive `known_id`.
+    async fn is_behind(
+        &self,
+        node: &Node,
+        original: &Repository,
+        lineage: &Lineage,
+        known_id: u64,
+    ) -> NodeResult<bool> {
+        let spool_directory = &node.config.data_directory;
+        // Each restore changes the owner, and a move leaves the earlier owners behind.
+        if !self.lineage.has_common_owner(lineage)
+            && self.repository.has_disjoint_households(original, spool_directory).await?
+        {
+            return Ok(false);
+        }
+        match self.scope {
+            CopyScope::Household(id) => self.lacks_changes(node, original, id.shard, Some(id)).await,
+            // The cluster has whatever it has archived itself, in a restore that failed.
+            CopyScope::Cluster if lineage.owner == node.get_cluster_id().await? => {
+                self.lacks_segments(original, Some(known_id)).await
+            }
+            _ if self.lineage.lacks_stop(lineage) => Ok(true),
+            CopyScope::Shard(shard) => self.lacks_changes(node, original, shard, None).await,
+            _ => self.lacks_segments(original, None).await,
+        }
+    }
+
+    async fn lacks_segments(&self, original: &Repository, excluded_archive: Option<u64>) -> NodeResult<bool> {
+        // The original is read first, because it may be the same location, and be growing.
+        let original_end = original.read_archive_end(excluded_archive).await?;
+        Ok(!self.repository.read_archive_end(None).await?.includes(&original_end))
+    }
+
+    /// Compares only `shard`, or only `household`, because the rest of the cluster keeps archiving to `original`.
+    async fn lacks_changes(
+        &self,
+        node: &Node,
+        original: &Repository,
+        shard: ShardId,
+        household: Option<HouseholdId>,
+    ) -> NodeResult<bool> {
+        if self.repository.is_same_location(original, LOCATION_COMPARISON_TIMEOUT).await? {
+            return Ok(false);
+        }
+        let spool_directory = &node.config.data_directory;
+        let original_end = original.read_shard_end(shard, household, spool_directory).await?;
+        Ok(!self.repository.read_shard_end(shard, household, spool_directory).await?.includes(&original_end))
+    }
 }

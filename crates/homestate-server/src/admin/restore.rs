@@ -26,7 +26,7 @@ use super::{
     backup_types::*,
     command::begin_archive_command,
     external_ids::EXTERNAL_ID_CONCURRENCY,
-    outdated_copies::{CopyScope, check_copy_current},
+    outdated_copies::{CopyScope, check_copy_current, find_copy_gap},
     restore_losses::{record_gap, tolerate_gap},
 };
 use crate::{
@@ -66,8 +66,13 @@ pub async fn start_restore(
     let setting = setting.filter(|setting| setting.phase != ArchivePhase::Stopped);
     let ownership @ (_, owner) = repository.read_owner().await?;
     if let Some(owner) = owner.filter(|owner| *owner != cluster && household.is_none()) {
-        check_replaceable(&repository, cluster, owner, take_over).await?;
-        check_copy_current(&node, &location, CopyScope::Cluster, known_archive.clone(), allow_gaps).await?;
+        let (replaceability, gap) = tokio::join!(
+            check_replaceable(&repository, cluster, owner, take_over),
+            find_copy_gap(&node, &location, CopyScope::Cluster, known_archive.clone())
+        );
+        if let Some(gap) = replaceability.and(gap)? {
+            gap.accept_loss(&node, allow_gaps).await?;
+        }
     }
     let archive = match setting {
         _ if household.is_some() => None,

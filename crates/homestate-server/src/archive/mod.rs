@@ -37,7 +37,7 @@ pub(crate) use self::{
     lease::{LEASE_DURATION, LeaseExpiry},
     led_shard::NodeShard,
     location::{open_repository, watch_location},
-    setting::{ArchivePhase, ArchiveSetting, ClusterState, check_archive_unchanged},
+    setting::{ArchivePhase, ArchiveSetting, ClusterState, check_archive_unchanged, try_write_stop_mark},
     supervisor::{PING_TIMEOUT, supervise_archive},
 };
 use crate::{Node, NodeError, NodeResult};

@@ -266,15 +266,20 @@ impl Node {
     /// Stops the archive, even if its location is unreachable. Returns whether the location has a record of that.
     /// Otherwise [`Self::mark_stopped_archive`] writes it later.
     pub(crate) async fn stop_archive(&self, setting: ArchiveSetting) -> NodeResult<bool> {
-        let is_marked = self.prepare_archive_stop(&setting).await?;
+        let is_marked = self.prepare_archive_stop(&setting, None).await?;
         self.set_archive_phase(setting, ArchivePhase::Stopped).await.map(|()| is_marked)
     }
 
-    /// As [`Self::stop_archive`], but the caller replaces the setting. So no shard discards its deleted logs.
-    pub(crate) async fn prepare_archive_stop(&self, setting: &ArchiveSetting) -> NodeResult<bool> {
+    /// As [`Self::stop_archive`], but the caller replaces the setting, by one at `successor`. So no shard discards its
+    /// deleted logs.
+    pub(crate) async fn prepare_archive_stop(
+        &self,
+        setting: &ArchiveSetting,
+        successor: Option<&str>,
+    ) -> NodeResult<bool> {
         // The mark precedes the stop, so it is written only if the metadata group can commit that.
         self.consensus.change_cluster(ClusterChange::Read).await?;
-        let is_marked = timeout(STOP_MARK_TIMEOUT, write_stop_mark(setting)).await == Ok(true);
+        let is_marked = try_write_stop_mark(setting, successor).await;
         if !is_marked {
             self.set_setting(&format!("{UNMARKED_RECORD_PREFIX}{}", setting.id), setting).await?;
         }
@@ -291,7 +296,8 @@ impl Node {
     /// Tries to record the stop of the archive under `key`. A restore would take that archive for complete.
     pub(super) async fn mark_stopped_archive(&self, key: String) {
         if let Some(setting) = self.get_setting::<ArchiveSetting>(&key)
-            && write_stop_mark(&setting).await
+            && let successor = self.get_archive_setting().filter(|current| current.id > setting.id)
+            && write_stop_mark(&setting, successor.as_ref().map(|current| current.location.as_str())).await
         {
             tracing::info!(id = setting.id, location = setting.location, "recorded the archive's stop");
             // After a failure the mark is written again.
@@ -308,9 +314,19 @@ pub(crate) fn check_archive_unchanged(current: Option<ArchiveSetting>, expected_
     }
 }
 
-/// Reports whether the location of `setting` now has a record that the archive ends early.
-async fn write_stop_mark(setting: &ArchiveSetting) -> bool {
-    let mark =
-        async { NodeResult::Ok(open_repository(&setting.location).await?.mark_archive_stopped(setting.id).await?) };
+/// Reports whether the location of `setting` now has a record that the archive ends early, and continues at `successor`.
+async fn write_stop_mark(setting: &ArchiveSetting, successor: Option<&str>) -> bool {
+    let mark = async {
+        let repository = open_repository(&setting.location).await?;
+        if let Some(successor) = successor {
+            repository.write_successor(setting.id, successor).await?;
+        }
+        NodeResult::Ok(repository.mark_archive_stopped(setting.id).await?)
+    };
     mark.await.is_ok()
+}
+
+/// As [`write_stop_mark`], within [`STOP_MARK_TIMEOUT`].
+pub(crate) async fn try_write_stop_mark(setting: &ArchiveSetting, successor: Option<&str>) -> bool {
+    timeout(STOP_MARK_TIMEOUT, write_stop_mark(setting, successor)).await == Ok(true)
 }

@@ -13,7 +13,7 @@ use homestate_server::{
 };
 use serde_json::json;
 
-use super::ClusterArgs;
+use super::{ClusterArgs, restore::send_with_archive_record};
 use crate::output::Output;
 
 /// A node that lists no backups within this time is left out of the comparison of the nodes' mounts.
@@ -159,6 +159,8 @@ async fn request_list(client: &AdminClient, location: &str) -> Result<BackupList
 
 pub async fn verify_backup(args: VerifyArgs) -> Result<Output> {
     let (client, location) = (args.source.cluster.build_client()?, args.source.location);
+    let known_archive =
+        args.source.cluster.open_directory()?.read_archive_record()?.filter(|known| known.location != location);
     let list = request_list(&client, &location).await?;
     let backup = args.backup.or(list.backups.last().copied());
     match backup {
@@ -167,27 +169,34 @@ pub async fn verify_backup(args: VerifyArgs) -> Result<Output> {
     }
     let status = client.get_cluster_status().await?;
     let verify_shard = async |shard| {
-        let request = VerifyShard {
+        let build_request = |known_archive| VerifyShard {
             run_id: rand::random(),
             location: location.clone(),
             backup: args.backup,
             shard,
             verification_id: rand::random(),
+            known_archive,
         };
         let has_leader = shard < status.shard_count && !status.stalled_shards.contains(&shard);
         let path = if has_leader { &format!("/v1/admin/shards/{shard}/verify") } else { "/v1/admin/backups/verify" };
-        run_step(&client, path, &request).await
+        let verify = async |known_archive| run_step(&client, path, &build_request(known_archive)).await;
+        send_with_archive_record(known_archive.clone().filter(|_| shard == 0), verify).await
     };
-    let BackupProgress { household_count, snapshot_count, .. } =
+    let BackupProgress { household_count, snapshot_count, gaps, .. } =
         run_shard_steps(0..list.shard_count.max(1), "verification", args.concurrency, verify_shard).await?;
     let source = backup.map_or("The incomplete first backup".to_owned(), |id| format!("Backup {id}"));
-    Ok(Output::new(
-        &json!({ "backup": backup, "household_count": household_count, "snapshot_count": snapshot_count }),
+    let mut output = Output::new(
+        &json!({ "backup": backup, "household_count": household_count, "snapshot_count": snapshot_count, "gaps": gaps }),
         format!(
             "{source} and the archive restore {household_count} households, of which {snapshot_count} have no \
              continuous archive."
         ),
-    ))
+    );
+    for gap in gaps {
+        eprintln!("error: {gap}, so a restore needs --allow-gaps");
+        output.exit_code = 1;
+    }
+    Ok(output)
 }
 
 pub async fn show_archive(cluster: ClusterArgs) -> Result<Output> {

@@ -127,7 +127,7 @@ async fn run_optional_step(client: &AdminClient, path: &str, body: &impl serde::
 }
 
 /// Calls `send` with `known_archive`, and again without it if the node is of release fd4c218, which refuses the field.
-async fn send_with_archive_record<T>(
+pub(super) async fn send_with_archive_record<T>(
     known_archive: Option<ArchiveRecord>,
     send: impl AsyncFn(Option<ArchiveRecord>) -> Result<T, AdminError>,
 ) -> Result<T, AdminError> {

@@ -6,6 +6,7 @@ mod exports;
 mod incomplete_archives;
 mod location_faults;
 mod missed_archives;
+mod outdated_locations;
 mod paused_steps;
 mod repeated_restores;
 mod replaced_clusters;
@@ -140,7 +141,10 @@ async fn interrupted_backups_and_archive_commands_leave_a_restorable_location_be
 
     run_interrupted(&format!("cluster move-archive {} --keep 1", second.option), &directory).await;
     assert_eq!(expect_success("cluster show-archive", &directory).await["location"], second.path.to_str().unwrap());
-    assert_eq!((verify(&first).await, verify(&second).await), (4, 0));
+    let (exit_code, report) = cluster.run_command(&format!("cluster verify-backup {}", first.option)).await;
+    assert_eq!((exit_code, &report["household_count"], &report["snapshot_count"]), (1, &json!(4), &json!(4)));
+    assert_eq!(report["gaps"], json!([format!("the location is an outdated copy of {}", second.path.display())]));
+    assert_eq!(verify(&second).await, 0);
     assert_eq!(run_interrupted("cluster stop-archive", &directory).await["marked"], true);
     assert_eq!(verify(&second).await, 4);
     load.wait_for_progress().await;

@@ -11,7 +11,7 @@ async fn create_outdated_backup(cluster: &Cluster, outdated: &Location, current:
     expect_success(&format!("cluster move-archive {}", current.option), cluster.get_path()).await;
 }
 
-async fn copy_location(original: &Location, copy: &Location) {
+pub(super) async fn copy_location(original: &Location, copy: &Location) {
     let run_copy = || std::process::Command::new("cp").arg("-aT").args([&original.path, &copy.path]).status().unwrap();
     wait_until("the location is copied", async || run_copy().success()).await;
 }

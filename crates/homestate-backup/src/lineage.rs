@@ -1,0 +1,102 @@
+//! Which clusters and archives have used a location, and where its last archive has continued.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::{StreamExt, TryStreamExt};
+use serde::de::DeserializeOwned;
+
+use crate::{
+    BackupSummary, ClusterId, Repository, Result, catalog::REQUEST_CONCURRENCY, error::ignore_damage, layout::*,
+};
+
+#[derive(Debug)]
+pub struct Lineage {
+    pub owner: ClusterId,
+    /// Oldest first, and never empty. Each restore of the cluster adds one.
+    owners: Vec<ClusterId>,
+    /// By id, which is a Unix time, the cluster that started each archive.
+    archives: BTreeMap<u64, ClusterId>,
+    stopped_archives: BTreeSet<u64>,
+    /// Its last backup was made while the archive was at another location, or it has never had an archive.
+    pub is_second_location: bool,
+    /// The location of the archive that followed the last one here.
+    pub successor: Option<String>,
+}
+
+impl Lineage {
+    pub fn get_running_archive(&self) -> Option<u64> {
+        self.get_last_archive(None).filter(|id| !self.stopped_archives.contains(id))
+    }
+
+    /// Returns the last archive of `cluster` or, without one, of any.
+    fn get_last_archive(&self, cluster: Option<ClusterId>) -> Option<u64> {
+        self.archives.iter().rfind(|(_, other)| cluster.is_none_or(|cluster| cluster == **other)).map(|(id, _)| *id)
+    }
+
+    pub fn has_common_owner(&self, other: &Self) -> bool {
+        self.owners.iter().any(|owner| other.owners.contains(owner))
+    }
+
+    /// Reports whether the archive came here after its last use of `other`, which had archive `known_id`. A restore from a
+    /// copy of `other` does not count, because it may have been a drill.
+    pub fn is_successor_of(&self, other: &Self, known_id: u64) -> bool {
+        self.get_last_archive(self.has_common_owner(other).then_some(other.owner))
+            > other.get_last_archive(None).max(Some(known_id))
+    }
+
+    /// As [`Self::is_successor_of`], if only `known_id` is known of the other location.
+    pub fn has_archive_after(&self, known_id: u64) -> bool {
+        let earlier_clusters = self.archives.range(..=known_id).map(|(_, cluster)| cluster).chain(self.owners.first());
+        earlier_clusters.into_iter().any(|cluster| self.get_last_archive(Some(*cluster)) > Some(known_id))
+    }
+
+    /// Reports whether the archive seems to run here, although `other` records its stop or that of a later one.
+    pub fn lacks_stop(&self, other: &Self) -> bool {
+        let mut missing_ids = other.stopped_archives.difference(&self.stopped_archives);
+        self.get_running_archive()
+            .is_some_and(|running_id| missing_ids.any(|id| *id > running_id || self.archives.contains_key(id)))
+    }
+}
+
+impl Repository {
+    /// Returns `None` if the location has no owner. It writes nothing.
+    pub async fn read_lineage(&self) -> Result<Option<Lineage>> {
+        let stopped_directory = locate_stopped_archives();
+        let ((_, owner), mut owners, summaries, manifest, stopped_ids) = tokio::try_join!(
+            self.read_owner(),
+            self.read_intact_objects::<ClusterId>(locate_owners()),
+            self.read_intact_objects::<BackupSummary>(locate_archive_summaries()),
+            self.read_newest_manifest(0),
+            self.list_numbers(&stopped_directory),
+        )?;
+        let Some(owner) = owner else { return Ok(None) };
+        owners.push(owner);
+        let mut archives: BTreeMap<_, _> =
+            summaries.into_iter().filter_map(|summary| Some((summary.id, summary.cluster?))).collect();
+        // The archive of a restore, or of an earlier release, has no summary until its next backup.
+        archives.extend(manifest.as_ref().and_then(|last| Some((last.session?.archive_id, last.cluster?))));
+        let stopped_archives = stopped_ids.into_iter().flatten().collect();
+        let is_second_location = archives.is_empty();
+        let mut lineage = Lineage { owner, owners, archives, stopped_archives, is_second_location, successor: None };
+        if let Some(id) = lineage.get_last_archive(None).filter(|id| lineage.stopped_archives.contains(id)) {
+            lineage.is_second_location = manifest.is_some_and(|manifest| manifest.session.is_none());
+            let name = locate_successors().build_name([id]);
+            if self.has_object(&name).await? {
+                lineage.successor = ignore_damage(self.read_object(&name).await)?;
+            }
+        }
+        Ok(Some(lineage))
+    }
+
+    /// Records that the archive after `archive_id` is at `location`.
+    pub async fn write_successor(&self, archive_id: u64, location: &str) -> Result<()> {
+        self.write_object(locate_successors().build_name([archive_id]), &location).await.map(drop)
+    }
+
+    async fn read_intact_objects<T: DeserializeOwned>(&self, directory: Directory<1>) -> Result<Vec<T>> {
+        let objects = futures::stream::iter(self.list_objects(&directory, None).await?.into_values());
+        let reads = objects.map(|object| async move { ignore_damage(self.read_object(&object.name).await) });
+        let values: Vec<Option<T>> = reads.buffered(REQUEST_CONCURRENCY).try_collect().await?;
+        Ok(values.into_iter().flatten().collect())
+    }
+}

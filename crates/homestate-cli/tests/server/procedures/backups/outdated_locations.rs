@@ -1,0 +1,177 @@
+//! Locations that are behind the cluster's archive after a drill, a move or a stop, or that cannot be compared with it.
+
+use super::{missed_archives::copy_location, *};
+
+async fn run_at(cluster: &Cluster, command: &str, location: &Location) -> Value {
+    expect_success(&format!("cluster {command} {}", location.option), cluster.get_path()).await
+}
+
+/// Asserts that `verify-backup` fails with a gap that contains `expected`.
+async fn expect_verification_gap(cluster: &Cluster, location: &Location, expected: &str) {
+    let (exit_code, report) = cluster.run_command(&format!("cluster verify-backup {}", location.option)).await;
+    assert!(exit_code == 1 && report["gaps"].to_string().contains(expected), "exit code {exit_code}: {report}");
+}
+
+async fn expect_gap(cluster: &Cluster, location: &Location, expected: &str) {
+    expect_refusal(&format!("cluster restore {}", location.option), cluster.get_path(), expected).await;
+    expect_verification_gap(cluster, location, expected).await;
+}
+
+async fn expect_restorable(cluster: &Cluster, location: &Location, snapshot_count: u64) {
+    for command in ["verify-backup", "restore"] {
+        let report = run_at(cluster, command, location).await;
+        assert_eq!((&report["gaps"], &report["snapshot_count"]), (&json!([]), &json!(snapshot_count)), "{command}");
+    }
+}
+
+/// Returns a function that resets the cluster directory's archive record to its present content.
+fn save_archive_record(cluster: &Cluster) -> impl Fn() + use<> {
+    let path = cluster.get_path().join("archive.json");
+    let record = fs::read(&path).unwrap();
+    move || fs::write(&path, &record).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_refuses_an_outdated_copy_that_a_drill_has_used() {
+    let (mut cluster, mut drill) = tokio::join!(start_single_shard(), start_single_shard());
+    let (household, [original, copy]) = (cluster.create_household().await, [(); 2].map(|()| Location::create()));
+    original.back_up(&cluster).await;
+    copy_location(&original, &copy).await;
+    put_rule(&cluster, 1, household, "later").await;
+    run_at(&drill, "restore", &copy).await;
+    run_at(&drill, "backup --keep 1", &copy).await;
+    tokio::join!(erase_cluster(&mut cluster), erase_cluster(&mut drill));
+    expect_gap(&cluster, &copy, "outdated copy").await;
+    expect_restorable(&cluster, &original, 0).await;
+
+    // Neither location's owner has ever owned the other.
+    erase_cluster(&mut cluster).await;
+    expect_gap(&cluster, &copy, "outdated copy").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn household_restore_refuses_the_longer_log_of_a_drill() {
+    let (cluster, drill) = tokio::join!(start_single_shard(), start_single_shard());
+    let (household, [original, copy]) = (cluster.create_household().await, [(); 2].map(|()| Location::create()));
+    original.back_up(&cluster).await;
+    copy_location(&original, &copy).await;
+    put_rule(&cluster, 1, household, "later").await;
+    run_at(&drill, "restore", &copy).await;
+    for index in 0..4 {
+        put_rule(&drill, 1, household, &format!("drill-{index}")).await;
+    }
+    original.back_up(&cluster).await;
+    expect_success(&format!("household delete --household {household} --yes"), cluster.get_path()).await;
+    let arguments = format!("cluster restore --household {household} {}", copy.option);
+    expect_refusal(&arguments, cluster.get_path(), "outdated copy").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restores_refuse_the_location_before_a_move() {
+    let (mut cluster, [former, copy, current]) = (start_single_shard().await, [(); 3].map(|()| Location::create()));
+    let households @ [_, deleted] = [cluster.create_household().await, cluster.create_household().await];
+    former.back_up(&cluster).await;
+    copy_location(&former, &copy).await;
+    let reset_record = save_archive_record(&cluster);
+    run_at(&cluster, "move-archive", &current).await;
+    for household in households {
+        put_rule(&cluster, 1, household, "later").await;
+    }
+    expect_success(&format!("household delete --household {deleted} --yes"), cluster.get_path()).await;
+    let arguments = format!("cluster restore {}", former.option);
+    expect_refusal(&format!("{arguments} --household {deleted}"), cluster.get_path(), "outdated copy").await;
+    erase_disks(&mut cluster, &[1, 2]);
+    expect_refusal(&format!("{arguments} --stalled-shards"), cluster.get_path(), "outdated copy").await;
+    erase_cluster(&mut cluster).await;
+    expect_gap(&cluster, &former, "outdated copy").await;
+
+    // An offline copy of the cluster directory has missed the move.
+    reset_record();
+    for location in [&former, &copy] {
+        expect_gap(&cluster, location, "outdated copy").await;
+    }
+    for _ in 0..2 {
+        expect_restorable(&cluster, &current, 0).await;
+        erase_cluster(&mut cluster).await;
+        reset_record();
+    }
+    fs::remove_dir_all(&current.path).unwrap();
+    expect_restorable(&cluster, &former, 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_refuses_a_copy_from_before_a_restore_and_a_move() {
+    let (mut cluster, [former, copy, current]) = (start_single_shard().await, [(); 3].map(|()| Location::create()));
+    former.back_up(&cluster).await;
+    let household = cluster.create_household().await;
+    put_rule(&cluster, 1, household, "old").await;
+    erase_cluster(&mut cluster).await;
+    copy_location(&former, &copy).await;
+    run_at(&cluster, "restore", &former).await;
+    run_at(&cluster, "move-archive", &current).await;
+    put_rule(&cluster, 1, household, "later").await;
+    erase_cluster(&mut cluster).await;
+    expect_gap(&cluster, &copy, "outdated copy").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_refuses_a_stopped_archive_that_has_a_successor_and_accepts_a_second_location() {
+    let (mut cluster, [former, second, current]) = (start_single_shard().await, [(); 3].map(|()| Location::create()));
+    let household = cluster.create_household().await;
+    former.back_up(&cluster).await;
+    second.back_up(&cluster).await;
+    expect_success("cluster stop-archive", cluster.get_path()).await;
+    put_rule(&cluster, 1, household, "later").await;
+    current.back_up(&cluster).await;
+    erase_cluster(&mut cluster).await;
+    let reset_record = save_archive_record(&cluster);
+    remove_archive_record(&cluster);
+    expect_gap(&cluster, &former, "outdated copy").await;
+    reset_record();
+    expect_restorable(&cluster, &second, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_ignores_the_archive_of_a_cluster_that_formed_from_empty_disks() {
+    let (mut cluster, [original, unrelated]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+    for location in [&original, &unrelated] {
+        cluster.create_household().await;
+        location.back_up(&cluster).await;
+        erase_cluster(&mut cluster).await;
+    }
+    expect_restorable(&cluster, &original, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn verification_refuses_a_copy_that_is_behind_the_running_archive() {
+    let (cluster, [original, copy]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+    let household = cluster.create_household().await;
+    original.back_up(&cluster).await;
+    copy_location(&original, &copy).await;
+    put_rule(&cluster, 1, household, "later").await;
+    let paths = list_files(&copy.path);
+    expect_verification_gap(&cluster, &copy, "outdated copy").await;
+    assert_eq!(list_files(&copy.path), paths);
+    expect_success(&format!("cluster verify-backup {}/../backups", original.option), cluster.get_path()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn original_that_is_silent_or_unmounted_is_a_gap() {
+    let (mut cluster, [original, copy]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+    let household = cluster.create_household().await;
+    original.back_up(&cluster).await;
+    copy_location(&original, &copy).await;
+    put_rule(&cluster, 1, household, "later").await;
+    erase_cluster(&mut cluster).await;
+    // A read of a FIFO without a writer blocks.
+    let owner_path = list_files(&original.path.join("homestate-v2/owners")).remove(0);
+    fs::remove_file(&owner_path).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&owner_path).status().unwrap().success());
+    expect_gap(&cluster, &copy, "did not answer").await;
+    original.unmount();
+    expect_gap(&cluster, &copy, "must mount").await;
+    original.mount();
+    let restore = run_at(&cluster, "restore --allow-gaps", &copy).await;
+    assert!(restore["gaps"].to_string().contains("did not answer"), "{restore}");
+    assert_eq!(restore["snapshot_count"], 1);
+}

@@ -131,6 +131,7 @@ These verdicts come from the diff alone. Changes that only add tests, pass a new
 | `a_deletion_leaves_no_gap_in_an_increment_that_spans_segments` | Undeclared. This new test's 12 writes of 1 MiB became 120 of 100 kB, because they exceeded the harness's segment limit | The first workload failed with the fix too. Its author saw the second fail with "positions 5 to 108 are missing" when the mark was decided per section again |
 | The script `device_read_error_is_never_repaired` | `a_sync_repairs_an_unreadable_page_and_uploads_the_unsent_write` replaces it | Stricter on the result: exact values, one sync and no loss. Not as strict in scope: a test hook fails the read, so no passing test runs the commands on a device's real `EIO` |
 | The script `wrong-clocks-at-restart-reset-the-budget` | Its setup failed, because `cluster status` exits 1 while the gate waits for the clocks. It reads `healthy` whatever the exit code | As strict on the promise: same faults and check, and the full health check precedes the second payment. A run on fd4c218 shows the bug |
+| `interrupted_backups_and_archive_commands_leave_a_restorable_location_beside_a_dead_node` | It expected `verify-backup` to accept the location [before a move](bugs/restore-accepts-location-before-move.md). It expects the same counts, with exit 1 and that gap | Awaiting a second check |
 | The script `restore-from-old-copy-repeats-webhook` | It deletes the original location, to show what its fix left | Accepted: still an expected failure, and a Rust test has the fixed case |
 | The other removed scripts | Their bugs are fixed, and each file in `bugs/` names a Rust test | Not compared assertion by assertion. The rebuild that fixed `snapshot-fills-disk` is now tested only in the consensus simulation |
 | The scripts in `simulator/` | New expected failures, one seed each | They have no control, and a shifted random stream makes one pass without a fix |

@@ -2,7 +2,7 @@
 
 The script is `backup/restore-from-old-copy-repeats-webhook`.
 
-A restore [refuses the copy](../bugs/restore-from-outdated-copy.md) if the cluster directory names the original, and that answers.
+A restore [refuses the copy](../bugs/restore-from-outdated-copy.md) if the cluster directory names the original, and that exists.
 The hold awaits the devices that were active in the copy, and their reports bring back each commit that they had received.
 
 What remains is a copy whose original is gone or unknown, and a commit that none of those devices has. The copy has the same bytes as the location of a cluster that was destroyed at the moment of the copy, and a restore from that

@@ -34,7 +34,6 @@ known issues, and `../bugs/` the limits of each fix.
 - A recreated group's only voter that is paused before it claims its generation may fence the group of a repeated restore. A paused `recreate-group` request is not checked again.
 - A missed move is not detected if neither the old location nor the cluster directory recorded it.
 - `restore --shard 4294967295` beside a survivor that missed the first backup fails with "another cluster" if a node with an empty disk serves it (seen once in a Rust test).
-- A copy of a location is not compared if its archive is marked stopped, or if the original needs over 3 s to open. `verify-backup` does not predict the gap of an outdated copy.
 - A survivor that missed the archive continues it at a named copy that is current for its shard, although other shards may use the original.
 - A household that is held at the archive's end is restored with its overwritten writes, which can fill a disk. `--keep` cannot free a full location.
 - An interrupted shard restore from a replica alone does not list its gap again. A repeated restore counts only its own `snapshot_count`.

@@ -86,8 +86,8 @@ struct Liveness<'a> {
     pending_versions: FxHashSet<Version>,
     /// By an intact write, with that write's operation.
     superseded_versions: FxHashMap<Version, Operation>,
-    /// Superseded by a pending write, which is put back only after the reupload.
-    shadowed_versions: FxHashSet<Version>,
+    /// Superseded by a pending write, which is put back only after the reupload. Each has its key.
+    shadowed_versions: FxHashMap<Version, String>,
     /// The values that a lost write of these keys superseded stay.
     damaged_keys: BTreeSet<String>,
 }
@@ -123,11 +123,24 @@ impl<'a> Liveness<'a> {
         scan_transactions(connection, |rows, is_intact| {
             for row in rows {
                 liveness.pending_versions.extend(is_intact.then_some(row.version));
-                liveness.shadowed_versions.extend(row.decode_header()?.supersedes);
+                let WriteHeader { key, supersedes, .. } = row.decode_header()?;
+                liveness.shadowed_versions.extend(supersedes.into_iter().map(|version| (version, key.to_owned())));
             }
             Ok(())
         })?;
         Ok(liveness)
+    }
+
+    fn is_intact(&self, version: Version) -> bool {
+        self.positions.contains_key(&version) || self.pending_versions.contains(&version)
+    }
+
+    /// Reports whether a write that `pending` covers, and that never had a position, is neither intact nor in `held`.
+    fn has_lost_unsent_write(&self, pending: &VersionVector, held: &VersionVector) -> bool {
+        pending.iter().any(|last| {
+            let sent_sequence = held.get_sequence(last.actor).max(self.log.positioned.get_sequence(last.actor));
+            (sent_sequence + 1..=last.sequence).any(|sequence| !self.is_intact(Version { sequence, ..last }))
+        })
     }
 
     /// Returns the writes that the index lists, and that are neither intact nor in `held`, with their keys.
@@ -135,8 +148,7 @@ impl<'a> Liveness<'a> {
         let is_damaged = |version: &Version| {
             // An outdated row may list a write that was compacted since.
             let was_compacted = self.log.has_all_records && self.log.positioned.contains(*version);
-            let is_intact = self.positions.contains_key(version) || self.pending_versions.contains(version);
-            !is_intact && !was_compacted && !held.contains(*version)
+            !self.is_intact(*version) && !was_compacted && !held.contains(*version)
         };
         let entries = self.rows.iter().flat_map(|(key, row)| row.entries.iter().map(move |entry| (entry.version, key)));
         entries.filter(|(version, _)| is_damaged(version)).map(|(version, key)| (version, key.clone())).collect()
@@ -149,7 +161,7 @@ impl<'a> Liveness<'a> {
             return true;
         }
         if self.damaged_keys.contains(key)
-            || self.shadowed_versions.contains(&version)
+            || self.shadowed_versions.contains_key(&version)
             || row.is_some_and(|row| row.entries.iter().any(|live| live.version == version))
         {
             return false;
@@ -305,8 +317,18 @@ impl StoreTransaction<'_> {
             has_unknown_damage: !log.has_all_blocks && !log.has_all_records,
             ..LostLog::default()
         };
-        lost.has_unlisted_writes = log.was_reuploading && !log.has_all_records && !lost.damaged_writes.is_empty();
+        let all_skipped = SkippedWrites::load(self)?;
+        lost.has_unlisted_writes = log.was_reuploading
+            && !log.has_all_records
+            && (lost.has_damage() || liveness.has_lost_unsent_write(&salvage.pending, &held));
         liveness.damaged_keys.extend(lost.damaged_writes.values().cloned());
+        // The index omits a lost write that a pending one supersedes, and the latter may follow only after the reupload.
+        for (&version, key) in liveness.shadowed_versions.iter().filter(|_| lost.has_unlisted_writes) {
+            let is_missing = !held.contains(version) || all_skipped.contains(version);
+            if is_missing && !liveness.is_intact(version) && !liveness.superseded_versions.contains_key(&version) {
+                liveness.damaged_keys.insert(key.clone());
+            }
+        }
         lost.damaged_writes
             .retain(|version, _| !salvage.pending.contains(*version) || log.positioned.contains(*version));
         let mut uploaded_keys = BTreeSet::new();
@@ -323,7 +345,6 @@ impl StoreTransaction<'_> {
             lost.compare_item(&liveness, key, &row, fork, uploaded_keys.contains(key));
             ControlFlow::Continue(())
         })?;
-        let all_skipped = SkippedWrites::load(self)?;
         for (key, row) in liveness.rows.iter().filter(|(key, _)| log.has_all_blocks && !is_system_key(key)) {
             let is_lost_put = |entry: &&IndexEntry| {
                 entry.value_bytes.is_some() && entry.get_position().is_none_or(|position| position > fork)

@@ -1,5 +1,7 @@
 //! What a store still knows and reports after damage.
 
+mod rewound_stores;
+
 use homestate::Exchange;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 

@@ -1,0 +1,66 @@
+//! Damage to a store between its rewind and its reupload.
+
+use super::*;
+
+/// The restore loses the phone's puts of `"first"`, which replaces `"old"`, and then of `"reference"`. The stores `holders` have them.
+fn rewind_phone(holders: &[usize]) -> ArchivedWorld {
+    let mut world = ArchivedWorld::new(World::create());
+    world.get_store(PHONE).put("first", "old").unwrap();
+    let token = world.get_store(PHONE).get("first").unwrap().token;
+    // With this value the item is never absent.
+    world.get_store(WATCH).put("first", "concurrent").unwrap();
+    [WATCH, PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+    world.advance_archive();
+    let write = homestate::Write::put("first", build_value("confirmed")).with_replaces(token);
+    world.get_store(PHONE).save_write(write).unwrap();
+    world.get_store(PHONE).put("reference", "first").unwrap();
+    holders.iter().for_each(|index| world.sync(*index));
+    world.restore();
+    world.open_link(PHONE);
+    world.step_device(PHONE, Vec::new());
+    let messages = world.take_cloud_messages(PHONE);
+    world.step_device(PHONE, messages);
+    world.disconnect(PHONE);
+    world.start_call(OVERRIDE);
+    world.advance_archive();
+    world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+    assert!(world.log.get_item("reference").unwrap().is_absent());
+    world
+}
+
+/// Saves each key and `build_value` of `writes` on the phone, and destroys the values of `damaged_names`.
+fn damage_unsent_writes(world: &mut ArchivedWorld, writes: &[(&str, &str)], damaged_names: &[&str]) {
+    writes.iter().for_each(|(key, name)| _ = world.get_store(PHONE).put(key, build_value(name)).unwrap());
+    world.get_store(PHONE).compact().unwrap();
+    damage_values(world, PHONE, damaged_names);
+}
+
+/// Repairs the phone, and asserts after each session that the log's `"first"` has one of `expected_values`.
+fn assert_value_during_repair(world: &mut ArchivedWorld, expected_values: &[Vec<u8>]) {
+    for session in 0..3 {
+        assert!(matches!(try_sync(world, PHONE), Ok(()) | Err(Error::Damaged(_))));
+        let item = world.log.get_item("first").unwrap();
+        let has_value = item.iter_values().any(|value| expected_values.iter().any(|expected| value == expected));
+        assert!(has_value || world.log.get_item("reference").unwrap().is_absent(), "session {session}");
+    }
+    assert!(!world.get_store(PHONE).is_repairing());
+    assert!(world.log.get_item("first").unwrap().iter_values().any(|value| *value == build_value("intact")));
+}
+
+#[test]
+fn confirmed_put_stays_if_its_overwrite_is_lost_and_a_later_one_is_intact() {
+    // The log lacks the put, or has it from the laptop.
+    for holders in [&[PHONE][..], &[PHONE, LAPTOP]] {
+        let mut world = rewind_phone(holders);
+        damage_unsent_writes(&mut world, &[("first", "lost"), ("first", "intact")], &["lost"]);
+        world.sync(LAPTOP);
+        assert_value_during_repair(&mut world, &[build_value("confirmed")]);
+    }
+}
+
+#[test]
+fn older_value_stays_if_a_put_is_destroyed_and_its_overwrite_follows_a_lost_write() {
+    let mut world = rewind_phone(&[PHONE]);
+    damage_unsent_writes(&mut world, &[("other", "lost"), ("first", "intact")], &["confirmed", "lost"]);
+    assert_value_during_repair(&mut world, &[b"old".to_vec(), build_value("intact")]);
+}

@@ -1,13 +1,11 @@
 # Simulator seeds that fail
 
-**Found by** 8,000 seeds from 130000 with `--kinds device-damage restore-cycle`, of which these six fail, and by a run with drawn
+**Found by** 8,000 seeds from 130000 with `--kinds device-damage restore-cycle`, of which six failed, and by a run with drawn
 kinds (1469049). With drawn kinds, 7,000 seeds from 963000000 pass. The scripts are in `tests/known_bugs/scripts/simulator/`. A change can
 shift a seed's random stream, so a pass proves no fix. The [earlier seeds](../bugs/simulator-seeds-of-restores-and-damage.md) are fixed.
 
 | Seeds | Violation | What is known | Tried |
 |---|---|---|---|
-| 134963 | P2: a read lacks a put and its successors | A damaged store had lost its unsent overwrite of the put, and had later ones intact. Its reupload retired the put, and those follow only after the next download. The value that a lost write replaced should stay | Adding the unsent writes that follow no lost one to every reupload with a damaged log. No effect: these follow a lost one |
-| 132655 | The same | A damaged store's reupload passed the put without it. Not traced further | The same |
 | 1469049 | P3: the gate's commits have no serial order | The gate applied one commit's writes again after an override. Such a commit was exempt from this search until its waiver was narrowed, so it may be an error of the checker or of the product | Accepting either version of its write in the search. No effect |
 | 133533 | An action stays held, and names a restore hold that has ended | A restore and damage lost the gate's copy of its content and the submitter's. From reading, it waits for its submitter until it expires | Nothing. Its status should ask for a resubmission |
 | 133357, 133769, 134777 | A repair restarts three times for one restore | After its second download the repair finds live writes that it had seen superseded, and retires them by a second reupload. No loss is known. These seeds passed while the limit was higher | Nothing |

@@ -6,7 +6,8 @@
 | 100,000 simulator seeds from 930000000 | 83f1601 | 28 fail. [A later trace](bugs/simulator-seeds-of-restores-and-damage.md) has the causes. fd4c218 failed 1 of 150,000, but did not combine device damage with cloud restores |
 | `storm-external-faults.toml` at scale 0.1 on one machine | 83f1601 | Passes the checker with 2,000 devices and 3,853 commits |
 | Two rolling upgrades from fd4c218 under load and faults, with its devices, by a model tester | 10c1ced | No violation in 14,308 writes and 9,266 submissions. Restores were excluded |
-| [Speed](../docs/performance.md#against-fd4c218) | 79523b4 | By the medians, a reconnect costs 4% more server CPU, within the runs' spread, and the gate commits 5% less per CPU second. Device writes were not timed |
+| Speed against fd4c218 | 79523b4 | By the medians, a reconnect costs 4% more server CPU, within the runs' spread, and the gate commits 5% less per CPU second |
+| [The same](../docs/performance.md#against-fd4c218) | 74af8de | A reconnect is within the runs' spread. The gate commits 13% less per CPU second and 9% less per second. Device writes were not timed |
 
 The storm had the runner's own faults at the times of [`real-machine-faults.md`](real-machine-faults.md): power losses of one,
 two and all servers, a pause, partitions, a slow disk and a replaced server. The partitions were not one-way, and no clock stepped.

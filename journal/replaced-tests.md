@@ -149,3 +149,9 @@ These verdicts come from the diff alone. Changes that only add tests, pass a new
 | The ledger's total | It is compared in every seed | Stricter: still exact where it was compared, and a range elsewhere |
 | Activations, grants, pending effects, lost actions | New or narrower checks | Stricter |
 | `failed-seeds.txt` | It gains the seeds that failed | Not judged: four of them pass without a [confirmed cause](bugs/simulator-seeds-of-restores-and-damage.md) |
+
+## Awaiting a second check
+
+| Test | Change and reason |
+|---|---|
+| `new_shards_whose_initial_voter_died_are_started_by_a_shard_restore` | It asserted the stall. As `new_shards_start_although_an_initial_voter_died` it requires leaders without a restore, and keeps its other steps |

@@ -11,10 +11,5 @@ before the entry, and in another the entry was never proposed. B and C see the s
 confirmed entry in the first. With five voters, a table of boot ids in every acknowledgement could shorten the wait
 ([not built](../consensus.md#a-quorum-of-answers-is-not-enough)). Script: `operator/restart-beside-dead-node-stalls`.
 
-**A node dies before a new shard's first election.** Two voters without the shard beside a silent third may be a new shard, or a shard
-that A and B served, of which B has lost its disk and C never heard. This one has a fix, which is not built: accept no proposal until the map has
-recorded the shard's start, and let the metadata group choose other voters before that. Leaders of version 2 do not wait for that record.
-Script: `operator/node-death-stalls-new-shard`.
-
 **The only current replica is damaged, the second is empty and the third is behind the truncated log.** The entries in between have no
 intact copy, so the shard stalls and gives no wrong answer. `restore --stalled-shards` continues from the archive.

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CommandId, Error, METADATA_SHARD, NodeId, Result, SettingsDigest, ShardId, map_commands::COMMANDS_RECORD,
-    map_records::LAYOUT_RECORD,
+    CommandId, Error, METADATA_SHARD, NodeId, Result, SettingsDigest, ShardId,
+    map_commands::COMMANDS_RECORD,
+    map_records::{ADDED_SHARDS_RECORD, LAYOUT_RECORD},
 };
 
 const MAX_SHARD_COUNT: u32 = 1 << 20;
@@ -106,6 +107,8 @@ pub enum ClusterChange {
     },
     /// An operator's change. It applies at most once, and never after a command that its sender did not know.
     Command(CommandId, Box<ClusterChange>),
+    /// Sent by the leaders of added shards, once each initial voter has created its replica or has been removed.
+    MarkReplicated(Vec<ShardId>),
 }
 
 impl ClusterChange {
@@ -116,8 +119,17 @@ impl ClusterChange {
             Self::ReportMarkedDisk(_)
             | Self::RaiseGeneration(..)
             | Self::RaiseGroupCounters { .. }
-            | Self::Command(..) => 3,
+            | Self::Command(..)
+            | Self::MarkReplicated(_) => 3,
             _ => 2,
+        }
+    }
+
+    pub(crate) fn adds_shards(&self, map: &ClusterMap) -> bool {
+        match self {
+            Self::SetShardCount(count) => *count > map.shard_count,
+            Self::Command(_, change) => change.adds_shards(map),
+            _ => false,
         }
     }
 }
@@ -231,6 +243,7 @@ impl ClusterMap {
                 self.raise_group_counters(term, membership_version);
             }
             ClusterChange::Command(command, ref change) => return self.apply_command(command, change),
+            ClusterChange::MarkReplicated(ref shards) => self.remove_added_shards(shards),
             ClusterChange::Read => {}
             ClusterChange::InsertRecord { ref key, .. } if self.records.contains_key(key) => {}
             ClusterChange::InsertRecord { ref key, ref value } => {
@@ -244,7 +257,7 @@ impl ClusterMap {
                 self.shard_count = count;
             }
             ClusterChange::SetRecord { ref key, value: Some(ref value) } => {
-                let excluded_keys = [key.as_str(), LAYOUT_RECORD, COMMANDS_RECORD];
+                let excluded_keys = [key.as_str(), LAYOUT_RECORD, COMMANDS_RECORD, ADDED_SHARDS_RECORD];
                 let others = self.records.iter().filter(|(other_key, _)| !excluded_keys.contains(&other_key.as_str()));
                 let total_bytes: usize = others.chain([(key, value)]).map(|(key, value)| key.len() + value.len()).sum();
                 if total_bytes > MAX_RECORD_BYTES {

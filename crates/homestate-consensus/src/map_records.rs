@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{ClusterMap, NodeId, placement::Layout};
+use crate::{ClusterMap, NodeId, ShardId, placement::Layout};
 
 pub(crate) const LAYOUT_RECORD: &str = "layout";
+pub(crate) const ADDED_SHARDS_RECORD: &str = "added_shards";
 const LEADER_ZONES_RECORD: &str = "leader_zones";
 const REVOKED_NODES_RECORD: &str = "revoked_nodes";
 const AGREEMENT_RECORD: &str = "settings_agreement";
@@ -23,6 +24,9 @@ const GROUP_COUNTERS_RECORD: &str = "group_counters";
 
 /// 0 stands for the default settings, with which a cluster starts.
 pub type SettingsDigest = u128;
+
+/// Each node with the id of one of its boots that began before the shard existed, or 0 if none is known.
+pub(crate) type InitialVoters = Vec<(NodeId, u64)>;
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Agreement {
@@ -44,6 +48,26 @@ impl ClusterMap {
 
     pub(crate) fn has_same_layout(&self, other: &Self) -> bool {
         self.records.get(LAYOUT_RECORD) == other.records.get(LAYOUT_RECORD)
+    }
+
+    /// The shards that were added to the running cluster, and of which an initial voter may not have created its replica.
+    pub(crate) fn list_added_shards(&self) -> BTreeMap<ShardId, InitialVoters> {
+        self.read_record(ADDED_SHARDS_RECORD)
+    }
+
+    /// Records the shards from `first_shard` on, which no committed map may have.
+    pub(crate) fn record_added_shards(&mut self, first_shard: ShardId, get_boot_id: impl Fn(NodeId) -> u64) {
+        let mut added_shards = self.list_added_shards();
+        for (shard, voters) in self.new_shards.range(first_shard..self.shard_count) {
+            added_shards.insert(*shard, voters.iter().map(|node| (*node, get_boot_id(*node))).collect());
+        }
+        self.write_record(ADDED_SHARDS_RECORD, &added_shards);
+    }
+
+    pub(crate) fn remove_added_shards(&mut self, shards: &[ShardId]) {
+        let mut added_shards = self.list_added_shards();
+        shards.iter().for_each(|shard| _ = added_shards.remove(shard));
+        self.write_record(ADDED_SHARDS_RECORD, &added_shards);
     }
 
     pub fn get_leader_zones(&self) -> Vec<String> {

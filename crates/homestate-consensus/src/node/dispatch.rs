@@ -102,7 +102,7 @@ impl Node {
         let (shard, replica) = (message.shard, message.to);
         if self.replicas.get(&shard).is_some_and(|local| local.is_frozen || local.id == replica && !local.is_damaged) {
             self.update_replica(shard, |local, context| local.receive_raft_message(message, context));
-        } else if message.kind == RaftMessageKind::Append {
+        } else if message.kind == RaftMessageKind::Append && !self.join_added_shard(shard, replica) {
             self.send_state(from, shard, 0);
             self.context.send(from, Message::Absent { shard, replica, commit_index: message.commit.index });
         }

@@ -5,17 +5,35 @@
 //! absent, and the leader replaces it with a learner under a new id. It asks all of them again for as long as the
 //! map lists the group as new. The initial map lists every group as new, so a node relies on it only once all its peers
 //! have shown that they have no later one.
+//!
+//! A shard that is added to a running cluster needs only a quorum. The map names a boot of each initial voter that began
+//! before the shard existed. A node in that boot has forgotten no promise, so it creates its replica and skips recovery.
+//! A node in another boot may have missed the start. It creates its replica once the group has left term 0, and recovers
+//! as an old disk does.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     LogPosition, Membership, Message, Node, Output, ReplicaRecord, ReplicaState, Task, Tombstone, WalOperation,
     adapter::Role, replica::Replica,
 };
-use crate::{Leader, METADATA_SHARD, NodeId, ReplicaId, ShardId};
+use crate::{ClusterChange, Leader, METADATA_SHARD, NodeId, ReplicaId, ShardId};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Origin {
+    /// The group is from the initial map, or from a metadata leader of Raft protocol 2.
+    Unrecorded,
+    AddedInThisBoot,
+    /// `has_started`: the group has left term 0, with this node's initial replica as a voter.
+    AddedEarlier {
+        has_started: bool,
+    },
+}
 
 pub(super) struct Bootstrap {
     nonce: u64,
+    voters: Vec<NodeId>,
+    origin: Origin,
     /// The initial voters that have not yet agreed.
     pub unanswered: BTreeSet<NodeId>,
     pub next_query_ms: u64,
@@ -27,13 +45,25 @@ impl Node {
     /// Call it when the map has changed.
     pub(super) fn plan_bootstraps(&mut self) {
         let (map, node) = (self.context.map.clone(), self.context.node);
-        self.bootstraps.retain(|shard, _| map.new_shards.contains_key(shard));
-        for (&shard, voters) in map.new_shards.iter().filter(|(_, voters)| voters.contains(&node)) {
+        let mut groups: BTreeMap<_, _> =
+            map.new_shards.iter().map(|(shard, voters)| (*shard, (voters.clone(), Origin::Unrecorded))).collect();
+        for (shard, voters) in map.list_added_shards() {
+            let origin = match voters.contains(&(node, self.context.boot_id)) {
+                true => Origin::AddedInThisBoot,
+                false => Origin::AddedEarlier { has_started: false },
+            };
+            groups.insert(shard, (voters.into_iter().map(|(voter, _)| voter).collect(), origin));
+        }
+        self.bootstraps
+            .retain(|shard, bootstrap| groups.get(shard).is_some_and(|(voters, _)| *voters == bootstrap.voters));
+        for (shard, (voters, origin)) in groups.into_iter().filter(|(_, (voters, _))| voters.contains(&node)) {
             if !self.replicas.contains_key(&shard) && !self.tombstones.contains_key(&shard) {
                 let unanswered = voters.iter().copied().filter(|voter| *voter != self.context.node).collect();
                 let nonce = self.context.generate_nonce();
                 self.bootstraps.entry(shard).or_insert(Bootstrap {
                     nonce,
+                    voters,
+                    origin,
                     unanswered,
                     next_query_ms: 0,
                     is_empty: false,
@@ -73,10 +103,13 @@ impl Node {
     }
 
     fn complete_bootstrap(&mut self, shard: ShardId) {
-        if !self.bootstraps[&shard].unanswered.is_empty()
-            || self.snapshots.is_receiving(shard)
-            || self.may_have_outdated_initial_map()
-        {
+        let bootstrap = &self.bootstraps[&shard];
+        let may_create =
+            matches!(bootstrap.origin, Origin::AddedInThisBoot | Origin::AddedEarlier { has_started: true })
+                || bootstrap.unanswered.is_empty()
+                    && self.context.map.new_shards.contains_key(&shard)
+                    && !self.may_have_outdated_initial_map();
+        if !may_create || !bootstrap.is_empty || self.snapshots.is_receiving(shard) {
             return;
         }
         let record = ReplicaRecord {
@@ -85,9 +118,12 @@ impl Node {
             vote: 0,
             commit_index: 0,
             truncated: LogPosition::default(),
-            membership: Membership::new(&self.context.map.new_shards[&shard]),
+            membership: Membership::new(&bootstrap.voters),
         };
-        let replica = Replica::create(shard, record, &mut self.context);
+        let mut replica = Replica::create(shard, record, &mut self.context);
+        if bootstrap.origin == Origin::AddedInThisBoot {
+            replica.skip_recovery(&mut self.context);
+        }
         // The other voters are waiting for this replica to exist.
         for voter in replica.membership.voters.iter().filter(|voter| **voter != replica.id) {
             self.context.send_after_write(
@@ -97,6 +133,32 @@ impl Node {
             );
         }
         self.insert_replica(replica);
+    }
+
+    /// Call it if `replica` is a member of a group that has left term 0. Returns whether this node creates that replica,
+    /// or may do so once its map has the shard.
+    pub(super) fn join_added_shard(&mut self, shard: ShardId, replica: ReplicaId) -> bool {
+        if replica != ReplicaId::new(self.context.node, 0) {
+            return false;
+        }
+        let Some(bootstrap) = self.bootstraps.get_mut(&shard) else { return !self.context.map.contains_shard(shard) };
+        if let Origin::AddedEarlier { has_started } = &mut bootstrap.origin {
+            *has_started = true;
+        }
+        bootstrap.origin != Origin::Unrecorded
+    }
+
+    /// After this report, an initial voter without a replica has lost its disk.
+    pub(super) fn report_replicated_shards(&mut self) {
+        let is_replicated = |replica: &Replica| {
+            let mut initial = replica.iter_followers().filter(|(id, ..)| id.get_membership_version() == 0);
+            replica.is_ready_leader() && initial.all(|(_, _, progress)| progress.matched_index > 0)
+        };
+        let mut shards = Vec::from_iter(self.context.map.list_added_shards().into_keys());
+        shards.retain(|shard| self.replicas.get(shard).is_some_and(is_replicated));
+        if !shards.is_empty() {
+            self.request_change_once(ClusterChange::MarkReplicated(shards));
+        }
     }
 
     pub(super) fn insert_replica(&mut self, replica: Replica) {
@@ -206,11 +268,13 @@ impl Node {
         state: Option<ReplicaState>,
     ) {
         if let Some(bootstrap) = self.bootstraps.get_mut(&shard).filter(|bootstrap| bootstrap.nonce == nonce) {
-            if state.as_ref().is_some_and(|state| state.term > 0) {
+            if let Some(state) = state.as_ref().filter(|state| state.term > 0) {
                 // That term may not be durable. If a power loss undoes it, the other voters wait for this replica.
-                let voters = self.context.map.new_shards.get(&shard).into_iter().flatten();
-                bootstrap.unanswered.extend(voters.filter(|voter| **voter != self.context.node));
+                bootstrap.unanswered.extend(bootstrap.voters.iter().filter(|voter| **voter != self.context.node));
                 bootstrap.nonce = self.context.generate_nonce();
+                if let Some(member) = state.membership.find_member(self.context.node) {
+                    self.join_added_shard(shard, member);
+                }
             } else if is_new {
                 bootstrap.unanswered.remove(&from);
                 self.complete_bootstrap(shard);

@@ -9,7 +9,7 @@ use std::{
     sync::Arc,
 };
 
-use super::{Message, Node, Output, Reply, RequestId, durable::encode_payload};
+use super::{Message, Node, Output, Reply, RequestId, durable::encode_payload, peers::EXPIRY_TIMEOUT_COUNT};
 use crate::{ClusterChange, ClusterMap, DiskIdentity, Error, METADATA_SHARD, NodeId, NodeState, Priority, Result};
 
 const CHANGE_TIMEOUT_MS: u64 = 10_000;
@@ -35,6 +35,8 @@ pub(super) struct Metadata {
     proposed: Option<(u64, Vec<(NodeId, u64)>)>,
     /// On the leader: nodes that others report as silent, with the time until which each is monitored.
     pub suspects: BTreeMap<NodeId, u64>,
+    /// On the leader: when it may next ask all nodes for their boot ids.
+    next_boot_query_ms: u64,
     next_map_request_ms: u64,
     /// The peers that have not answered a map request.
     queried_peers: BTreeSet<NodeId>,
@@ -168,7 +170,26 @@ impl Node {
                 return;
             }
         }
+        // The requester retries, by when the replies have arrived.
+        if change.adds_shards(&self.context.map) && self.query_boot_ids() {
+            return;
+        }
         self.metadata.queued.push((from, change_id, change));
+    }
+
+    /// Requests a packet from each node that sends no heartbeats to this one. Returns whether it has sent a request.
+    fn query_boot_ids(&mut self) -> bool {
+        let context = &mut self.context;
+        if context.get_now_ms() < self.metadata.next_boot_query_ms {
+            return false;
+        }
+        self.metadata.next_boot_query_ms =
+            context.get_now_ms() + EXPIRY_TIMEOUT_COUNT * context.options.peer_timeout_ms;
+        let (mut nodes, monitored) =
+            (Vec::from_iter(context.map.nodes.keys().copied()), context.peers.list_monitored());
+        nodes.retain(|node| *node != context.node && !monitored.contains(node));
+        nodes.iter().for_each(|node| context.send(*node, Message::Query { shard: METADATA_SHARD, nonce: 1 }));
+        !nodes.is_empty()
     }
 
     /// On the leader: answers the committed changes, and proposes the queued ones as one entry.
@@ -207,6 +228,9 @@ impl Node {
             }
         }
         map.update_layout(&context.map);
+        map.record_added_shards(context.map.shard_count, |node| {
+            if node == context.node { context.boot_id } else { context.peers.get_header(node).boot_id }
+        });
         // An unchanged map is proposed too: its commit proves that this node still leads.
         map.version += u64::from(map != *context.map);
         if !requesters.is_empty()
@@ -231,10 +255,13 @@ impl Node {
         if filter.generation > map.list_node_generations().get(&node).copied().unwrap_or(0) {
             changes.push(ClusterChange::RaiseGeneration(node, filter.generation));
         }
-        for change in changes {
-            if self.metadata.iter_automatic_changes().all(|pending| discriminant(pending) != discriminant(&change)) {
-                self.request_change(None, change);
-            }
+        changes.into_iter().for_each(|change| self.request_change_once(change));
+    }
+
+    /// Does nothing while an automatic change of the same variant is pending.
+    pub(super) fn request_change_once(&mut self, change: ClusterChange) {
+        if self.metadata.iter_automatic_changes().all(|pending| discriminant(pending) != discriminant(&change)) {
+            self.request_change(None, change);
         }
     }
 

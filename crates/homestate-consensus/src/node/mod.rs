@@ -225,6 +225,7 @@ impl Node {
             self.query_orphans(&get_durable_index);
             self.request_automatic_changes();
             self.request_fencing_changes();
+            self.report_replicated_shards();
             self.expire_foreign_peers();
             self.context.request_clock_samples();
         }

@@ -9,7 +9,7 @@ use super::{Header, Time, round_trip::RoundTrip};
 use crate::{ClusterMap, NodeId};
 
 /// A peer that is not needed is forgotten after this many peer timeouts of silence.
-const EXPIRY_TIMEOUT_COUNT: u64 = 10;
+pub(super) const EXPIRY_TIMEOUT_COUNT: u64 = 10;
 /// The connections to an unreachable peer are replaced after every this many peer timeouts.
 const RECONNECT_TIMEOUT_COUNT: u64 = 10;
 /// A peer that has been unreachable for this many peer timeouts is lost to every other node too, unless a link is cut.

@@ -99,7 +99,7 @@ impl QueryRound {
         let replies = || voters.iter().filter_map(|voter| self.replies.get(&voter.get_node()));
         let empty_count = replies().filter(|reply| reply.is_none()).count();
         if is_new_group {
-            // The first election waits until every voter exists. After it, no state means a lost disk.
+            // A voter with no state may be unable to create its replica after the first election.
             let other_count = voters.iter().filter(|voter| voter.get_node() != own_node).count();
             return empty_count == 0 && replies().count() == other_count;
         }
@@ -175,6 +175,11 @@ impl Replica {
             round.next_attempt_ms = context.get_now_ms() + interval_ms.min(MAX_QUERY_INTERVAL_MS);
             round.attempt_count += 1;
         }
+    }
+
+    /// For a replica that no earlier boot of this node can have had.
+    pub fn skip_recovery(&mut self, context: &mut Context) {
+        self.complete_round(0, None, context);
     }
 
     fn complete_round(&mut self, term: u64, floor: Option<LogPosition>, context: &mut Context) {

@@ -1,5 +1,6 @@
 //! The sans-I/O node under a seeded network, clocks and disks. All times are simulated.
 
+mod added_shards;
 mod clock;
 mod damage;
 mod elasticity;

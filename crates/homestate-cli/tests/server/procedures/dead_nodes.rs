@@ -54,20 +54,20 @@ async fn node_that_was_dead_during_an_issuer_replacement_serves_renewed_devices(
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn new_shards_whose_initial_voter_died_are_started_by_a_shard_restore() {
+async fn new_shards_start_although_an_initial_voter_died() {
     let mut cluster = Cluster::start().await;
     let (load, directory) = (Load::start(&cluster.admin).await, cluster.get_path().to_owned());
-    // Node 1 sees every node, and no new group can start, because node 3 gets no answer from node 2.
+    // Node 1 sees every node, and node 3 gets no answer from node 2.
     cluster.admin.set_test_controls(3, &TestControls { blocked_peers: vec![2], ..Default::default() }).await.unwrap();
     let client = cluster.admin.with_nodes(vec![(1, cluster.get_node(1).http_address.clone())]);
     client.call::<Done>(Method::PUT, "/v1/admin/cluster/shards", &ShardCount { shard_count: 9 }).await.unwrap();
     cluster.processes.kill_node(3).unwrap();
-    wait_until("only the new shards are stalled", async || {
-        client.get_cluster_status().await.unwrap().stalled_shards == [6, 7, 8]
+    wait_until("the new shards have leaders", async || {
+        let status = client.get_cluster_status().await.unwrap();
+        status.shard_count == 9 && !status.nodes[2].up && status.stalled_shards.is_empty()
     })
     .await;
 
-    expect_success("cluster restore --stalled-shards --allow-gaps", &directory).await;
     expect_success("cluster replace-node --node 3", &directory).await;
     cluster.processes.start_node(4).unwrap();
     expect_success("cluster remove-node --node 3 --wait 80", &directory).await;

@@ -1,0 +1,71 @@
+//! Shards that are added while one of their initial voters fails.
+
+use homestate_consensus::{
+    ClusterChange, METADATA_SHARD, NodeId, Options,
+    node::Request,
+    simulation::{Disk, World},
+};
+
+/// Doubles the shard count beside a node that has just died, and returns that node.
+fn add_shards_beside_dead_node(world: &mut World) -> NodeId {
+    let (leader, shard_count) = (world.get_leader(METADATA_SHARD).node, 2 * world.map.shard_count);
+    let dead = leader % 3 + 1;
+    world.cut_power(dead);
+    world.call(leader, Request::ChangeCluster(ClusterChange::SetShardCount(shard_count))).unwrap();
+    (0..shard_count).for_each(|shard| _ = world.commit_entry(shard, 8));
+    world.run_for(5_000);
+    dead
+}
+
+#[test]
+fn added_shards_start_without_a_dead_voter_which_joins_later() {
+    for (node_count, shard_count) in [(3, 1), (48, 48)] {
+        let mut world = World::start(1, node_count, shard_count, Options::default());
+        let dead = add_shards_beside_dead_node(&mut world);
+        assert!(world.map.records.contains_key("added_shards"));
+        world.start_node(dead);
+        world.wait_until_settled();
+        world.check_convergence();
+        world.wait_until("the record's removal", 100, |world| !world.map.records.contains_key("added_shards"));
+    }
+}
+
+#[test]
+fn dead_voter_of_an_added_shard_is_replaced() {
+    let mut world = World::start(1, 4, 4, Options { repair_delay_ms: 10_000, ..Options::default() });
+    add_shards_beside_dead_node(&mut world);
+    world.wait_until("the repair", 100, |world| world.get_status().degraded_shards.is_empty());
+    world.wait_until("the record's removal", 100, |world| !world.map.records.contains_key("added_shards"));
+}
+
+#[test]
+fn late_voter_and_empty_disk_wait_for_the_only_copy_and_recover_from_it() {
+    let mut world = World::start(1, 3, 1, Options::default());
+    let late = add_shards_beside_dead_node(&mut world);
+    let (erased, intact) = (late % 3 + 1, (late + 1) % 3 + 1);
+    world.restart_with_disk(erased, &Disk::default());
+    world.run_for(2_000);
+    world.isolate_node(intact);
+    world.start_node(late);
+    world.run_for(10_000);
+    assert_eq!(world.list_leaders(1), []);
+    world.network.blocked.clear();
+    world.wait_until_settled();
+    world.commit_entry(1, 8);
+    world.check_convergence();
+}
+
+#[test]
+fn added_shard_that_has_lost_every_copy_is_not_created_again() {
+    let mut world = World::start(1, 9, 9, Options::default());
+    let late = add_shards_beside_dead_node(&mut world);
+    let layout = world.map.get_layout();
+    let list_other_voters = |shard| layout.get_targets(shard).iter().copied().filter(|node| *node != late);
+    let keeps_metadata_quorum =
+        |shard| list_other_voters(shard).any(|node| !layout.get_targets(METADATA_SHARD).contains(&node));
+    let shard = (9..18).find(|shard| list_other_voters(*shard).count() == 2 && keeps_metadata_quorum(*shard)).unwrap();
+    list_other_voters(shard).for_each(|node| world.restart_with_disk(node, &Disk::default()));
+    world.start_node(late);
+    world.run_for(20_000);
+    assert_eq!(world.list_leaders(shard), []);
+}

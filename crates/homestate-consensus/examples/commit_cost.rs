@@ -39,7 +39,7 @@ impl StateMachine for DiscardingStateMachine {
         Ok(())
     }
 
-    fn open_snapshot(&self, _: ShardId) -> Result<Box<dyn SnapshotSource>, StateMachineError> {
+    fn open_snapshot(&self, _: ShardId, _: &[u64]) -> Result<Box<dyn SnapshotSource>, StateMachineError> {
         Err("the benchmark keeps no state".into())
     }
 

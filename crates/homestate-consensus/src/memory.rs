@@ -59,7 +59,7 @@ impl MemoryStateMachine {
         self.0.lock().corrupt_shards.insert(shard);
     }
 
-    /// Reports `part` as damaged, and refuses to send it or its shard, until it is repaired or the shard is replaced.
+    /// Reports `part` as damaged until it is repaired or the shard is replaced.
     pub fn mark_part_damaged(&self, shard: ShardId, part: u64) {
         self.0.lock().damaged_parts.insert((shard, part));
     }
@@ -87,9 +87,16 @@ impl MemoryStateMachine {
         self.0.lock().is_checkpoint_failing = is_checkpoint_failing;
     }
 
-    fn open_source(&self, shard: ShardId, is_intact: bool) -> Result<Box<dyn SnapshotSource>, StateMachineError> {
+    fn open_source(
+        &self,
+        shard: ShardId,
+        is_intact: bool,
+        damaged_parts: &[u64],
+    ) -> Result<Box<dyn SnapshotSource>, StateMachineError> {
         let payloads = is_intact.then(|| self.get_payloads(shard)).ok_or("the data is damaged")?;
-        Ok(Box::new(MemorySource { index: payloads.len() as u64, data: postcard::to_stdvec(&payloads)?.into() }))
+        let mut data = postcard::to_stdvec(&payloads)?;
+        data.extend(damaged_parts.iter().flat_map(|part| part.to_le_bytes()));
+        Ok(Box::new(MemorySource { index: payloads.len() as u64, data: data.into() }))
     }
 
     fn replace_shard(&self, shard: ShardId, payloads: Vec<Bytes>) -> Result<(), StateMachineError> {
@@ -150,13 +157,18 @@ impl StateMachine for MemoryStateMachine {
         Ok(())
     }
 
-    fn open_snapshot(&self, shard: ShardId) -> Result<Box<dyn SnapshotSource>, StateMachineError> {
-        self.open_source(shard, self.get_health().count_damaged_parts(shard) == 0)
+    fn open_snapshot(
+        &self,
+        shard: ShardId,
+        damaged_parts: &[u64],
+    ) -> Result<Box<dyn SnapshotSource>, StateMachineError> {
+        let is_rest_intact = self.get_health().iter_damaged_parts(shard).all(|part| damaged_parts.contains(&part));
+        self.open_source(shard, is_rest_intact, damaged_parts)
     }
 
     /// Every part holds all payloads.
     fn open_part(&self, shard: ShardId, part: u64) -> Result<Box<dyn SnapshotSource>, StateMachineError> {
-        self.open_source(shard, !self.get_health().damaged_parts.contains(&(shard, part)))
+        self.open_source(shard, !self.get_health().damaged_parts.contains(&(shard, part)), &[])
     }
 
     fn receive_part(&self, shard: ShardId, part: u64) -> Result<Box<dyn SnapshotSink>, StateMachineError> {
@@ -221,9 +233,13 @@ impl SnapshotSink for MemorySink {
     }
 
     fn finish(self: Box<Self>) -> Result<(), StateMachineError> {
-        let payloads: Vec<Bytes> = postcard::from_bytes(&self.data)?;
+        let (payloads, damaged_parts) = postcard::take_from_bytes::<Vec<Bytes>>(&self.data)?;
         let Some((part, start_index)) = self.repair else {
-            return self.state_machine.replace_shard(self.shard, payloads);
+            let result = self.state_machine.replace_shard(self.shard, payloads);
+            for part in damaged_parts.as_chunks().0 {
+                self.state_machine.mark_part_damaged(self.shard, u64::from_le_bytes(*part));
+            }
+            return result;
         };
         if self.state_machine.0.lock().damaged_parts.remove(&(self.shard, part)) {
             assert!(payloads.len() as u64 >= start_index, "the copy is older than the repair");

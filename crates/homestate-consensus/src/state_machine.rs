@@ -27,6 +27,8 @@ pub struct StateMachineHealth {
     pub corrupt_shards: Vec<ShardId>,
     /// Parts whose data is damaged, in shards that still apply entries. Each is copied from another replica.
     pub damaged_parts: BTreeSet<(ShardId, u64)>,
+    /// Those of `damaged_parts` that have only had read errors, which may end.
+    pub unreadable_parts: BTreeSet<(ShardId, u64)>,
     /// Shards that apply entries and serve no client until their restore ends. They are only reported.
     pub restoring_shards: Vec<ShardId>,
     /// The node still serves, and is about to stop. Its report counts none of its replicas as a ready voter.
@@ -35,7 +37,11 @@ pub struct StateMachineHealth {
 
 impl StateMachineHealth {
     pub(crate) fn count_damaged_parts(&self, shard: ShardId) -> usize {
-        self.damaged_parts.range((shard, 0)..=(shard, u64::MAX)).count()
+        self.iter_damaged_parts(shard).count()
+    }
+
+    pub(crate) fn iter_damaged_parts(&self, shard: ShardId) -> impl Iterator<Item = u64> {
+        self.damaged_parts.range((shard, 0)..=(shard, u64::MAX)).map(|(_, part)| *part)
     }
 }
 
@@ -82,7 +88,12 @@ pub trait StateMachine: Send + Sync + 'static {
     fn checkpoint(&self) -> Result<(), StateMachineError>;
 
     /// Captures the shard at its applied index. Later entries must not change the captured bytes.
-    fn open_snapshot(&self, shard: ShardId) -> Result<Box<dyn SnapshotSource>, StateMachineError>;
+    /// `damaged_parts` are sent with their damage. Damage in any other part fails the snapshot.
+    fn open_snapshot(
+        &self,
+        shard: ShardId,
+        damaged_parts: &[u64],
+    ) -> Result<Box<dyn SnapshotSource>, StateMachineError>;
 
     /// Starts to stage a snapshot from offset 0. Dropping the sink leaves the shard unchanged, except that
     /// the parts that it deleted to make room are damaged.

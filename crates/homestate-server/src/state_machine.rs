@@ -88,6 +88,7 @@ impl StateMachine for StorageStateMachine {
 
     fn get_health(&self) -> StateMachineHealth {
         let damaged_households = self.storage.list_damaged_households().into_iter();
+        let unreadable_households = self.storage.list_unreadable_households().into_iter();
         let mut restoring_shards = self.storage.list_shards();
         restoring_shards.retain(|shard| self.storage.get_shard_status(*shard).phase != ShardPhase::Serving);
         StateMachineHealth {
@@ -97,6 +98,7 @@ impl StateMachine for StorageStateMachine {
             is_disk_full: self.storage.is_write_failing(),
             corrupt_shards: Vec::new(),
             damaged_parts: damaged_households.map(|household| (household.shard, household.suffix)).collect(),
+            unreadable_parts: unreadable_households.map(|household| (household.shard, household.suffix)).collect(),
         }
     }
 
@@ -120,8 +122,13 @@ impl StateMachine for StorageStateMachine {
         Ok(self.storage.checkpoint()?)
     }
 
-    fn open_snapshot(&self, shard: ShardId) -> Result<Box<dyn SnapshotSource>, StateMachineError> {
-        Ok(Box::new(Source(self.storage.export_shard(shard)?)))
+    fn open_snapshot(
+        &self,
+        shard: ShardId,
+        damaged_parts: &[u64],
+    ) -> Result<Box<dyn SnapshotSource>, StateMachineError> {
+        let damaged_ids = damaged_parts.iter().map(|&suffix| HouseholdId { shard, suffix }).collect();
+        Ok(Box::new(Source(self.storage.export_damaged_shard(shard, damaged_ids)?)))
     }
 
     fn receive_snapshot(&self, shard: ShardId) -> Result<Box<dyn SnapshotSink>, StateMachineError> {

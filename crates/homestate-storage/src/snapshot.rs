@@ -1,18 +1,19 @@
 //! Moves a shard between nodes as a byte stream that can be read and resumed at any offset.
 //!
 //! The stream is the length of a header, the header, and the files that the header lists. Neither
-//! side holds more than one chunk of the files in memory.
+//! side holds more than one chunk of the files in memory. The ids of the households that are sent with their damage, if
+//! any, follow the header in its document.
 
 use std::{
     cell::Cell,
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     path::Path,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 use bytes::Bytes;
 use homestate_core::HouseholdId;
-use homestate_fs::{File, Location, OpenMode};
+use homestate_fs::{File, Location, OpenMode, PAGE_BYTES};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -21,7 +22,7 @@ use crate::{
     format::{
         catalog::LogState,
         decode_document, encode_document,
-        file::{FileExtent, FileSet},
+        file::{FileExtent, FileId, FileSet},
     },
     household::{Household, PinnedFiles, list_files},
     scrub::verify_files,
@@ -46,6 +47,7 @@ pub struct ShardExport {
     node: Arc<Node>,
     applied_index: u64,
     households: Vec<PinnedFiles>,
+    damaged_ids: BTreeSet<HouseholdId>,
     /// Each household is verified when the stream reaches it, so that no step reads the whole shard.
     verified_count: Cell<usize>,
     header: Bytes,
@@ -57,37 +59,55 @@ impl Storage {
     /// Captures `shard` at its applied index. It blocks on file I/O, but copies no file. It fails while a household of
     /// the shard is damaged.
     pub fn export_shard(&self, shard: u32) -> Result<ShardExport> {
-        self.export_households(shard, |_| true)
+        self.export_damaged_shard(shard, BTreeSet::new())
+    }
+
+    /// As [`Self::export_shard`], but the files of those of `damaged_ids` that are damaged are sent unverified.
+    pub fn export_damaged_shard(&self, shard: u32, damaged_ids: BTreeSet<HouseholdId>) -> Result<ShardExport> {
+        self.export_households(shard, damaged_ids, |_| true)
     }
 
     /// As [`Self::export_shard`], for the repair of one household.
     pub fn export_household(&self, id: HouseholdId) -> Result<ShardExport> {
-        let export = self.export_households(id.shard, |other| other == id)?;
+        let export = self.export_households(id.shard, BTreeSet::new(), |other| other == id)?;
         if export.households.is_empty() { Err(StorageError::HouseholdRemoved(id)) } else { Ok(export) }
     }
 
-    fn export_households(&self, shard: u32, is_included: impl Fn(HouseholdId) -> bool) -> Result<ShardExport> {
+    fn export_households(
+        &self,
+        shard: u32,
+        mut damaged_ids: BTreeSet<HouseholdId>,
+        is_included: impl Fn(HouseholdId) -> bool,
+    ) -> Result<ShardExport> {
         let (node, state) = (&self.node, self.node.find_shard(shard).unwrap_or_default());
         let mut writer = node.writer.lock();
         let (applied_index, record, mut households) = node.flush_shard(&mut writer, &state, |state, _| {
             (state.applied_index, state.record.clone(), Vec::from_iter(state.households.values().cloned()))
         })?;
         households.retain(|household| is_included(household.id));
-        if let Some(damaged) = households.iter().find(|household| node.is_damaged(household.id)) {
+        damaged_ids.retain(|id| node.is_damaged(*id));
+        let needs_repair = |id| node.is_damaged(id) && !damaged_ids.contains(&id);
+        if let Some(damaged) = households.iter().find(|household| needs_repair(household.id)) {
             return Err(StorageError::build_corrupt(&node.get_household_directory(damaged), "it awaits its repair"));
         }
         let households = households.into_iter().map(PinnedFiles::new).collect();
         drop(writer);
         let (header, files, verified_count) = Default::default();
-        let mut export = ShardExport { node: node.clone(), applied_index, households, header, files, verified_count };
+        let mut export =
+            ShardExport { node: node.clone(), applied_index, households, damaged_ids, header, files, verified_count };
 
         let mut header = Header { shard, applied_index, households: Vec::new(), record };
         for PinnedFiles { household, log } in &export.households {
-            let files = list_files(&node.get_household_directory(household), log);
-            let files = files.map_err(|error| node.report_error(household.id, error))?;
+            let files =
+                export.tolerate_damage(household.id, list_files(&node.get_household_directory(household), log))?;
+            let manifest = log.manifest.filter(|file| file.length > 0);
+            let files = files.unwrap_or_else(|| manifest.into_iter().chain(log.iter_tail_files()).collect());
             header.households.push((household.id, log.clone(), files));
         }
-        let document = encode_document(&header);
+        let document = match export.damaged_ids.is_empty() {
+            true => encode_document(&header),
+            false => encode_document(&(&header, &export.damaged_ids)),
+        };
         export.header = [&(document.len() as u32).to_le_bytes()[..], &document].concat().into();
         let mut end_offset = export.header.len() as u64;
         for (household_index, (_, _, files)) in header.households.iter().enumerate() {
@@ -135,13 +155,37 @@ impl ShardExport {
         let file_index = self.files.partition_point(|(end_offset, _, _)| *end_offset <= offset);
         let Some(&(end_offset, household_index, file)) = self.files.get(file_index) else { return Ok(Bytes::new()) };
         while self.verified_count.get() <= household_index {
-            self.node.verify_household(&self.households[self.verified_count.get()])?;
+            let files = &self.households[self.verified_count.get()];
+            if !self.damaged_ids.contains(&files.household.id) {
+                self.node.verify_household(files)?;
+            }
             self.verified_count.update(|count| count + 1);
         }
         let (household, remaining_bytes) = (&self.households[household_index].household, end_offset - offset);
-        FileSet::new(self.node.get_household_directory(household))
-            .read_bytes(file.id, file.length - remaining_bytes, max_bytes.min(remaining_bytes as usize))
-            .map_err(|error| self.node.report_error(household.id, error))
+        self.read_file_bytes(household, file.id, file.length - remaining_bytes, max_bytes.min(remaining_bytes as usize))
+    }
+
+    /// A missing or unreadable page of a household in `damaged_ids` is zeros, which fail its checksums.
+    fn read_file_bytes(&self, household: &Household, file: FileId, offset: u64, length: usize) -> Result<Bytes> {
+        let mut files = FileSet::new(self.node.get_household_directory(household));
+        if let Some(bytes) = self.tolerate_damage(household.id, files.read_bytes(file, offset, length))? {
+            return Ok(bytes);
+        }
+        let mut bytes = vec![0; length];
+        for (page, offset) in bytes.chunks_mut(PAGE_BYTES).zip((offset..).step_by(PAGE_BYTES)) {
+            if let Some(stored) = self.tolerate_damage(household.id, files.read_bytes(file, offset, page.len()))? {
+                page.copy_from_slice(&stored);
+            }
+        }
+        Ok(bytes.into())
+    }
+
+    /// Reports the error of `result`, and returns `None` if that is damage of a household in `damaged_ids`.
+    fn tolerate_damage<T>(&self, id: HouseholdId, result: Result<T>) -> Result<Option<T>> {
+        match result.map_err(|error| self.node.report_error(id, error)) {
+            Err(error) if error.is_damage() && self.damaged_ids.contains(&id) => Ok(None),
+            result => result.map(Some),
+        }
     }
 }
 
@@ -164,6 +208,8 @@ pub(crate) struct Contents {
     is_verified: bool,
     record: ShardRecord,
     pub households: Vec<Arc<Household>>,
+    /// The households that the sender has declared damaged, each with the error of its verification.
+    declared_damage: BTreeMap<HouseholdId, Option<StorageError>>,
     /// The files still to come, last first, each with its length.
     remaining_files: Vec<(Location, u64)>,
     /// With its received bytes.
@@ -214,10 +260,16 @@ impl ShardImport {
         }
         for household in &contents.households {
             let directory = self.node.get_household_directory(household);
-            verify_files(&directory, &household.get_entry().log).map_err(|error| match error.is_damage() {
-                true => StorageError::InvalidSnapshot(error.to_string()),
-                false => error,
-            })?;
+            match (
+                verify_files(&directory, &household.get_entry().log),
+                contents.declared_damage.get_mut(&household.id),
+            ) {
+                (Err(error), Some(damage)) if error.is_damage() => *damage = Some(error),
+                (Err(error), None) if error.is_damage() => {
+                    return Err(StorageError::InvalidSnapshot(error.to_string()));
+                }
+                (result, _) => result?,
+            }
             sync_directory(&directory)?;
         }
         sync_directory(&self.node.households_directory)?;
@@ -231,8 +283,12 @@ impl ShardImport {
         let contents = self.verify_contents()?;
         let (applied_index, households) = (contents.applied_index, std::mem::take(&mut contents.households));
         let shard = Shard::new(applied_index, 0, households.into_iter(), std::mem::take(&mut contents.record));
-        self.node.replace_shard(self.shard, Some(shard))?;
-        Ok(applied_index)
+        let declared_damage = std::mem::take(&mut contents.declared_damage);
+        let result = self.node.replace_shard(self.shard, Some(shard));
+        for (id, error) in declared_damage.into_iter().filter_map(|(id, error)| Some((id, error?))) {
+            self.node.report_error(id, error);
+        }
+        result.map(|()| applied_index)
     }
 
     fn write_header_bytes(&mut self, bytes: &[u8]) -> Result<usize> {
@@ -246,8 +302,11 @@ impl ShardImport {
             return Err(StorageError::InvalidSnapshot(format!("the header has {expected_length} bytes")));
         }
         if self.header_bytes.len() == expected_length {
-            let header = decode_document(Path::new("the header"), &self.header_bytes[LENGTH_PREFIX_BYTES..]);
-            self.create_directories(header.map_err(|error| StorageError::InvalidSnapshot(error.to_string()))?)?;
+            let (path, document) = (Path::new("the header"), &self.header_bytes[LENGTH_PREFIX_BYTES..]);
+            let (header, damaged_ids) = decode_document(path, document)
+                .or_else(|_| decode_document(path, document).map(|header| (header, BTreeSet::new())))
+                .map_err(|error| StorageError::InvalidSnapshot(error.to_string()))?;
+            self.create_directories(header, damaged_ids)?;
         }
         Ok(consumed_bytes)
     }
@@ -293,7 +352,8 @@ impl ShardImport {
         self.node.incoming_bytes.fetch_sub(byte_count, Relaxed);
     }
 
-    fn create_directories(&mut self, Header { shard, applied_index, households, record }: Header) -> Result<()> {
+    fn create_directories(&mut self, header: Header, damaged_ids: BTreeSet<HouseholdId>) -> Result<()> {
+        let Header { shard, applied_index, households, record } = header;
         if shard != self.shard {
             return Err(StorageError::InvalidSnapshot(format!("it holds shard {shard}, expected {}", self.shard)));
         }
@@ -304,6 +364,7 @@ impl ShardImport {
             is_verified: false,
             record,
             households: Vec::new(),
+            declared_damage: damaged_ids.into_iter().map(|id| (id, None)).collect(),
             remaining_files: Vec::new(),
             current_file: None,
         };

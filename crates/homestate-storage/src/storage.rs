@@ -206,6 +206,12 @@ impl Storage {
         self.node.damaged_households.lock().keys().copied().collect()
     }
 
+    /// Returns the damaged households that have only had read errors.
+    pub fn list_unreadable_households(&self) -> Vec<HouseholdId> {
+        let households = self.node.damaged_households.lock();
+        households.iter().filter_map(|(id, has_only_read_errors)| has_only_read_errors.then_some(*id)).collect()
+    }
+
     /// Returns `None` if the household does not exist on this node. It does no I/O.
     pub fn get_household(&self, id: HouseholdId) -> Option<HouseholdHandle> {
         self.find_household(id, None)

@@ -411,3 +411,37 @@ fn reading_every_key_of_a_large_record_reads_the_record_a_few_times() {
         }
     }
 }
+
+#[test]
+fn declared_damage_is_copied_with_the_shard_and_is_repaired_later() {
+    for (file_index, damage) in (0..4).flat_map(|index| ["flip", "truncation", "removal"].map(|damage| (index, damage)))
+    {
+        let [source_directory, target_directory, intact_directory] = [(); 3].map(|()| TempDir::new().unwrap());
+        let source = create_household(source_directory.path()).0;
+        let path = list_files(&source_directory.path().join("households")).remove(file_index);
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[20] ^= 1;
+        match damage {
+            "flip" => fs::write(&path, &bytes).unwrap(),
+            "truncation" => fs::write(&path, &bytes[..10]).unwrap(),
+            _ => fs::remove_file(&path).unwrap(),
+        }
+        source.scrub_files();
+        let target = Storage::open(target_directory.path(), build_tiny_options()).unwrap();
+        let mut import = target.import_shard(SHARD);
+        copy_stream(&source.export_damaged_shard(SHARD, [HOUSEHOLD].into()).unwrap(), &mut import);
+        assert_eq!(import.finish().unwrap(), 2);
+        assert_eq!(target.list_damaged_households(), [HOUSEHOLD], "{damage} of {path:?}");
+        let has_same_bytes = list_files(target_directory.path()).iter().any(|copy| fs::read(copy).unwrap() == bytes);
+        assert_eq!(has_same_bytes, damage == "flip");
+
+        let mut repair = target.start_repair(HOUSEHOLD).unwrap();
+        copy_stream(
+            &create_household(intact_directory.path()).0.export_household(HOUSEHOLD).unwrap(),
+            &mut repair.import,
+        );
+        repair.finish().unwrap();
+        target.scrub_files();
+        assert_eq!(target.list_damaged_households(), []);
+    }
+}

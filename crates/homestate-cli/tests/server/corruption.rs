@@ -134,3 +134,23 @@ async fn household_that_is_damaged_on_every_replica_is_deleted_and_restored_from
         .await;
     }
 }
+
+#[tokio::test]
+async fn shard_moves_with_a_household_that_is_damaged_on_every_replica() {
+    let mut cluster = Cluster::start_with(|options| options.shard_count = Some(1)).await;
+    let (damaged, intact) = (cluster.create_household().await, cluster.create_household().await);
+    cluster.connect(1, damaged, 1).await.put("a", VALUE).await.unwrap();
+    cluster.connect(1, intact, 1).await.put("b", "other").await.unwrap();
+    for node in 1..=3 {
+        let directory = cluster.processes.get_directory().get_data_directory(node).join("storage/households");
+        wait_until("a checkpoint has stored the value", async || damage_values(&directory) > 0).await;
+    }
+    assert_eq!(cluster.run_command("cluster replace-node --node 3").await.0, 0);
+    cluster.processes.start_node(4).unwrap();
+    let (exit_code, document) = cluster.run_command("cluster remove-node --node 3 --wait 80").await;
+    assert_eq!(exit_code, 0, "{document}");
+    let directory = homestate_server::launcher::ClusterDirectory::open(cluster.get_path()).unwrap();
+    let admin = directory.build_admin_client().unwrap();
+    assert!(admin.get_replica_digest(4, intact).await.unwrap().unwrap().items.iter().any(|item| item.key == "b"));
+    assert!(admin.get_replica_digest(4, damaged).await.is_err());
+}

@@ -86,6 +86,7 @@ impl Node {
             Message::RepairRequest(request) => self.receive_repair_request(from, request),
             Message::RepairChunk(chunk) => self.receive_repair_chunk(from, chunk),
             Message::RepairRefusal { transfer_id } => self.receive_repair_refusal(from, transfer_id),
+            Message::RepairSourceDamaged { transfer_id } => self.record_damaged_source(from, transfer_id),
             Message::MapRequest => self.receive_map_request(from),
             Message::Map(map) => self.adopt_map(map),
             Message::ChangeRequest { change_id, change } => self.receive_change_request(from, change_id, change),

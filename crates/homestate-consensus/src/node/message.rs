@@ -150,6 +150,10 @@ pub enum Message {
         nonce: u64,
         report: NodeReport,
     },
+    /// Precedes a `RepairRefusal` if the sender's copy of the part is damaged too.
+    RepairSourceDamaged {
+        transfer_id: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -275,6 +279,7 @@ impl Message {
     pub fn get_protocol_version(&self) -> u16 {
         match self {
             Self::ChangeRequest { change, .. } => change.get_protocol_version(),
+            Self::RepairSourceDamaged { .. } => 3,
             _ => 2,
         }
     }

@@ -148,8 +148,7 @@ impl Replica {
         let is_stable = self.leadership.as_ref().is_some_and(|leadership| leadership.transfer.is_none())
             && self.is_ready_leader()
             && !self.has_pending_membership()
-            && self.membership.previous_voters.is_empty()
-            && context.health.count_damaged_parts(self.shard) == 0;
+            && self.membership.previous_voters.is_empty();
         if is_outdated
             && is_stable
             && others.clone().count() >= 2

@@ -7,14 +7,14 @@
 //! The state machine records the part's changes from the start of a repair. The copy must be at least that new, and
 //! is installed only once this replica has applied as much, so the recorded changes bring it up to date.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
 use super::{
     Lane, Message, Node, Output, RepairChunk, RepairRequest, Task, TaskResult, context::Context, replica::Replica,
 };
-use crate::{NodeId, ReplicaId, ShardId};
+use crate::{NodeId, NodeState, ReplicaId, ShardId};
 
 /// A transfer with no progress for this long is abandoned.
 const TRANSFER_TIMEOUT_MS: u64 = 30_000;
@@ -62,6 +62,8 @@ struct Attempts {
     expiry_count: u32,
     /// The disk had no room for the copy at some attempt.
     was_refused: bool,
+    /// The members whose own copy is damaged.
+    damaged_sources: BTreeSet<NodeId>,
 }
 
 #[derive(Default)]
@@ -120,6 +122,28 @@ impl Node {
         let attempt_count = self.repairs.attempts.get(&(shard, part)).map_or(0, |attempts| attempts.count);
         let ended_count = attempt_count.saturating_sub(usize::from(running.is_some()));
         self.context.health.is_disk_full || ended_count >= FAILED_ROUND_COUNT * source_count
+    }
+
+    /// Returns the damaged parts of a led shard, unless a voter may have one of them intact. A snapshot with that
+    /// damage could replace or remove the only intact copy.
+    pub(super) fn list_unrepairable_parts(&self, shard: ShardId) -> Option<Vec<u64>> {
+        let (context, replica) = (&self.context, self.replicas.get(&shard)?);
+        let is_abandoned = |node: NodeId| {
+            let silence_ms = context.peers.table.get(&node).map_or(0, |peer| peer.silence_ms);
+            context.map.get_node_state(node) == Some(NodeState::Draining)
+                && silence_ms >= context.options.repair_delay_ms
+                || context.map.list_revoked_nodes().contains(&node)
+        };
+        let is_unrepairable = |part: u64| {
+            let attempts = self.repairs.attempts.get(&(shard, part));
+            let is_damaged = |node| attempts.is_some_and(|attempts| attempts.damaged_sources.contains(&node));
+            let mut voters = replica.iter_followers().filter(|(id, ..)| replica.membership.voters.contains(id));
+            !context.health.unreadable_parts.contains(&(shard, part))
+                && voters.all(|(id, follower, _)| {
+                    follower.is_absent || is_damaged(id.get_node()) || is_abandoned(id.get_node())
+                })
+        };
+        context.health.iter_damaged_parts(shard).map(|part| is_unrepairable(part).then_some(part)).collect()
     }
 
     /// Each attempt asks the next member, and a part that nobody has delays no other.
@@ -202,7 +226,11 @@ impl Node {
                 && replica.has_usable_state()
                 && replica.get_state_index() >= min_index
         });
-        if !has_copy || offset > 0 || self.context.health.damaged_parts.contains(&(shard, part)) {
+        let is_damaged = self.context.health.damaged_parts.contains(&(shard, part));
+        if is_damaged && !self.context.health.unreadable_parts.contains(&(shard, part)) {
+            self.context.send(from, Message::RepairSourceDamaged { transfer_id });
+        }
+        if !has_copy || offset > 0 || is_damaged {
             return self.context.send(from, Message::RepairRefusal { transfer_id });
         }
         let outgoing = Outgoing { recipient: from, extent: None, is_task_running: true, progress_ms: now_ms };
@@ -233,6 +261,12 @@ impl Node {
         (incoming.offset, incoming.phase) = (offset + data.len() as u64, Phase::Writing { is_last: false });
         let task = Task::WriteChunk { transfer_id, shard: incoming.shard, offset, data, is_last: false };
         self.context.outputs.push(Output::Task(task));
+    }
+
+    pub(super) fn record_damaged_source(&mut self, from: NodeId, transfer_id: u64) {
+        if let Some(incoming) = self.repairs.incoming.get(&transfer_id) {
+            self.repairs.attempts.entry((incoming.shard, incoming.part)).or_default().damaged_sources.insert(from);
+        }
     }
 
     pub(super) fn receive_repair_refusal(&mut self, from: NodeId, transfer_id: u64) {

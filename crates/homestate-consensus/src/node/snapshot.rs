@@ -147,15 +147,21 @@ impl Node {
     }
 
     fn start_outgoing(&mut self, shard: ShardId) {
+        let damaged_parts = self.list_unrepairable_parts(shard);
         let context = &mut self.context;
         // A transfer to an unreachable node is kept for resumption, but does not occupy a slot.
         let is_running = |outgoing: &&Outgoing| context.peers.is_reachable(outgoing.recipient.get_node());
         let has_slot = self.snapshots.outgoing.values().filter(is_running).count() < context.options.max_snapshot_count;
-        let is_intact = context.health.count_damaged_parts(shard) == 0;
         let Some(replica) = self.replicas.get_mut(&shard) else { return };
         self.snapshots.update_offers(replica, context);
         let recipient = replica.find_snapshot_recipient(&self.snapshots, context);
-        let Some(recipient) = recipient.filter(|_| has_slot && is_intact) else { return };
+        let Some((recipient, damaged_parts)) = recipient.filter(|_| has_slot).zip(damaged_parts) else { return };
+        // A node of Raft protocol 2 refuses damage.
+        if !damaged_parts.is_empty()
+            && context.peers.get_header(recipient.get_node()).extension.disk == DiskIdentity::Unknown
+        {
+            return;
+        }
         tracing::info!(shard, recipient = recipient.get_node(), "sending a snapshot");
         replica.begin_snapshot(recipient, context.get_now_ms());
         let (transfer_id, term, now_ms) = (context.generate_nonce(), replica.get_term(), context.get_now_ms());
@@ -174,7 +180,7 @@ impl Node {
             let index = replica.applied_index;
             self.complete_snapshot_task(TaskResult::SnapshotOpened { transfer_id, index, length: 0 });
         } else {
-            context.outputs.push(Output::Task(Task::OpenSnapshot { transfer_id, shard }));
+            context.outputs.push(Output::Task(Task::OpenSnapshot { transfer_id, shard, damaged_parts }));
         }
     }
 
@@ -220,7 +226,7 @@ impl Node {
                 let (shard, recipient) = (outgoing.shard, outgoing.recipient);
                 self.snapshots.offers.insert((shard, recipient), (0, self.context.get_now_ms() + OFFER_INTERVAL_MS));
                 self.close_outgoing(transfer_id);
-                if offset == REBUILD_OFFSET {
+                if offset == REBUILD_OFFSET && self.list_unrepairable_parts(shard).is_some() {
                     self.update_replica(shard, |replica, context| replica.remove_outdated_member(recipient, context));
                 }
             }

@@ -16,6 +16,7 @@ pub enum Task {
     OpenSnapshot {
         transfer_id: u64,
         shard: ShardId,
+        damaged_parts: Vec<u64>,
     },
     /// As `OpenSnapshot`, for one part.
     OpenPart {
@@ -143,8 +144,8 @@ impl TaskRunner {
                 state_machine.checkpoint()?;
                 Some(TaskResult::CheckpointEnded)
             }
-            Task::OpenSnapshot { transfer_id, shard } => {
-                Some(self.insert_source(transfer_id, state_machine.open_snapshot(shard)?))
+            Task::OpenSnapshot { transfer_id, shard, damaged_parts } => {
+                Some(self.insert_source(transfer_id, state_machine.open_snapshot(shard, &damaged_parts)?))
             }
             Task::OpenPart { transfer_id, shard, part } => {
                 Some(self.insert_source(transfer_id, state_machine.open_part(shard, part)?))

@@ -183,3 +183,25 @@ fn log_is_kept_for_a_follower_with_a_full_disk_for_six_hours() {
     world.wait_until_settled();
     world.check_convergence();
 }
+
+#[test]
+fn snapshot_includes_a_damaged_part_only_once_no_voter_may_have_it_intact() {
+    for is_last_copy_intact in [true, false] {
+        let map = ClusterMap::new((1..=5).map(build_node_info).collect(), 1, 5).unwrap();
+        let mut world = World::new(1, map, Options::default());
+        world.wait_until_settled();
+        let leader = world.get_leader(0).node;
+        let (isolated, emptied) = (leader % 5 + 1, (leader + 1) % 5 + 1);
+        world.restart_with_disk(emptied, &Disk::default());
+        world.isolate_node(isolated);
+        for node in (1..=5).filter(|node| *node != emptied && (*node != isolated || !is_last_copy_intact)) {
+            world.machines[&node].disk.state_machine.mark_part_damaged(0, 1);
+        }
+        world.run_for(30_000);
+        assert_eq!(world.get_replica(emptied, 0), None);
+        world.network.blocked.clear();
+        world.run_for(60_000);
+        assert_eq!(world.get_replica(emptied, 0).unwrap().role, ReplicaRole::Follower);
+        assert_eq!(count_damaged_parts(&world), if is_last_copy_intact { 0 } else { 5 });
+    }
+}

@@ -39,6 +39,13 @@ pub struct TrustRoot {
     pub revoked_nodes: BTreeSet<u64>,
 }
 
+impl TrustRoot {
+    /// Returns the public key that verifies node certificates. No rotation changes it.
+    pub fn get_node_issuer_key(&self) -> &[u8] {
+        &self.nodes.public_key
+    }
+}
+
 /// The name and public key of one issuer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Anchor {

@@ -74,6 +74,9 @@ pub async fn start_restore(
             gap.accept_loss(&node, allow_gaps).await?;
         }
     }
+    if household.is_none() && owner != Some(cluster) {
+        node.succeed_cluster(&records).await?;
+    }
     let archive = match setting {
         _ if household.is_some() => None,
         Some(setting)

@@ -9,6 +9,7 @@ mod deactivation;
 mod lease;
 mod led_shard;
 mod location;
+mod predecessor;
 mod setting;
 mod supervisor;
 mod writer;

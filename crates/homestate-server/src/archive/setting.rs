@@ -81,6 +81,7 @@ impl Node {
         let mut state =
             ClusterState { initial_shard_count: self.config.cluster.initial_shard_count, records: map.records.clone() };
         state.records.retain(|key, _| BACKED_UP_RECORDS.contains(&key.as_str()));
+        state.records.extend([self.encode_deployment_record(&map)?]);
         let offset =
             map.records.get(STATE_VERSION_OFFSET_RECORD).map(|value| system::decode_value(value)).transpose()?;
         Ok((map.version + offset.map_or(0, |StateVersionOffset(offset)| offset), system::encode_value(&state)?))

@@ -22,6 +22,10 @@ impl ClusterDirectory {
     /// Replaces the manifest's node list with the cluster's.
     pub async fn refresh_nodes(&mut self, client: &AdminClient) -> Result<ClusterConfiguration> {
         let configuration = client.get_configuration().await.context("cannot read the cluster's node list")?;
+        self.record_nodes(&configuration).map(|()| configuration)
+    }
+
+    pub(super) fn record_nodes(&mut self, configuration: &ClusterConfiguration) -> Result<()> {
         let (manifest, highest_node_id) = (&mut self.manifest, configuration.get_highest_node_id());
         let has_new_revocation = configuration.revoked_nodes.iter().any(|id| !manifest.revoked_nodes.contains(id));
         if has_new_revocation
@@ -33,7 +37,7 @@ impl ClusterDirectory {
             manifest.options.nodes = configuration.nodes.clone();
             self.save_manifest()?;
         }
-        Ok(configuration)
+        Ok(())
     }
 
     /// Makes a node with the addresses, zone and weight of `node` a member, and returns it with its id. If a member

@@ -21,7 +21,7 @@ impl ClusterDirectory {
     /// Makes the cluster accept a new token beside the current ones, and writes it to the token's file. Until
     /// [`Self::finish_token_rotation`], another call changes nothing, unless another copy of the directory has started
     /// a rotation since. With `force`, it revokes the new tokens of the other copies.
-    pub async fn start_token_rotation(&self, api: Api, force: bool) -> Result<()> {
+    pub async fn start_token_rotation(&mut self, api: Api, force: bool) -> Result<()> {
         let mut operation = self.begin_operation(api.get_token_file())?;
         let (client, mut hashes, current) = self.begin_token_command(api).await?;
         let (current_hash, oldest_hash) = (TokenHash::compute(current.as_bytes()), hashes[0].clone());
@@ -49,7 +49,7 @@ impl ClusterDirectory {
     }
 
     /// Makes the cluster accept only the token in this directory.
-    pub async fn finish_token_rotation(&self, api: Api) -> Result<()> {
+    pub async fn finish_token_rotation(&mut self, api: Api) -> Result<()> {
         let (file, operation) = (api.get_token_file(), self.begin_operation(api.get_token_file())?);
         let (client, accepted, current) = self.begin_token_command(api).await?;
         let current_hash = TokenHash::compute(current.as_bytes());
@@ -61,12 +61,21 @@ impl ClusterDirectory {
     }
 
     /// Returns a client for one command, the accepted hashes, and this directory's token, which has one of them.
-    async fn begin_token_command(&self, api: Api) -> Result<(AdminClient, Vec<TokenHash>, String)> {
-        let (client, path) = (self.build_admin_client()?, self.get_path().join(api.get_token_file()));
-        let (token, configuration) = (credentials::read_token(&path)?, client.get_configuration().await?);
+    async fn begin_token_command(&mut self, api: Api) -> Result<(AdminClient, Vec<TokenHash>, String)> {
+        let path = self.get_path().join(api.get_token_file());
+        let (token, configuration) = (credentials::read_token(&path)?, self.drop_revoked_nodes().await?);
         let (accepted, hash) = (configuration.get_token_hashes(api).to_vec(), TokenHash::compute(token.as_bytes()));
         ensure!(accepted.contains(&hash), "the cluster does not accept {}; use a current copy", path.display());
-        Ok((client.with_command(&configuration), accepted, token))
+        Ok((self.build_admin_client()?.with_command(&configuration), accepted, token))
+    }
+
+    /// Keeps a new secret from the nodes that another copy of the directory has revoked.
+    async fn drop_revoked_nodes(&mut self) -> Result<ClusterConfiguration> {
+        let configuration = self.build_admin_client()?.get_configuration().await?;
+        if self.get_nodes().iter().any(|node| configuration.revoked_nodes.contains(&node.id)) {
+            self.record_nodes(&configuration)?;
+        }
+        Ok(configuration)
     }
 
     /// `client` is that of one command.
@@ -97,12 +106,13 @@ impl ClusterDirectory {
 
     /// Gives the cluster a new key for device certificates. The previous key's certificates can only be renewed,
     /// and only by the devices that their households list.
-    pub async fn replace_device_issuer(&self) -> Result<()> {
+    pub async fn replace_device_issuer(&mut self) -> Result<()> {
         let (path, mut operation) =
             (self.get_path().join(AUTHORITY_FILE), self.begin_operation("replace-device-issuer")?);
         let current: CertificateAuthority = credentials::read_json(&path)?;
         let authority =
             operation.get_or_generate_successor(&current, || Ok(current.clone().replace_device_issuer()?))?;
+        self.drop_revoked_nodes().await?;
         let confirmation = self.send_device_issuer(&authority).await?;
         for node in self.list_credentials_directories() {
             files::write_private_file(&node.join(DEVICE_ISSUER_FILE), serde_json::to_vec(authority.device_issuer())?)?;
@@ -121,8 +131,9 @@ impl ClusterDirectory {
     /// Makes every node refuse `node` at once. The request never goes to that node.
     pub async fn revoke_node(&mut self, node: crate::NodeId, force: bool) -> Result<()> {
         let client = self.build_admin_client()?.exclude_node(node);
-        send_revocation(&client, node, force).await?;
-        self.refresh_nodes(&client).await.map(drop)
+        // A revocation that fails may be committed.
+        let result = send_revocation(&client, node, force).await;
+        result.and(self.refresh_nodes(&client).await).map(drop)
     }
 
     /// Call it before a restore. Nodes that have lost every disk start from the files on their hosts, and would accept

@@ -83,7 +83,7 @@ pub async fn confirm_clock(cluster: ClusterArgs) -> Result<Output> {
 }
 
 pub async fn rotate_token(RotateTokenArgs { cluster, api, finish, force }: RotateTokenArgs) -> Result<Output> {
-    let (directory, api) = (cluster.open_directory()?, serde_json::from_value::<Api>(api.into())?);
+    let (mut directory, api) = (cluster.open_directory()?, serde_json::from_value::<Api>(api.into())?);
     let path = directory.get_path().join(api.get_token_file());
     let text = if finish {
         directory.finish_token_rotation(api).await?;

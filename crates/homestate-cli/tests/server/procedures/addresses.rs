@@ -241,3 +241,50 @@ async fn edited_zone_applies_on_an_empty_disk() {
     wait_until("the map has the zone", async || cluster.admin.get_configuration().await.unwrap().nodes[1] == edited)
         .await;
 }
+
+/// Creates and starts the successor of `predecessor`, on new ports.
+async fn start_successor(predecessor: &Path, directory: &Path) -> (LocalCluster, [String; 3]) {
+    let hosts = ["127.0.0.1"; 3].map(choose_host);
+    let (exit_code, output) = init_cluster(directory, &hosts, &["--from", predecessor.to_str().unwrap()]);
+    assert_eq!(exit_code, 0, "{output}");
+    (start_cluster(directory).await, hosts)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_refuses_a_successor_with_a_used_node_id_and_revokes_the_other_used_ids() {
+    let (mut cluster, [root, backups]) = (Cluster::start().await, [(); 2].map(|()| tempfile::tempdir().unwrap()));
+    let (outdated_copy, location) = (copy_operator_files(&cluster), format!("--location {}", backups.path().display()));
+    for node in 4..=7 {
+        expect_success("cluster add-node", cluster.get_path()).await;
+        expect_success(&format!("cluster remove-node --node {node} --wait 80"), cluster.get_path()).await;
+    }
+    let household = cluster.create_household().await;
+    let device = crate::effects::join_device(&cluster.admin, household, &root.path().join("device")).await;
+    device.put("unsent", "value").unwrap();
+    expect_success(&format!("cluster backup {location}"), cluster.get_path()).await;
+    (1..=3).for_each(|node| cluster.processes.kill_node(node).unwrap());
+
+    let [refused, accepted] = ["refused", "accepted"].map(|name| root.path().join(name));
+    let _refused_cluster = start_successor(outdated_copy.path(), &refused).await;
+    expect_refusal(&format!("cluster restore {location}"), &refused, "node ids [4, 5, 6]").await;
+    let (successor, hosts) = start_successor(&refused, &accepted).await;
+    expect_success(&format!("cluster restore {location}"), &accepted).await;
+    let configuration = successor.build_admin_client().unwrap().get_configuration().await.unwrap();
+    assert_eq!(configuration.revoked_nodes, Vec::from_iter(1..=7));
+    device.set_cloud_addresses(hosts.to_vec()).unwrap();
+    device.sync().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_refuses_a_successor_without_the_webhook_targets_unless_its_outbox_is_paused() {
+    let (mut cluster, [root, backups]) = (Cluster::start().await, [(); 2].map(|()| tempfile::tempdir().unwrap()));
+    let _requests = crate::effects::start_receiver(&mut cluster).await;
+    let location = format!("--location {}", backups.path().display());
+    expect_success(&format!("cluster backup {location}"), cluster.get_path()).await;
+    (1..=3).for_each(|node| cluster.processes.kill_node(node).unwrap());
+    let _successor = start_successor(copy_operator_files(&cluster).path(), root.path()).await;
+    expect_refusal(&format!("cluster restore {location}"), root.path(), "[webhooks]").await;
+    expect_success("cluster pause-outbox", root.path()).await;
+    expect_success(&format!("cluster restore {location}"), root.path()).await;
+    assert_eq!(expect_success("cluster status", root.path()).await["outbox_paused"], true);
+}

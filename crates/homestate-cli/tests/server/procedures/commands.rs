@@ -255,3 +255,31 @@ async fn command_succeeds_beside_a_node_whose_disk_hangs() {
     cluster.admin.set_test_controls(3, &controls).await.unwrap();
     wait_until("the command succeeds", async || cluster.run_command("cluster pause-outbox").await.0 == 0).await;
 }
+
+#[tokio::test]
+async fn directory_drops_a_node_whose_revocation_is_unconfirmed() {
+    let mut cluster = start_nodes(6, 12).await;
+    for node in find_shard_quorum(&cluster).await {
+        cluster.processes.kill_node(node).unwrap();
+    }
+    expect_success("cluster add-node", cluster.get_path()).await;
+    expect_success("cluster revoke-node --node 7 --force", copy_operator_files(&cluster).path()).await;
+    wait_until("the directory lacks the node", async || {
+        assert_eq!(cluster.run_command("cluster revoke-node --node 7").await.0, 1);
+        ClusterDirectory::open(cluster.get_path()).unwrap().get_nodes().iter().all(|node| node.id != 7)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn rotation_drops_the_nodes_that_another_copy_of_the_directory_has_revoked() {
+    let cluster = Cluster::start().await;
+    let commands = ["cluster rotate-token admin", "cluster replace-device-issuer"];
+    let copies = commands.map(|_| copy_operator_files(&cluster));
+    expect_success("cluster revoke-node --node 3", cluster.get_path()).await;
+    for (command, copy) in commands.into_iter().zip(copies) {
+        expect_success(command, copy.path()).await;
+        let directory = ClusterDirectory::open(copy.path()).unwrap();
+        assert_eq!(Vec::from_iter(directory.get_nodes().iter().map(|node| node.id)), [1, 2], "{command}");
+    }
+}

@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt};
 use homestate_core::{
     Cursor, HouseholdId, knowledge::EpochHistory, membership::directory::is_directory, restore::Generation,
 };
-use homestate_storage::StreamLengths;
+use homestate_storage::{Storage, StreamLengths};
 
 use crate::{
     BackupError, BackupId, ReplayOptions, Repository, Result,
@@ -63,6 +63,16 @@ impl ShardEnd {
         self.generation >= other.generation
             && other.heads.iter().all(includes_head)
             && other.deleted_households.difference(&self.deleted_households).all(is_later)
+    }
+
+    /// Reports whether the replica in `storage` has every write and deletion, or has deleted or brought back the household.
+    pub fn is_included_in(&self, storage: &Storage) -> bool {
+        let has_head = |(id, head): (&HouseholdId, &Cursor)| {
+            is_directory(*id)
+                || storage.is_deleted(*id)
+                || storage.get_household(*id).is_some_and(|own| own.get_head().position >= head.position)
+        };
+        self.heads.iter().all(has_head) && self.deleted_households.iter().all(|id| storage.has_tombstone(*id))
     }
 
     fn has_household(&self, id: &HouseholdId) -> bool {
@@ -133,13 +143,13 @@ impl Repository {
         Ok(ids.filter(|id| !is_directory(*id)).collect())
     }
 
-    /// The result omits the streams of the archive with id `excluded_archive`.
+    /// The result omits the streams of the archives from id `excluded_archive` on.
     pub async fn read_archive_end(&self, excluded_archive: Option<u64>) -> Result<ArchiveEnd> {
         let mut streams = self.list_numbers(&locate_stream_lengths()).await?;
         if let Some(excluded_id) = excluded_archive {
             for directory in (0..self.count_shards().await?).flat_map(locate_registrations) {
                 for [archive_id, _, stream, _] in self.list_numbers(&directory).await? {
-                    streams.retain(|[other]| (archive_id, stream) != (excluded_id, *other));
+                    streams.retain(|[other]| archive_id < excluded_id || stream != *other);
                 }
             }
         }

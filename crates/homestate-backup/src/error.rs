@@ -30,6 +30,11 @@ pub enum BackupError {
     #[error("{0}; name the archive's previous location with --location, or accept the loss with --allow-gaps")]
     OutdatedBackup(String),
     #[error(
+        "an earlier restore brought household {0} back without some of this location's writes; empty every disk and \
+         restore again, or accept the loss with --allow-gaps"
+    )]
+    OutdatedHousehold(HouseholdId),
+    #[error(
         "the backup location has no exact state of household {household} at Unix time {time_ms} ms: its archive was \
          stopped or behind, or the commit times are lost; choose another time, such as {base_time_ms} for the \
          preceding backup"
@@ -105,6 +110,9 @@ impl Gaps {
             }
             BackupError::DamagedHousehold(household) if self.is_allowed => {
                 format!("household {household} was damaged when it was backed up")
+            }
+            BackupError::OutdatedHousehold(household) if self.is_allowed => {
+                format!("household {household} was restored earlier, without some of this location's writes")
             }
             BackupError::OutdatedBackup(description) if self.is_allowed => description.clone(),
             BackupError::Damaged { .. } | BackupError::Gap { .. } if self.is_allowed => error.to_string(),

@@ -17,6 +17,8 @@ pub struct Lineage {
     /// By id, which is a Unix time, the cluster that started each archive.
     archives: BTreeMap<u64, ClusterId>,
     stopped_archives: BTreeSet<u64>,
+    /// The last archive that has had a backup command, or 0.
+    last_summary_id: u64,
     /// Its last backup was made while the archive was at another location, or it has never had an archive.
     pub is_second_location: bool,
     /// The location of the archive that followed the last one here.
@@ -73,11 +75,13 @@ impl Repository {
         owners.push(owner);
         let mut archives: BTreeMap<_, _> =
             summaries.into_iter().filter_map(|summary| Some((summary.id, summary.cluster?))).collect();
+        let last_summary_id = archives.last_key_value().map_or(0, |(id, _)| *id);
         // The archive of a restore, or of an earlier release, has no summary until its next backup.
         archives.extend(manifest.as_ref().and_then(|last| Some((last.session?.archive_id, last.cluster?))));
         let stopped_archives = stopped_ids.into_iter().flatten().collect();
         let is_second_location = archives.is_empty();
-        let mut lineage = Lineage { owner, owners, archives, stopped_archives, is_second_location, successor: None };
+        let mut lineage =
+            Lineage { owner, owners, archives, stopped_archives, last_summary_id, is_second_location, successor: None };
         if let Some(id) = lineage.get_last_archive(None).filter(|id| lineage.stopped_archives.contains(id)) {
             lineage.is_second_location = manifest.is_some_and(|manifest| manifest.session.is_none());
             let name = locate_successors().build_name([id]);
@@ -86,6 +90,24 @@ impl Repository {
             }
         }
         Ok(Some(lineage))
+    }
+
+    /// Removes the restores since the last backup from `lineage`, if their clusters have neither archived a change nor
+    /// gone on without the archive. Returns whether it did so.
+    pub async fn remove_idle_restores(&self, lineage: &mut Lineage) -> Result<bool> {
+        let previous_owner = lineage.archives.get(&lineage.last_summary_id).copied().unwrap_or(lineage.owners[0]);
+        let first_id = lineage.last_summary_id + 1;
+        if previous_owner == lineage.owner || lineage.stopped_archives.last() >= Some(&first_id) {
+            return Ok(false);
+        }
+        let is_idle = self.read_archive_end(Some(first_id)).await?.includes(&self.read_archive_end(None).await?);
+        if is_idle {
+            lineage.owner = previous_owner;
+            lineage.archives.retain(|id, _| *id < first_id);
+            // A restore that allows gaps marks the archive of an outdated copy as stopped.
+            lineage.stopped_archives.clear();
+        }
+        Ok(is_idle)
     }
 
     /// Records that the archive after `archive_id` is at `location`.

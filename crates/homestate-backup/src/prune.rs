@@ -50,7 +50,9 @@ impl Repository {
         for stream in stream_names.iter().filter_map(|name| u64::from_str_radix(name, 16).ok()).collect::<Vec<_>>() {
             segments.insert(stream, self.list_objects(&locate_segments(stream), None).await?);
         }
-        let shards = futures::stream::iter(0..self.count_shards().await?).map(|shard| self.prune_shard(shard, &kept));
+        let stopped_ids = self.list_numbers(&locate_stopped_archives()).await?.concat();
+        let shards = futures::stream::iter(0..self.count_shards().await?)
+            .map(|shard| self.prune_shard(shard, &kept, &stopped_ids));
         let uses: Vec<_> = shards.buffer_unordered(REQUEST_CONCURRENCY).try_collect().await?;
         let mut starts = BTreeMap::new();
         for &(stream, start) in uses.iter().flat_map(|stream_use| &stream_use.starts) {
@@ -70,7 +72,7 @@ impl Repository {
     }
 
     /// Deletes the manifests before those that `kept` names, and the data objects that no other manifest uses.
-    async fn prune_shard(&self, shard: u32, kept: &[BackupSummary]) -> Result<StreamUse> {
+    async fn prune_shard(&self, shard: u32, kept: &[BackupSummary], stopped_ids: &[u64]) -> Result<StreamUse> {
         let (directory, mut stream_use) = (locate_manifests(shard), StreamUse::default());
         let named_ids: Vec<_> = kept.iter().map(|summary| *summary.manifests.get(shard as usize)?).collect();
         let mut ids = BTreeSet::from_iter(self.list_numbers(&directory).await?);
@@ -117,7 +119,10 @@ impl Repository {
             registrations.extend(self.list_objects(&directory, None).await?);
         }
         for ([archive_id, generation, stream, sequence], object) in registrations {
-            if oldest_session.is_some_and(|oldest| [generation, archive_id] < oldest) {
+            // The backups at a second location have no session.
+            let is_left_behind =
+                sessions.is_empty() && stopped_ids.contains(&archive_id) && Some([generation, archive_id]) < newest_id;
+            if is_left_behind || oldest_session.is_some_and(|oldest| [generation, archive_id] < oldest) {
                 stream_use.starts.push((stream, u64::MAX));
                 stream_use.unused_registrations.push(object.name);
             } else if !sessions.contains(&[generation, archive_id]) {

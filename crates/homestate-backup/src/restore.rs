@@ -67,7 +67,8 @@ impl Repository {
             self.read_restore_base(target, options, is_rolled_back).await?;
         }
         let generation = match status.phase {
-            ShardPhase::Restoring { .. } => status.generation,
+            // An attempt at another location has not fenced the cluster that archives here.
+            ShardPhase::Restoring { .. } if self.has_own_claim(target, status.generation).await? => status.generation,
             _ => self.claim_generation(target, find_highest_generation(target).await?, None).await?,
         };
         target.commit_entry(ShardEntry::Change(ShardChange::BeginRestore(generation))).await?;
@@ -129,7 +130,11 @@ impl Repository {
         for id in storage.list_households(shard) {
             let Some(household) = storage.get_household(id) else { continue };
             if !is_rolled_back {
-                report.existing_count += u64::from(households.remove(&id).is_some() && !is_directory(id));
+                let Some(image) = households.remove(&id).filter(|_| !is_directory(id)) else { continue };
+                if is_restored_behind(household, &image).await? {
+                    gaps.tolerate_error(BackupError::OutdatedHousehold(id))?;
+                }
+                report.existing_count += 1;
                 continue;
             }
             let result = match is_replica_current(&household, households.get(&id), source).await {
@@ -145,7 +150,7 @@ impl Repository {
             }
         }
         for (id, image) in households {
-            // The first step discards the replica's copy, and a skipped household must leave no partial one.
+            // The first step discards the replica's copy, and a skipped household must leave no records.
             let replica = storage.get_household(id);
             let needs_check = replica.is_some() || gaps.is_allowed;
             if !needs_check || gaps.tolerate_result(image.verify_objects(self, id).await)?.is_some() {
@@ -156,6 +161,9 @@ impl Repository {
                 report.count_restored(id, RestoreSource::Snapshot);
             } else if !is_directory(id) {
                 tracing::error!(household = %id, "skipping a household whose backup is damaged");
+                // The hidden, empty log keeps a repeated creation from taking the id.
+                let entry = RestoreEntry { attempt: rand::random(), step: RestoreStep::Begin };
+                target.commit_entry(ShardEntry::Restore(id, entry)).await?;
                 report.skipped_households.push(id);
             }
         }
@@ -286,6 +294,14 @@ async fn find_highest_generation(target: &impl LedShard) -> Result<Generation> {
 
 async fn read_generation(household: HouseholdHandle) -> Result<Generation> {
     run_blocking(move || Ok(get_restore_id(&mut household.lock()?)?.generation)).await
+}
+
+/// Reports whether `household` came from an earlier restore, and lacks the end of `image`.
+async fn is_restored_behind(household: HouseholdHandle, image: &HouseholdImage) -> Result<bool> {
+    let head = image.head;
+    Ok(!image.is_placeholder
+        && read_generation(household.clone()).await? > Generation(0)
+        && run_blocking(move || Ok(!household.lock()?.contains_cursor(head)?)).await?)
 }
 
 /// Reports whether the surviving replica's log is to be kept in place of `image`.

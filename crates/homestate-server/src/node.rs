@@ -176,6 +176,16 @@ impl Node {
         principal: Principal,
         request: Request,
     ) -> NodeResult<Response> {
+        if matches!(request, Request::Membership(membership::Request::CreateHousehold { .. }))
+            && self.storage.has_partial_restore(household)
+            && !self.storage.is_deleted(household)
+        {
+            self.check_serving(household.shard)?;
+            return Err(NodeError::Conflict(format!(
+                "a restore has skipped household {household}, or has not finished it; run `cluster restore --household`, \
+                 or give it up by `household delete`"
+            )));
+        }
         self.call_driver(household, |reply| Command::Submit { principal, request, reply }).await?
     }
 

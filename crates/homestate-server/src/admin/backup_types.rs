@@ -88,6 +88,24 @@ pub struct ArchiveRecord {
     /// As `archive` in [`BackupPlan`].
     pub id: u64,
     pub location: String,
+    /// The earlier archives, for as long as the restore that started this one has not finished.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub previous: Vec<ArchiveRecord>,
+}
+
+impl ArchiveRecord {
+    pub fn new(id: u64, location: String) -> Self {
+        Self { id, location, previous: Vec::new() }
+    }
+
+    /// Returns `previous` and this archive, oldest first.
+    pub fn into_archives(self) -> Vec<Self> {
+        self.previous.into_iter().chain([Self::new(self.id, self.location)]).collect()
+    }
+
+    pub fn has_other_location(&self, location: &str) -> bool {
+        self.location != location || !self.previous.is_empty()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::types::{Done, LeaderZones, ShardCount};
 use crate::{
     Node, NodeError, NodeId, NodeResult,
+    archive::ArchivePhase,
     config::{NodeAddresses, WebhookConfig},
     credentials::{Api, TokenHash},
     http::JsonBody,
@@ -203,6 +204,10 @@ pub async fn set_shard_count(
         return Err(NodeError::Conflict(format!(
             "node {down} is down, and new shards on it could not start; bring it back, or drain or replace it"
         )));
+    }
+    // A new shard waits only for a running archive, and an interrupted first backup leaves that in its start.
+    if let Some(setting) = node.get_archive_setting().filter(|setting| setting.phase == ArchivePhase::Starting) {
+        node.set_archive_phase(setting, ArchivePhase::Running).await?;
     }
     change_nodes(&node, command, ClusterChange::SetShardCount(shard_count)).await
 }

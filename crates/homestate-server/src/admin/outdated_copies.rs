@@ -81,11 +81,15 @@ pub(super) async fn find_copy_gap(
     let repository = open_repository(location).await?;
     let lineage = repository.read_lineage().await?;
     let Some(lineage) = lineage.filter(|lineage| !lineage.is_second_location) else { return Ok(None) };
-    let own = node.get_archive_setting().map(|setting| ArchiveRecord { id: setting.id, location: setting.location });
+    let own = node.get_archive_setting().map(|setting| ArchiveRecord::new(setting.id, setting.location));
     // Each has whether it may be later than the copy. A move records its target before the archive there has an id.
-    let build_successor = |location, may_be_later| (may_be_later, ArchiveRecord { id: 0, location });
-    let mut known_archives: VecDeque<_> =
-        recorded.into_iter().chain(own).map(|known| (!lineage.has_archive_after(known.id), known)).collect();
+    let build_successor = |location, may_be_later| (may_be_later, ArchiveRecord::new(0, location));
+    let mut known_archives: VecDeque<_> = recorded
+        .into_iter()
+        .flat_map(ArchiveRecord::into_archives)
+        .chain(own)
+        .map(|known| (!lineage.has_archive_after(known.id), known))
+        .collect();
     known_archives.extend(lineage.successor.clone().map(|location| build_successor(location, true)));
     known_archives.make_contiguous().sort_by_key(|(may_be_later, known)| std::cmp::Reverse((*may_be_later, known.id)));
     let (copy, mut visited) = (ComparedCopy { repository, lineage, scope }, BTreeSet::from([location.to_owned()]));
@@ -94,14 +98,14 @@ pub(super) async fn find_copy_gap(
             continue;
         }
         let is_behind = match open_original(&known.location).await {
-            Ok(Some((original, lineage))) => {
-                let may_be_later = !copy.lineage.is_successor_of(&lineage, known.id);
-                known_archives
-                    .extend(lineage.successor.clone().map(|location| build_successor(location, may_be_later)));
-                if !may_be_later {
-                    continue;
-                }
-                watch_location(Some(known.location.clone()), copy.is_behind(node, &original, &lineage, known.id)).await
+            Ok(Some((original, mut lineage))) => {
+                let comparison = async {
+                    let known_id = if original.remove_idle_restores(&mut lineage).await? { 0 } else { known.id };
+                    let may_be_later = !copy.lineage.is_successor_of(&lineage, known_id);
+                    known_archives.extend(lineage.successor.clone().map(|next| build_successor(next, may_be_later)));
+                    Ok(may_be_later && copy.is_behind(node, &original, &lineage, known.id).await?)
+                };
+                watch_location(Some(known.location.clone()), comparison).await
             }
             Err(error) if may_be_later => Err(error),
             _ => continue,
@@ -123,6 +127,28 @@ pub(super) async fn find_copy_gap(
             ),
         };
         return Ok(Some(CopyGap { description, remedy, copy }));
+    }
+    Ok(None)
+}
+
+/// Describes what this node's replica of `shard` may lack of a stopped archive, or of a backup at a second location.
+pub(super) async fn find_replica_gap(node: &Node, shard: ShardId) -> NodeResult<Option<String>> {
+    let Some(setting) = node.get_archive_setting() else { return Ok(None) };
+    let (cluster, mut locations) = (node.get_cluster_id().await?, node.list_backup_locations());
+    locations.retain(|location| *location != setting.location);
+    for location in [setting.location.clone()].into_iter().chain(locations) {
+        let comparison = async {
+            let opened = open_original(&location).await?.filter(|(_, lineage)| lineage.owner == cluster);
+            let Some((repository, _)) = opened else { return Ok(true) };
+            Ok(repository.read_shard_end(shard, None, &node.config.data_directory).await?.is_included_in(&node.storage))
+        };
+        match watch_location(Some(location.clone()), comparison).await {
+            Ok(false) => return Ok(Some(format!("the replica of shard {shard} lacks changes that {location} has"))),
+            Err(error) if location == setting.location => {
+                return Ok(Some(format!("the replica of shard {shard} cannot be compared with {location} ({error})")));
+            }
+            _ => {}
+        }
     }
     Ok(None)
 }

@@ -26,7 +26,7 @@ use super::{
     backup_types::*,
     command::begin_archive_command,
     external_ids::EXTERNAL_ID_CONCURRENCY,
-    outdated_copies::{CopyScope, check_copy_current, find_copy_gap},
+    outdated_copies::{CopyScope, check_copy_current, find_copy_gap, find_replica_gap},
     restore_losses::{record_gap, tolerate_gap},
 };
 use crate::{
@@ -136,11 +136,16 @@ async fn check_replaceable(
     owner: ClusterId,
     take_over: bool,
 ) -> NodeResult<()> {
+    let has_running_archive =
+        repository.read_lineage().await?.is_some_and(|lineage| lineage.get_running_archive().is_some());
     let cause = if repository.is_former_owner(cluster).await? {
         // A restore changes no household that the cluster has, and the next backup would supersede the newer ones.
         "a restore has replaced this cluster, so its households may be older than the location's; empty every disk \
          before a restore, or continue with them by `cluster move-archive`"
-    } else if !take_over && repository.ping_cluster(owner, PING_TIMEOUT).await? {
+    } else if !has_running_archive && repository.ping_cluster(owner, PING_TIMEOUT).await? {
+        "the cluster that wrote the location is running, and even --take-over would not stop its commits and webhooks, \
+         because it has no archive there; stop that cluster, or restore from its archive"
+    } else if has_running_archive && !take_over && repository.ping_cluster(owner, PING_TIMEOUT).await? {
         "the cluster that archives to the location is running, and a restore would stop its archive, webhooks and \
          grants; for a drill, restore from a copy of the location, and to replace that cluster, stop it or add \
          --take-over"
@@ -383,6 +388,8 @@ async fn recover_households(
         if map.records.contains_key(&format_backup_required_key(shard)) {
             let gap = format!("shard {shard} needs a backup, because it had no replica or its restore from one failed");
             gaps.push(tolerate_gap(gap, "name one with --location", options.allows_gaps)?);
+        } else if let Some(gap) = find_replica_gap(node, shard).await? {
+            gaps.push(tolerate_gap(gap, "name that with --location", options.allows_gaps)?);
         }
         restore_from_replica(target).await?
     };

@@ -2,6 +2,7 @@
 
 use std::{path::Path, sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use homestate_backup::{BackupError, ClusterId, LedShard, Result, ShardEntry};
 use homestate_consensus::{Priority, ShardId};
 use homestate_core::{HouseholdId, Position};
@@ -18,14 +19,14 @@ pub(crate) struct NodeShard {
     shard: ShardId,
     term: u64,
     cluster: ClusterId,
-    _guard: OwnedMutexGuard<()>,
+    /// `None` during a wait for the archive, which may need the shard's first backup.
+    guard: parking_lot::Mutex<Option<OwnedMutexGuard<()>>>,
 }
 
 impl NodeShard {
     pub async fn acquire(node: &Arc<Node>, shard: ShardId) -> NodeResult<Self> {
-        let lock = node.archive.shard_locks.lock().entry(shard).or_default().clone();
-        let (_guard, cluster) = (lock.lock_owned().await, node.get_cluster_id().await?);
-        let led_shard = Self { node: node.clone(), shard, term: node.require_led_term(shard)?, cluster, _guard };
+        let (guard, cluster) = (Some(lock_shard(node, shard).await).into(), node.get_cluster_id().await?);
+        let led_shard = Self { node: node.clone(), shard, term: node.require_led_term(shard)?, cluster, guard };
         led_shard.confirm_leadership().await?;
         Ok(led_shard)
     }
@@ -33,6 +34,11 @@ impl NodeShard {
     fn build_leader_change(&self) -> BackupError {
         self.build_interruption("its leader has changed")
     }
+}
+
+async fn lock_shard(node: &Node, shard: ShardId) -> OwnedMutexGuard<()> {
+    let lock = node.archive.shard_locks.lock().entry(shard).or_default().clone();
+    lock.lock_owned().await
 }
 
 impl LedShard for NodeShard {
@@ -103,8 +109,16 @@ impl LedShard for NodeShard {
 
     async fn wait_until_archived(&self, household: HouseholdId, position: Position) -> Result<()> {
         let mut led_shards = self.node.consensus.watch_led_shards();
+        let wait = async {
+            if self.node.wait_until_archived(household, position).now_or_never().is_none() {
+                *self.guard.lock() = None;
+                self.node.wait_until_archived(household, position).await;
+                let guard = lock_shard(&self.node, self.shard).await;
+                *self.guard.lock() = Some(guard);
+            }
+        };
         tokio::select! {
-            () = self.node.wait_until_archived(household, position) => Ok(()),
+            () = wait => Ok(()),
             _ = led_shards.wait_for(|led| led.get(&self.shard) != Some(&self.term)) => Err(self.build_leader_change()),
         }
     }

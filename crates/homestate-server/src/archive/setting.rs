@@ -111,7 +111,7 @@ impl Node {
         Ok(())
     }
 
-    pub(super) fn list_backup_locations(&self) -> Vec<String> {
+    pub(crate) fn list_backup_locations(&self) -> Vec<String> {
         self.get_setting::<LocationsRecord>(LOCATIONS_RECORD).unwrap_or_default().0
     }
 

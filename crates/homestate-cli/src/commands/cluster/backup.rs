@@ -72,7 +72,7 @@ pub async fn back_up_cluster(args: BackupArgs, move_archive: bool) -> Result<Out
     let request = StartBackup { location: args.target.location, full: args.full, move_archive };
     let start_client = if move_archive { client.begin_command().await? } else { client.with_command_at(map_version) };
     let plan: BackupPlan = start_client.call(Method::POST, "/v1/admin/backups/start", &request).await?;
-    record_archive(&directory, &plan);
+    record_archive(&directory, &plan, Vec::new());
     // A shard that is already stalled gets one attempt.
     let stalled_shards = client.get_cluster_status().await?.stalled_shards;
     let single_attempt_client = client.clone().with_retry_timeout(Duration::ZERO);
@@ -119,9 +119,10 @@ pub async fn back_up_cluster(args: BackupArgs, move_archive: bool) -> Result<Out
 }
 
 /// A directory that cannot be written prevents no backup or restore.
-pub(super) fn record_archive(directory: &ClusterDirectory, plan: &BackupPlan) {
+pub(super) fn record_archive(directory: &ClusterDirectory, plan: &BackupPlan, previous: Vec<ArchiveRecord>) {
     if let Some(id) = plan.archive
-        && let Err(error) = directory.write_archive_record(&ArchiveRecord { id, location: plan.location.clone() })
+        && let Err(error) =
+            directory.write_archive_record(&ArchiveRecord { id, location: plan.location.clone(), previous })
     {
         eprintln!("warning: a restore will not know of the archive at {}: {error:#}", plan.location);
     }
@@ -159,8 +160,12 @@ async fn request_list(client: &AdminClient, location: &str) -> Result<BackupList
 
 pub async fn verify_backup(args: VerifyArgs) -> Result<Output> {
     let (client, location) = (args.source.cluster.build_client()?, args.source.location);
-    let known_archive =
-        args.source.cluster.open_directory()?.read_archive_record()?.filter(|known| known.location != location);
+    let known_archive = args
+        .source
+        .cluster
+        .open_directory()?
+        .read_archive_record()?
+        .filter(|known| known.has_other_location(&location));
     let list = request_list(&client, &location).await?;
     let backup = args.backup.or(list.backups.last().copied());
     match backup {

@@ -80,9 +80,10 @@ pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
             StartRestore { location: location.clone(), backup, household, allow_gaps, take_over, known_archive };
         start_client.call(Method::POST, "/v1/admin/restores/start", &request).await
     };
-    let known_archive = directory.read_archive_record()?.filter(|known| known.location != location);
-    let plan: BackupPlan = send_with_archive_record(known_archive, start).await?;
-    record_archive(&directory, &plan);
+    let known_archive = directory.read_archive_record()?.filter(|known| known.has_other_location(&location));
+    let plan: BackupPlan = send_with_archive_record(known_archive.clone(), start).await?;
+    let previous = known_archive.into_iter().flat_map(ArchiveRecord::into_archives);
+    record_archive(&directory, &plan, previous.filter(|known| known.location != location).collect());
     if let Some(household) = args.household {
         ensure!(household.shard < plan.shard_count, "the backup location has no household {household}");
     }
@@ -95,6 +96,7 @@ pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
     total.gaps.extend(plan.gaps.clone());
     total.external_id_conflicts = run_phase("external-ids").await?.external_id_conflicts;
     client.call::<Done>(Method::POST, "/v1/admin/restores/complete", &plan).await?;
+    record_archive(&directory, &plan, Vec::new());
     collect_losses(&client, RestoreScope { location: plan.location.clone(), household }, &mut total).await?;
     Ok(build_output(total, "backup", json!(plan.backup)))
 }
@@ -326,7 +328,7 @@ mod tests {
 
     #[tokio::test]
     async fn archive_record_is_omitted_only_for_a_node_that_refuses_the_field() {
-        let record = ArchiveRecord { id: 1, location: "/backups".to_owned() };
+        let record = ArchiveRecord::new(1, "/backups".to_owned());
         for (status, message, is_repeated) in [
             (400, "invalid body: unknown field `known_archive`, expected one of `location`, `backup`", true),
             (400, "the location does not exist", false),

@@ -169,7 +169,7 @@ fn successor_keeps_the_record_of_the_archive() {
     let (root, hosts) = (tempfile::tempdir().unwrap(), ["127.0.0.1".to_owned()]);
     let [predecessor, successor] = ["predecessor", "successor"].map(|name| root.path().join(name));
     assert_eq!(init_cluster(&predecessor, &hosts, &[]).0, 0);
-    let record = ArchiveRecord { id: 7, location: "/backups".to_owned() };
+    let record = ArchiveRecord::new(7, "/backups".to_owned());
     ClusterDirectory::open(&predecessor).unwrap().write_archive_record(&record).unwrap();
     assert_eq!(init_cluster(&successor, &hosts, &["--from", predecessor.to_str().unwrap()]).0, 0);
     assert_eq!(ClusterDirectory::open(&successor).unwrap().read_archive_record().unwrap(), Some(record));

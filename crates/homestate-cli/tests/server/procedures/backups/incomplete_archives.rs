@@ -5,11 +5,12 @@ use homestate_server::admin::{BackupPlan, BackupProgress, StartBackup};
 use super::*;
 
 /// Runs `move-archive` as far as the upload of `shard`.
-async fn start_partial_archive(cluster: &Cluster, location: &Location, shard: u32) {
+pub(super) async fn start_partial_archive(cluster: &Cluster, location: &Location, shard: u32) -> BackupPlan {
     let request = StartBackup { location: location.path.display().to_string(), full: false, move_archive: true };
     let plan: BackupPlan = cluster.admin.call(Method::POST, "/v1/admin/backups/start", &request).await.unwrap();
     let path = format!("/v1/admin/shards/{shard}/backup");
     while !cluster.admin.call::<BackupProgress>(Method::POST, &path, &plan).await.unwrap().done {}
+    plan
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -151,4 +152,33 @@ async fn backup_refuses_a_directory_that_only_some_nodes_have_mounted() {
         expect_refusal(&arguments, cluster.get_path(), "and none on node 3").await;
     }
     unmounted.assert_mount_point_empty();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn household_restore_lets_the_first_upload_of_its_shard_run() {
+    let (cluster, [former, current]) =
+        (Cluster::start_with(|options| options.shard_count = Some(2)).await, [(); 2].map(|()| Location::create()));
+    let household = cluster.create_household().await;
+    former.back_up(&cluster).await;
+    expect_success(&format!("household delete --household {household} --yes"), cluster.get_path()).await;
+    // A dangling link is listed as an empty directory, and fails every write.
+    let manifests = current.path.join(format!("homestate-v2/shards/{}/manifests", household.shard));
+    fs::create_dir_all(manifests.parent().unwrap()).unwrap();
+    std::os::unix::fs::symlink("missing", &manifests).unwrap();
+    let plan = start_partial_archive(&cluster, &current, 1 - household.shard).await;
+    let completion = json!({"plan": plan});
+    while !cluster
+        .admin
+        .call::<BackupProgress>(Method::POST, "/v1/admin/backups/complete", &completion)
+        .await
+        .unwrap()
+        .done
+    {}
+
+    let arguments = format!("cluster restore --household {household} {}", former.option);
+    tokio::join!(expect_success(&arguments, cluster.get_path()), async {
+        wait_for_success(&cluster, &format!("household inspect --household {household}")).await;
+        fs::remove_file(&manifests).unwrap();
+        wait_for_success(&cluster, &format!("cluster verify-backup {}", current.option)).await;
+    });
 }

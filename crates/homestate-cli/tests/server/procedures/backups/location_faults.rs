@@ -2,7 +2,7 @@
 
 use super::*;
 
-fn damage_objects(location: &Location, prefix: &str) {
+pub(super) fn damage_objects(location: &Location, prefix: &str) {
     list_files(&location.path.join("homestate-v2").join(prefix))
         .iter()
         .for_each(|path| fs::write(path, "damaged").unwrap());
@@ -57,9 +57,21 @@ async fn verification_compares_the_archive_with_the_shard_under_any_name() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn shard_without_its_first_backup_sends_no_webhook() {
+    check_added_shard_awaits_archive(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn added_shard_awaits_the_archive_of_an_interrupted_first_backup() {
+    check_added_shard_awaits_archive(true).await;
+}
+
+async fn check_added_shard_awaits_archive(is_backup_interrupted: bool) {
     let (mut cluster, location) = (start_single_shard().await, Location::create());
     let mut requests = start_receiver(&mut cluster).await;
-    location.back_up(&cluster).await;
+    match is_backup_interrupted {
+        true => _ = super::incomplete_archives::start_partial_archive(&cluster, &location, 0).await,
+        false => _ = location.back_up(&cluster).await,
+    }
     let blocker = location.path.join("homestate-v2/shards/1");
     fs::write(&blocker, "").unwrap();
     expect_success("cluster add-shards --total 2", cluster.get_path()).await;

@@ -280,3 +280,38 @@ async fn archive_moves_to_another_name_of_its_directory() {
     let verification = expect_success(&format!("cluster verify-backup {}", location.option), cluster.get_path()).await;
     assert_eq!((&verification["household_count"], &verification["snapshot_count"]), (&json!(1), &json!(0)));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn shard_restore_demands_a_stopped_archive_only_if_the_survivor_is_behind_it() {
+    for is_behind in [true, false] {
+        let (mut cluster, location) = (start_single_shard().await, Location::create());
+        let household = cluster.create_household().await;
+        location.back_up(&cluster).await;
+        // It returns once every node has the cluster map, and so the archive's setting.
+        expect_success("cluster resume-outbox", cluster.get_path()).await;
+        // Without node 1, every commit needs node 3.
+        cluster.processes.kill_node(if is_behind { 3 } else { 1 }).unwrap();
+        put_rule(&cluster, 2, household, "later").await;
+        wait_for_success(&cluster, &format!("cluster backup {}", location.option)).await;
+        erase_disks(&mut cluster, &[1, 2]);
+        if is_behind {
+            cluster.processes.start_node(3).unwrap();
+            wait_until("node 3 answers", async || cluster.admin.get_node_status(3).await.is_ok()).await;
+        }
+        let arguments = format!("cluster restore --shard {}", homestate_server::admin::METADATA_SHARD);
+        expect_success(&arguments, cluster.get_path()).await;
+        wait_for_success(&cluster, "cluster stop-archive").await;
+
+        let mut arguments = "cluster restore --stalled-shards".to_owned();
+        if is_behind {
+            expect_refusal(&arguments, cluster.get_path(), "lacks changes").await;
+            arguments = format!("{arguments} {}", location.option);
+        }
+        assert_eq!(expect_success(&arguments, cluster.get_path()).await["gaps"], json!([]));
+        wait_until("the household has the write", async || {
+            let leader = cluster.inspect_household(household).await.leader;
+            cluster.list_keys(leader, household).await.into_iter().flatten().eq(["rule"])
+        })
+        .await;
+    }
+}

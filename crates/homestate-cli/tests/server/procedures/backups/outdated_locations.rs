@@ -1,6 +1,6 @@
 //! Locations that are behind the cluster's archive after a drill, a move or a stop, or that cannot be compared with it.
 
-use super::{missed_archives::copy_location, *};
+use super::{location_faults::damage_objects, missed_archives::copy_location, *};
 
 async fn run_at(cluster: &Cluster, command: &str, location: &Location) -> Value {
     expect_success(&format!("cluster {command} {}", location.option), cluster.get_path()).await
@@ -174,4 +174,53 @@ async fn original_that_is_silent_or_unmounted_is_a_gap() {
     let restore = run_at(&cluster, "restore --allow-gaps", &copy).await;
     assert!(restore["gaps"].to_string().contains("did not answer"), "{restore}");
     assert_eq!(restore["snapshot_count"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn failed_restore_from_a_second_location_neither_outdates_nor_hides_the_archive() {
+    for erases_disks in [false, true] {
+        let (mut cluster, [archive, copy, second]) = (start_single_shard().await, [(); 3].map(|()| Location::create()));
+        let household = cluster.create_household().await;
+        archive.back_up(&cluster).await;
+        second.back_up(&cluster).await;
+        copy_location(&archive, &copy).await;
+        put_rule(&cluster, 1, household, "later").await;
+        erase_cluster(&mut cluster).await;
+        damage_objects(&second, "shards/0/data");
+        expect_refusal(&format!("cluster restore {}", second.option), cluster.get_path(), "damaged").await;
+        if erases_disks {
+            erase_cluster(&mut cluster).await;
+        }
+        expect_gap(&cluster, &copy, &format!("outdated copy of {}", archive.path.display())).await;
+        expect_restorable(&cluster, &archive, 0).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn household_that_an_earlier_restore_left_behind_the_archive_is_a_gap() {
+    let (mut cluster, [archive, second]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+    let (household, _) = (cluster.create_household().await, cluster.create_household().await);
+    archive.back_up(&cluster).await;
+    second.back_up(&cluster).await;
+    put_rule(&cluster, 1, household, "later").await;
+    erase_cluster(&mut cluster).await;
+    run_at(&cluster, "restore", &second).await;
+    expect_refusal(&format!("cluster restore {}", archive.option), cluster.get_path(), "empty every disk").await;
+    let restore = run_at(&cluster, "restore --allow-gaps", &archive).await;
+    let expected = format!("household {household} was restored earlier, without some of this location's writes");
+    assert_eq!((&restore["gaps"], &restore["existing_count"]), (&json!([expected]), &json!(2)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn prune_deletes_the_archive_that_has_left_a_second_location() {
+    let (cluster, [former, current]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+    let household = cluster.create_household().await;
+    former.back_up(&cluster).await;
+    put_rule(&cluster, 1, household, "archived").await;
+    run_at(&cluster, "move-archive", &current).await;
+    for is_first_backup_kept in [true, false] {
+        run_at(&cluster, "backup --keep 2", &former).await;
+        assert_eq!(list_files(&former.path.join("homestate-v2/streams")).is_empty(), !is_first_backup_kept);
+        assert_eq!(run_at(&cluster, "verify-backup", &former).await["snapshot_count"], 1);
+    }
 }

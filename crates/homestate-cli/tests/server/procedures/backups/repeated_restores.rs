@@ -79,3 +79,35 @@ async fn repeated_restore_lists_what_the_interrupted_one_skipped() {
     let restore = expect_success(RESTORE, cluster.get_path()).await;
     assert_eq!((&restore["skipped_households"], &restore["gaps"]), (&json!([]), &json!([])));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn creation_does_not_replace_a_skipped_household() {
+    let (mut cluster, location) = (start_single_shard().await, Location::create());
+    let [kept, deleted] = [create_customer(&cluster, "kept").await, create_customer(&cluster, "deleted").await];
+    for household in [kept, deleted] {
+        let value: String = (0..1024).map(|_| format!("{:016x}", rand::random::<u64>())).collect();
+        let (path, body) = (format!("/v1/households/{household}/put"), json!({"key": "rule", "value": value}));
+        let service = build_service_client(&cluster, 1);
+        wait_until("the put is confirmed", async || service.call::<Value>(Method::POST, &path, &body).await.is_ok())
+            .await;
+    }
+    let (older_backup, data) = (location.back_up(&cluster).await, location.path.join("homestate-v2/shards/0/data"));
+    let older_paths = list_files(&data);
+    expect_success(&format!("cluster backup {} --full", location.option), cluster.get_path()).await;
+    // The objects of the external ids' directory are smaller.
+    for path in
+        list_files(&data).iter().filter(|path| !older_paths.contains(path) && path.metadata().unwrap().len() > 4096)
+    {
+        fs::write(path, "damaged").unwrap();
+    }
+    erase_cluster(&mut cluster).await;
+    expect_success(&format!("cluster restore {} --allow-gaps", location.option), cluster.get_path()).await;
+    expect_refusal("household create --name home --external-id kept", cluster.get_path(), "has skipped").await;
+
+    let arguments = format!("cluster restore --household {kept} --backup {}", older_backup["backup"]);
+    assert_eq!(expect_success(&arguments, cluster.get_path()).await["restored_count"], 1);
+    assert_eq!(create_customer(&cluster, "kept").await, kept);
+    assert_eq!(cluster.list_keys(cluster.inspect_household(kept).await.leader, kept).await.unwrap(), ["rule"]);
+    expect_success(&format!("household delete --household {deleted} --yes"), cluster.get_path()).await;
+    assert_ne!(create_customer(&cluster, "deleted").await, deleted);
+}

@@ -57,3 +57,28 @@ async fn idle_replaced_cluster_confirms_no_service_write_until_its_archive_is_st
     expect_success("cluster stop-archive", replaced.get_path()).await;
     put_rule(&replaced, 1, household, "kept").await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn take_over_is_refused_at_a_second_location_until_its_cluster_has_stopped() {
+    let (mut replaced, successor) = tokio::join!(start_single_shard(), start_single_shard());
+    let [archive, second] = [(); 2].map(|()| Location::create());
+    archive.back_up(&replaced).await;
+    second.back_up(&replaced).await;
+    let arguments = format!("cluster restore {} --take-over", second.option);
+    expect_refusal(&arguments, successor.get_path(), "has no archive there").await;
+    (1..=3).for_each(|node| replaced.processes.kill_node(node).unwrap());
+    expect_success(&arguments, successor.get_path()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn take_over_fences_the_cluster_after_a_failed_restore_from_a_copy() {
+    let (replaced, successor) = tokio::join!(start_single_shard(), start_single_shard());
+    let (_, [archive, copy]) = (replaced.create_household().await, [(); 2].map(|()| Location::create()));
+    archive.back_up(&replaced).await;
+    super::missed_archives::copy_location(&archive, &copy).await;
+    super::location_faults::damage_objects(&copy, "shards/0/data");
+    expect_refusal(&format!("cluster restore {}", copy.option), successor.get_path(), "damaged").await;
+    expect_success(&format!("cluster restore {} --take-over", archive.option), successor.get_path()).await;
+    let has_noticed = async || sum_metric(&replaced, &[1, 2, 3], "archive_fenced_shards").await == 1;
+    wait_until("the replaced cluster notices the restore", has_noticed).await;
+}

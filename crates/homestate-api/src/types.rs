@@ -188,6 +188,9 @@ pub struct PendingEffect {
     /// The device has committed the action itself, so the effect has no permit that could expire.
     #[serde(default)]
     pub is_local: bool,
+    /// From this uptime of the machine on, the effect must not start.
+    #[serde(default)]
+    pub deadline_uptime_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]

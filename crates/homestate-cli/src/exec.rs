@@ -10,6 +10,7 @@ use std::{
 };
 
 use clap::Args;
+use homestate::{Clock, SystemClock};
 use homestate_api::StreamEffects;
 use homestate_core::contract::{Effect, Outcome};
 use tokio::{
@@ -78,7 +79,12 @@ impl EffectCommand {
         }
     }
 
-    pub async fn run_effect(&self, effect: &Effect, is_local: bool) -> Outcome {
+    /// The parameters are those of [`homestate_api::PendingEffect`].
+    pub async fn run_effect(&self, effect: &Effect, is_local: bool, deadline_uptime_ms: Option<u64>) -> Outcome {
+        if deadline_uptime_ms.is_some_and(|deadline_ms| deadline_ms <= SystemClock.get_boot_time().uptime_ms) {
+            tracing::warn!("the effect of {:?} is not run, because its start deadline has passed", effect.request_id);
+            return Outcome::NotRun;
+        }
         self.run_with_input(&serde_json::to_vec(effect).expect("an effect has only string keys"), is_local).await
     }
 

@@ -228,8 +228,8 @@ impl homestate::action::EffectHandler for ForeignHandler {
         Box::new(move |_, _| slots.next().is_some())
     }
 
-    fn accept_effect(&self, effect: &contract::Effect, is_gated: bool) {
-        self.local_ids.lock().extend((!is_gated).then(|| effect.request_id.clone()));
+    fn accept_effect(&self, effect: &contract::Effect, permit_expiry: Option<homestate::BootTime>) {
+        self.local_ids.lock().extend(permit_expiry.is_none().then(|| effect.request_id.clone()));
     }
 
     fn run_effect(&self, effect: contract::Effect) -> BoxFuture<'_, contract::EffectResult> {

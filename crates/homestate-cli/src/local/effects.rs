@@ -4,7 +4,10 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use futures::{Stream, future::BoxFuture};
-use homestate::action::{EffectCapacity, EffectHandler};
+use homestate::{
+    BootTime, Clock, SystemClock,
+    action::{EffectCapacity, EffectHandler},
+};
 use homestate_api::{EffectResult, Error, ErrorCode, FinishEffect, Outcome, PendingEffect, Result, StreamEffects};
 use homestate_core::contract::Effect;
 use parking_lot::Mutex;
@@ -27,8 +30,8 @@ pub struct EffectRouter {
 struct State {
     /// The command, if there is one, and then the clients, oldest first.
     subscribers: Vec<Subscriber>,
-    /// By request id, the handlers of the effects that have started and are not routed yet, and whether each is local.
-    accepted: HashMap<String, (Arc<Destination>, bool)>,
+    /// By request id, the handlers of the effects that have started and are not routed yet, with their permits' expiries.
+    accepted: HashMap<String, (Arc<Destination>, Option<BootTime>)>,
     /// By effect id.
     unfinished: HashMap<String, oneshot::Sender<(EffectResult, Confirmation)>>,
     /// By request id, the `effect/finish` calls whose outcomes are being stored.
@@ -147,20 +150,23 @@ impl EffectRouter {
     }
 
     async fn route_effect(&self, effect: Effect) -> EffectResult {
-        let (destination, is_local) = {
+        let (destination, permit_expiry) = {
             let mut state = self.state.lock();
             let accepted = state.accepted.remove(&effect.request_id);
-            let is_local = accepted.as_ref().is_some_and(|(_, is_local)| *is_local);
+            let permit_expiry = accepted.as_ref().and_then(|(_, permit_expiry)| *permit_expiry);
             let find_destination = || {
                 state
                     .find_subscriber(&effect.request_id, &effect.kind, true)
                     .map(|subscriber| subscriber.destination.clone())
             };
-            (accepted.map(|(destination, _)| destination).or_else(find_destination), is_local)
+            (accepted.map(|(destination, _)| destination).or_else(find_destination), permit_expiry)
         };
         match destination.as_deref() {
-            Some(Destination::Client(sender)) => self.run_on_client(sender, effect, is_local).await,
-            Some(Destination::Command(command)) => command.run_effect(&effect, is_local).await.into(),
+            Some(Destination::Client(sender)) => self.run_on_client(sender, effect, permit_expiry).await,
+            // The device has just checked the permit.
+            Some(Destination::Command(command)) => {
+                command.run_effect(&effect, permit_expiry.is_none(), None).await.into()
+            }
             None => Outcome::NotRun.into(),
         }
     }
@@ -169,16 +175,23 @@ impl EffectRouter {
         &self,
         sender: &mpsc::Sender<PendingEffect>,
         action: Effect,
-        is_local: bool,
+        permit_expiry: Option<BootTime>,
     ) -> EffectResult {
         let effect_id = format!("{:032x}", rand::random::<u128>());
         let ((reply, mut result), request_id) = (oneshot::channel(), action.request_id.clone());
         self.state.lock().unfinished.insert(effect_id.clone(), reply);
         let deadline = tokio::time::Instant::now() + CLIENT_TIMEOUT;
+        let timeout_uptime_ms = SystemClock.get_boot_time().uptime_ms + CLIENT_TIMEOUT.as_millis() as u64;
+        let event = PendingEffect {
+            effect_id: effect_id.clone(),
+            action,
+            is_local: permit_expiry.is_none(),
+            deadline_uptime_ms: Some(permit_expiry.map_or(timeout_uptime_ms, |expiry| expiry.uptime_ms)),
+        };
         let is_queued = tokio::select! {
             biased;
             _abandoned = &mut result => false,
-            sent = sender.send(PendingEffect { effect_id: effect_id.clone(), action, is_local }) => sent.is_ok(),
+            sent = sender.send(event) => sent.is_ok(),
             () = tokio::time::sleep_until(deadline) => false,
         };
         let result = match is_queued {
@@ -221,11 +234,11 @@ impl EffectHandler for EffectRouter {
         })
     }
 
-    fn accept_effect(&self, effect: &Effect, is_gated: bool) {
+    fn accept_effect(&self, effect: &Effect, permit_expiry: Option<BootTime>) {
         let mut state = self.state.lock();
-        if let Some(subscriber) = state.find_subscriber(&effect.request_id, &effect.kind, is_gated) {
+        if let Some(subscriber) = state.find_subscriber(&effect.request_id, &effect.kind, permit_expiry.is_some()) {
             let destination = subscriber.destination.clone();
-            state.accepted.insert(effect.request_id.clone(), (destination, !is_gated));
+            state.accepted.insert(effect.request_id.clone(), (destination, permit_expiry));
         }
     }
 
@@ -241,6 +254,8 @@ impl EffectHandler for EffectRouter {
     }
 
     fn confirm_outcome(&self, request_id: &str, stored: &homestate::Result<()>) {
+        // An effect whose permit has expired is not routed.
+        self.state.lock().accepted.remove(request_id);
         let Some(confirmation) = self.state.lock().unconfirmed.remove(request_id) else { return };
         let _ = confirmation.send(stored.as_ref().copied().map_err(|error| {
             let message = format!("the outcome of {request_id:?} is not stored yet: {error}; use action/report later");
@@ -289,7 +304,7 @@ mod tests {
         let mut stream = router.subscribe(StreamEffects { stream_id: Some("worker".into()), ..Default::default() });
         let effect: Effect =
             serde_json::from_str(r#"{"request_id": "mail", "device": "0000000000000001", "kind": "send"}"#).unwrap();
-        router.accept_effect(&effect, true);
+        router.accept_effect(&effect, Some(BootTime::default()));
         router.close_stream("worker");
         assert!(!router.can_handle("other", "send"));
         let mut route = router.run_effect(effect);

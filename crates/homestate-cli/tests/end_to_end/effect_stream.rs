@@ -162,3 +162,54 @@ fn an_oversized_result_becomes_an_error_and_keeps_its_outcome() {
     assert_eq!((&status["outcome"], &status["charged"]), (&json!("succeeded"), &json!(700)));
     assert!(status["result"]["error"].as_str().is_some_and(|error| error.contains("20002")), "{status}");
 }
+
+#[test]
+fn a_command_that_resumes_after_its_permit_has_expired_starts_no_handler() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let addresses = laptop.call(&["cloud", "show"])["addresses"].take();
+    let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    laptop.call(&["cloud", "set", &silent_listener.local_addr().unwrap().to_string()]);
+    let daemon = laptop.start_daemon(&[]);
+    let (client, path) = (HttpClient::for_daemon(&daemon), fixture.get_path("action.json"));
+    std::fs::write(&path, build_action("trip").to_string()).unwrap();
+    let arguments = ["action", "submit", path.to_str().unwrap(), "--timeout=600", "--exec", RECORDING_HANDLER];
+    let command = Process(laptop.build_command(PROGRAM).args(arguments).spawn().unwrap());
+    // SAFETY: `kill` has no memory effects, and the child has not been reaped.
+    let send_signal = |signal| assert_eq!(unsafe { libc::kill(command.0.id() as i32, signal) }, 0);
+    let get_status = || client.fetch("POST", "action/status", json!({ "request_id": "trip" })).1;
+    wait_until("the action is held", || get_status()["state"] == "held");
+    send_signal(libc::SIGSTOP);
+    client.post("cloud/set", json!({ "addresses": addresses }));
+    wait_until("the action has committed", || get_status()["state"] == "committed");
+    std::thread::sleep(std::time::Duration::from_millis(homestate::action::PERMIT_LIFETIME_MS + 1000));
+    send_signal(libc::SIGCONT);
+    wait_until("the effect has ended", || !get_status()["outcome"].is_null());
+    assert_eq!((get_status()["outcome"].take(), fixture.read_effects()), (json!("not_run"), Vec::new()));
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn an_offline_daemon_stores_an_outcome_once_the_disk_has_room() {
+    let fixture = Fixture::start();
+    let [hub] = fixture.join_owners(["hub"]);
+    hub.set_up_contracts();
+    let daemon = hub.start_daemon(&["--offline"]);
+    let client = HttpClient::for_daemon(&daemon);
+    let set_size_limit = |bytes| {
+        let limits = Some((bytes, rlimit::INFINITY));
+        rlimit::prlimit(daemon.get_pid() as i32, rlimit::Resource::FSIZE, limits, None).unwrap();
+    };
+    let mut effects = client.open_stream("effect/stream");
+    let action = json!({ "request_id": "wake", "kind": "set_timer", "executor": "device" });
+    std::thread::scope(|scope| {
+        scope.spawn(|| hub.submit_action(&action, &[]));
+        let finish = json!({ "effect_id": effects.read_event("effect").data["effect_id"], "outcome": "failed" });
+        set_size_limit(0);
+        assert_eq!(client.fetch("POST", "effect/finish", finish).0, 500);
+    });
+    set_size_limit(rlimit::INFINITY);
+    wait_until("the outcome is stored", || {
+        client.fetch("POST", "action/status", json!({ "request_id": "wake" })).1["outcome"] == "failed"
+    });
+}

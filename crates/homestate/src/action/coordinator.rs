@@ -26,9 +26,9 @@ use super::{
     contested::Watches,
     entry::{Entry, LocalTime},
     holder::Holder,
-    phase::{Event, Phase},
+    phase::Event,
 };
-use crate::{Error, Options, Result, Store, StoreTransaction};
+use crate::{BootTime, Error, Options, Result, Store, StoreTransaction};
 
 /// Exists while the household is known to be deleted.
 const DELETION_DOCUMENT_NAME: &str = "household_deleted";
@@ -45,7 +45,7 @@ pub(crate) struct ActionRuntime {
     pub(super) connection_token: Arc<()>,
     /// Notified when a session has something to send or an effect has started or ended.
     pub(super) changes: watch::Sender<()>,
-    /// Notified when there are new [`Coordinator::started_effects`].
+    /// Notified when there are new [`Coordinator::started_effects`], or [`Coordinator::results`] that a step failed to store.
     pub(super) effect_starts: Notify,
     /// Spawns the task that runs started effects.
     pub(super) effect_runner: Once,
@@ -104,8 +104,8 @@ pub(super) struct Step<'a, 'b> {
 pub(super) struct Output {
     pub statuses: Vec<ActionStatus>,
     pub effects: Vec<Effect>,
-    /// The request ids of those [`Self::effects`] whose actions were committed on this device.
-    pub local_effect_ids: Vec<String>,
+    /// The [`StartedEffect::permit_expiry`] of the gated [`Self::effects`], by request id.
+    pub permit_expiries: BTreeMap<String, BootTime>,
     /// The step has stored every one of [`Step::results`].
     pub has_stored_results: bool,
     /// The step wrote items or left something for a session to send.
@@ -263,6 +263,7 @@ impl Coordinator {
         }
         if let Err(error) = state.holder.write_guard(store, &*store.actions.guard) {
             self.results.extend(output.effects.into_iter().map(|effect| (effect.request_id, Outcome::NotRun.into())));
+            store.actions.effect_starts.notify_one();
             let Error::Io(error) = error else { return Err(error) };
             let message = format!(
                 "the store has saved the request, but cannot confirm it; repeat it with the same request id: {error}"
@@ -320,11 +321,11 @@ impl Coordinator {
             store.actions.changes.send_replace(());
         }
         if let Some(handler) = self.handler.as_ref().filter(|_| !output.effects.is_empty()) {
-            output.effects.iter().for_each(|effect| {
-                handler.accept_effect(effect, !output.local_effect_ids.contains(&effect.request_id))
-            });
-            let started = output.effects.into_iter().map(|effect| StartedEffect { effect, handler: handler.clone() });
-            self.started_effects.extend(started);
+            for effect in output.effects {
+                let permit_expiry = output.permit_expiries.get(&effect.request_id).copied();
+                handler.accept_effect(&effect, permit_expiry);
+                self.started_effects.push(StartedEffect { effect, handler: handler.clone(), permit_expiry });
+            }
             store.actions.effect_starts.notify_one();
         }
         for status in output.statuses {
@@ -412,9 +413,6 @@ impl<'a> Step<'a, '_> {
     /// Writes the start record. The effect is released after the guard has counted it.
     pub fn start_effect(&mut self, entry: &mut Entry) -> Result<()> {
         entry.apply(self.transaction, Event::Start { nonce: self.process.nonce })?;
-        if matches!(&entry.progress.phase, Phase::Decided { record, .. } if record.decided_at_ms.is_none()) {
-            self.output.local_effect_ids.push(entry.submission.request_id.clone());
-        }
         self.output.effects.push(Effect::new(&entry.submission, self.principal.device));
         self.holder.record_guarded_change(self.transaction)
     }

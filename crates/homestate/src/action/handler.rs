@@ -5,6 +5,8 @@ use std::{sync::Arc, time::Duration};
 use futures::future::BoxFuture;
 use homestate_core::contract::{Effect, EffectResult};
 
+use crate::BootTime;
+
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Takes one free slot for the effect with this request id and kind, and returns false if there is none.
@@ -36,7 +38,8 @@ pub trait EffectHandler: Send + Sync {
 
     /// Precedes [`Self::run_effect`], and is atomic with the [`Self::can_handle`] that started the effect: no
     /// [`crate::Device::update_effect_handler`] runs between them. It must not call the device.
-    fn accept_effect(&self, _effect: &Effect, _is_gated: bool) {}
+    /// `permit_expiry` is [`StartedEffect::permit_expiry`].
+    fn accept_effect(&self, _effect: &Effect, _permit_expiry: Option<BootTime>) {}
 
     fn get_timeout(&self) -> Duration {
         DEFAULT_TIMEOUT
@@ -61,4 +64,6 @@ where
 pub struct StartedEffect {
     pub effect: Effect,
     pub handler: Arc<dyn EffectHandler>,
+    /// From then on the effect must end as `not_run` without running. A local commit has no permit.
+    pub permit_expiry: Option<BootTime>,
 }

@@ -28,6 +28,8 @@ const FRESH_FROM_TIMEOUT: Duration = Duration::from_secs(1);
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_millis(500);
 /// A sync usually ends before the first poll, which then costs nothing.
 const ANSWER_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Between the attempts to store an outcome, as on a full disk.
+const RESULT_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Device {
     /// Runs the effects of this process's actions with `handler`, on the current tokio runtime.
@@ -54,6 +56,7 @@ impl Device {
     /// Returns when no effect is running.
     pub async fn run_effects(&self) {
         self.wait_while(|coordinator| !coordinator.running.is_empty()).await;
+        retry_results(&self.context).await;
     }
 
     /// Starts no further effect, and returns when none is running. Later actions that need a handler are held.
@@ -422,6 +425,7 @@ impl Drop for RunnerGuard {
 
 async fn run_started_effects(guard: RunnerGuard) {
     let context = &guard.0;
+    let mut retry_time = None;
     loop {
         let is_closing = context.shutdown.is_cancelled();
         if is_closing {
@@ -430,20 +434,36 @@ async fn run_started_effects(guard: RunnerGuard) {
         for started in query_actions(context, Store::take_started_effects).await {
             context.tasks.spawn(run_effect(context.clone(), started));
         }
+        if is_closing || retry_time.is_none_or(|time| time <= Instant::now()) {
+            retry_time = retry_results(context).await.then(|| Instant::now() + RESULT_RETRY_INTERVAL);
+        }
         if is_closing {
             return;
         }
-        context.shutdown.run_until_cancelled(context.store.actions.effect_starts.notified()).await;
+        let notification = context.shutdown.run_until_cancelled(context.store.actions.effect_starts.notified());
+        match retry_time {
+            Some(time) => _ = timeout_at(time, notification).await,
+            None => _ = notification.await,
+        }
     }
 }
 
+/// See [`Store::retry_results`].
+async fn retry_results(context: &Arc<Context>) -> bool {
+    query_actions(context, |store| !store.actions.lock().results.is_empty()).await
+        && context.spawn_blocking(|context| context.store.retry_results()).await
+}
+
 /// Closing the device waits for this, since an interrupted effect would be `unknown`.
-async fn run_effect(context: Arc<Context>, StartedEffect { effect, handler }: StartedEffect) {
+async fn run_effect(context: Arc<Context>, StartedEffect { effect, handler, permit_expiry }: StartedEffect) {
     let request_id = effect.request_id.clone();
-    let execution = AssertUnwindSafe(async { timeout(handler.get_timeout(), handler.run_effect(effect)).await });
-    let result = match execution.catch_unwind().await {
-        Ok(Ok(result)) => result,
-        Ok(Err(_)) | Err(_) => Outcome::Unknown.into(),
+    // A stalled disk or a pause of the process may have followed the check of the permit.
+    let uptime_ms = context.store.get_clock().get_boot_time().uptime_ms;
+    let result = if permit_expiry.is_some_and(|expiry| expiry.uptime_ms <= uptime_ms) {
+        Outcome::NotRun.into()
+    } else {
+        let execution = AssertUnwindSafe(async { timeout(handler.get_timeout(), handler.run_effect(effect)).await });
+        execution.catch_unwind().await.ok().and_then(Result::ok).unwrap_or_else(|| Outcome::Unknown.into())
     };
     let store_outcome = move || {
         let stored = context.store.finish_effect(&request_id, result);

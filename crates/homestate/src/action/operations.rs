@@ -10,11 +10,12 @@ use homestate_core::{
     },
     escrow::{self, BudgetStatus, HolderId},
 };
+use parking_lot::MutexGuard;
 use tokio::sync::{broadcast, watch};
 
 use super::{
     EffectHandler, StartedEffect,
-    coordinator::Step,
+    coordinator::{Coordinator, Step},
     entry::Entry,
     lost_cancellations::{read_lost_status, save_cancellation},
     progress::{advance_actions, advance_entries, cancel_entry, record_late_cancellation},
@@ -203,6 +204,16 @@ impl Store {
         let mut coordinator = self.actions.lock();
         coordinator.results.push((request_id.to_owned(), result));
         coordinator.running.remove(request_id);
+        self.store_results(coordinator).inspect_err(|_| self.actions.effect_starts.notify_one())
+    }
+
+    /// Stores the results that an earlier step failed to store. Returns whether any remains.
+    pub(super) fn retry_results(&self) -> bool {
+        let coordinator = self.actions.lock();
+        !coordinator.results.is_empty() && self.store_results(coordinator).is_err()
+    }
+
+    fn store_results(&self, mut coordinator: MutexGuard<'_, Coordinator>) -> Result<()> {
         let stored = coordinator.run_step(self, advance_entries);
         coordinator.outcome_revision = coordinator.revision;
         drop(coordinator);

@@ -18,9 +18,12 @@ use super::{
     entry::Entry,
     operations::find_entry,
     phase::{EffectPhase, Event, Phase},
+    session::PERMIT_LIFETIME_MS,
 };
-use crate::Result;
+use crate::{BootTime, Result};
 
+/// A permit that is valid at the start record stays so for at least this long, in which that record becomes durable.
+const MIN_START_TIMEOUT_MS: u64 = 2000;
 /// The audited position is saved once a check has read this many records, so that no later process reads them again.
 const MAX_REAUDITED_RECORDS: usize = 32;
 
@@ -321,14 +324,25 @@ pub(super) fn awaits_permit(step: &mut Step<'_, '_>, entry: &Entry) -> Result<bo
 }
 
 /// Starts the effect if the permit is granted and still valid, and the handler has capacity. Otherwise it is requested again.
-pub(super) fn use_permit(step: &mut Step<'_, '_>, entry: &mut Entry, permit: Permit, is_valid: bool) -> Result<()> {
+pub(super) fn use_permit(
+    step: &mut Step<'_, '_>,
+    entry: &mut Entry,
+    permit: Permit,
+    requested_at: BootTime,
+) -> Result<()> {
     if !awaits_permit(step, entry)? {
         return Ok(());
     }
     let submission = &entry.submission;
     let can_start = step.can_execute(submission) && step.get_capacity()(&submission.request_id, &submission.kind);
+    let now = step.now.boot_time;
+    let remaining_ms = now.get_elapsed_ms(requested_at).map_or(0, |age_ms| PERMIT_LIFETIME_MS.saturating_sub(age_ms));
     match permit {
-        Permit::Granted if is_valid && can_start => step.start_effect(entry),
+        Permit::Granted if remaining_ms > 0 && can_start => {
+            let expiry = BootTime { uptime_ms: now.uptime_ms + remaining_ms.max(MIN_START_TIMEOUT_MS), ..now };
+            step.output.permit_expiries.insert(submission.request_id.clone(), expiry);
+            step.start_effect(entry)
+        }
         Permit::Granted | Permit::Postponed => Ok(()),
         Permit::Denied(cause) => finish_effect(step, entry, Outcome::NotRun.into(), Some(cause)),
         // The authority already has an outcome, which this replica has not downloaded.

@@ -1,6 +1,14 @@
 //! What a device's connection contributes to contracts: refused renewals, checked reports and ordered changes.
 
-use homestate::action::{ActionWrite, OnUnavailable, Outcome, Reason, Report, Spend};
+use std::sync::atomic::Ordering;
+
+use homestate::{
+    BootTime, Clock, SystemClock,
+    action::{
+        ActionWrite, Effect, EffectHandler, EffectResult, Executor, OnUnavailable, Outcome, PERMIT_LIFETIME_MS, Reason,
+        Report, Spend,
+    },
+};
 
 use super::*;
 
@@ -109,4 +117,42 @@ async fn write_that_is_prepared_before_a_sync_supersedes_the_predecessor_that_it
         values
     });
     assert_eq!(values, [["booked", "unseen"]; 2]);
+}
+
+/// A clock, and a handler during whose `accept_effect` that clock advances by a permit's lifetime.
+#[derive(Debug, Default)]
+struct PausingHandler {
+    offset_ms: std::sync::atomic::AtomicU64,
+}
+
+impl Clock for PausingHandler {
+    fn get_wall_time_ms(&self) -> i64 {
+        SystemClock.get_wall_time_ms()
+    }
+
+    fn get_boot_time(&self) -> BootTime {
+        let now = SystemClock.get_boot_time();
+        BootTime { uptime_ms: now.uptime_ms + self.offset_ms.load(Ordering::SeqCst), ..now }
+    }
+}
+
+impl EffectHandler for PausingHandler {
+    fn accept_effect(&self, _: &Effect, _: Option<BootTime>) {
+        self.offset_ms.fetch_add(PERMIT_LIFETIME_MS, Ordering::SeqCst);
+    }
+
+    fn run_effect(&self, _: Effect) -> futures::future::BoxFuture<'_, EffectResult> {
+        Box::pin(async { Outcome::Succeeded.into() })
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn effect_whose_permit_expires_after_its_start_record_is_not_run() {
+    let (household, handler) = (Household::create().await, Arc::new(PausingHandler::default()));
+    let invite = household.cluster.admin.create_invite(household.id, "gisela", Role::Owner).await.unwrap();
+    let options = Options { clock: handler.clone(), ..build_options(&Arc::default()) };
+    let laptop = Device::join(household.root.path().join("laptop"), "laptop", &invite, options).await.unwrap();
+    laptop.set_effect_handler(handler);
+    let action = Action { executor: Executor::Device, ..Action::new("trip", "book") };
+    assert_eq!(laptop.run_action(action, Duration::from_secs(180)).await.unwrap().outcome, Some(Outcome::NotRun));
 }

@@ -382,9 +382,8 @@ impl ActionSession {
                 if request.is_lookup || request.lacks_handler {
                     return Ok(());
                 }
-                let age_ms = step.now.boot_time.get_elapsed_ms(request.sent_at);
                 let is_postponed = permit == Permit::Postponed;
-                use_permit(step, entry, permit, age_ms.is_some_and(|age_ms| age_ms < PERMIT_LIFETIME_MS))?;
+                use_permit(step, entry, permit, request.sent_at)?;
                 match (is_postponed, request.is_cancellation) {
                     (true, _) => Wait::Permit { cursor_position: step.transaction.get_knowledge()?.cursor.position },
                     (_, true) => Wait::NextSession,

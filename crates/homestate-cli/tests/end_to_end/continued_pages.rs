@@ -105,3 +105,19 @@ fn model_keeps_writing_after_a_store_restore_has_lost_its_held_action() {
     assert_eq!(laptop.get_values("note/seat"), ["aisle"]);
     assert_eq!(agent.call_tool("submit_action", action)["state"], "held");
 }
+
+#[test]
+fn token_of_a_list_is_stale_on_a_replica_that_lacks_a_write_between_its_pages() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    put_keys(&laptop, &["a", "b"], "old");
+    laptop.call(&["sync"]);
+    let daemon = laptop.start_daemon(&["--offline"]);
+    let (cloud, local) = (build_client(&fixture, 0, &fixture.household), HttpClient::for_daemon(&daemon));
+    let page = local.post("list", json!({ "limit": 1 }))["next_page"].take();
+    put_keys(&laptop, &["b"], "unsynced");
+    let token = local.post("list", json!({ "page": page }))["token"].take();
+    let action = json!({ "request_id": "trip", "kind": "book", "reads": [token] });
+    assert_eq!(cloud.post("action/submit", json!({ "action": action }))["reason"], "stale_read");
+    assert_eq!(cloud.fetch("POST", "put", json!({ "key": "a", "value": "new", "replaces": token })).0, 400);
+}

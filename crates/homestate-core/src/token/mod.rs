@@ -152,7 +152,7 @@ impl ReadToken {
             return read_set::has_versions(view, versions.iter().copied());
         }
         let knowledge = self.point.resolve_knowledge(view)?;
-        has_seen(view, &knowledge)
+        Ok(has_seen(view, &knowledge)? && self.is_last_page_covered_by(view)?)
     }
 
     /// As [`Self::get_basis`] for a read that covers the key of `item`, without checking that `view` has what the read

@@ -4,7 +4,7 @@
 //! not seen. The check scans the changes after the reader's cursor, so its cost does not depend on
 //! the size of the state. Where the scan cannot decide a key, its live versions are compared.
 
-use std::collections::BTreeSet;
+use std::{borrow::Cow, collections::BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -33,11 +33,15 @@ impl ReadSet {
                 // A key's versions would be compared, and an absent key is absent in any household.
                 read.selector = Selector::Prefix(read.get_name().to_owned());
             }
-            match group_points.iter().rposition(|point| *point == &token.point) {
+            let mut point = Cow::Borrowed(&token.point);
+            if !token.is_last_page_covered_by(view)? {
+                point.to_mut().invalidate();
+            }
+            match group_points.iter().rposition(|known| *known == point) {
                 Some(index) => groups[index].1.push(read),
                 None => {
-                    groups.push((token.point.resolve_knowledge(view)?, vec![read]));
-                    group_points.push(&token.point);
+                    groups.push((point.resolve_knowledge(view)?, vec![read]));
+                    group_points.push(point);
                 }
             }
         }

@@ -12,6 +12,7 @@ use porcupine_rs::{CheckResult, Model, Operation};
 use rustc_hash::FxHashMap;
 
 use crate::clock::{Clock, Dot};
+use crate::history::{Event, Operation::ReportWaived};
 use crate::household::{ActionRecord, GATE, Status};
 use crate::registers::Registers;
 use crate::report::{Category, Report};
@@ -142,6 +143,7 @@ fn build_commit(registers: &Registers, record: &ActionRecord, committed: &Clock)
                 commit.seen.extend(seen.map(|write| registers.get_dot(write)));
                 let unseen = (run.list_between(&registers.find_omissible(key, item, GATE, decided_ns), committed))
                     .filter(|write| !household.losses.may_be_absent(*write, GATE, decided_ns))
+                    .filter(|write| !is_write_waived(registers, *write, record))
                     .find(|write| is_commit(write) && item.is_none_or(|item| !item.writes.contains(write)));
                 commit
                     .unseen
@@ -150,6 +152,22 @@ fn build_commit(registers: &Registers, record: &ActionRecord, committed: &Clock)
         }
     }
     commit
+}
+
+/// Returns true if a hold had ended without the commit's `write` when the gate decided `reader`, and only stores whose
+/// reports were waived are known to have had it.
+fn is_write_waived(registers: &Registers, write: usize, reader: &ActionRecord) -> bool {
+    let household = registers.household;
+    let (transaction, decided_ns) =
+        (household.get_transaction(write), household.transactions[reader.transaction].end_ns);
+    let is_earlier_waiver = |event: &Event| {
+        matches!(event.operation, ReportWaived { .. })
+            && transaction.start_ns < event.end_ns
+            && event.end_ns <= decided_ns
+    };
+    transaction.action.is_some_and(|action| household.actions[action].has_reapplied_writes)
+        && !registers.knowledge.pasts[reader.transaction].contains(registers.get_dot(write))
+        && household.events.iter().any(is_earlier_waiver)
 }
 
 /// Makes each writing commit wait for the previous one of its chain, which it causally follows.

@@ -171,3 +171,30 @@ fn reapplied_writes_excuse_a_second_version_and_no_second_commit() {
     assert_eq!(run(false, 1), [P1]);
     assert_eq!(run(true, 2), [P3]);
 }
+
+#[test]
+fn commit_may_miss_a_reapplied_write_only_while_a_waived_store_alone_has_it() {
+    let run = |is_reapplied: bool, waived: DeviceIndex, has_reported: bool| {
+        let mut scenario = Scenario::new();
+        let (backup_ns, stored) = (scenario.advance_time(), scenario.create_version("a", true));
+        let read = scenario.get(LAPTOP, "a", &[]);
+        let writes =
+            vec![Write { key: "a".into(), value: stored.value, version: Some(stored.version), replaces: None }];
+        let action = scenario.run_action(Action { device: PHONE, writes, ..Action::default() }, Committed);
+        let restore_ns = scenario.restore_cloud(backup_ns);
+        scenario.writer.record(restore_ns, restore_ns + 1, Operation::ReportWaived { device: waived });
+        if is_reapplied {
+            scenario.record(Operation::WritesReapplied { action });
+        }
+        if has_reported {
+            scenario.get(WATCH, "a", &[&stored]);
+            scenario.sync(&[WATCH]);
+        }
+        scenario.run_action(Action { reads: vec![read], ..Action::default() }, Committed);
+        scenario.check()
+    };
+    assert_eq!(run(true, PHONE, false), []);
+    assert_eq!(run(false, PHONE, false), [P3]);
+    assert_eq!(run(true, WATCH, false), [P3]);
+    assert_eq!(run(true, PHONE, true), [P3]);
+}

@@ -116,6 +116,10 @@ pub(crate) fn resume_action(context: &mut Context<'_>, id: &ActionId) -> Result<
             let input = GateInput { id: id.clone(), content, attempt, expires_at_ms, log_deadline_ms: i64::MIN };
             evaluate_action(context, input).map(drop)
         }
+        (None, None) if record.is_held() => {
+            let cause = Cause::new(Reason::NeedsGate, "the gate lacks the action's content; submit it again");
+            hold_action(context, id, record, cause, wait_for(Condition::Submitter)).map(drop)
+        }
         (None, _) => hold::set_index_entry(context, id, Some(wait_for(Condition::Submitter))),
     }
 }

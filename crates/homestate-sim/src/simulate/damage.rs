@@ -69,6 +69,20 @@ impl Household {
         device.damage.add_damage(contents, &device.store)
     }
 
+    /// Submits each held action again whose status asks for that, because damage has destroyed its content.
+    pub(super) fn resubmit_destroyed_actions(&mut self, cloud: &mut Cloud, index: usize) -> Result<()> {
+        let device = &self.devices[index];
+        let held = device.held.keys().filter(|id| device.damage_ns.is_none() && device.forgotten_actions.contains(id));
+        for id in Vec::from_iter(held.copied()) {
+            let status = self.devices[index].store.get_action_status(&id.to_string());
+            if status.is_ok_and(|status| status.detail.is_some_and(|detail| detail.ends_with("submit it again"))) {
+                self.history.count_event("device.requested_resubmission");
+                self.build_client(cloud, index, None).resubmit_action(id)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Records what a completed repair has lost, and submits each action that the store has forgotten again.
     pub(super) fn check_repair(&mut self, cloud: &mut Cloud, index: usize) -> Result<()> {
         let device = &mut self.devices[index];

@@ -206,6 +206,7 @@ impl Household {
         let is_pass_complete =
             self.connections.len() == self.devices.len() && self.connections.iter().all(Connection::has_completed_sync);
         if is_pass_complete {
+            (0..self.devices.len()).try_for_each(|index| self.resubmit_destroyed_actions(cloud, index))?;
             let is_stable = is_idle && self.synchronized_head.map(|(known, _)| known) == head;
             self.synchronized_head = head.map(|head| (head, is_stable));
             if is_stable && head.is_some() {

@@ -564,3 +564,30 @@ fn repair_reports_its_destroyed_write_that_another_store_has_skipped() {
     let losses = world.get_store(LAPTOP).get_losses().unwrap();
     assert!(losses.writes.iter().any(|write| write.key.as_deref() == Some("second")), "{losses}");
 }
+
+#[test]
+fn held_action_whose_content_is_destroyed_asks_for_its_resubmission() {
+    let mut world = ArchivedWorld::new(World::create());
+    let action =
+        Action { fresh_from: vec![get_device_id(WATCH), get_device_id(LAPTOP)], ..Action::new("trip", "book") };
+    assert_held(&world.submit_and_sync(PHONE, action.clone()), Reason::FreshFrom);
+    for key in ["first", "second"] {
+        world.get_store(PHONE).put(key, build_value(key)).unwrap();
+        world.sync(PHONE);
+    }
+    // The gate writes the record again, so that the phone has it in another page than the content.
+    [LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
+    world.restore();
+    ["\0held/trip", "action/held/", "action/content/"]
+        .into_iter()
+        .for_each(|text| damage_text(&mut world, PHONE, text));
+    world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+    world.start_call(OVERRIDE);
+    [PHONE, PHONE, PHONE, WATCH, PHONE].into_iter().for_each(|index| _ = try_sync(&mut world, index));
+    let status = world.get_status(PHONE, "trip");
+    assert_held(&status, Reason::NeedsGate);
+    assert!(status.detail.as_ref().is_some_and(|detail| detail.ends_with("submit it again")), "{status:?}");
+    world.submit_and_sync(PHONE, action);
+    [WATCH, LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
+    assert_committed(&world.get_status(PHONE, "trip"));
+}

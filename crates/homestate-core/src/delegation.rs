@@ -9,7 +9,7 @@ use sha2::{Digest, Sha256};
 use crate::{
     HouseholdId, Knowledge, Principal, Result, Role, Version,
     batch::WriteHeader,
-    contract::{GRANT_PREFIX, Policy},
+    contract::Policy,
     item::Item,
     limits, system,
     token::{Read, ReadPoint, ReadToken},
@@ -34,9 +34,7 @@ pub struct Delegation {
 impl Delegation {
     /// Describes why a delegate of `principal` may not put or delete `key`. The rights of `principal` apply as well.
     pub fn find_violation(&self, policy: &Policy, principal: &Principal, key: &str, is_delete: bool) -> Option<String> {
-        let is_grant =
-            key.starts_with(GRANT_PREFIX) || policy.kinds.values().any(|kind| kind.grant.as_deref() == Some(key));
-        if is_grant && !is_delete {
+        if policy.is_grant(key) && !is_delete {
             return Some(format!("{key:?} is a grant, which MCP cannot put; ask an owner to put it"));
         }
         if self.allowed_prefixes.iter().any(|prefix| key.starts_with(prefix)) {

@@ -91,8 +91,8 @@ impl Evaluator<'_> {
         let mut queue_reply =
             |reply| session.unconfirmed_replies.extend(ManifestContext::abridge_reply(manifest, reply));
         if let Some(actors) = hello.reupload {
-            let upload =
-                Upload::open(&mut self.overlay, device, hello.knowledge.cursor.position, actors, manifest_hash)?;
+            let fork = hello.knowledge.cursor.position;
+            let upload = Upload::open(&mut self.overlay, device, hello.restore_id, fork, actors, manifest_hash)?;
             queue_reply(Message::Staged(upload.get_last_versions().clone()));
             if upload.includes_duplicates {
                 hello.knowledge.unpositioned = Default::default();

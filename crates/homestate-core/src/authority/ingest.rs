@@ -109,10 +109,19 @@ pub(super) fn ingest_batch(
             rules.removed_devices.contains(&header.device) || writers.is_forbidden(overlay, &header)?;
         let predecessors = header.supersedes.iter().filter(|version| !is_unauthorized && skipped.contains(**version));
         overwritten.extend(predecessors.map(|version| (header.key.to_owned(), *version)));
-        if is_unauthorized || (header.operation != Operation::Delete && header.read_position < rules.purge_horizon) {
+        let may_hide_delete = header.operation != Operation::Delete && header.read_position < rules.purge_horizon;
+        if is_unauthorized || may_hide_delete {
             let (key, supersedes) = (header.key.to_owned(), header.supersedes.to_vec());
             let (version, operation) = (header.version, header.operation);
-            candidates.push(Candidate { version, key, supersedes, operation, is_unauthorized, transaction_index });
+            candidates.push(Candidate {
+                version,
+                key,
+                supersedes,
+                operation,
+                is_unauthorized,
+                may_hide_delete,
+                transaction_index,
+            });
         }
         Ok::<_, Error>(())
     })?;

@@ -13,6 +13,7 @@ use crate::{
     DeviceId, Error, Result, Version,
     batch::{Batch, BatchBuilder, Operation, WriteHeader},
     item::LiveVersion,
+    restore::RuleMarkers,
     view::ItemView,
 };
 
@@ -27,6 +28,8 @@ pub(super) struct Candidate {
     pub operation: Operation,
     /// Its device was removed, or the policy does not let it write the key.
     pub is_unauthorized: bool,
+    /// It may be concurrent with a purged delete.
+    pub may_hide_delete: bool,
     /// The index in the batch of the first write of its transaction.
     pub transaction_index: usize,
 }
@@ -54,35 +57,53 @@ pub(super) fn append_with_markers(
         markers.extend(select_markers(overlay, candidates, &batch_values, std::mem::take(copied_versions))?);
         markers.sort_by_key(|marker| (marker.index, marker.ends_transaction));
     }
-    let add_marker = |overlay: &mut Overlay<'_>, Marker { key, value, .. }: Marker<'_>| {
-        overlay.run_transaction(DeviceId::CLOUD, |overlay| overlay.add_marker(key.to_owned(), value))
+    let purged_keys: FxHashSet<_> = candidates
+        .iter()
+        .filter(|candidate| candidate.may_hide_delete)
+        .map(|candidate| candidate.key.as_str())
+        .collect();
+    let versions = markers.iter().zip(insert_markers(overlay, is_complete.then_some(batch), &markers)?);
+    let rule_markers = versions.filter(|(marker, _)| marker.value.is_some() || !purged_keys.contains(marker.key));
+    record_rule_markers(overlay, &Vec::from_iter(rule_markers.map(|(_, version)| version)))?;
+    Ok(is_complete)
+}
+
+/// See [`RuleMarkers::record_markers`].
+pub(super) fn record_rule_markers(overlay: &mut Overlay<'_>, versions: &[Version]) -> Result<()> {
+    overlay.run_transaction(DeviceId::CLOUD, |overlay| RuleMarkers::record_markers(overlay, versions))
+}
+
+/// Appends the sorted `markers` and `batch`, and returns the version of each marker.
+fn insert_markers(overlay: &mut Overlay<'_>, batch: Option<Batch>, markers: &[Marker<'_>]) -> Result<Vec<Version>> {
+    let add_marker = |overlay: &mut Overlay<'_>, marker: &Marker<'_>| {
+        overlay
+            .run_transaction(DeviceId::CLOUD, |overlay| overlay.add_marker(marker.key.to_owned(), marker.value.clone()))
     };
-    if markers.iter().all(|marker| marker.index == 0 && !marker.ends_transaction) {
-        markers.into_iter().try_for_each(|marker| add_marker(overlay, marker))?;
-        if is_complete {
-            overlay.append_batch(batch);
-        }
-        return Ok(is_complete);
-    }
-    let (mut markers, mut builder) = (markers.into_iter().peekable(), BatchBuilder::default());
+    let has_inner_marker = markers.iter().any(|marker| marker.index > 0 || marker.ends_transaction);
+    let Some(batch) = batch.as_ref().filter(|_| has_inner_marker) else {
+        let versions = markers.iter().map(|marker| add_marker(overlay, marker)).collect::<Result<_>>()?;
+        batch.into_iter().for_each(|batch| overlay.append_batch(batch));
+        return Ok(versions);
+    };
+    let (mut markers, mut builder, mut versions) = (markers.iter().peekable(), BatchBuilder::default(), Vec::new());
     batch.visit_writes(|entry, value| {
         while let Some(marker) = markers.next_if(|marker| marker.index == entry.index && !marker.ends_transaction) {
             if !builder.is_empty() {
                 overlay.append_batch(std::mem::take(&mut builder).finish_for_transfer());
             }
-            add_marker(overlay, marker)?;
+            versions.push(add_marker(overlay, marker)?);
         }
         builder.push(&WriteHeader { ends_transaction: false, ..entry.header }, value);
         if entry.header.ends_transaction {
             while let Some(Marker { key, value, .. }) = markers.next_if(|marker| marker.index <= entry.index) {
-                overlay.add_marker_to_batch(&mut builder, key, &value.unwrap_or_default())?;
+                versions.push(overlay.add_marker_to_batch(&mut builder, key, value.as_deref().unwrap_or_default())?);
             }
             builder.end_transaction();
         }
         Ok::<_, Error>(())
     })?;
     overlay.append_batch(builder.finish_for_transfer());
-    Ok(true)
+    Ok(versions)
 }
 
 /// Returns a marker for each value of the log that an unauthorized write supersedes, as far as the round has room, and

@@ -313,6 +313,8 @@ impl Authority {
             evaluator.continue_reupload(&mut self.repair)?;
             evaluator.household.record_unfinished_step(&mut evaluator.overlay)?;
             self.growth.forget_usage();
+            // The reupload may retire the markers of a batch that is waiting.
+            self.sessions.values_mut().for_each(|session| session.copied_versions.clear());
             self.sessions.values_mut().for_each(|session| session.queue_keepalive());
             self.sessions.values_mut().for_each(|session| session.close_if_removed(evaluator.household));
             self.expected_head = Some(evaluator.overlay.get_knowledge()?.cursor);

@@ -212,15 +212,15 @@ impl<'a> Overlay<'a> {
     }
 
     /// Adds a write of the cloud that supersedes nothing, so that `key` is in conflict after its next write.
-    pub fn add_marker(&mut self, key: String, value: Option<Bytes>) -> Result<()> {
+    pub fn add_marker(&mut self, key: String, value: Option<Bytes>) -> Result<Version> {
         let operation = if value.is_some() { Operation::Put } else { Operation::Delete };
         let basis = Basis { supersedes: Vec::new(), read_position: self.get_head_position() };
         let author = (self.get_marker_actor(), DeviceId::CLOUD);
-        self.push_write_of(author, operation, key, value.unwrap_or_default(), basis).map(drop)
+        self.push_write_of(author, operation, key, value.unwrap_or_default(), basis)
     }
 
     /// Adds a marker with `value` to the open transaction of `builder`, whose batch must be appended before any other write.
-    pub fn add_marker_to_batch(&mut self, builder: &mut BatchBuilder, key: &str, value: &[u8]) -> Result<()> {
+    pub fn add_marker_to_batch(&mut self, builder: &mut BatchBuilder, key: &str, value: &[u8]) -> Result<Version> {
         let header = WriteHeader {
             version: self.allocate_version(self.get_marker_actor())?,
             device: DeviceId::CLOUD,
@@ -232,7 +232,7 @@ impl<'a> Overlay<'a> {
             ends_transaction: false,
         };
         builder.push(&header, value);
-        Ok(())
+        Ok(header.version)
     }
 
     /// Markers have their own actor, because the writes of one action must have consecutive sequences.

@@ -87,6 +87,8 @@ impl StoredPolicy {
     pub fn write(&self, transaction: &mut dyn Transaction) -> Result<()> {
         if crate::restore::get_awaited_devices(transaction)?.is_some() {
             Self::save_replaced(transaction)?;
+        } else {
+            crate::restore::RuleMarkers::delete_records(transaction)?;
         }
         system::write_value(transaction, POLICY_KEY, self)
     }
@@ -101,7 +103,7 @@ impl StoredPolicy {
     }
 
     /// Returns the live policies and those that a hold has replaced, of the versions that `is_selected` accepts.
-    pub fn list_versions(view: &mut dyn ItemView, is_selected: impl Fn(Version) -> bool) -> Result<Vec<Self>> {
+    pub fn list_versions(view: &mut dyn ItemView, mut is_selected: impl FnMut(Version) -> bool) -> Result<Vec<Self>> {
         let live = view.get_item(POLICY_KEY)?.versions.into_iter();
         let mut values = Vec::from_iter(live.filter_map(|live| Some(ReplacedPolicy(live.version, live.value?))));
         for item in view.list_items(REPLACED_POLICY_PREFIX, None, usize::MAX)? {
@@ -186,6 +188,15 @@ impl Policy {
         key.starts_with(GRANT_PREFIX) || self.writers.keys().any(|prefix| key.starts_with(prefix))
     }
 
+    pub(crate) fn is_grant(&self, key: &str) -> bool {
+        key.starts_with(GRANT_PREFIX) || self.kinds.values().any(|kind| kind.grant.as_deref() == Some(key))
+    }
+
+    /// As [`Self::is_restricted`], also for a delegated write.
+    pub(crate) fn may_forbid_write(&self, key: &str) -> bool {
+        self.is_restricted(key) || self.is_grant(key)
+    }
+
     /// Describes why `principal` may not put or delete `key`.
     pub fn find_write_violation(&self, principal: &Principal, key: &str, is_delete: bool) -> Option<String> {
         if key.starts_with(GRANT_PREFIX) {
@@ -231,6 +242,7 @@ pub fn get_kind_policy(view: &mut dyn ItemView, kind: &str) -> Result<Option<Kin
 pub(super) fn set_policy(context: &mut Context<'_>, policy: Policy) -> Result<()> {
     policy.validate()?;
     super::sync_wait::extend_waits(context, &policy)?;
+    crate::restore::RuleOrigins::record_rule(context.transaction, context.now_ms)?;
     StoredPolicy { set_at_ms: context.now_ms, policy }.write(context.transaction)
 }
 

@@ -244,6 +244,7 @@ fn remove_device(context: &mut Context<'_>, device: DeviceId) -> Result<DeviceRe
         .ok_or_else(|| Error::NotFound(format!("device {device} is not in this household")))?;
     if !record.is_removed() {
         record.removed_at_ms = Some(context.now_ms);
+        restore::RuleOrigins::record_rule(context.transaction, context.now_ms)?;
         system::write_value(context.transaction, &build_device_key(device), &record)?;
         contract::handle_event(context, contract::Event::DeviceRemoved(device))?;
         restore::apply_input(context, restore::Input::Removal)?;

@@ -15,12 +15,16 @@
 //! | `\0incomplete/<device>/<holder>` | The last [`RestoreId`] whose hold awaited the store after it had lost data |
 //! | `\0reuploads` | [`Reuploads`] |
 //! | `\0skipped/<actor>` | That actor's part of the [`SkippedWrites`] |
+//! | `\0rule-origins` | [`RuleOrigins`] |
+//! | `\0rule-markers/<actor>` | That actor's part of the [`RuleMarkers`] |
+//! | `\0positioned/<epoch>/<position>` | The writes that a rewound store had downloaded, and the last restore that it had seen |
 
 mod activation;
 mod archive;
 mod history;
 mod incomplete;
 mod reuploads;
+mod rule_history;
 mod skipped;
 mod state;
 
@@ -30,6 +34,7 @@ pub(crate) use self::{
     activation::{
         ACTIVATIONS_KEY, Activation, Activations, Observation, REPLACED_STORES_KEY, ReplacedStores, read_activations,
     },
+    rule_history::{RuleMarkers, RuleOrigins},
     state::RestoreState,
 };
 pub use self::{

@@ -154,6 +154,11 @@ impl RestoreState {
         self.missing_reports.values().any(|report| *report == MissingReport::Awaited)
     }
 
+    /// An overridden report counts.
+    pub fn has_missing_report(&self) -> bool {
+        !self.missing_reports.is_empty()
+    }
+
     pub fn iter_awaited_stores(&self) -> impl Iterator<Item = StoreId> {
         self.missing_reports.iter().filter(|(_, report)| **report == MissingReport::Awaited).map(|(store, _)| *store)
     }

@@ -37,7 +37,7 @@ struct SavedWrite {
 pub struct Policies {
     /// The number of prefixes that the last requested policy protects.
     prefix_count: usize,
-    /// Drawn at the first step. Such a change may flag an accepted write, which is a known issue.
+    /// Drawn at the first step.
     changes_in_holds: Option<bool>,
     request: Option<OperatorRequest>,
     writes: Vec<SavedWrite>,
@@ -124,9 +124,7 @@ impl Household {
                 );
             }
             let (is_flagged, event_name) = match write.expectation {
-                Expectation::Accepted if !may_purge && self.policies.changes_in_holds == Some(false) => {
-                    (false, "checked.accepted_write_count")
-                }
+                Expectation::Accepted if !may_purge => (false, "checked.accepted_write_count"),
                 Expectation::Flagged => (true, "checked.forbidden_write_count"),
                 _ => continue,
             };

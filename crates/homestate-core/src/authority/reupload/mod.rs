@@ -13,6 +13,7 @@
 mod accepted;
 mod duplicates;
 mod later_settings;
+mod needless_markers;
 mod recheck;
 mod removed_reports;
 mod repair;
@@ -75,7 +76,9 @@ fn write_private<T: system::SystemValue>(overlay: &mut Overlay<'_>, key: &str, v
 impl Evaluator<'_> {
     /// Starts the second phase. The round evaluates no further message.
     pub(super) fn start_reupload(&mut self, principal: &Principal, upload: Upload) -> Result<()> {
+        let restore_id = upload.restore_id;
         let (fork, batch_count) = upload.finish(&mut self.overlay)?;
+        needless_markers::record_positioned_writes(&mut self.overlay, principal.device, restore_id, fork)?;
         let reupload = Reupload {
             principal: principal.clone(),
             fork,

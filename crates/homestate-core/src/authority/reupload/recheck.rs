@@ -14,7 +14,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::{Repair, Reupload, accepted::AcceptedWrites, removed_reports::RemovedReports, repair::STEP_BYTES, upload};
 use crate::{
     Cursor, DeviceId, EpochId, Error, Position, Principal, Result, Role, Version,
-    authority::overlay::Overlay,
+    authority::{markers::record_rule_markers, overlay::Overlay},
     batch::{Entry, Operation, WriteHeader},
     contract::{ACTION_PREFIX, POLICY_KEY, StoredPolicy},
     delegation::{Delegation, DelegationScope},
@@ -270,6 +270,7 @@ impl Recheck {
                 && !self.excluded_versions.contains(&header.version)
                 && (self.replaced_versions.contains(&header.version) || (self.batch_count > 0 && is_live_on_device()))
         };
+        let mut markers = Vec::new();
         visit_values(records, is_selected, |position, &WriteHeader { key, .. }, value| {
             if !overlay.has_room() || item_count == MAX_STEP_ITEMS {
                 stop_position.get_or_insert(position - 1);
@@ -283,20 +284,26 @@ impl Recheck {
             {
                 return Ok(());
             }
-            overlay.run_transaction(DeviceId::CLOUD, |overlay| overlay.add_marker(key.to_owned(), Some(value)))
+            markers.push(
+                overlay.run_transaction(DeviceId::CLOUD, |overlay| overlay.add_marker(key.to_owned(), Some(value)))?,
+            );
+            Ok(())
         })?;
+        record_rule_markers(overlay, &markers)?;
         Ok(stop_position)
     }
 
     /// Adds a delete to each item that has only forbidden versions. Returns whether no key is left.
     fn flag_remaining_puts(&mut self, overlay: &mut Overlay<'_>) -> Result<bool> {
+        let mut markers = Vec::new();
         for _ in 0..MAX_STEP_ITEMS {
             let Some(key) = self.keys.pop_first() else { break };
             let item = overlay.log.get_item(&key)?;
             if !item.is_absent() && !item.versions.iter().any(|live| self.is_allowed(live)) {
-                overlay.run_transaction(DeviceId::CLOUD, |overlay| overlay.add_marker(key, None))?;
+                markers.push(overlay.run_transaction(DeviceId::CLOUD, |overlay| overlay.add_marker(key, None))?);
             }
         }
+        record_rule_markers(overlay, &markers)?;
         Ok(self.keys.is_empty())
     }
 

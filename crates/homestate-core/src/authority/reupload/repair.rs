@@ -18,7 +18,7 @@ use std::collections::BTreeSet;
 use roaring::RoaringTreemap;
 use rustc_hash::FxHashMap;
 
-use super::{REPAIR_HORIZON_KEY, Reupload, recheck::Recheck, upload};
+use super::{REPAIR_HORIZON_KEY, Reupload, needless_markers::NeedlessMarkers, recheck::Recheck, upload};
 use crate::{
     ActorId, DeviceId, Position, Result, Version,
     authority::overlay::Overlay,
@@ -58,6 +58,8 @@ pub struct Repair {
     pub(super) watches: ReuploadWatches,
     /// It follows the scan.
     recheck: Option<Recheck>,
+    /// It starts when the recheck has ended.
+    needless_markers: Option<NeedlessMarkers>,
 }
 
 /// Returns one write that is never live for each of `actors`, with its highest sequence.
@@ -111,6 +113,7 @@ impl Repair {
             descendant_sequences: FxHashMap::default(),
             watches: ReuploadWatches::load(overlay, fork, start_position, now_ms)?,
             recheck: Recheck::start(overlay, reupload, restore)?,
+            needless_markers: None,
         })
     }
 
@@ -120,6 +123,16 @@ impl Repair {
 
     /// Fills one round, and returns whether it was the last.
     pub(super) fn run_step(&mut self, overlay: &mut Overlay<'_>) -> Result<bool> {
+        if let Some(markers) = self.needless_markers.as_mut().filter(|markers| !markers.is_finished()) {
+            markers.run_step(overlay)?;
+        } else if self.needless_markers.is_none() && self.scan_and_recheck(overlay)? {
+            self.needless_markers = Some(NeedlessMarkers::start(overlay)?);
+        }
+        Ok(self.needless_markers.as_ref().is_some_and(NeedlessMarkers::is_finished))
+    }
+
+    /// Fills one round, and returns whether the scan and the recheck have ended.
+    fn scan_and_recheck(&mut self, overlay: &mut Overlay<'_>) -> Result<bool> {
         if self.scanned_position < self.end_position {
             return Ok(self.scan_records(overlay)? && self.recheck.is_none());
         }
@@ -175,7 +188,7 @@ impl Repair {
             }
         }
         overlay.run_transaction(DeviceId::CLOUD, |overlay| {
-            flagged_keys.into_iter().try_for_each(|key| overlay.add_marker(key.to_owned(), None))?;
+            flagged_keys.into_iter().try_for_each(|key| overlay.add_marker(key.to_owned(), None).map(drop))?;
             skipped.remove(overlay, &delivered_versions)?;
             retired_writes.iter().try_for_each(|(key, version)| overlay.retire(key, *version))?;
             if retired_writes.iter().all(|(key, _)| is_system_key(key)) { Ok(()) } else { overlay.record_retirement() }

@@ -8,13 +8,14 @@ use crate::{
     authority::overlay::Overlay,
     batch::Batch,
     knowledge::VersionVector,
+    restore::RestoreId,
     sync::{manifest::collect_knowledge, resumption::PrefixHash},
     view::ItemView,
     wire::{ReuploadActor, decode_positions},
 };
 
 /// Keeps an item far below the size limit of a batch.
-const MAX_ACTORS_PER_ITEM: usize = 10_000;
+pub(super) const MAX_ACTORS_PER_ITEM: usize = 10_000;
 
 /// What is stored of one device's upload.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -36,6 +37,8 @@ impl crate::system::SystemValue for Vec<ReuploadActor> {}
 #[derive(Debug)]
 pub struct Upload {
     device: DeviceId,
+    /// The last restore that the device has seen.
+    pub(super) restore_id: RestoreId,
     actors: Vec<ReuploadActor>,
     /// Of the manifest that `actors` are from.
     manifest_hash: Option<PrefixHash>,
@@ -86,6 +89,7 @@ impl Upload {
     pub fn open(
         overlay: &mut Overlay<'_>,
         device: DeviceId,
+        restore_id: RestoreId,
         fork: Position,
         actors: Vec<ReuploadActor>,
         manifest_hash: Option<PrefixHash>,
@@ -108,6 +112,7 @@ impl Upload {
         }
         let mut upload = Self {
             device,
+            restore_id,
             actors,
             manifest_hash,
             progress,

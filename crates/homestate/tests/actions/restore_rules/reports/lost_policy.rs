@@ -1,5 +1,7 @@
 //! A policy or a removal that the restore lost has the same effect whichever store reports first.
 
+mod later_rules;
+
 use super::*;
 
 const OWNERS_ONLY: &str = r#"{"kinds": {"*": {}}, "writers": {"rule/": {"roles": ["owner"]}}}"#;

@@ -1,0 +1,137 @@
+//! A policy or a removal that follows a restore flags no write that the lost log had accepted.
+
+use super::*;
+
+const KEYS: [&str; 3] = ["rule/edited", "rule/deleted", "rule/new"];
+const ACCEPTED: [&[&str]; 3] = [&["kim"], &["<deleted>"], &["kim"]];
+const FLAGGED: [&[&str]; 3] = [&["kim", "owner"], &["<deleted>", "owner"], &["<deleted>", "kim"]];
+
+#[derive(Clone, Copy, Debug)]
+enum Rule {
+    Policy,
+    Removal,
+}
+
+/// The operator forbids the watch's further writes.
+fn set_rule(world: &mut ArchivedWorld, rule: Rule) {
+    world.advance_time(1);
+    match rule {
+        Rule::Policy => send_policy(world, OWNERS_ONLY),
+        Rule::Removal => _ = world.start_call(build_removal(WATCH)),
+    }
+}
+
+fn save_member_writes(world: &mut ArchivedWorld) {
+    let store = world.get_store(WATCH);
+    store.put(KEYS[0], "kim").and_then(|_| store.delete(KEYS[1])).and_then(|_| store.put(KEYS[2], "kim")).unwrap();
+}
+
+/// The restore loses the watch's writes. The laptop has their positions, and `peers` have them without.
+fn lose_accepted_writes(peers: &[usize]) -> ArchivedWorld {
+    let mut world = create_world(&KEYS[..2], "owner");
+    save_member_writes(&mut world);
+    peers.iter().for_each(|peer| world.sync_peers(WATCH, *peer));
+    [WATCH, LAPTOP].into_iter().for_each(|index| world.sync(index));
+    world.restore();
+    world
+}
+
+#[track_caller]
+fn assert_values(world: &mut ArchivedWorld, expected: [&[&str]; 3], rule: Rule) {
+    assert_eq!(KEYS.map(|key| list_values(world, key)), expected, "{rule:?}");
+}
+
+#[test]
+fn rule_of_an_earlier_hold_flags_no_accepted_write() {
+    for (rule, is_overridden) in [(Rule::Policy, false), (Rule::Policy, true), (Rule::Removal, false)] {
+        let mut world = lose_accepted_writes(&[]);
+        if is_overridden {
+            world.start_call(OVERRIDE);
+        }
+        set_rule(&mut world, rule);
+        world.advance_archive();
+        world.restore();
+        world.activate(LAPTOP);
+        world.activate(PHONE);
+        assert_values(&mut world, ACCEPTED, rule);
+    }
+}
+
+#[test]
+fn lost_rule_of_an_earlier_hold_flags_no_accepted_write_in_either_order() {
+    for order in [[LAPTOP, PHONE], [PHONE, LAPTOP]] {
+        for rule in [Rule::Policy, Rule::Removal] {
+            let mut world = lose_accepted_writes(&[]);
+            set_rule(&mut world, rule);
+            world.sync(PHONE);
+            world.restore();
+            order.into_iter().for_each(|index| world.sync(index));
+            assert_values(&mut world, ACCEPTED, rule);
+        }
+    }
+}
+
+#[test]
+fn report_removes_the_flags_of_accepted_writes_that_a_peer_delivered_first() {
+    for rule in [Rule::Policy, Rule::Removal] {
+        let mut world = lose_accepted_writes(&[PHONE]);
+        set_rule(&mut world, rule);
+        world.sync(PHONE);
+        assert!(world.log.get_item(KEYS[0]).unwrap().is_conflict());
+        assert_values(&mut world, ACCEPTED, rule);
+    }
+}
+
+#[test]
+fn flags_of_a_lost_hold_are_removed_although_they_return_after_the_report() {
+    let mut world = lose_accepted_writes(&[PHONE]);
+    set_rule(&mut world, Rule::Policy);
+    world.sync(PHONE);
+    for _ in 0..2 {
+        world.restore();
+        [LAPTOP, WATCH].into_iter().for_each(|index| world.sync(index));
+    }
+    assert_values(&mut world, ACCEPTED, Rule::Policy);
+}
+
+#[test]
+fn write_that_a_restored_log_accepted_is_not_flagged_by_a_rule_of_the_next() {
+    let mut world = create_world(&KEYS[..2], "owner");
+    world.restore();
+    world.sync_all();
+    world.advance_archive();
+    save_member_writes(&mut world);
+    world.sync(WATCH);
+    world.restore();
+    set_rule(&mut world, Rule::Policy);
+    world.advance_archive();
+    world.restore();
+    assert_values(&mut world, ACCEPTED, Rule::Policy);
+}
+
+#[test]
+fn report_keeps_the_flags_of_writes_that_follow_a_lost_rule() {
+    for rule in [Rule::Policy, Rule::Removal] {
+        let mut world = create_world(&KEYS[..2], "owner");
+        set_rule(&mut world, rule);
+        world.sync(PHONE);
+        world.restore();
+        save_member_writes(&mut world);
+        [WATCH, LAPTOP].into_iter().for_each(|index| world.sync(index));
+        world.restore();
+        world.sync(PHONE);
+        assert_values(&mut world, FLAGGED, rule);
+    }
+}
+
+#[test]
+fn report_keeps_the_accepted_value_that_a_forbidden_write_has_replaced() {
+    let mut world = create_world(&[], "");
+    world.get_store(WATCH).put("rule/seat", "accepted").unwrap();
+    [WATCH, LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
+    world.restore();
+    set_rule(&mut world, Rule::Policy);
+    world.get_store(WATCH).delete("rule/seat").unwrap();
+    [LAPTOP, WATCH, PHONE].into_iter().for_each(|index| world.sync(index));
+    assert_eq!(list_values(&mut world, "rule/seat"), ["<deleted>", "accepted"]);
+}

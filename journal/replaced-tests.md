@@ -155,3 +155,11 @@ These verdicts come from the diff alone. Changes that only add tests, pass a new
 | Test | Change and reason |
 |---|---|
 | `new_shards_whose_initial_voter_died_are_started_by_a_shard_restore` | It asserted the stall. As `new_shards_start_although_an_initial_voter_died` it requires leaders without a restore, and keeps its other steps |
+
+## Simulator and checker since 74af8de8
+
+| Check | Change and reason | Verdict |
+|---|---|---|
+| `is_write_waived` | The search for a serial order lets a commit miss a [reapplied write that an override waived](bugs/checker-orders-waived-write.md) | Awaiting a second check |
+| `resubmit_destroyed_actions` | After the faults the application resubmits a held action [whose status asks for it](bugs/held-action-names-ended-hold.md) | Awaiting a second check |
+| `check_protected_writes` | It checks accepted writes also in the seeds that change a policy during a hold | Awaiting a second check |

@@ -15,4 +15,4 @@ restore and that the uploader has not seen applies.
 without the fix, and `policies_that_restores_lose_flag_the_writes_that_they_forbid`.
 
 **Cost.** One copy of the policy for each change during a hold. Each batch of a reupload reads those copies.
-[Such a change may still flag a confirmed write](../open-bugs/policy-in-hold-flags-confirmed-write.md).
+[Such a change also flagged a confirmed write](later-rule-flags-accepted-write.md).

@@ -6,6 +6,4 @@ shift a seed's random stream, so a pass proves no fix. The [earlier seeds](../bu
 
 | Seeds | Violation | What is known | Tried |
 |---|---|---|---|
-| 1469049 | P3: the gate's commits have no serial order | The gate applied one commit's writes again after an override. Such a commit was exempt from this search until its waiver was narrowed, so it may be an error of the checker or of the product | Accepting either version of its write in the search. No effect |
-| 133533 | An action stays held, and names a restore hold that has ended | A restore and damage lost the gate's copy of its content and the submitter's. From reading, it waits for its submitter until it expires | Nothing. Its status should ask for a resubmission |
 | 133357, 133769, 134777 | A repair restarts three times for one restore | After its second download the repair finds live writes that it had seen superseded, and retires them by a second reupload. No loss is known. These seeds passed while the limit was higher | Nothing |

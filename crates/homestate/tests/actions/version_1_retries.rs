@@ -148,3 +148,32 @@ fn longer_period_counts_the_escrow_spends_of_earlier_days() {
         assert_eq!(periods.map(|period| set_period(&mut world, period)), expected_spent.map(|spent| spent - 4));
     }
 }
+
+#[test]
+fn slow_clock_hides_no_escrow_spend_from_a_longer_period() {
+    // The clock's lag in hours at each spend, and whether a reboot keeps the monotonic clock from dating it.
+    for (lags_h, reboots, expected_spent) in [
+        ([13; 5], false, 30),
+        ([48; 5], false, 30),
+        ([9600; 5], false, 30),
+        ([0, 48, 48, 48, 0], false, 30),
+        ([0, 9600, 0, 0, 0], false, 30),
+        ([48; 5], true, 31),
+    ] {
+        let mut world = World::create();
+        set_period(&mut world, PeriodLength::Day);
+        world.split_budget([0, 0, 100]);
+        // On a Monday, and from the next Monday to Thursday.
+        for ((amount, day_count), lag_h) in [(1, 7), (2, 1), (4, 1), (8, 1), (16, 0)].into_iter().zip(lags_h) {
+            world.sync(WATCH);
+            if reboots {
+                world.reboot_device(WATCH);
+            }
+            world.devices[WATCH].clock.0.lock().0 = world.now_ms - lag_h * DAY_MS / 24;
+            assert_committed(&world.submit_and_sync(WATCH, build_purchase(&amount.to_string(), amount)));
+            world.advance_time(day_count * DAY_MS);
+        }
+        downgrade_ledger(&mut world);
+        assert_eq!(set_period(&mut world, PeriodLength::Week), expected_spent, "{lags_h:?}");
+    }
+}

@@ -156,17 +156,17 @@ impl StoreTransaction<'_> {
         Ok(())
     }
 
-    /// Returns the identified stores of `device` that may have a write which this store lacks, and have yet to answer
-    /// the repair's request. A copy of such a store may lack that write, so its sync proves nothing.
+    /// Returns the stores of `device` that may have a write which this store lacks, and have yet to answer the repair's
+    /// request. A copy of such a store may lack that write, so no answer counts for a store that named no holder.
     fn list_awaited_stores(&mut self, arrivals: &Arrivals, device: DeviceId) -> Result<Vec<SyncTarget>> {
         let mut stores = Vec::new();
         for (&target @ (peer, holder), copies) in &arrivals.peer_copies {
-            if peer != device || holder.is_none() || self.read_sequences(copies.iter())?.contains_all(copies) {
+            if peer != device || self.read_sequences(copies.iter())?.contains_all(copies) {
                 continue;
             }
             let is_answered = match self.find_request_version(arrivals, target)? {
-                Some(version) => sync_time::find_sync_request(self, target, version)?.is_none(),
-                None => false,
+                Some(version) if holder.is_some() => sync_time::find_sync_request(self, target, version)?.is_none(),
+                _ => false,
             };
             stores.extend((!is_answered).then_some(target));
         }

@@ -232,6 +232,34 @@ fn a_copy_of_a_store_that_has_the_damaged_write_does_not_end_the_wait() {
 }
 
 #[test]
+fn a_peer_that_named_no_holder_is_awaited_until_it_delivers_or_is_removed() {
+    for is_removed in [false, true] {
+        let mut network = Network::new(4);
+        network.enroll_devices();
+        network.sync_all();
+        // Without a guard a store names no holder, like one of an earlier release.
+        let options =
+            Options { guard: std::sync::Arc::new(homestate::action::UnavailableGuard), ..network.build_options() };
+        let [original, copy] = [(); 2].map(|()| network.stores[HUB].copy_to_memory(&options).unwrap());
+        network.replace_store(HUB, original);
+        network.stores[PHONE].put("document", "max=1000").unwrap();
+        network.try_sync(PHONE, Some(HUB)).unwrap();
+        network.stores[PHONE].put("reference", "document").unwrap();
+        damage_text(&mut network, PHONE, "max=1000");
+        let original = std::mem::replace(&mut network.stores[HUB], copy);
+        assert!(sync_and_list_keys(&mut network, [PHONE, PHONE]).is_empty());
+        assert!(sync_and_list_keys(&mut network, [HUB, PHONE]).is_empty());
+        if is_removed {
+            network.remove_device(HUB);
+            assert_eq!(sync_and_list_keys(&mut network, [PHONE, PHONE]), ["reference"]);
+        } else {
+            network.replace_store(HUB, original);
+            assert_eq!(sync_and_list_keys(&mut network, [HUB, PHONE]), ["document", "reference"]);
+        }
+    }
+}
+
+#[test]
 fn two_damaged_peers_that_wait_for_each_other_both_finish() {
     let mut network = Network::new(4);
     network.sync_all();

@@ -277,6 +277,10 @@ impl Exchange {
             })
             .err();
         store.wait_for_guard();
+        if let Err(error) = store.check_debits_guarded() {
+            step.messages.clear();
+            step.error.get_or_insert(error);
+        }
         step
     }
 

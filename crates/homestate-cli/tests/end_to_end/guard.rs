@@ -101,3 +101,75 @@ fn budget_set_without_escrow_keeps_the_cap() {
         assert_eq!(phone.call(&[&arguments, option.as_slice()].concat())["escrow_cap"], escrow_cap);
     }
 }
+
+/// Leaves the guards as fd4c218 does: without a download count, and without the holder index, which never has one.
+fn downgrade_guards(fixture: &Fixture) {
+    const DOWNLOAD_COUNT_OFFSET: u64 = 1 << 20;
+    for entry in fs::read_dir(fixture.get_path("state/homestate/guards")).unwrap().map(Result::unwrap) {
+        match entry.metadata().unwrap().len() > DOWNLOAD_COUNT_OFFSET {
+            true => fs::File::options().write(true).open(entry.path()).unwrap().set_len(DOWNLOAD_COUNT_OFFSET).unwrap(),
+            false => fs::remove_file(entry.path()).unwrap(),
+        }
+    }
+}
+
+/// Returns a device whose store has been copied to `backup`, and whose guard is missing as on a new machine.
+fn join_and_lose_guard(fixture: &Fixture) -> Device {
+    let [phone] = fixture.join_owners(["phone"]);
+    phone.set_up_contracts();
+    copy_directory(&phone.directory, &fixture.get_path("backup"));
+    fs::remove_dir_all(fixture.get_path("state")).unwrap();
+    phone
+}
+
+fn restore_backup(fixture: &Fixture, name: &str) -> Device {
+    let device = fixture.get_device(name);
+    copy_directory(&fixture.get_path("backup"), &device.directory);
+    device
+}
+
+fn submit_timer(device: &Device, request_id: &str, payload: &str, options: &[&str]) {
+    let action = json!({"request_id": request_id, "kind": "set_timer", "executor": "device", "payload": payload});
+    device.submit_action(&action, &[&["--exec", "cat >> effects.jsonl"], options].concat()).expect_json(0);
+}
+
+#[test]
+fn restore_repeats_no_effect_of_a_holder_that_an_earlier_release_created() {
+    for (name, is_deleted) in [("phone", true), ("moved", true), ("copy", false)] {
+        let fixture = Fixture::start();
+        let phone = join_and_lose_guard(&fixture);
+        phone.call(&["sync"]);
+        ["first", "second"].into_iter().for_each(|request_id| submit_timer(&phone, request_id, "tea", &["--offline"]));
+        downgrade_guards(&fixture);
+        if is_deleted {
+            fs::remove_dir_all(&phone.directory).unwrap();
+        }
+        let restored = restore_backup(&fixture, name);
+        for request_id in ["first", "second", "third"] {
+            submit_timer(&restored, request_id, "tea", &[]);
+            restored.call(&["sync"]);
+            assert_eq!(restored.call(&["action", "status", request_id])["state"], "committed");
+        }
+        assert_eq!(fixture.read_effects(), ["first", "second", "third"], "{name}");
+    }
+}
+
+#[test]
+fn restored_store_runs_the_request_ids_of_other_devices_of_an_earlier_release() {
+    let fixture = Fixture::start();
+    fs::remove_dir_all(join_and_lose_guard(&fixture).directory).unwrap();
+    let [deleted, existing] = fixture.join_owners(["deleted", "existing"]);
+    submit_timer(&deleted, "uploaded", "tea", &["--offline"]);
+    deleted.call(&["sync"]);
+    submit_timer(&deleted, "different", "eggs", &["--offline"]);
+    submit_timer(&existing, "existing", "tea", &["--offline"]);
+    downgrade_guards(&fixture);
+    let [upgraded] = fixture.join_owners(["upgraded"]);
+    submit_timer(&upgraded, "upgraded", "tea", &["--offline"]);
+    [deleted, upgraded].into_iter().for_each(|device| fs::remove_dir_all(device.directory).unwrap());
+
+    let (restored, request_ids) = (restore_backup(&fixture, "deleted"), fixture.read_effects());
+    restored.call(&["sync"]);
+    request_ids.iter().for_each(|request_id| submit_timer(&restored, request_id, "tea", &[]));
+    assert_eq!(fixture.read_effects()[4..], ["uploaded", "different", "existing", "upgraded"]);
+}

@@ -49,6 +49,13 @@ pub fn announce_store(transaction: &mut dyn Transaction, device: DeviceId, holde
     system::write_value(transaction, &format!("{}{holder}", build_announcement_prefix(device)), &true)
 }
 
+/// Returns the record keys of the announced stores of `device`, if it has several.
+fn list_announced_keys(view: &mut dyn ItemView, device: DeviceId) -> Result<Vec<String>> {
+    let prefix = build_announcement_prefix(device);
+    let items = view.list_items(&prefix, None, usize::MAX)?;
+    Ok(items.iter().filter(|_| items.len() > 1).map(|item| build_prefix(device) + &item.key[prefix.len()..]).collect())
+}
+
 /// The records of one device, as one of its stores reads them.
 struct DeviceStores {
     own_key: String,
@@ -99,8 +106,14 @@ pub fn record_store_sync(
     let is_due = match stores.own {
         _ if is_replacement || !ended_keys.is_empty() => true,
         Some(own) => own.synced_at_ms.abs_diff(now_ms) > REFRESH_INTERVAL_MS,
+        None if !stores.others.is_empty() => true,
         None => {
-            !stores.others.is_empty() || transaction.list_items(&build_announcement_prefix(device), None, 2)?.len() > 1
+            // A store that announced itself earlier is in use, and may be offline by now.
+            let keys = list_announced_keys(transaction, device)?;
+            for key in keys.iter().filter(|key| **key != stores.own_key) {
+                system::write_value(transaction, key, &record)?;
+            }
+            !keys.is_empty()
         }
     };
     if is_due {
@@ -134,6 +147,9 @@ pub(super) fn may_have_other_store(
     now_ms: i64,
 ) -> Result<bool> {
     let mut records = list_store_records(view, device)?;
+    if records.is_empty() {
+        return Ok(!list_announced_keys(view, device)?.is_empty());
+    }
     records.retain(|record| record.is_active(now_ms));
     let groups = reads.into_iter().flat_map(|reads| &reads.groups);
     let read_position = groups.map(|(knowledge, _)| knowledge.cursor.position).min();

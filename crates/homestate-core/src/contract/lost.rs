@@ -28,6 +28,10 @@ const REFUSAL_TAG: [u8; 3] = *b"\xffR\xfe";
 const HOLDER_TAG: [u8; 4] = *b"\xffH\xfe\0";
 /// Takes the place of the content hash in an entry of the guard that has data about the preceding one.
 const ATTACHMENT_TAG: [u8; 4] = *b"\xffS\xfe\xfd";
+/// These follow the request id in the hash of an entry that is no commit. No request id has a NUL.
+const CANCELLATION_SUFFIX: &str = "\0";
+const CANCELLATION_REQUEST_SUFFIX: &str = "\0cancel";
+const REQUEST_SUFFIX: &str = "\0\0";
 
 /// Identifies an action among those of its device. It is short, because each guard write has them all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -62,7 +66,7 @@ impl Fingerprint {
 
     /// Stands for the cancellation of an action that the gate has or may have.
     pub fn for_cancellation_request(request_id: &str) -> Self {
-        Self { request_hash: hash_request_id(&format!("{request_id}\0cancel")), content_hash: [0; 4] }
+        Self { request_hash: hash_entry(request_id, CANCELLATION_REQUEST_SUFFIX), content_hash: [0; 4] }
     }
 
     /// Stands for a holder, in the index of a device's holders.
@@ -74,14 +78,14 @@ impl Fingerprint {
         (self.content_hash == HOLDER_TAG).then(|| HolderId(u64::from_be_bytes(self.request_hash)))
     }
 
-    /// Stands for the cancellation of an action that was never sent. No request id has a NUL.
+    /// Stands for the cancellation of an action that was never sent.
     pub fn for_cancellation(submission: &Submission) -> Self {
-        Self { request_hash: hash_request_id(&format!("{}\0", submission.request_id)), ..Self::new(submission) }
+        Self { request_hash: hash_entry(&submission.request_id, CANCELLATION_SUFFIX), ..Self::new(submission) }
     }
 
     /// Stands for a request to the gate, which may decide it after its sender has forgotten it.
     pub fn for_request(submission: &Submission) -> Self {
-        Self { request_hash: hash_request_id(&format!("{}\0\0", submission.request_id)), ..Self::new(submission) }
+        Self { request_hash: hash_entry(&submission.request_id, REQUEST_SUFFIX), ..Self::new(submission) }
     }
 
     /// `data` has up to 8 bytes.
@@ -157,6 +161,10 @@ fn list_commit_hashes(request_hash: [u8; 8]) -> [[u8; 8]; 2] {
     [request_hash, invert_hash(request_hash)]
 }
 
+fn hash_entry(request_id: &str, suffix: &str) -> [u8; 8] {
+    hash_request_id(&[request_id, suffix].concat())
+}
+
 fn hash_refusal(request_id: &str) -> [u8; 8] {
     hash_request_id(&format!("{request_id}\0\0\0"))
 }
@@ -185,6 +193,25 @@ pub fn list_unrefused_actions(view: &mut dyn ItemView, device: DeviceId) -> Resu
     let records =
         select_records(view, |id, record| id.device == device && (record.is_held() || record.get_commit().is_some()))?;
     Ok(records.into_iter().map(|(id, _)| id).collect())
+}
+
+/// Returns those of `guarded` that have a duplicate record, and may stand for a commit of `device`.
+pub(super) fn list_possible_commits<'a>(
+    view: &mut dyn ItemView,
+    device: DeviceId,
+    guarded: impl IntoIterator<Item = &'a Fingerprint>,
+) -> Result<Vec<Fingerprint>> {
+    let hash_entries = |(id, _): &(ActionId, _)| {
+        [CANCELLATION_SUFFIX, CANCELLATION_REQUEST_SUFFIX, REQUEST_SUFFIX]
+            .map(|suffix| hash_entry(&id.request_id, suffix))
+    };
+    let others = BTreeSet::from_iter(select_records(view, |id, _| id.device == device)?.iter().flat_map(hash_entries));
+    let mut commits = Vec::new();
+    for &entry in guarded {
+        let may_be_commit = !others.contains(&entry.request_hash) && entry.get_refusal_reason().is_none();
+        commits.extend((may_be_commit && has_lost_fingerprint(view, device, entry)?).then_some(entry));
+    }
+    Ok(commits)
 }
 
 /// Writes a duplicate record for each of the `guarded` commits of `device` that has none.

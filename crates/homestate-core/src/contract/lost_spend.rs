@@ -7,12 +7,12 @@ use std::collections::{HashMap, VecDeque};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ActionId, ActionRecord, Charge, Fingerprint, Spend, action::compute_hash, has_lost_fingerprint,
-    summary::hash_request_id,
+    ActionId, ActionRecord, Charge, Fingerprint, Spend, action::compute_hash, find_charges, has_lost_fingerprint,
+    lost::list_possible_commits, summary::hash_request_id,
 };
 use crate::{
     DeviceId, Result,
-    escrow::{Funding, GuardState, HolderId},
+    escrow::{Funding, GuardState, HolderCounters, HolderId},
     system,
     view::{ItemView, Transaction},
 };
@@ -82,6 +82,41 @@ impl GuardedSpends {
         {
             let budget_hash = hash_budget(&spend.budget)?;
             self.0.insert(commit, GuardedSpend { budget_hash, amount: spend.amount, spent: *spent });
+        }
+        Ok(())
+    }
+
+    /// An earlier release guarded no spend. If only one lost commit lacks it, it is the part of the counters of `state` that
+    /// neither `logged` nor a later spend explains. Call it once the lost commits have their duplicate records.
+    pub fn infer_missing_spend(
+        &mut self,
+        view: &mut dyn ItemView,
+        (device, holder): (DeviceId, HolderId),
+        state: &GuardState,
+        logged: &HolderCounters,
+    ) -> Result<()> {
+        let (known, unknown): (Vec<_>, Vec<_>) = list_possible_commits(view, device, &state.commits)?
+            .into_iter()
+            .partition(|lost| self.0.contains_key(lost));
+        let ([commit], mut gaps) = (&unknown[..], Vec::new()) else { return Ok(()) };
+        for (budget, counters) in &state.counters.0 {
+            let budget_hash = hash_budget(budget)?;
+            let later_spends = known.iter().map(|lost| self.0[lost]).filter(|spend| spend.budget_hash == budget_hash);
+            let spent =
+                later_spends.map(|spend| spend.spent.saturating_sub(spend.amount)).fold(counters.spent, u64::min);
+            let start = logged.0.get(budget).map_or(0, |counters| counters.spent);
+            // Damage can lose the counters and keep a record.
+            let is_in_gap = |charge: &Charge| {
+                charge.spend.budget == *budget
+                    && matches!(charge.funding, Funding::Share { holder: spender, spent } if spender == holder && spent > start)
+            };
+            if !find_charges(view, is_in_gap)?.is_empty() {
+                return Ok(());
+            }
+            gaps.extend((spent > start).then(|| GuardedSpend { budget_hash, amount: spent - start, spent }));
+        }
+        if let [spend] = gaps[..] {
+            self.0.insert(*commit, spend);
         }
         Ok(())
     }

@@ -72,6 +72,10 @@ fn merge_by_maximum<K: Copy + Ord>(target: &mut BTreeMap<K, u64>, source: &BTree
 pub struct HolderCounters(pub BTreeMap<String, Counters>);
 
 impl HolderCounters {
+    pub fn has_debit_beyond(&self, other: &Self) -> bool {
+        self.0.iter().any(|(name, own)| own.has_debit_beyond(other.0.get(name).unwrap_or(&Counters::default())))
+    }
+
     pub fn merge(mut self, other: Self) -> Self {
         other.0.into_iter().for_each(|(name, counters)| self.0.entry(name).or_default().merge(&counters));
         self

@@ -77,8 +77,14 @@ impl Holders {
 
     /// Returns what other holders have transferred to `holder`.
     pub fn get_received(&self, holder: HolderId, budget: &str) -> i128 {
-        let amounts = self.iter_transfers(budget).filter_map(|(_, transfers)| transfers.get(&holder));
-        amounts.map(|&amount| i128::from(amount)).sum()
+        self.iter_donors(holder, budget).map(|(_, amount)| i128::from(amount)).sum()
+    }
+
+    /// Returns each holder that has transferred to `recipient`, with the cumulative amount.
+    pub fn iter_donors(&self, recipient: HolderId, budget: &str) -> impl Iterator<Item = (HolderId, u64)> {
+        self.records
+            .keys()
+            .filter_map(move |&donor| Some((donor, *self.get(donor, budget)?.transferred.get(&recipient)?)))
     }
 
     /// Returns what the holder was granted or received, minus all that left it. A debt is negative.
@@ -106,9 +112,7 @@ impl Holders {
             return Ok(0);
         };
         let mut balance = self.get_balance(account, &ledger.name) - i128::from(account.pending_grant.amount);
-        for &donor in self.records.keys() {
-            let transferred = self.get(donor, &ledger.name).and_then(|counters| counters.transferred.get(&holder));
-            let Some(&transferred) = transferred else { continue };
+        for (donor, transferred) in self.iter_donors(holder, &ledger.name) {
             if let Some(donor) = find_account(view, ledger, donor)?.filter(|donor| donor.written_off > 0) {
                 balance -= i128::from(clamp_amount(-self.get_balance(&donor, &ledger.name)).min(transferred));
             }

@@ -25,6 +25,7 @@ mod history;
 mod holder;
 mod holders;
 mod ledger;
+mod lost_transfers;
 mod missing_charges;
 mod past;
 mod past_spends;
@@ -44,6 +45,7 @@ pub use self::{
         merge_counters, record_demand, release_for_spend, release_shares, transfer_share,
     },
     ledger::{BUDGET_PREFIX, Funding, Ledger, count_budgets, list_ledgers},
+    lost_transfers::GuardedTransfers,
     status::{BudgetStatus, ShareStatus, get_budget_status, list_budget_statuses, list_stranded_shares},
 };
 pub(crate) use self::{

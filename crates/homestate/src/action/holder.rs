@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use homestate_core::{
     DeviceId, Position,
     contract::{self, ActionId, Fingerprint, GuardedSpends, Submission},
-    escrow::{self, GuardState, HolderId, MAX_GUARDED_COMMITS, MIN_GUARDED_COMMITS},
+    escrow::{self, GuardState, GuardedTransfers, HolderId, MAX_GUARDED_COMMITS, MIN_GUARDED_COMMITS},
     restore,
     view::ItemView,
 };
@@ -79,6 +79,7 @@ pub(super) struct Holder {
     location: GuardLocation,
     guarded: GuardState,
     pub spends: GuardedSpends,
+    transfers: GuardedTransfers,
     replaced: Option<ReplacedHolder>,
     /// The guard is ahead of the store, or the store is a copy, until a sync merges the guard.
     pub is_restored: bool,
@@ -86,6 +87,8 @@ pub(super) struct Holder {
     pub is_salvaged: bool,
     /// The transaction in progress must be mirrored in the guard.
     is_guard_due: bool,
+    /// Whether the next write of the guard has a debit. A load sets it in any case, which ends an earlier failure.
+    has_new_debit: Option<bool>,
     /// It holds the guard's lock across the store's commit.
     prepared_write: Option<GuardWrite>,
     /// The stored guard lists commits that `guarded` has dropped.
@@ -113,9 +116,16 @@ impl Holder {
             transaction.write_document(DOCUMENT_NAME, document)?;
         }
         let mut replaced = transaction.read_document(REPLACED_DOCUMENT_NAME)?;
+        if let Some(saved) = &saved
+            && transaction.read_document::<bool>(ANNOUNCED_DOCUMENT_NAME)?.is_none()
+        {
+            let first = replaced.as_ref().map_or(saved, |replaced: &ReplacedHolder| &replaced.document);
+            RelatedGuards::record_first_holder(transaction, first.id)?;
+        }
         let (document, location, mut guarded) = find_holder(transaction, &candidates, saved.as_ref(), &mut replaced)?;
         // A successor's list is from the holder that it replaced, whose counters it does not merge.
         let spends = Some(GuardedSpends::detach_from(&mut guarded.commits)).filter(|_| replaced.is_none());
+        let mut transfers = GuardedTransfers::detach_from(&mut guarded.counters);
         candidates.record_location(transaction, &location)?;
         let stored = GuardState::read(transaction, document.id, document.sequence)?;
         let is_restored = guarded.is_ahead_of(&stored);
@@ -130,6 +140,10 @@ impl Holder {
             }
         }
         let is_guard_due = !is_restored && guarded.sequence < stored.sequence;
+        let has_new_debit = is_guard_due && stored.counters.has_debit_beyond(&guarded.counters);
+        if has_new_debit {
+            transfers = GuardedTransfers::read(transaction, document.id)?;
+        }
         if is_guard_due {
             guarded = GuardState { commits: guarded.commits, ..stored };
             guarded.commits.extend(document.last_commit.filter(|last| !guarded.commits.contains(last)));
@@ -152,6 +166,8 @@ impl Holder {
             is_restored,
             is_salvaged,
             is_guard_due,
+            transfers,
+            has_new_debit: Some(has_new_debit),
             prepared_write: None,
             has_dropped_commits: false,
         };
@@ -195,7 +211,11 @@ impl Holder {
     /// Counts a commit, an effect start, a release or a transfer. Call it after the counters changed.
     pub fn record_guarded_change(&mut self, transaction: &mut StoreTransaction<'_>) -> Result<()> {
         (self.is_guard_due, self.has_dropped_commits) = (true, false);
-        self.guarded.advance(GuardState::read(transaction, self.document.id, self.document.sequence)?);
+        let stored = GuardState::read(transaction, self.document.id, self.document.sequence)?;
+        if stored.counters.has_debit_beyond(&self.guarded.counters) && !self.is_restored {
+            (self.has_new_debit, self.transfers) = (Some(true), GuardedTransfers::read(transaction, self.document.id)?);
+        }
+        self.guarded.advance(stored);
         // A restored store must stay behind its guard, so that the next open sees the restore too.
         if !self.is_restored {
             self.document.sequence = self.guarded.sequence;
@@ -329,7 +349,7 @@ impl Holder {
         transaction: &StoreTransaction<'_>,
         submission: &Submission,
     ) -> Result<bool> {
-        Ok(contains_cancellation(self.related_guards.read_commits(transaction.get_store())?.iter(), submission))
+        Ok(contains_cancellation(self.related_guards.read_commits(transaction.get_store())?, submission))
     }
 
     /// Reports whether the guard has `fingerprint`, or had it at a restore.
@@ -365,23 +385,37 @@ impl Holder {
     pub fn prepare_guard(&mut self, store: &Store, configured: &dyn RollbackGuard) -> Result<()> {
         if self.is_guard_due {
             let (holder, directory) = (self.document.id, store.get_directory());
-            let state = self.spends.attach_to(&self.guarded)?;
+            let state = self.build_guard_state()?;
             self.prepared_write =
                 self.location.with_guard(configured, |guard| guard.prepare_state(holder, directory, &state))?;
         }
         Ok(())
     }
 
-    /// Mirrors the transaction that has just committed.
-    pub fn write_guard(&mut self, store: &Store, configured: &dyn RollbackGuard) -> Result<()> {
+    fn build_guard_state(&mut self) -> Result<GuardState> {
+        let mut state = self.spends.attach_to(&self.guarded)?;
+        self.transfers.attach_to(&mut state.counters);
+        Ok(state)
+    }
+
+    fn write_guard_state(&mut self, store: &Store, configured: &dyn RollbackGuard) -> Result<()> {
         let is_guard_due = std::mem::take(&mut self.is_guard_due);
         if let Some(write) = self.prepared_write.take() {
             write()?;
         } else if is_guard_due {
-            let (holder, directory) = (self.document.id, store.get_directory());
-            let state = self.spends.attach_to(&self.guarded)?;
+            let (holder, directory, state) = (self.document.id, store.get_directory(), self.build_guard_state()?);
             self.location.with_guard(configured, |guard| guard.store_state(holder, directory, &state))?;
         }
+        Ok(())
+    }
+
+    /// Mirrors the transaction that has just committed.
+    pub fn write_guard(&mut self, store: &Store, configured: &dyn RollbackGuard) -> Result<()> {
+        let result = self.write_guard_state(store, configured);
+        if let Some(has_new_debit) = self.has_new_debit.take() {
+            store.set_unguarded_debit(has_new_debit && result.is_err());
+        }
+        result?;
         self.related_guards.unlock_index();
         self.location.with_guard(configured, |guard| self.download_count.write_guard(store, guard, self.document.id));
         Ok(())
@@ -397,6 +431,7 @@ impl Holder {
             self.document.confirmed_at = Some(time);
         }
         report::update_data_loss(transaction, self.document.id, self.is_restored)?;
+        let logged_counters = escrow::get_counters(transaction, self.document.id)?;
         escrow::merge_counters(transaction, self.document.id, self.guarded.counters.clone())?;
         let device = transaction.get_store().get_principal().device;
         let has_written = self.record_store_sync(transaction)? | contract::merge_lost_reports(transaction, device)?;
@@ -409,7 +444,14 @@ impl Holder {
             let guarded = self.iterate_commits(transaction.get_store())?;
             contract::record_lost_commits(transaction, device, guarded)?;
             transaction.delete_document(UNSYNCED_DOCUMENT_NAME)?;
+            self.spends.infer_missing_spend(
+                transaction,
+                (device, self.document.id),
+                &self.guarded,
+                &logged_counters,
+            )?;
             self.spends.record_lost_spends(transaction, (device, self.document.id), &self.guarded)?;
+            self.transfers.record_lost_transfers(transaction, self.document.id)?;
             self.document.last_commit = None;
             transaction.delete_document(REPAIRED_DOCUMENT_NAME)?;
             if let Some(replaced) = self.replaced.take() {
@@ -509,7 +551,7 @@ fn find_holder(
     match current {
         Search::Found(location, guarded) => Ok((saved.clone(), location, guarded)),
         Search::Lost { state, is_damaged } => {
-            RelatedGuards::record_replacement(transaction, saved.id)?;
+            RelatedGuards::record_first_holder(transaction, saved.id)?;
             let original = ReplacedHolder { document: saved.clone(), is_guard_damaged: is_damaged };
             transaction.write_document(REPLACED_DOCUMENT_NAME, replaced.get_or_insert(original))?;
             create_holder(transaction, candidates, Some((saved, state.unwrap_or_default())))

@@ -47,6 +47,7 @@ mod progress;
 mod report;
 mod session;
 mod submission;
+mod unguarded_debits;
 mod version_1;
 mod watch_index;
 

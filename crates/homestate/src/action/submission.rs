@@ -128,6 +128,7 @@ impl Store {
             caller.into_iter().for_each(|caller| step.transaction.set_caller(caller));
             step.holder.related_guards.lock_index(self)?;
             let evaluation = evaluate_action(step, entries, action)?;
+            step.holder.related_guards.record_orphan_entries(step.transaction)?;
             step.transaction.record_action_writes(action)?;
             let (mut submission, decision) = match evaluation {
                 Evaluation::Known(status) => return Ok(*status),
@@ -296,6 +297,7 @@ fn evaluate_action(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) 
     }
     let get_lost_status =
         |step: &mut Step<'_, '_>| Ok(Evaluation::Known(read_lost_status(step, &id, &action.kind)?.into()));
+    step.holder.related_guards.match_orphans(step.transaction, &submission)?;
     let lost_commit = step.holder.find_lost_commit(step.transaction, &id)?;
     if let Some(lost) = lost_commit {
         if lost != Fingerprint::for_gate_commit(&submission) && lost != Fingerprint::new(&submission) {

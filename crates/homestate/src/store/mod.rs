@@ -65,6 +65,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use rusqlite::Connection;
 use tokio::sync::watch;
 
+pub(crate) use self::integrity::spare::find_store_device;
 pub(crate) use self::migration::COMPARISON_DOCUMENT;
 pub(crate) use self::rewind::Rewind;
 pub use self::{
@@ -109,6 +110,8 @@ pub struct Store {
     /// A copy of the state's flag, readable without waiting for a lock.
     is_repairing: AtomicBool,
     rebuild_count: AtomicU64,
+    /// The last write of the rollback guard had a debit, and failed.
+    pub(crate) has_unguarded_debit: AtomicBool,
     pub(crate) actions: ActionRuntime,
     /// `None` for a store in memory. Declared last, so that its lock is released after the connections close.
     files: Option<Files>,
@@ -199,6 +202,7 @@ impl Store {
         let household = documents::read_document(&connection, documents::HOUSEHOLD)?.unwrap_or_default();
         let state = State::load(&connection)?;
         let store = Self {
+            has_unguarded_debit: AtomicBool::new(false),
             is_repairing: AtomicBool::new(state.is_repairing),
             rebuild_count: AtomicU64::new(0),
             reader: Mutex::new(None),

@@ -10,7 +10,7 @@ use std::{
 };
 
 use homestate::{
-    Options,
+    Exchange, Options,
     action::{Action, ActionState, MemoryGuard, OnUnavailable, Reason, RollbackGuard},
     core::escrow::{GuardState, HolderId},
 };
@@ -75,6 +75,31 @@ fn failed_guard_write_names_the_saved_step_and_its_retry_commits_once() {
     guard.is_writable.store(true, Ordering::SeqCst);
     assert_committed(&store.submit_action(build_purchase("milk", 100)).unwrap());
     assert_eq!(store.get_budget(BUDGET).unwrap().local_share, 300);
+}
+
+#[test]
+fn transfer_that_the_guard_lacks_is_not_uploaded() {
+    let mut world = World::create_with_shares([0, 0, 400]);
+    let guard = Arc::new(ReadOnlyGuard { inner: world.devices[WATCH].guard.clone(), is_writable: false.into() });
+    let options = Options { guard: guard.clone(), ..Options::default() };
+    world.devices[WATCH].store = world.take_backup(WATCH).copy_to_memory(&options).unwrap();
+    world.get_store(WATCH).transfer_share(BUDGET, get_device_id(PHONE), 400).unwrap_err();
+    // The second store is a later process, which cannot read the guard either.
+    for store in [world.get_store(WATCH), &world.take_backup(WATCH)] {
+        for mut exchange in [Exchange::for_cloud(), Exchange::for_peer(get_device_id(PHONE))] {
+            let step = exchange.run_step(store, Vec::new(), usize::MAX);
+            assert!(step.messages.is_empty());
+            assert!(step.error.unwrap().to_string().contains("rollback guard"));
+        }
+    }
+    guard.is_writable.store(true, Ordering::SeqCst);
+    world.sync_peers(WATCH, PHONE);
+    assert_eq!(world.get_share(PHONE), 400);
+
+    // A step without a debit does not stop sync.
+    guard.is_writable.store(false, Ordering::SeqCst);
+    world.get_store(WATCH).submit_action(Action::new("tea", "timer")).unwrap_err();
+    world.sync_peers(WATCH, PHONE);
 }
 
 fn build_immediate_booking(request_id: &str) -> Action {

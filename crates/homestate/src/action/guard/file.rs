@@ -156,8 +156,11 @@ impl RollbackGuard for FileGuard {
         directory: Option<&Path>,
         state: &GuardState,
     ) -> io::Result<Option<GuardWrite>> {
-        // `store_state` creates a missing file, and reports any other error.
-        let Ok((file, Contents { slot, .. })) = self.lock_file(holder, false) else { return Ok(None) };
+        let (file, Contents { slot, .. }) = match self.lock_file(holder, false) {
+            // `store_state` creates a missing file.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            result => result?,
+        };
         check_sequence(slot.as_ref().map(|slot| &slot.state), state)?;
         let (directory, state, map_error) =
             (encode_directory(directory), state.clone(), self.build_error_mapper(holder)?);

@@ -8,6 +8,7 @@ mod location;
 mod related;
 mod slots;
 mod status;
+mod unindexed;
 
 use std::{
     collections::BTreeMap,

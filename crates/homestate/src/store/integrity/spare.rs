@@ -5,13 +5,14 @@
 
 use std::{collections::BTreeMap, fs, io, io::Write, path::Path};
 
+use homestate_core::{DeviceId, Principal};
 use rusqlite::Connection;
 
 use super::read_errors::{is_read_error, read_bytes_at};
 use crate::{
     Result,
     network::Enrollment,
-    store::{files, revocations},
+    store::{documents::PRINCIPAL, files, revocations},
 };
 
 pub const SPARE_FILE: &str = "store.identity";
@@ -30,6 +31,12 @@ pub(super) fn read_spare(directory: &Path) -> Result<Documents> {
         Err(error) if is_read_error(&error) => Ok(Documents::new()),
         result => Ok(result.map(|()| super::decode_checked(&bytes).unwrap_or_default())?),
     }
+}
+
+/// Returns the device of the store in `directory`, without opening it.
+pub fn find_store_device(directory: &Path) -> Option<DeviceId> {
+    let principal: Principal = postcard::from_bytes(read_spare(directory).ok()?.get(PRINCIPAL)?).ok()?;
+    Some(principal.device)
 }
 
 /// Returns the documents that belong in the spare.

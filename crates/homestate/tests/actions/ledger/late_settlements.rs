@@ -218,6 +218,29 @@ fn holder_that_spent_a_transfer_which_its_restore_lost_gets_a_share_again() {
 }
 
 #[test]
+fn write_off_omits_a_spent_transfer_that_a_restore_of_its_recipient_lost() {
+    for (amount, restarts) in [(300, false), (240, true), (150, false)] {
+        let mut world = World::create_with_shares([0, 200, 200]);
+        let backup = world.take_backup(PHONE);
+        world.get_store(WATCH).transfer_share(BUDGET, get_device_id(PHONE), 100).unwrap();
+        world.sync_peers(WATCH, PHONE);
+        assert_committed(&world.submit(WATCH, build_purchase("bread", 70)));
+        assert_committed(&world.submit(PHONE, build_purchase("milk", amount)));
+        if restarts {
+            world.restart_device(PHONE);
+            assert_committed(&world.submit(PHONE, Action::new("tea", "timer")));
+        }
+        world.reopen_device(PHONE, Some(&backup));
+        world.sync(PHONE);
+        world.send_request(Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(WATCH) }).unwrap();
+        [LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
+        assert_eq!(world.get_budget().spent, amount.min(200) + 200);
+        (0..2).for_each(|_| world.sync_all());
+        assert_eq!((world.get_budget().spent, world.get_budget().overdraft), (amount + 70, 0));
+    }
+}
+
+#[test]
 fn second_spend_that_awaits_fresh_from_recalls_its_submitters_share_too() {
     let mut world = World::create_with_shares([600, 0, 0]);
     for (request_id, amount) in [("flight", 500), ("hotel", 400)] {

@@ -3,8 +3,11 @@
 use std::sync::Arc;
 
 use homestate::{
-    action::{Action, ActionState, ActionWrite, Executor, MemoryGuard, Outcome, Reason, Report},
-    core::escrow::MAX_GUARDED_COMMITS,
+    action::{Action, ActionState, ActionWrite, Executor, MemoryGuard, Outcome, Reason, Report, RollbackGuard},
+    core::{
+        contract::GuardedSpends,
+        escrow::{MAX_GUARDED_COMMITS, list_ledgers},
+    },
 };
 
 use crate::world::*;
@@ -200,6 +203,42 @@ fn reports_on_lost_commits_move_their_amounts_once() {
     }
 }
 
+/// Removes the amounts from the watch's guard, because an earlier release stored none.
+fn remove_guarded_spends(world: &mut World) {
+    let holder = list_ledgers(&mut world.log).unwrap()[0].get_active_account(get_device_id(WATCH)).unwrap().holder;
+    let mut state = world.devices[WATCH].guard.load_state(holder, None).unwrap().unwrap();
+    GuardedSpends::detach_from(&mut state.commits);
+    world.devices[WATCH].guard = Arc::default();
+    world.devices[WATCH].guard.store_state(holder, None, &state).unwrap();
+    world.restart_device(WATCH);
+}
+
+#[test]
+fn only_lost_commit_without_an_amount_has_the_rest_of_the_counter() {
+    for (has_later_spend, is_ambiguous, expected_spent) in [(false, false, 20), (true, false, 60), (false, true, 120)] {
+        let mut world = World::create_with_shares([0, 0, 300]);
+        world.effect_outcome = Some(Outcome::Unknown);
+        let backup = world.take_backup(WATCH);
+        world.submit(WATCH, build_booking("cancelled", 1));
+        world.get_store(WATCH).cancel_action("cancelled").unwrap();
+        world.submit_and_sync(WATCH, build_purchase("refused", 2000));
+        assert_committed(&world.submit_and_sync(WATCH, build_purchase("uploaded", 20)));
+        world.submit(WATCH, Action { executor: Executor::Device, ..build_purchase("milk", 100) });
+        if is_ambiguous {
+            world.submit(WATCH, Action::new("tea", "timer"));
+        }
+        remove_guarded_spends(&mut world);
+        if has_later_spend {
+            assert_committed(&world.submit(WATCH, build_purchase("bread", 40)));
+        }
+        world.reopen_device(WATCH, Some(&backup));
+        world.sync(WATCH);
+        world.get_store(WATCH).report_outcome("milk", Outcome::Failed.into()).unwrap();
+        world.sync(WATCH);
+        assert_eq!(world.get_budget().spent, expected_spent);
+    }
+}
+
 #[test]
 fn copy_that_became_idle_holds_neither_its_effect_nor_an_earlier_wait() {
     let mut world = World::create();
@@ -220,8 +259,8 @@ fn copy_that_became_idle_holds_neither_its_effect_nor_an_earlier_wait() {
     assert_eq!(world.get_status(LAPTOP, "print").outcome, Some(Outcome::Failed));
 }
 
-#[test]
-fn fresh_from_awaits_a_copy_that_first_synchronized_under_an_earlier_release() {
+/// Returns the index of a copy of the phone's store. Both stores are as an earlier release leaves them.
+fn create_world_with_earlier_copy() -> (World, usize) {
     use homestate::core::{system, view::ItemView};
 
     let mut world = World::create();
@@ -235,6 +274,32 @@ fn fresh_from_awaits_a_copy_that_first_synchronized_under_an_earlier_release() {
     for index in [PHONE, copy] {
         world.get_store(index).write(|transaction| transaction.delete_document("is_holder_announced")).unwrap();
     }
+    (world, copy)
+}
+
+#[test]
+fn upgraded_copy_awaits_an_original_that_was_upgraded_before_it() {
+    for (syncs_first, is_copy_submitting) in [(false, true), (true, true), (false, false), (true, false)] {
+        let (mut world, copy) = create_world_with_earlier_copy();
+        world.sync(PHONE);
+        world.get_store(PHONE).put("rule/red-eye", "no").unwrap();
+        if syncs_first {
+            world.sync(copy);
+        }
+        let submitter = if is_copy_submitting { copy } else { LAPTOP };
+        let reads = vec![world.get_store(submitter).list("rule/").unwrap().token];
+        let action = Action { reads, fresh_from: vec![get_device_id(PHONE)], ..Action::new("trip", "book") };
+        world.submit_and_sync(submitter, action);
+        [copy, submitter].into_iter().for_each(|index| world.sync(index));
+        assert_held(&world.get_status(submitter, "trip"), Reason::FreshFrom);
+        [PHONE, submitter].into_iter().for_each(|index| world.sync(index));
+        assert_refused(&world.get_status(submitter, "trip"), Reason::StaleRead);
+    }
+}
+
+#[test]
+fn fresh_from_awaits_a_copy_that_first_synchronized_under_an_earlier_release() {
+    let (mut world, copy) = create_world_with_earlier_copy();
     [copy, PHONE, copy].into_iter().for_each(|index| world.sync(index));
     world.submit_and_sync(LAPTOP, Action { fresh_from: vec![get_device_id(PHONE)], ..Action::new("trip", "book") });
     let states = [PHONE, copy].map(|index| {

@@ -11,4 +11,4 @@ writes its record, and the other follows at its next sync.
 
 **Test.** `fresh_from_awaits_a_copy_that_first_synchronized_under_an_earlier_release` failed without the fix.
 
-**Cost.** One small item for each upgraded store. A store is awaited from its first sync after both have been upgraded.
+**Cost.** One small item for each upgraded store. A [later fix](upgraded-copy-skips-original.md) awaits a store from its announcement.

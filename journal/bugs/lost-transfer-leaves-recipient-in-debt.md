@@ -12,4 +12,4 @@ transfer arrives later.
 
 **Test.** `holder_that_spent_a_transfer_which_its_restore_lost_gets_a_share_again` failed without the fix. The script passes.
 
-**Cost.** No replica has the transfer, so the donor's write-off still includes its amount, and that period counts it twice.
+**Later fix.** [The donor's write-off](lost-transfer-is-charged-twice.md).

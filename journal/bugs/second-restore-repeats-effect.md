@@ -7,7 +7,7 @@
 **Cause:** The store looked only for the guard of the holder in the backup, and the second holder's guard listed the commit.
 
 **Fix:** Each holder that replaces another adds itself and the device's first holder to an index beside the guards (`guard/related.rs`). A lookup of a request id reads the guards of all of them.
-Matching guards by their store's path was rejected, because another device may have used that path. A second holder that fd4c218 created is not in the index.
+Matching guards by their store's path was rejected, because another device may have used that path. A second holder that fd4c218 created has [its own fix](restore-misses-fd4c218-holder.md).
 
 **Test:** `second_restore_on_a_new_machine_repeats_no_effect`.
 

@@ -13,7 +13,7 @@ known issues, and `../bugs/` the limits of each fix.
 - A daemon whose disk is full downloads again after each `max_backoff`. `File::try_lock` is unsupported on Android. mDNS drops the IPv6 scope id.
 
 ## Copied and restored stores
-- A second holder that fd4c218 created is not in the holder index, so a restore from before it can repeat its unsynchronized local action.
+- A debit that the guard lacks is still uploaded by a repair, and after a crash between the two writes if the next process cannot open the guard.
 - A copy that a library caller opens with another guard directory reads the original's guard only at its first open.
 - A guard with 10,000 entries omits the cancellation of a sent action. A lost commit that an earlier release guarded has no amount.
 - A copy of a peer's store that is damaged before its first open has the original's holder id, and answers a repair's request for it.
@@ -54,12 +54,12 @@ known issues, and `../bugs/` the limits of each fix.
 ## Gate and escrow
 - A new leader records `unknown` after 4 s if the former one is paused or cut off. A repeated permit claim recomputes the expiry.
 - A late `Settle` can cancel or revert a write-off. The share stays reserved, so nothing is overspent.
-- A transfer that reaches a written-off holder returns to the free pool. A lost transfer counts twice in the period of its donor's write-off.
+- A transfer that reaches a written-off holder returns to the free pool. A lost transfer that fd4c218 spent counts twice in the period of its donor's write-off.
 - If a removed owner reports a running effect as `succeeded` on its submitter's store, the revert drops the executor's outcome too, and the effect stays pending until that store restarts.
 - A held action's write conflicts with that of its caller's earlier action if that one commits later.
 - A write with an outdated token, or by a named caller that has not read a delete, may contest a commit that its device had received.
 - During a rolling upgrade: an agreeing report that fd4c218 applied can be overturned, `Session.features` survives a change to an old leader, and an old relay may drop a value that a model replaced.
-- From 0.1.0: an escrow spend by a slow clock stays uncounted if its period has no gate decision. A retried put with `replaces` got 400 (seen once).
+- From 0.1.0: a retried put with `replaces` got 400 (seen once).
 
 ## Daemon and clients
 - Submissions behind a busy handler slow down with thousands of held actions (a model tester's lead).

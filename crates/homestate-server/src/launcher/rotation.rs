@@ -140,6 +140,9 @@ impl ClusterDirectory {
     /// a replaced token or issuer, or a revoked node, again. It refuses in the first cases and repeats the revocations.
     /// Without `is_whole_cluster`, the cluster may be in a rotation of which this directory has no record.
     pub async fn prepare_restore(&self, is_whole_cluster: bool) -> Result<()> {
+        if is_whole_cluster {
+            self.require_credential_files()?;
+        }
         let client = self.build_admin_client()?;
         let (configuration, status) = (client.get_configuration().await?, client.get_cluster_status().await?);
         let members: Vec<_> = status.nodes.iter().filter(|node| !node.revoked).collect();
@@ -178,6 +181,15 @@ impl ClusterDirectory {
             send_revocation(&client, *node, true).await?;
         }
         Ok(())
+    }
+
+    /// Call it before a restore that follows the loss of the cluster map, and so of the rotations in it.
+    pub(super) fn require_credential_files(&self) -> Result<()> {
+        let token = credentials::read_token(&self.get_path().join(Api::Service.get_token_file()));
+        token.and(credentials::read_json::<CertificateAuthority>(&self.get_path().join(AUTHORITY_FILE))).map(drop).context(
+            "this restore compares the nodes' service token and device issuer with this directory's, because theirs may \
+             have been replaced; use a complete copy of the cluster directory",
+        )
     }
 
     /// Fails if `configuration` lacks a credential of this directory, or has one that this directory has replaced.

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use super::{ClusterDirectory, rotation::send_revocation};
 use crate::{
     NodeId,
-    admin::AdminClient,
+    admin::{AdminClient, METADATA_SHARD},
     credentials::{self, Api, TokenHash},
     files,
 };
@@ -19,7 +19,12 @@ impl ClusterDirectory {
         let (current, replaced_tokens) = (self.build_admin_client()?, self.read_replaced_admin_tokens()?);
         let earlier = replaced_tokens.iter().rev().map(|token| current.with_token(token));
         for client in [current.clone()].into_iter().chain(earlier) {
-            if client.get_cluster_status().await.is_ok_and(|status| status.nodes.iter().any(|node| node.up)) {
+            if let Ok(status) = client.get_cluster_status().await
+                && status.nodes.iter().any(|node| node.up)
+            {
+                if status.stalled_shards.contains(&METADATA_SHARD) {
+                    self.require_credential_files()?;
+                }
                 return Ok(client);
             }
         }

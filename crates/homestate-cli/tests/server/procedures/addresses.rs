@@ -282,9 +282,9 @@ async fn restore_refuses_a_successor_without_the_webhook_targets_unless_its_outb
     let location = format!("--location {}", backups.path().display());
     expect_success(&format!("cluster backup {location}"), cluster.get_path()).await;
     (1..=3).for_each(|node| cluster.processes.kill_node(node).unwrap());
-    let _successor = start_successor(copy_operator_files(&cluster).path(), root.path()).await;
+    let (successor, _) = start_successor(copy_operator_files(&cluster).path(), root.path()).await;
     expect_refusal(&format!("cluster restore {location}"), root.path(), "[webhooks]").await;
     expect_success("cluster pause-outbox", root.path()).await;
     expect_success(&format!("cluster restore {location}"), root.path()).await;
-    assert_eq!(expect_success("cluster status", root.path()).await["outbox_paused"], true);
+    assert!(successor.build_admin_client().unwrap().get_cluster_status().await.unwrap().outbox_paused);
 }

@@ -178,3 +178,21 @@ async fn restore_refuses_a_single_node_whose_files_have_a_replaced_token() {
         std::fs::write(path, current_hash).unwrap();
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_refuses_a_directory_that_lacks_a_credential_to_compare() {
+    let (mut cluster, location) = (Cluster::start().await, backups::Location::create());
+    location.back_up(&cluster).await;
+    backups::erase_cluster(&mut cluster).await;
+    let copies = ["service.token", "authority.json"].map(|file| (file, copy_operator_files(&cluster)));
+    for (file, copy) in &copies {
+        std::fs::remove_file(copy.path().join(file)).unwrap();
+        expect_refusal(&format!("cluster restore {}", location.option), copy.path(), file).await;
+    }
+    [2, 3].into_iter().for_each(|node| cluster.processes.kill_node(node).unwrap());
+    wait_until("every group is stalled", async || {
+        cluster.admin.get_cluster_status().await.unwrap().stalled_shards.len() == 7
+    })
+    .await;
+    expect_refusal("cluster restore --stalled-shards", copies[0].1.path(), "service.token").await;
+}

@@ -6,6 +6,8 @@ use crate::{Error, Result};
 
 /// The largest entry that can be proposed.
 pub(crate) const MAX_ENTRY_BYTES: usize = 32 << 20;
+/// The connections to an unreachable peer are replaced after every this many peer timeouts.
+pub(crate) const RECONNECT_TIMEOUT_COUNT: u64 = 10;
 
 /// The defaults suit round trips of up to 100 ms between nodes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,9 +45,18 @@ pub struct Options {
     pub slow_sync_ms: u64,
     /// A node whose median round trip to its peers is persistently longer, and 4 times a peer's, gives up leadership.
     pub slow_round_trip_ms: u64,
+    /// How long an empty disk waits for the nodes of an existing cluster that the initial map lacks. 0 declares that
+    /// there are none. It is no setting, because it holds for one start.
+    #[serde(skip)]
+    pub bootstrap_delay_ms: u64,
 }
 
 impl Options {
+    /// The time within which a running node connects to a peer whose host has returned.
+    pub fn get_max_reconnect_delay_ms(&self) -> u64 {
+        (RECONNECT_TIMEOUT_COUNT + 2) * self.peer_timeout_ms
+    }
+
     pub fn validate(&self) -> Result<()> {
         let reason = if self.tick_interval_ms == 0 || self.peer_timeout_ms < 3 * self.tick_interval_ms {
             "tick_interval_ms must be positive, and peer_timeout_ms at least 3 times as long"
@@ -80,6 +91,7 @@ impl Default for Options {
             max_snapshot_count: 4,
             slow_sync_ms: 15,
             slow_round_trip_ms: 50,
+            bootstrap_delay_ms: 0,
         }
     }
 }

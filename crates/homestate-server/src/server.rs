@@ -38,6 +38,8 @@ use crate::{
 const EXECUTOR_TIME_SLICE: Duration = Duration::from_micros(500);
 /// Lets the sessions of the shards that were handed over send their last replies.
 const SESSION_CLOSE_DELAY: Duration = Duration::from_millis(100);
+/// Set by a launcher that knows that the node has never run, and so has lost no disk.
+pub(crate) const FIRST_START_VARIABLE: &str = "HOMESTATE_FIRST_START";
 
 /// Runs a node until SIGINT or SIGTERM. Call it outside any runtime.
 pub fn run_server(mut config: Config) -> Result<()> {
@@ -146,6 +148,8 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
         TcpListener::from_std(bind(&config.node.device_address)?)?
     };
     let http_listener = TcpListener::from_std(bind(&config.node.http_address)?)?;
+    let is_first_start = std::env::var_os(FIRST_START_VARIABLE).is_some();
+    let bootstrap_delay_ms = if is_first_start { 0 } else { config.consensus.get_max_reconnect_delay_ms() };
     let consensus_config = homestate_consensus::Config {
         node: config.node.id,
         wal_directory,
@@ -154,7 +158,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
         credentials: credentials.clone(),
         generation: crate::credentials::read_generation(&config.credentials_directory)?,
         initial_map: build_initial_map(&config)?,
-        options: config.consensus.clone(),
+        options: homestate_consensus::Options { bootstrap_delay_ms, ..config.consensus.clone() },
         clock: test_controls.clone().map_or(Arc::new(SystemClock), |controls| controls as Arc<dyn Clock>),
         faults: test_controls.as_ref().map(|controls| controls.get_faults()).unwrap_or_default(),
         executor: executor.clone(),

@@ -4,7 +4,8 @@
 //! lists the group as new, and every other initial voter agrees and has never left term 0. Otherwise it stays
 //! absent, and the leader replaces it with a learner under a new id. It asks all of them again for as long as the
 //! map lists the group as new. The initial map lists every group as new, so a node relies on it only once all its peers
-//! have shown that they have no later one.
+//! have shown that they have no later one. It does not know the added nodes, so it gives them time to connect, and then
+//! creates only the metadata group. That group's first map has a lineage, which keeps its shards apart from theirs.
 //!
 //! A shard that is added to a running cluster needs only a quorum. The map names a boot of each initial voter that began
 //! before the shard existed. A node in that boot has forgotten no promise, so it creates its replica and skips recovery.
@@ -17,7 +18,7 @@ use super::{
     LogPosition, Membership, Message, Node, Output, ReplicaRecord, ReplicaState, Task, Tombstone, WalOperation,
     adapter::Role, replica::Replica,
 };
-use crate::{ClusterChange, Leader, METADATA_SHARD, NodeId, ReplicaId, ShardId};
+use crate::{ClusterChange, ClusterMap, Leader, METADATA_SHARD, NodeId, ReplicaId, ShardId};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Origin {
@@ -102,13 +103,33 @@ impl Node {
             && headers.any(|header| header.boot_id == 0 || header.map_version > map.version)
     }
 
+    fn awaits_added_nodes(&self, shard: ShardId) -> bool {
+        let (context, delay_ms) = (&self.context, self.context.options.bootstrap_delay_ms);
+        self.may_lack_added_nodes() && (shard != METADATA_SHARD || context.get_now_ms() - context.started_ms < delay_ms)
+    }
+
+    fn may_lack_added_nodes(&self) -> bool {
+        self.context.map.version == 0 && self.context.options.bootstrap_delay_ms > 0
+    }
+
+    /// Call it before adopting `map`. If that is an existing cluster's, a metadata replica from the initial map is not.
+    pub(super) fn abandon_initial_group(&mut self, map: &ClusterMap) {
+        if self.may_lack_added_nodes()
+            && map.nodes.keys().any(|node| !self.context.map.nodes.contains_key(node))
+            && let Some(replica) = self.replicas.get(&METADATA_SHARD)
+        {
+            self.remove_replica(METADATA_SHARD, replica.membership.clone());
+        }
+    }
+
     fn complete_bootstrap(&mut self, shard: ShardId) {
         let bootstrap = &self.bootstraps[&shard];
         let may_create =
             matches!(bootstrap.origin, Origin::AddedInThisBoot | Origin::AddedEarlier { has_started: true })
                 || bootstrap.unanswered.is_empty()
                     && self.context.map.new_shards.contains_key(&shard)
-                    && !self.may_have_outdated_initial_map();
+                    && !self.may_have_outdated_initial_map()
+                    && !self.awaits_added_nodes(shard);
         if !may_create || !bootstrap.is_empty || self.snapshots.is_receiving(shard) {
             return;
         }

@@ -82,6 +82,7 @@ impl Node {
         if !map.is_successor_of(&self.context.map, self.context.node) {
             return;
         }
+        self.abandon_initial_group(&map);
         self.metadata.stored_map_version = self.get_durable_map_version().min(map.version);
         let context = &mut self.context;
         if map.nodes != context.map.nodes || !map.has_same_layout(&context.map) {

@@ -6,12 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Header, Time, round_trip::RoundTrip};
-use crate::{ClusterMap, NodeId};
+use crate::{ClusterMap, NodeId, options::RECONNECT_TIMEOUT_COUNT};
 
 /// A peer that is not needed is forgotten after this many peer timeouts of silence.
 pub(super) const EXPIRY_TIMEOUT_COUNT: u64 = 10;
-/// The connections to an unreachable peer are replaced after every this many peer timeouts.
-const RECONNECT_TIMEOUT_COUNT: u64 = 10;
 /// A peer that has been unreachable for this many peer timeouts is lost to every other node too, unless a link is cut.
 const LOST_TIMEOUT_COUNT: u64 = 2;
 /// Long enough for the peers to report a delay that affects them too.

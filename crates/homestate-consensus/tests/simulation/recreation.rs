@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use homestate_consensus::{
-    METADATA_SHARD, NodeId, Options,
+    ClusterChange, METADATA_SHARD, NodeId, Options,
     node::Request,
-    simulation::{Disk, World},
+    simulation::{Disk, World, build_node_info},
 };
 
 const FIRST_ENTRY: Bytes = Bytes::from_static(b"recreated");
@@ -71,4 +71,33 @@ fn former_members_that_return_with_their_disks_rejoin_the_recreated_group() {
     world.wait_until_settled();
     world.commit_entry(0, 8);
     world.check_convergence();
+}
+
+#[test]
+fn empty_initial_nodes_create_no_shard_that_added_nodes_know() {
+    for has_metadata_leader in [false, true] {
+        let mut world = World::start(1, 3, 12, Options { bootstrap_delay_ms: 4_000, ..Options::default() });
+        for node in 4..=6 {
+            world.start_node(node);
+            world.call(1, Request::ChangeCluster(ClusterChange::AddNode(build_node_info(node)))).unwrap();
+        }
+        world.wait_until_settled();
+        let layout = world.map.get_layout();
+        let loses_quorum = |shard: &u32| layout.get_targets(*shard).iter().filter(|node| **node <= 3).count() >= 2;
+        let expected = Vec::from_iter((0..12).chain([METADATA_SHARD]).filter(loses_quorum));
+        (1..=3).for_each(|node| world.cut_power(node));
+        world.network.blocked.extend((1..=3).flat_map(|empty| (4..=6).map(move |added| (added, empty))));
+        world.run_for(1_000);
+        (1..=3).for_each(|node| world.restart_with_disk(node, &Disk::default()));
+        if has_metadata_leader {
+            world.wait_until("an empty node leads", 1, |world| {
+                world.list_leaders(METADATA_SHARD).iter().any(|leader| leader.node <= 3)
+            });
+        } else {
+            world.run_for(3_500);
+        }
+        world.network.blocked.clear();
+        world.run_for(10_000);
+        assert_eq!(world.get_status().stalled_shards, expected, "{has_metadata_leader}");
+    }
 }

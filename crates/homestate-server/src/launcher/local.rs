@@ -107,11 +107,13 @@ impl LocalCluster {
 
     pub fn start_node(&mut self, node: NodeId) -> Result<()> {
         ensure!(!self.children.contains_key(&node), "node {node} is already running");
+        let is_first_start = !self.get_log_path(node).exists();
         let log = fs::OpenOptions::new().create(true).append(true).open(self.get_log_path(node))?;
         let arguments = self.directory.build_command(&self.program, node);
         // In its own process group a node gets one signal, from `shut_down`, and none from the terminal.
         let mut command = Command::new(&arguments[0]);
         command.args(&arguments[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
+        command.envs(is_first_start.then_some((crate::server::FIRST_START_VARIABLE, "1")));
         self.children.insert(node, command.spawn().with_context(|| format!("cannot run {}", arguments[0]))?);
         Ok(())
     }

@@ -5,11 +5,12 @@ use std::{
     time::Instant,
 };
 
+use futures::lock::Mutex;
 use homestate_core::{Cursor, HouseholdId, record::Record, view::ItemView};
-use homestate_storage::{ArchiveSession, ArchivedSet, HouseholdHandle, ShardChange, ShardPhase, Storage};
+use homestate_storage::{ArchiveSession, ArchivedSet, HouseholdHandle, RestoreStep, ShardChange, ShardPhase, Storage};
 
 use crate::{
-    BackupError, BackupId, LedShard, Repository, Result, ShardEntry, UNKNOWN_TIME_MS,
+    BackupError, BackupId, LedShard, ReplayOptions, Repository, Result, ShardEntry, UNKNOWN_TIME_MS,
     error::ignore_damage,
     layout::{
         Chunk, HouseholdBackup, HouseholdState, Manifest, build_read_times_name, locate_data, locate_manifests,
@@ -149,7 +150,20 @@ impl Repository {
         let (storage, mut uploaded_bytes) = (target.get_storage(), 0);
         for id in storage.list_households(target.get_shard()) {
             let Some(household) = storage.get_household(id) else { continue };
-            match self.upload_household(&household, reusable.remove(&id), sequence, &mut uploaded_bytes).await {
+            let mut result =
+                self.upload_household(&household, reusable.remove(&id), sequence, &mut uploaded_bytes).await;
+            if matches!(result, Err(BackupError::Storage(_) | BackupError::Core(_)))
+                && storage.list_damaged_households().contains(&id)
+                && is_archived(storage, manifest, id)
+            {
+                match self.copy_archived_household(target, &household, sequence, &mut uploaded_bytes).await {
+                    Ok(copy) => result = Ok(copy),
+                    Err(error) => {
+                        tracing::warn!(household = %id, %error, "the archive cannot replace a damaged household")
+                    }
+                }
+            }
+            match result {
                 Ok((backup, read_at)) => {
                     manifest.households.push(backup);
                     read_times.insert(
@@ -174,6 +188,42 @@ impl Repository {
             }
         }
         Ok(uploaded_bytes)
+    }
+
+    /// As [`Self::upload_household`], from the previous backup and the archive. Fails unless they reach its head.
+    async fn copy_archived_household(
+        &self,
+        target: &impl LedShard,
+        household: &HouseholdHandle,
+        sequence: u64,
+        uploaded_bytes: &mut u64,
+    ) -> Result<(HouseholdBackup, Instant)> {
+        let (id, read_at, head) = (household.get_id(), Instant::now(), household.get_head());
+        let image =
+            self.replay_household(id, ReplayOptions::default(), None, target.get_spool_directory()).await?.image;
+        let Some(image) = image.compact_log(self, id).await?.filter(|image| image.head == head) else {
+            return Err(target.build_interruption(format!("household {id} has unarchived writes, or is held")));
+        };
+        let build_name = || locate_data(id.shard).build_name([sequence, rand::random()]);
+        let chunks = Mutex::new(Vec::new());
+        let upload_step = |step| async {
+            // Each record is in a step of this kind, because the image has no tail.
+            if let RestoreStep::Records { after, records } = { step } {
+                let records = self.write_object(build_name(), &records).await?;
+                chunks.lock().await.push(Chunk { after, records });
+            }
+            Ok(())
+        };
+        image.emit_steps(self, id, upload_step).await?;
+        let state = image.state.expect("a compacted image has a state").1.load_state(self).await?;
+        let backup = HouseholdBackup {
+            id,
+            head,
+            state: self.write_object(build_name(), &state).await?,
+            chunks: chunks.into_inner(),
+        };
+        *uploaded_bytes += backup.iter_objects().map(|object| object.byte_count).sum::<u64>();
+        Ok((backup, read_at))
     }
 
     /// Also returns the time at which the household had the uploaded head.

@@ -79,6 +79,14 @@ impl HouseholdImage {
         if tail.map(|part| part.archived_bytes).sum::<usize>() < MIN_TAIL_BYTES {
             return Ok(None);
         }
+        self.compact_log(repository, household).await
+    }
+
+    /// Returns the image with a state at its head, unless it has a tail and the household is held.
+    pub async fn compact_log(&self, repository: &Repository, household: HouseholdId) -> Result<Option<Self>> {
+        if self.state.as_ref().is_some_and(|(position, _)| *position == self.head.position) {
+            return Ok(Some(self.clone()));
+        }
         let mut builder = StateBuilder::default();
         self.emit_steps(repository, household, |step| std::future::ready(builder.apply_step(step))).await?;
         let state = builder.build_state().map(|state| (self.head.position, Source::State(Arc::new(state))));

@@ -36,8 +36,8 @@ pub enum BackupError {
     OutdatedHousehold(HouseholdId),
     #[error(
         "the backup location has no exact state of household {household} at Unix time {time_ms} ms: its archive was \
-         stopped or behind, or the commit times are lost; choose another time, such as {base_time_ms} for the \
-         preceding backup"
+         stopped or behind, the commit times are lost, or a device has not reported since a restore; choose another \
+         time, such as {base_time_ms} for the preceding backup"
     )]
     InexactTime { household: HouseholdId, time_ms: u64, base_time_ms: u64 },
     #[error("the backup store failed: {0}")]

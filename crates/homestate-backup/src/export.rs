@@ -1,19 +1,18 @@
 //! Reads a household's items as of a past time.
 
-use std::{collections::BTreeMap, path::Path};
+use std::path::Path;
 
-use bytes::Bytes;
 use homestate_core::{
     Error, HouseholdId, Position,
-    item::{Item, LiveVersion},
+    item::Item,
     record::Record,
-    restore::RESTORE_KEY,
+    restore::{RESTORE_KEY, is_hold_item},
     system::is_system_key,
 };
 use homestate_storage::RestoreStep;
 
 use crate::{
-    BackupError, ReplayOptions, Repository, Result, UNKNOWN_TIME_MS,
+    BackupError, ExportedItems, ReplayOptions, Repository, Result, UNKNOWN_TIME_MS,
     error::{Gaps, ignore_damage},
     history::Base,
     image::HouseholdImage,
@@ -30,7 +29,7 @@ impl Repository {
         time_ms: u64,
         current_head: Option<Position>,
         spool_directory: &Path,
-    ) -> Result<Vec<Item>> {
+    ) -> Result<ExportedItems> {
         let image = match self.replay_exactly(household, time_ms, current_head, spool_directory).await {
             Err(
                 error @ (BackupError::InexactTime { .. }
@@ -39,10 +38,10 @@ impl Repository {
             ) => self.find_image_read_at(household, time_ms).await?.ok_or(error)?,
             result => result?,
         };
-        let mut versions = BTreeMap::new();
-        self.visit_records(household, &image, |record| apply_record(&mut versions, record)).await?;
-        let items = versions.into_iter().map(|(key, versions)| Item::new(key, versions));
-        Ok(items.filter(|item| !item.is_absent()).collect())
+        let mut items = ExportedItems::new(spool_directory);
+        self.visit_records(household, &image, |record| items.add_versions(record)).await?;
+        self.visit_records(household, &image, |record| items.add_values(record)).await?;
+        Ok(items)
     }
 
     /// Returns the Unix time at which `household` was as `manifest` has it.
@@ -95,7 +94,7 @@ impl Repository {
     }
 
     /// Reports whether the restore that wrote `manifest` found no user's write after `head`, on a replica or in a
-    /// store's report.
+    /// store's report, and has every report.
     async fn is_restored_unchanged(
         &self,
         household: HouseholdId,
@@ -109,7 +108,9 @@ impl Repository {
         let scope = ReplayScope { household: Some(household), ..ReplayScope::default() };
         let image = self.replay_shard(household.shard, base, scope, None, spool_directory).await?;
         let Some(image) = image.households.get(&household) else { return Ok(false) };
+        let mut restore_versions = Vec::new();
         let visit_record = |record: &Record| {
+            record.apply_to_item(RESTORE_KEY, &mut restore_versions, &Default::default())?;
             Ok(record.visit_writes(|position, entry, _| {
                 // Each report follows its store's upload, and changes this item.
                 if entry.header.key == RESTORE_KEY {
@@ -121,7 +122,7 @@ impl Repository {
             })?)
         };
         self.visit_records(household, image, visit_record).await?;
-        Ok(first_user_write > restore_end)
+        Ok(first_user_write > restore_end && !is_hold_item(&Item::new(RESTORE_KEY, restore_versions)))
     }
 
     async fn visit_records(
@@ -140,14 +141,4 @@ impl Repository {
         };
         image.emit_steps(self, household, visit_step).await
     }
-}
-
-fn apply_record(versions: &mut BTreeMap<String, Vec<LiveVersion>>, record: &Record) -> Result<()> {
-    Ok(record.visit_writes(|position, entry, value| {
-        if is_system_key(entry.header.key) {
-            return Ok(());
-        }
-        let versions = versions.entry(entry.header.key.to_owned()).or_default();
-        entry.header.apply_to(versions, Some(position), || Ok::<_, Error>(Bytes::copy_from_slice(value)))
-    })?)
 }

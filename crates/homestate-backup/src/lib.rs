@@ -35,6 +35,7 @@ mod coverage;
 mod directory;
 mod error;
 mod export;
+mod exported_items;
 mod history;
 mod image;
 mod layout;
@@ -57,6 +58,7 @@ pub use self::{
     archive_end::ArchiveEnd,
     collect::{Collector, Flush},
     error::{BackupError, Result},
+    exported_items::ExportedItems,
     layout::{BackupId, BackupSummary, ClusterId},
     lineage::Lineage,
     replay::{ReplayOptions, VerifyReport},

@@ -173,6 +173,11 @@ impl ClusterMap {
         self.version = (self.version + 1).next_multiple_of(VERSIONS_PER_INCARNATION);
     }
 
+    /// Reports whether the metadata group has not been recreated since it had `version`.
+    pub fn is_in_current_incarnation(&self, version: u64) -> bool {
+        version / VERSIONS_PER_INCARNATION == self.version / VERSIONS_PER_INCARNATION
+    }
+
     /// Admits the `nodes` of a new cluster as speakers of Raft protocol 2.
     pub(crate) fn add_unmarked_nodes(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
         let mut lineage: Lineage = self.read_record(LINEAGE_RECORD);

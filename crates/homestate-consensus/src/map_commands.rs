@@ -44,6 +44,12 @@ impl Subject {
 }
 
 impl ClusterMap {
+    /// Returns the version of the map in which a command last set the record `key`.
+    pub fn get_command_version(&self, key: &str) -> Option<u64> {
+        let last_commands: BTreeMap<Subject, CommandId> = self.read_record(COMMANDS_RECORD);
+        last_commands.get(&Subject::Record(key.to_owned())).map(|command| command.map_version)
+    }
+
     /// `version` is still that of the previous map.
     pub(crate) fn apply_command(&mut self, command: CommandId, change: &ClusterChange) -> Result<()> {
         let Some(subject) = Subject::from_change(change) else { return self.change_fields(change) };

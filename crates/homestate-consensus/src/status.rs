@@ -26,6 +26,9 @@ pub struct ReplicaStatus {
     pub term: u64,
     pub leader: Option<NodeId>,
     pub last_index: u64,
+    /// That of the entry at `last_index`. It is not serialized, because peers of release fd4c218 decode this type.
+    #[serde(skip)]
+    pub last_term: Option<u64>,
     pub applied_index: u64,
     /// The payload bytes in the log that are not yet truncated.
     pub log_bytes: u64,

@@ -47,6 +47,7 @@ impl Replica {
             term: self.get_term(),
             leader: context.leaders.get(&self.shard).map(|leader| leader.node),
             last_index: self.get_last_position().index,
+            last_term: Some(self.get_last_position().term),
             applied_index: self.applied_index,
             log_bytes: self.raft.get_log().total_bytes,
             voters: list_nodes(&self.membership.voters),

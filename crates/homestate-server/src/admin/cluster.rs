@@ -55,7 +55,7 @@ pub async fn set_escrow(
     Extension(command): Extension<CommandId>,
     JsonBody(body): JsonBody<EscrowSetting>,
 ) -> NodeResult<Json<Done>> {
-    node.set_escrow_revoked(command, body.revoked).await?;
+    node.archive_setting_change(node.set_escrow_revoked(command, body.revoked)).await?;
     tracing::info!(revoked = body.revoked, "changed the fleet-wide escrow setting");
     Ok(Json(Done {}))
 }
@@ -65,7 +65,7 @@ pub async fn set_outbox(
     Extension(command): Extension<CommandId>,
     JsonBody(body): JsonBody<OutboxSetting>,
 ) -> NodeResult<Json<Done>> {
-    node.set_outbox_paused(command, body.paused).await?;
+    node.archive_setting_change(node.set_outbox_paused(command, body.paused)).await?;
     tracing::info!(paused = body.paused, "changed the outbox setting");
     Ok(Json(Done {}))
 }
@@ -79,6 +79,7 @@ pub async fn get_node_status(State(node): State<Arc<Node>>) -> NodeResult<Json<N
         background_idle: is_applied && node.storage.is_idle(),
         active_household_count: node.households.count_active(),
         connection_count: node.metrics.connections.get() as usize,
+        last_terms: replicas.iter().filter_map(|replica| replica.last_term).collect(),
         replicas,
     }))
 }

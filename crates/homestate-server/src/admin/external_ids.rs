@@ -8,7 +8,7 @@
 
 use std::{collections::BTreeMap, num::NonZeroU32, sync::Arc, time::Duration};
 
-use futures::{StreamExt, TryStreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream::FuturesUnordered};
 use homestate_consensus::ShardId;
 use homestate_core::{
     HouseholdId,
@@ -16,7 +16,7 @@ use homestate_core::{
 };
 use tokio::time::timeout;
 
-use crate::{Node, NodeError, NodeResult};
+use crate::{Node, NodeError, NodeResult, forward::wait_for_archive};
 
 /// Any 7 stalled shards leave a majority.
 pub(crate) const EXTERNAL_ID_COPY_COUNT: u32 = 15;
@@ -110,24 +110,46 @@ impl Node {
         required_count: usize,
         request: Request,
     ) -> NodeResult<Replies> {
-        let submit = |&directory: &HouseholdId| {
+        let submit = |directory| {
             let (node, request) = (self.clone(), request.clone());
-            // A request outlives the wait for it, so a slow directory gets a release too.
-            tokio::spawn(async move { Ok((directory, node.submit_membership_request(directory, request).await?)) })
-        };
-        let mut tasks: FuturesUnordered<_> = directories.iter().map(submit).collect();
-        let (mut replies, mut last_error) = (Replies::new(), None::<NodeError>);
-        loop {
-            let limit = if replies.len() < required_count { Duration::MAX } else { MINORITY_TIMEOUT };
-            let Ok(Some(result)) = timeout(limit, tasks.next()).await else { break };
-            match result.map_err(NodeError::from_unavailable)? {
-                Ok((directory, Response::HouseholdId(household))) => _ = replies.insert(directory, Some(household)),
-                Ok((directory, _)) => _ = replies.insert(directory, None),
-                Err(error) => last_error = Some(error),
+            async move {
+                let response = node.submit_membership_request(directory, request).await?;
+                Ok(if let Response::HouseholdId(household) = response { Some(household) } else { None })
             }
-        }
-        last_error.filter(|_| replies.len() < required_count).map_or(Ok(replies), Err)
+        };
+        call_directories(directories, required_count, submit).await
     }
+
+    /// As [`wait_for_archive`], for a majority of the directories of `external_id`.
+    pub(super) async fn wait_for_archived_directories(self: &Arc<Self>, external_id: Option<&str>) -> NodeResult<()> {
+        let Some(directories) = external_id.map(|id| self.list_directories(id)) else { return Ok(()) };
+        let wait = |directory| {
+            let node = self.clone();
+            async move { wait_for_archive(&node, directory).await }
+        };
+        call_directories(&directories, directories.len() / 2 + 1, wait).await.map(drop)
+    }
+}
+
+/// Returns the result of each successful `call`. Fails unless there are `required_count`.
+async fn call_directories<T: Send + 'static, F: Future<Output = NodeResult<T>> + Send + 'static>(
+    directories: &[HouseholdId],
+    required_count: usize,
+    call: impl Fn(HouseholdId) -> F,
+) -> NodeResult<BTreeMap<HouseholdId, T>> {
+    // A request outlives the wait for it, so a slow directory gets a release too.
+    let spawn = |&directory: &HouseholdId| tokio::spawn(call(directory).map_ok(move |reply| (directory, reply)));
+    let mut tasks: FuturesUnordered<_> = directories.iter().map(spawn).collect();
+    let (mut replies, mut last_error) = (BTreeMap::new(), None::<NodeError>);
+    loop {
+        let limit = if replies.len() < required_count { Duration::MAX } else { MINORITY_TIMEOUT };
+        let Ok(Some(result)) = timeout(limit, tasks.next()).await else { break };
+        match result.map_err(NodeError::from_unavailable)? {
+            Ok((directory, reply)) => _ = replies.insert(directory, reply),
+            Err(error) => last_error = Some(error),
+        }
+    }
+    last_error.filter(|_| replies.len() < required_count).map_or(Ok(replies), Err)
 }
 
 /// Copies the ids of release 0.1.0 to their other directories, while this node leads shard 0. A new leader starts again.

@@ -37,8 +37,12 @@ pub async fn create_household(
     JsonBody(body): JsonBody<CreateHousehold>,
 ) -> NodeResult<Json<HouseholdCreated>> {
     let household = choose_household_id(State(node.clone())).await.household;
-    let created = submit_creation(&node, household, body).await?;
-    crate::forward::wait_for_archive(&node, created.household).await.map(|()| created)
+    let (external_id, created) = (body.external_id.clone(), submit_creation(&node, household, body).await?);
+    tokio::try_join!(
+        crate::forward::wait_for_archive(&node, created.household),
+        node.wait_for_archived_directories(external_id.as_deref())
+    )?;
+    Ok(created)
 }
 
 pub async fn create_household_with_id(

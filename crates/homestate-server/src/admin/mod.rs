@@ -8,6 +8,7 @@ mod client;
 mod cluster;
 mod command;
 mod configuration;
+mod export;
 mod external_ids;
 mod households;
 mod life_cycle;
@@ -102,7 +103,7 @@ fn build_routes() -> Routes {
             "Report a household's devices, budgets and size, without its items.")
         .add::<(), Done, _>(Method::DELETE, "/households/{household}", delete_household,
             "Delete a household from every node. It succeeds once the deletion is archived.")
-        .add::<ExportHousehold, HouseholdExport, _>(Method::POST, "/households/{household}/export", export_household,
+        .add::<ExportHousehold, HouseholdExport, _>(Method::POST, "/households/{household}/export", export::export_household,
             "Read a household's items as of a past time from the backups and the archive. Repeat until `done`.")
         .add::<CreateInvite, InviteCreated, _>(Method::POST, "/households/{household}/invites", create_invite,
             "Create a single-use invite.")

@@ -1,20 +1,18 @@
-//! The handlers that restore a cluster, a shard or a household, and that export a household's past. As in
+//! The handlers that restore a cluster, a shard or a household. As in
 //! [`super::backup`], each step runs as a task and may be repeated.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use axum::{
     Json,
     extract::{Path, State},
     http::HeaderMap,
 };
-use base64::{Engine, engine::general_purpose::STANDARD};
 use futures::{StreamExt, TryStreamExt};
 use homestate_backup::{ClusterId, ReplayOptions, Repository, RestoreReport, finish_restore, restore_from_replica};
 use homestate_consensus::{ClusterChange, ShardId};
 use homestate_core::{
     HouseholdId,
-    item::Item,
     membership::{self, directory::is_directory},
     system,
 };
@@ -39,10 +37,6 @@ use crate::{
     settings::BACKED_UP_RECORDS,
     state_machine::Entry,
 };
-
-const LIST_PAGE_ITEMS: usize = 1024;
-/// An export waits this long for the archive to reach the present. If its store is down, the export fails anyway.
-const EXPORT_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Gives the cluster the backup's shards and, for a whole restore, the location and the settings that it lacks.
 pub async fn start_restore(
@@ -342,6 +336,13 @@ pub async fn check_location_owner(
     Ok(Json(BackupProgress { done: true, ..BackupProgress::default() }))
 }
 
+/// A cluster map that missed the known archive continues it at `location`, for every shard.
+async fn check_adopted_location(node: &Node, location: &str, body: &RecoverShard) -> NodeResult<()> {
+    let last_id = node.read_archive_setting().await.map(|setting| setting.id);
+    let Some(known) = body.known_archive.clone().filter(|known| Some(known.id) > last_id) else { return Ok(()) };
+    check_copy_current(node, location, CopyScope::Metadata, Some(known), body.allow_gaps).await
+}
+
 /// Does for the cluster map what [`recover_shard`] does, if the metadata group was the only one to be recreated.
 pub async fn recover_metadata(
     State(node): State<Arc<Node>>,
@@ -353,10 +354,7 @@ pub async fn recover_metadata(
         let node = &task_node;
         if let Some(location) = &body.location {
             node.recover_cluster_id(location).await?;
-            let last_id = node.read_archive_setting().await.map(|setting| setting.id);
-            if body.known_archive.as_ref().map(|known| known.id) > last_id {
-                check_copy_current(node, location, CopyScope::Metadata, body.known_archive, body.allow_gaps).await?;
-            }
+            check_adopted_location(node, location, &body).await?;
         }
         let archive = node.reconcile_archive_setting(body.location.as_deref()).await?;
         let Some(location) = archive.map(|archive| archive.location).or(body.location) else {
@@ -413,6 +411,7 @@ pub async fn recover_shard(
         }
         if let Some(location) = &body.location {
             node.recover_cluster_id(location).await?;
+            check_adopted_location(node, location, &body).await?;
         }
         // It precedes the reconciliation, which may make a copy the cluster's archive, as that of another shard may have.
         if let Some(location) = body.location.clone().or_else(|| get_archive_location(node)) {
@@ -430,55 +429,4 @@ pub async fn recover_shard(
         Ok(report.into())
     };
     node.backup_tasks.poll_progress(name, watch_location(watched_location, task)).await
-}
-
-pub async fn export_household(
-    State(node): State<Arc<Node>>,
-    Path(household): Path<HouseholdId>,
-    JsonBody(body): JsonBody<ExportHousehold>,
-) -> NodeResult<Json<HouseholdExport>> {
-    let (name, task_node) = (format!("export {household} {body:?}"), node.clone());
-    let watched_location = body.location.clone().or(node.get_archive_setting().map(|setting| setting.location));
-    let task = async move {
-        let node = &task_node;
-        let location = body.location.or(node.get_archive_setting().map(|setting| setting.location));
-        let location =
-            location.ok_or_else(|| NodeError::Conflict("the cluster has no archive; name a location".into()))?;
-        node.consensus.read_barrier(household.shard, node.require_led_term(household.shard)?).await?;
-        let head = node.storage.get_household(household).map_or(0, |handle| handle.get_head().position);
-        let has_deleted_log = node.storage.is_deletion_unarchived(household);
-        let current_head = if has_deleted_log { Some(u64::MAX) } else { Some(head).filter(|head| *head > 0) };
-        let _ = tokio::time::timeout(EXPORT_FLUSH_TIMEOUT, node.wait_until_archived(household, head)).await;
-        let repository = open_repository(&location).await?;
-        let items =
-            repository.export_household(household, body.time_ms, current_head, &node.config.data_directory).await?;
-        let has_later_keys = body.with_deletions && head > 0;
-        let later_keys = if has_later_keys { list_later_keys(node, household, &items).await? } else { Vec::new() };
-        Ok(HouseholdExport { done: true, items: items.into_iter().map(convert_item).collect(), later_keys })
-    };
-    Ok(Json(node.backup_tasks.poll_task(name, watch_location(watched_location, task)).await?.unwrap_or_default()))
-}
-
-/// Returns the household's current keys that `items` lacks, from one snapshot.
-async fn list_later_keys(node: &Arc<Node>, household: HouseholdId, items: &[Item]) -> NodeResult<Vec<String>> {
-    let earlier_keys: BTreeSet<_> = items.iter().map(|item| item.key.as_str()).collect();
-    node.read_household(household, |log| {
-        let (mut later_keys, mut after_key) = (Vec::new(), None::<String>);
-        loop {
-            let page = log.list_items("", after_key.as_deref(), LIST_PAGE_ITEMS)?;
-            let Some(last) = page.last() else { return Ok(later_keys) };
-            after_key = Some(last.key.clone());
-            later_keys.extend(page.into_iter().map(|item| item.key).filter(|key| !earlier_keys.contains(key.as_str())));
-        }
-    })
-    .await
-}
-
-fn convert_item(Item { key, versions }: Item) -> ExportedItem {
-    let versions = versions.into_iter().map(|live| ExportedVersion {
-        version: live.version,
-        device: live.device,
-        value_base64: live.value.map(|value| STANDARD.encode(value)),
-    });
-    ExportedItem { key, versions: versions.collect() }
 }

@@ -85,6 +85,9 @@ pub struct NodeStatus {
     pub connection_count: usize,
     #[schemars(with = "Vec<serde_json::Map<String, serde_json::Value>>")]
     pub replicas: Vec<ReplicaStatus>,
+    /// For each of `replicas`, the term of its last entry.
+    #[serde(default)]
+    pub last_terms: Vec<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]

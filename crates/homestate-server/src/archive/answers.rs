@@ -9,13 +9,17 @@ use homestate_consensus::ShardId;
 use homestate_core::HouseholdId;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::ArchivePhase;
 use crate::{Node, NodeError, NodeResult};
 
 /// Below the timeout of a client's attempt.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Bounds a setting's command with its wait, for the same reason.
+const SETTING_COMMAND_TIMEOUT: Duration = Duration::from_secs(8);
+const SETTING_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What shows that the archive has an outage.
 #[derive(Default)]
@@ -30,6 +34,28 @@ impl Node {
     /// By this node's cluster map.
     pub(crate) fn has_active_archive(&self) -> bool {
         self.get_archive_setting().is_some_and(|setting| setting.phase != ArchivePhase::Stopped)
+    }
+
+    /// Runs `change`, which sets a fleet-wide setting, and then resolves once the archive has that, or has an outage.
+    pub(crate) async fn archive_setting_change(&self, change: impl Future<Output = NodeResult<()>>) -> NodeResult<()> {
+        let command_deadline = Instant::now() + SETTING_COMMAND_TIMEOUT;
+        change.await?;
+        let deadline = self.archive.outage.flush_started_at.lock().unwrap_or_else(Instant::now) + ANSWER_TIMEOUT;
+        let write = async {
+            while let Some(setting) =
+                self.get_archive_setting().filter(|setting| setting.phase != ArchivePhase::Stopped)
+            {
+                // After a conflict, the location is another cluster's.
+                if matches!(self.write_commanded_settings(&setting).await, Ok(()) | Err(NodeError::Conflict(_))) {
+                    break;
+                }
+                sleep(SETTING_RETRY_INTERVAL).await;
+            }
+        };
+        if timeout_at(deadline.min(command_deadline), write).await.is_err() {
+            tracing::warn!("confirming a setting that the archive lacks, until it is written again");
+        }
+        Ok(())
     }
 
     /// Resolves once the archive has what `household` had committed before the call, or has an outage. Only at the

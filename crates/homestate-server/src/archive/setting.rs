@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use homestate_backup::{BackupError, ClusterId, Repository};
-use homestate_consensus::{Clock, ClusterChange, CommandId, SystemClock};
+use homestate_consensus::{Clock, ClusterChange, ClusterMap, CommandId, SystemClock};
 use homestate_core::system::{self, SystemValue};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -82,15 +82,34 @@ impl Node {
             ClusterState { initial_shard_count: self.config.cluster.initial_shard_count, records: map.records.clone() };
         state.records.retain(|key, _| BACKED_UP_RECORDS.contains(&key.as_str()));
         state.records.extend([self.encode_deployment_record(&map)?]);
-        let offset =
-            map.records.get(STATE_VERSION_OFFSET_RECORD).map(|value| system::decode_value(value)).transpose()?;
-        Ok((map.version + offset.map_or(0, |StateVersionOffset(offset)| offset), system::encode_value(&state)?))
+        Ok((map.version + get_state_version_offset(&map)?, system::encode_value(&state)?))
     }
 
-    /// Adds the settings that `repository` has and a surviving cluster map may lack. A pause in either of them stays.
+    /// Stores the settings that commands have changed. During a restore the map may lack the others, so they are kept.
+    pub(super) async fn write_commanded_settings(&self, setting: &ArchiveSetting) -> NodeResult<()> {
+        let (repository, cluster) = (open_repository(&setting.location).await?, self.get_cluster_id().await?);
+        let stored = repository.read_cluster_state().await?;
+        let ((version, mut encoded_state), map) = (self.encode_cluster_state()?, self.consensus.get_cluster_map());
+        if let Some((stored_version, stored_state)) = stored {
+            let mut state: ClusterState = system::decode_value(&encoded_state)?;
+            for (key, value) in system::decode_value::<ClusterState>(&stored_state)?.records {
+                if (setting.phase == ArchivePhase::Restoring || BACKED_UP_RECORDS.contains(&key.as_str()))
+                    && is_command_later(&map, &key, stored_version)? != Some(true)
+                {
+                    state.records.insert(key, value);
+                }
+            }
+            encoded_state = system::encode_value(&state)?;
+        }
+        Ok(repository.write_cluster_state(cluster, version, encoded_state).await?)
+    }
+
+    /// Adds the settings that `repository` has and a surviving cluster map may lack. A pause in either of them stays,
+    /// unless the other is known to be later.
     /// A setting that a command changes during the call keeps that value.
     pub(crate) async fn recover_settings(&self, repository: &Repository, allows_gaps: bool) -> NodeResult<()> {
-        let map_version = self.read_cluster_map().await?.version;
+        let map = self.read_cluster_map().await?;
+        let map_version = map.version;
         let stored = match repository.read_cluster_state().await {
             Err(BackupError::Damaged { .. }) if allows_gaps => None,
             result => result?,
@@ -102,8 +121,10 @@ impl Node {
             self.set_setting_unless_changed(map_version, DIRECTIVE_RECORD, &directive).await?;
         }
         let is_paused = records.get(OUTBOX_PAUSED_RECORD).map(|value| system::decode_value(value)).transpose()?;
-        if is_paused == Some(true) && !self.is_outbox_paused_by_operator() {
-            self.set_setting_unless_changed(map_version, OUTBOX_PAUSED_RECORD, &true).await?;
+        if let Some(is_paused) = is_paused.filter(|is_paused: &bool| *is_paused != self.is_outbox_paused_by_operator())
+            && is_command_later(&map, OUTBOX_PAUSED_RECORD, version)?.map_or(is_paused, |is_later| !is_later)
+        {
+            self.set_setting_unless_changed(map_version, OUTBOX_PAUSED_RECORD, &is_paused).await?;
         }
         if version > self.encode_cluster_state()?.0 {
             self.set_setting(STATE_VERSION_OFFSET_RECORD, &StateVersionOffset(version)).await?;
@@ -305,6 +326,20 @@ impl Node {
             let _ = self.consensus.change_cluster(ClusterChange::SetRecord { key, value: None }).await;
         }
     }
+}
+
+fn get_state_version_offset(map: &ClusterMap) -> NodeResult<u64> {
+    let offset = map.records.get(STATE_VERSION_OFFSET_RECORD).map(|value| system::decode_value(value)).transpose()?;
+    Ok(offset.map_or(0, |StateVersionOffset(offset)| offset))
+}
+
+/// Reports whether the last command for `key` in `map` is at least as recent as the value in a stored state. Returns `None`
+/// if there is none, as after a change by release fd4c218.
+fn is_command_later(map: &ClusterMap, key: &str, stored_version: u64) -> NodeResult<Option<bool>> {
+    let offset = get_state_version_offset(map)?;
+    Ok(map
+        .get_command_version(key)
+        .map(|version| map.is_in_current_incarnation(version) || version + offset > stored_version))
 }
 
 /// The error is transient, because a client that is still waiting can continue with the `current` archive.

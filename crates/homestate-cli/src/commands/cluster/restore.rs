@@ -174,13 +174,14 @@ async fn restore_stalled_shards(client: &AdminClient, args: &RestoreArgs, archiv
     let reports = futures::future::join_all(nodes.iter().map(|(node, _)| client.get_node_status(*node))).await;
     let (mut up_nodes, mut replicas) = (Vec::new(), BTreeMap::<u32, Vec<(NodeId, ReplicaStatus)>>::new());
     for ((node, is_up), report) in nodes.into_iter().zip(reports) {
-        let report = match report {
+        let mut report = match report {
             Err(_) if !is_up || stalled_shards.is_empty() => continue,
             result => result.with_context(|| {
                 format!("node {node} is up and may have the most advanced replicas; make it reachable, or stop it")
             })?,
         };
         up_nodes.push(report.id);
+        report.replicas.iter_mut().zip(report.last_terms).for_each(|(replica, term)| replica.last_term = Some(term));
         for replica in report.replicas.into_iter().filter(|replica| replica.role != ReplicaRole::Damaged) {
             let has_quorum = replica.ready_voters.len() > replica.voters.len() / 2;
             stalled_shards.retain(|shard| *shard != replica.shard || !has_quorum);
@@ -202,9 +203,8 @@ async fn restore_stalled_shards(client: &AdminClient, args: &RestoreArgs, archiv
     let archive_gap = check_archive_known(args, &archive, known_archive.clone())?;
     // The metadata group goes first, because the others' restores read the cluster map.
     for &shard in stalled_shards.iter().rev() {
-        let survivors = replicas.get(&shard).into_iter().flatten();
-        let best = survivors.max_by_key(|(_, replica)| (replica.applied_index, replica.last_index));
-        recreate_group(client, shard, best.map_or(up_nodes.clone(), |(node, _)| vec![*node])).await?;
+        let best = replicas.get(&shard).and_then(|survivors| select_survivor(survivors));
+        recreate_group(client, shard, best.map_or(up_nodes.clone(), |node| vec![node])).await?;
     }
     let client = &if args.reset_credentials {
         directory.reset_credentials(client).await?;
@@ -262,6 +262,16 @@ async fn find_stalled_shards(client: &AdminClient, selected: &[u32]) -> Result<(
         shards.retain(|shard| status.stalled_shards.contains(shard));
     }
     Ok((shards, status))
+}
+
+/// Compares logs as an election does. A follower may not know that its last entries are committed.
+fn select_survivor(survivors: &[(NodeId, ReplicaStatus)]) -> Option<NodeId> {
+    // A node of release fd4c218 reports no term.
+    let has_terms = survivors.iter().all(|(_, replica)| replica.last_term.is_some());
+    let best = survivors.iter().max_by_key(|(_, replica)| {
+        (has_terms.then_some((replica.last_term, replica.last_index)), replica.applied_index, replica.last_index)
+    });
+    best.map(|(node, _)| *node)
 }
 
 /// Uses the first of `nodes` that accepts. The start depends on `shard`, which spreads the restores.
@@ -325,6 +335,25 @@ fn build_output(total: BackupProgress, source_name: &str, source: serde_json::Va
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn survivor_with_the_latest_log_is_selected() {
+        let select = |logs: [(Option<u64>, u64, u64); 2]| {
+            let replicas = logs.map(|(last_term, last_index, applied_index)| {
+                let status = json!({
+                    "shard": 0, "role": ReplicaRole::Follower, "term": 3, "last_index": last_index,
+                    "applied_index": applied_index, "log_bytes": 0, "voters": [], "learners": [], "previous_voters": [],
+                    "ready_voters": [], "is_changing_membership": false, "damaged_part_count": 0, "is_restoring": false,
+                    "is_moving_leadership": false,
+                });
+                ReplicaStatus { last_term, ..serde_json::from_value(status).unwrap() }
+            });
+            select_survivor(&Vec::from_iter((1..).zip(replicas)))
+        };
+        assert_eq!(select([(Some(2), 11, 9), (Some(2), 10, 10)]), Some(1));
+        assert_eq!(select([(Some(3), 10, 9), (Some(2), 20, 9)]), Some(1));
+        assert_eq!(select([(None, 10, 10), (Some(2), 9, 9)]), Some(1));
+    }
 
     #[tokio::test]
     async fn archive_record_is_omitted_only_for_a_node_that_refuses_the_field() {

@@ -115,3 +115,26 @@ async fn backup_awaits_the_repair_of_a_household_that_is_damaged_on_the_leader_a
     let backup = location.back_up(&cluster).await;
     assert_eq!((&backup["household_count"], &backup["skipped_households"]), (&json!(1), &json!([])));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn full_backup_takes_a_damaged_household_from_the_archive() {
+    let (mut cluster, location) = (start_single_shard().await, Location::create());
+    let household = cluster.create_household().await;
+    location.back_up(&cluster).await;
+    put_rule(&cluster, 1, household, "archived").await;
+    cluster.processes.wait_until_healthy().await.unwrap();
+    flip_log_bit(&mut cluster, household).await;
+    // The first reads a segment too, and the second only the first's objects.
+    for _ in 0..2 {
+        let backup =
+            expect_success(&format!("cluster backup {} --full --keep 1", location.option), cluster.get_path()).await;
+        assert_eq!(backup["household_count"], 1);
+    }
+    erase_cluster(&mut cluster).await;
+    let restore = expect_success(&format!("cluster restore {}", location.option), cluster.get_path()).await;
+    assert_eq!((&restore["restored_count"], &restore["snapshot_count"]), (&json!(1), &json!(0)));
+    assert_eq!(
+        cluster.list_keys(cluster.inspect_household(household).await.leader, household).await.unwrap(),
+        ["rule"]
+    );
+}

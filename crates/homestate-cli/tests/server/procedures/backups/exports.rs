@@ -78,3 +78,56 @@ async fn deletions_of_an_export_include_each_concurrent_transaction_whole() {
         () = check_exports => {}
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn export_of_the_time_before_a_restore_needs_every_report() {
+    let (mut cluster, location, root) = (start_single_shard().await, Location::create(), TempDir::new().unwrap());
+    let household = cluster.create_household().await;
+    location.back_up(&cluster).await;
+    let device = join_device(&cluster.admin, household, root.path()).await;
+    device.sync().await.unwrap();
+    put_rule(&cluster, 1, household, "archived").await;
+    // Cluster time may differ from this clock by the time of a message.
+    let time = tokio::time::sleep(Duration::from_millis(400)).map(|()| jiff::Timestamp::now()).await;
+    erase_cluster(&mut cluster).await;
+    expect_success(&format!("cluster restore {}", location.option), cluster.get_path()).await;
+    let arguments = format!("household export --household {household} --at {time}");
+    expect_refusal(&arguments, cluster.get_path(), "no exact state").await;
+    device.start_background_sync();
+    wait_for_success(&cluster, &arguments).await;
+    assert_eq!(expect_success(&arguments, cluster.get_path()).await["value"], "archived");
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn export_takes_less_memory_than_its_values() {
+    const VALUE_BYTES: usize = 1_000_000;
+    const VALUE_COUNT: usize = 200;
+    let (cluster, location) = (start_single_shard().await, Location::create());
+    let (household, service) = (cluster.create_household().await, build_service_client(&cluster, 1));
+    let build_value = |index: usize| format!("{index:04}").repeat(VALUE_BYTES / 4);
+    for index in 0..VALUE_COUNT {
+        let (path, key) = (format!("/v1/households/{household}/put"), format!("{index:04}"));
+        let body = json!({"key": key, "value": build_value(index), "request_id": key});
+        wait_until("the put is confirmed", async || service.call::<Value>(Method::POST, &path, &body).await.is_ok())
+            .await;
+    }
+    location.back_up(&cluster).await;
+    let read_peak_bytes = |node| {
+        let status = fs::read_to_string(format!("/proc/{}/status", cluster.get_pid(node))).unwrap();
+        let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+        1024 * line.split_whitespace().next().unwrap().parse::<usize>().unwrap()
+    };
+    let initial_bytes = [1, 2, 3].map(|node| (node, read_peak_bytes(node)));
+    let arguments =
+        format!("household export --household {household} --at {}", jiff::Timestamp::now().as_millisecond() + 60_000);
+    let mut command = tokio::process::Command::new(PROGRAM);
+    let output = command.args(arguments.split(' ')).arg("--cluster").arg(cluster.get_path()).output().await.unwrap();
+    let items = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>();
+    let is_complete = items.map(|item| item.unwrap()["value"].take()).eq((0..VALUE_COUNT).map(build_value));
+    assert!(is_complete, "{}", String::from_utf8_lossy(&output.stderr));
+    for (node, initial_bytes) in initial_bytes {
+        let added_bytes = read_peak_bytes(node).saturating_sub(initial_bytes);
+        assert!(added_bytes < VALUE_COUNT * VALUE_BYTES, "node {node} took {added_bytes} more bytes");
+    }
+}

@@ -315,3 +315,29 @@ async fn shard_restore_demands_a_stopped_archive_only_if_the_survivor_is_behind_
         .await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn survivor_that_missed_the_archive_does_not_continue_a_copy_that_another_shard_has_outdated() {
+    let mut cluster = Cluster::start_with(|options| options.shard_count = Some(2)).await;
+    let (household, [original, copy]) = (cluster.create_household().await, [(); 2].map(|()| Location::create()));
+    while cluster.create_household().await.shard == household.shard {}
+    cluster.processes.wait_until_healthy().await.unwrap();
+    wait_until("node 3 has the households", async || {
+        let indexes = async |node| {
+            Vec::from_iter(
+                cluster.admin.get_node_status(node).await.unwrap().replicas.iter().map(|replica| replica.applied_index),
+            )
+        };
+        indexes(1).await == indexes(3).await && indexes(2).await == indexes(3).await
+    })
+    .await;
+    cluster.processes.kill_node(3).unwrap();
+    wait_for_success(&cluster, &format!("cluster backup {}", original.option)).await;
+    copy_location(&original, &copy).await;
+    put_rule(&cluster, 1, household, "later").await;
+    erase_disks(&mut cluster, &[1, 2]);
+    cluster.processes.start_node(3).unwrap();
+    wait_until("node 3 answers", async || cluster.admin.get_node_status(3).await.is_ok()).await;
+    let arguments = format!("cluster restore --shard {} {}", 1 - household.shard, copy.option);
+    expect_refusal(&arguments, cluster.get_path(), "outdated copy").await;
+}

@@ -111,3 +111,73 @@ async fn creation_does_not_replace_a_skipped_household() {
     expect_success(&format!("household delete --household {deleted} --yes"), cluster.get_path()).await;
     assert_ne!(create_customer(&cluster, "deleted").await, deleted);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn confirmed_pause_is_archived_beside_the_settings_of_an_unfinished_restore() {
+    let (mut cluster, location) = (start_single_shard().await, Location::create());
+    location.back_up(&cluster).await;
+    expect_success("cluster revoke-escrow", cluster.get_path()).await;
+    erase_cluster(&mut cluster).await;
+    cluster
+        .admin
+        .call::<Value>(Method::POST, "/v1/admin/restores/start", &json!({"location": location.path}))
+        .await
+        .unwrap();
+    expect_success("cluster pause-outbox", cluster.get_path()).await;
+    erase_cluster(&mut cluster).await;
+    expect_success(&format!("cluster restore {}", location.option), cluster.get_path()).await;
+    wait_until("both settings apply", async || {
+        cluster.admin.get_cluster_status().await.is_ok_and(|status| status.escrow_revoked && status.outbox_paused)
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn shard_restore_keeps_the_later_of_a_pause_and_a_resumption() {
+    for is_pause_later in [false, true] {
+        let (mut cluster, location) = (start_single_shard().await, Location::create());
+        location.back_up(&cluster).await;
+        if is_pause_later {
+            expect_success("cluster resume-outbox", cluster.get_path()).await;
+            location.unmount();
+        }
+        expect_success("cluster pause-outbox", cluster.get_path()).await;
+        cluster.processes.kill_node(3).unwrap();
+        if !is_pause_later {
+            wait_for_success(&cluster, "cluster resume-outbox").await;
+            wait_for_success(&cluster, &format!("cluster backup {}", location.option)).await;
+        }
+        erase_disks(&mut cluster, &[1, 2]);
+        if is_pause_later {
+            location.mount();
+        }
+        cluster.processes.start_node(3).unwrap();
+        wait_until("node 3 answers", async || cluster.admin.get_node_status(3).await.is_ok()).await;
+        expect_success(RESTORE, cluster.get_path()).await;
+        // It returns once every node has the cluster map.
+        wait_for_success(&cluster, "cluster revoke-escrow").await;
+        assert_eq!(cluster.admin.get_cluster_status().await.unwrap().outbox_paused, is_pause_later);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn confirmed_external_id_is_in_the_archive_of_its_directory() {
+    let (mut cluster, location) = (start_single_shard().await, Location::create());
+    expect_success("cluster add-shards --total 2", cluster.get_path()).await;
+    cluster.processes.wait_until_healthy().await.unwrap();
+    location.back_up(&cluster).await;
+    let (mut index, mut household) = (0, create_customer(&cluster, "0").await);
+    while household.shard != 1 {
+        index += 1;
+        household = create_customer(&cluster, &index.to_string()).await;
+    }
+    erase_cluster(&mut cluster).await;
+    // This omits the step that registers the external ids again, as `restore --shard` does.
+    let request = json!({"location": location.path});
+    let plan: Value = cluster.admin.call(Method::POST, "/v1/admin/restores/start", &request).await.unwrap();
+    for path in ["/v1/admin/shards/0/restore", "/v1/admin/shards/1/restore"] {
+        while !cluster.admin.call::<BackupProgress>(Method::POST, path, &plan).await.unwrap().done {}
+    }
+    cluster.admin.call::<Value>(Method::POST, "/v1/admin/restores/complete", &plan).await.unwrap();
+    assert_eq!(create_customer(&cluster, &index.to_string()).await, household);
+}

@@ -9,5 +9,4 @@
   looks in earlier backups, and a prune keeps those.
 - **Test:** the three tests in `damaged_households.rs`.
 - **Cost:** A shard is not pruned while a kept backup has a placeholder.
-- **Limits:** If the running archive already has the household, a backup that must read it still misses the shard. The
-  earlier backup and the archive then restore all of the shard, which a placeholder would prevent.
+- **Limits:** A household that the running archive already has is [copied from there](damaged-household-blocks-full-backup.md).

@@ -29,12 +29,10 @@ known issues, and `../bugs/` the limits of each fix.
 - Delivery to 600 change streams took 2.5 s against 0.76 s on fd4c218 (one run, different build profiles).
 
 ## Backup and restore
-- `--stalled-shards` prefers the applied index to the longer log. The right choice needs the last entry's term in `ReplicaStatus`.
 - An empty shard that an API client recreates before the metadata group is not marked as needing a backup until its restore reaches a location.
 - A recreated group's only voter that is paused before it claims its generation may fence the group of a repeated restore. A paused `recreate-group` request is not checked again.
 - A missed move is not detected if neither the old location nor the cluster directory recorded it.
 - `restore --shard 4294967295` beside a survivor that missed the first backup fails with "another cluster" if a node with an empty disk serves it (seen once in a Rust test).
-- A survivor that missed the archive continues it at a named copy that is current for its shard, although other shards may use the original.
 - A household that is held at the archive's end is restored with its overwritten writes, which can fill a disk. `--keep` cannot free a full location.
 - An interrupted shard restore from a replica alone does not list its gap again. A repeated restore counts only its own `snapshot_count`.
 - A dropped step's thread can finish one write to a directory that resumes.

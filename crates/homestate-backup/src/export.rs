@@ -6,7 +6,7 @@ use homestate_core::{
     Error, HouseholdId, Position,
     item::Item,
     record::Record,
-    restore::{RESTORE_KEY, is_hold_item},
+    restore::{RESTORE_KEY, has_missing_report},
     system::is_system_key,
 };
 use homestate_storage::RestoreStep;
@@ -122,7 +122,7 @@ impl Repository {
             })?)
         };
         self.visit_records(household, image, visit_record).await?;
-        Ok(first_user_write > restore_end && !is_hold_item(&Item::new(RESTORE_KEY, restore_versions)))
+        Ok(first_user_write > restore_end && !has_missing_report(&Item::new(RESTORE_KEY, restore_versions))?)
     }
 
     async fn visit_records(

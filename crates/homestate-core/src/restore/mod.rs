@@ -92,6 +92,11 @@ pub fn is_hold_item(item: &Item) -> bool {
     matches!(system::decode_item(item, RestoreState::merge), Ok(Some(state)) if state.is_held())
 }
 
+/// As [`is_hold_item`], but a store that an override has waived counts too.
+pub fn has_missing_report(item: &Item) -> Result<bool> {
+    Ok(system::decode_item(item, RestoreState::merge)?.is_some_and(|state| state.has_missing_report()))
+}
+
 /// As [`get_awaited_devices`], also for a hold of format version 1 that no authority has converted yet.
 pub fn inspect_hold(view: &mut dyn ItemView) -> Result<Option<Vec<DeviceId>>> {
     if get_restore_id(view)? != RestoreId::default() {

@@ -92,13 +92,13 @@ impl Household {
         let losses = device.store.get_losses()?;
         self.history.log(format_args!("the repair of {:?} lost {losses}", device.get_replica()));
         let mut versions = Vec::from_iter(losses.writes.iter().map(|write| convert_version(write.version)));
-        let logged = LoggedWrites::read(cloud, self.id)?;
+        let unrecovered = LoggedWrites::list_unrecovered(cloud, self.id, &device.store)?;
         device.damage.record_repair(&device.store)?;
         let destroyed_actions = device.damage.destroyed_actions.list_without_writes(&losses).into_iter();
         let action_versions =
             BTreeSet::from_iter(destroyed_actions.flat_map(|id| self.history.outcomes.get_write_versions(id)));
         // A report names an action in place of its writes.
-        versions.extend(logged.missing.keys().filter_map(|&version| {
+        versions.extend(unrecovered.into_iter().filter_map(|version| {
             let is_unlisted = losses.is_incomplete && device.damage.destroyed_versions.contains(&version);
             let converted = convert_version(version);
             (is_unlisted || action_versions.contains(&converted)).then_some(converted)

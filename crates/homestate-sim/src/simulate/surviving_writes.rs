@@ -133,6 +133,19 @@ impl LoggedWrites {
         Ok(logged)
     }
 
+    /// Returns the writes that a restore has lost and that `store` lacks. Another store may just have brought one back.
+    pub fn list_unrecovered(cloud: &Cloud, household: HouseholdId, store: &Store) -> Result<BTreeSet<Version>> {
+        let (mut logged, seen) = (Self::read(cloud, household)?, store.get_version_summary()?.visible);
+        let mut versions = BTreeSet::from_iter(logged.missing.keys().copied());
+        for logs in cloud.lost_logs.values() {
+            let (kept, replaced) =
+                (logged.read_log(&logs.kept, household)?, logged.read_log(&logs.replaced, household)?);
+            versions
+                .extend(replaced.into_keys().filter(|version| !kept.contains_key(version) && !seen.contains(*version)));
+        }
+        Ok(versions)
+    }
+
     fn read_log(&mut self, logs: &Reference, household: HouseholdId) -> Result<BTreeMap<Version, Content>> {
         let (appends, mut writes) =
             (logs.households.get(&household).into_iter().flat_map(|log| &log.appends), BTreeMap::new());

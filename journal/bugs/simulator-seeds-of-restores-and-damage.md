@@ -14,6 +14,7 @@ The product's errors among these seeds are a [dropped relayed write](repair-drop
 | 940017630, 121477 | A repair listed the write of an action's first commit. The checker knew only the second commit's version when it read that list | It reads the list again after it has resolved the versions | `report_may_list_the_first_version_of_an_action_that_committed_twice` |
 | 940043274 | The search for a serial order required a commit's write that a repair had reported as lost | It applies the rule of the other checks | `reported_write_of_a_lost_commit_makes_no_later_commit_stale` |
 | 940058221 | After an override the gate applied a commit's writes again, and the next restore lost that. The simulator looked only at the final log | It looks at every later log | The seed |
+| 133403 | A repair reported an incomplete loss just after another store had brought a destroyed write back. The simulator waived only the writes that the cloud still lacked | It also waives those that a restore had lost and the repaired store has not seen | The seed, whose random stream the fix does not shift |
 | 123891 | A write got a new version, and the upload omitted its value because it also had the overwrite. The simulator searched the log for the value | It notes the new version at the end of the repair | The seed |
 
 These checks were too weak:

@@ -6,6 +6,7 @@
 
 use std::{borrow::Cow, collections::BTreeSet};
 
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use super::{MAX_CHANGED_KEYS, Read, ReadToken, Selector, SelectorSet, translate_lost_cursor};
@@ -70,6 +71,7 @@ impl ReadSet {
         if self.groups.is_empty() {
             return Ok(Vec::new());
         }
+        let ignored = &ignored.iter().copied().collect();
         let (purge_horizon, current) = (get_purge_horizon(view)?, view.get_knowledge()?);
         for (knowledge, reads) in &self.groups {
             let has_prefix = reads.iter().any(|read| matches!(read.selector, Selector::Prefix(_)));
@@ -136,7 +138,7 @@ fn find_unseen_changes(
     view: &mut (impl ItemView + ?Sized),
     knowledge: &Knowledge,
     reads: &[Read],
-    ignored: &[Version],
+    ignored: &FxHashSet<Version>,
 ) -> Result<BTreeSet<String>> {
     let selectors = SelectorSet::for_reads(reads);
     let mut changed_keys = BTreeSet::new();
@@ -148,7 +150,7 @@ fn find_unseen_changes(
     Ok(changed_keys)
 }
 
-fn is_item_current(item: &Item, versions: &[Version], was_absent: bool, ignored: &[Version]) -> bool {
+fn is_item_current(item: &Item, versions: &[Version], was_absent: bool, ignored: &FxHashSet<Version>) -> bool {
     let live_versions = item.versions.iter().map(|live| &live.version);
     if live_versions.clone().any(|version| ignored.contains(version)) {
         return item.versions.iter().all(|live| {

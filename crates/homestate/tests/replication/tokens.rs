@@ -1,6 +1,9 @@
 //! Tokens stay small and exact however many actors have writes without a position.
 
-use homestate::{ReadToken, Write, core::token::ReadSet};
+use homestate::{
+    ReadToken, Write,
+    core::{Version, token::ReadSet},
+};
 
 use crate::{
     network::Network,
@@ -46,4 +49,20 @@ fn tokens_are_bounded_and_exact_after_many_unsynced_opens() {
         network.stores[LAPTOP].save_write(Write::put(key, "2").with_replaces(page.token.clone())).unwrap();
         assert_eq!(read_values(&network.stores[LAPTOP], key), expected);
     }
+}
+
+/// A linear search of the ignored writes for each change needs 10^12 comparisons, so the test would not end.
+#[test]
+fn recheck_ignores_many_own_writes_and_finds_another_write() {
+    const WRITE_COUNT: usize = 200_000;
+    let network = Network::new(1);
+    let store = &network.stores[0];
+    let token = store.list("a").unwrap().token;
+    let writes: Vec<_> = (0..WRITE_COUNT).map(|index| Write::put(format!("a{index}"), "1")).collect();
+    let mut ignored: Vec<_> = (1..=5_000_000).map(|sequence| Version { sequence, ..Version::default() }).collect();
+    ignored.extend(store.write(|transaction| transaction.add_writes(&writes)).unwrap());
+    store.put("another", "1").unwrap();
+    let stale_keys =
+        store.read(|view| Ok(ReadSet::from_tokens(view, &[token])?.find_stale_keys_except(view, &ignored)?));
+    assert_eq!(stale_keys.unwrap(), ["another"]);
 }

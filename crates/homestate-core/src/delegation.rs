@@ -4,6 +4,8 @@
 //! own. An action declares them as reads of reserved keys that stay absent. A saved transaction declares them with
 //! deletes of system keys, ahead of its writes. Neither changes a format, and an earlier release ignores both.
 
+use std::sync::Arc;
+
 use sha2::{Digest, Sha256};
 
 use crate::{
@@ -28,7 +30,8 @@ const MAX_ALLOWED_PREFIX_BYTES: usize = limits::MAX_KEY_BYTES - WRITE_PREFIX.len
 /// What a member may write, plus what the device may under `allowed_prefixes`, and never a grant.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Delegation {
-    pub allowed_prefixes: Vec<String>,
+    /// Shared, because each covered write gets a clone.
+    pub allowed_prefixes: Arc<Vec<String>>,
 }
 
 impl Delegation {
@@ -52,7 +55,8 @@ impl Delegation {
 
     fn add_suffix(delegation: &mut Option<Self>, suffix: Option<&str>) {
         if let Some(suffix) = suffix {
-            delegation.get_or_insert_default().allowed_prefixes.extend(suffix.strip_prefix('/').map(str::to_owned));
+            Arc::make_mut(&mut delegation.get_or_insert_default().allowed_prefixes)
+                .extend(suffix.strip_prefix('/').map(str::to_owned));
         }
     }
 
@@ -73,13 +77,16 @@ impl Delegation {
         delegation
     }
 
+    pub(crate) fn validate(&self) -> Result<()> {
+        limits::validate_count("allowed_prefixes", self.allowed_prefixes.len(), limits::MAX_ALLOWED_PREFIXES)?;
+        self.allowed_prefixes.iter().try_for_each(|prefix| validate_allowed_prefix(prefix))
+    }
+
     /// Declares these rights for the next `write_count` writes, which must be in the same replicated transaction.
     pub fn declare_for_writes(&self, transaction: &mut dyn Transaction, write_count: usize) -> Result<()> {
         let digest = Sha256::digest(postcard::to_stdvec(&transaction.get_knowledge()?)?);
         let id = u64::from_be_bytes(std::array::from_fn(|index| digest[index]));
-        for prefix in &self.allowed_prefixes {
-            validate_allowed_prefix(prefix)?;
-        }
+        self.validate()?;
         self.list_suffixes().enumerate().try_for_each(|(index, suffix)| {
             let count = write_count + self.allowed_prefixes.len() - index;
             system::delete_value(

@@ -8,6 +8,8 @@ pub const MAX_VALUE_BYTES: usize = 1 << 20;
 pub const MAX_TRANSACTION_BYTES: usize = 8 << 20;
 pub const WRITE_OVERHEAD_BYTES: usize = 16;
 pub const MAX_READS_PER_ACTION: usize = 10_000;
+/// Bounds the prefixes of a [`crate::delegation::Delegation`]. Each adds a system write to its transaction.
+pub const MAX_ALLOWED_PREFIXES: usize = 256;
 pub const MAX_DEVICES_PER_HOUSEHOLD: usize = 64;
 pub const MAX_NAME_BYTES: usize = 256;
 /// A page ends after the item with which its values reach this size.
@@ -57,6 +59,13 @@ pub fn validate_transaction<'a>(writes: impl IntoIterator<Item = (&'a str, Optio
 pub(crate) fn validate_size(name: &str, byte_count: usize, limit: usize) -> Result<()> {
     if byte_count > limit {
         return Err(Error::InvalidInput(format!("{name} is {byte_count} bytes; the limit is {limit} bytes")));
+    }
+    Ok(())
+}
+
+pub(crate) fn validate_count(field: &str, count: usize, limit: usize) -> Result<()> {
+    if count > limit {
+        return Err(Error::InvalidInput(format!("{field} has {count} entries; the limit is {limit}")));
     }
     Ok(())
 }

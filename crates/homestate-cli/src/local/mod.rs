@@ -211,7 +211,12 @@ impl LocalBackend {
             Request::Write(write) => self.save_writes(write, None)?.into(),
             Request::DelegatedWrite(DelegatedWrite { write, allowed_prefixes }) => {
                 let write = Write { writes: vec![write], request_id: None };
-                Written { version: self.save_writes(write, Some(Delegation { allowed_prefixes }))?.versions[0] }.into()
+                Written {
+                    version: self
+                        .save_writes(write, Some(Delegation { allowed_prefixes: allowed_prefixes.into() }))?
+                        .versions[0],
+                }
+                .into()
             }
             Request::ListConflicts(request) => {
                 let list = |after_key, limit| {

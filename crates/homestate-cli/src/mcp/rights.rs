@@ -40,7 +40,9 @@ impl WriteRights {
     /// Returns the rights that the cloud checks for a write of `keys`.
     pub fn build_delegation(&self, keys: &[&str]) -> Delegation {
         let is_used = |prefix: &&String| keys.iter().any(|key| key.starts_with(*prefix));
-        Delegation { allowed_prefixes: self.allowed_prefixes.iter().filter(is_used).cloned().collect() }
+        Delegation {
+            allowed_prefixes: self.allowed_prefixes.iter().filter(is_used).cloned().collect::<Vec<_>>().into(),
+        }
     }
 
     async fn get_principal(&mut self, target: &Target) -> Result<Principal> {

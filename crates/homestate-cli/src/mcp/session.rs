@@ -180,7 +180,7 @@ impl Session {
         let is_covered = replaces.as_ref().is_none_or(|token| token.read.coverage == Coverage::AllItems);
         ensure!(is_covered, "an unfinished recall covers {key:?}; recall the key, or the remaining pages");
         let write = ItemWrite { key: key.clone(), deleted: value.is_none(), value, replaces, ..ItemWrite::default() };
-        let Delegation { allowed_prefixes } = self.rights.build_delegation(&[&key]);
+        let allowed_prefixes = self.rights.build_delegation(&[&key]).allowed_prefixes.to_vec();
         let version = target.call(DelegatedWrite { write, allowed_prefixes }).await?.version;
         self.reads.absorb_own_writes(target, &[(key.clone(), version)]).await?;
         let conflict = target.call(Get { key: key.clone() }).await?.conflict;

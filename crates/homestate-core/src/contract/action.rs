@@ -12,7 +12,7 @@ use crate::{
     delegation::Delegation,
     escrow::{validate_amount, validate_budget_name},
     item::PreparedWrite,
-    limits::{self, MAX_NAME_BYTES, validate_size},
+    limits::{self, MAX_NAME_BYTES, validate_count, validate_size},
     token::{ReadSet, ReadToken},
     view::ItemView,
 };
@@ -222,6 +222,7 @@ impl Submission {
         validate_count("reads", self.reads.iter().count(), limits::MAX_READS_PER_ACTION)?;
         validate_count("fresh_from", self.fresh_from.len(), limits::MAX_DEVICES_PER_HOUSEHOLD)?;
         self.reads.iter().try_for_each(|read| limits::validate_prefix(read.get_name()))?;
+        Delegation::from_reads(self.reads.iter()).iter().try_for_each(Delegation::validate)?;
         validate_json_size("payload", self.payload.as_ref(), MAX_PAYLOAD_BYTES)?;
         if let Some(spend) = &self.spend {
             validate_budget_name(&spend.budget)?;
@@ -255,11 +256,4 @@ pub(crate) fn validate_name(field: &str, name: &str) -> Result<()> {
 
 pub(super) fn validate_json_size(field: &str, text: Option<&JsonText>, limit: usize) -> Result<()> {
     validate_size(field, text.map_or(0, |text| text.as_str().len()), limit)
-}
-
-pub(super) fn validate_count(field: &str, count: usize, limit: usize) -> Result<()> {
-    if count > limit {
-        return Err(Error::InvalidInput(format!("{field} has {count} entries; the limit is {limit}")));
-    }
-    Ok(())
 }

@@ -20,12 +20,13 @@ use serde::{Deserialize, Serialize};
 use super::{
     Cause, Consistency, ContentHash, EffectResult, Executor, JsonText, MAX_RESULT_BYTES, Outcome, Process, Reason,
     Spend,
-    action::{validate_count, validate_json_size},
+    action::validate_json_size,
     content_hash::{add_confirmation_tag, has_confirmation_tag},
 };
 use crate::{
     Error, Result, Version,
     escrow::{Funding, MAX_AMOUNT, validate_amount},
+    limits::validate_count,
 };
 
 const MAX_REFUNDS_PER_ACTION: usize = 100;

@@ -1,9 +1,10 @@
 //! The cloud checks a model's writes with the model's rights, because its device's policy may be outdated.
 
+use homestate::core::delegation::Delegation;
 use serde_json::{Value, json};
 
 use super::Agent;
-use crate::support::*;
+use crate::{http::HttpClient, support::*};
 
 /// Returns a phone, and a laptop whose policy lacks the phone's `writers` and grants.
 fn set_up_outdated_policy(fixture: &Fixture) -> [Device; 2] {
@@ -91,4 +92,29 @@ fn merged_transactions_keep_each_writes_rights_and_the_value_that_the_model_repl
             "is_relayed: {is_relayed}"
         );
     }
+}
+
+#[test]
+fn too_many_allowed_prefixes_are_refused_before_the_save() {
+    let fixture = Fixture::start();
+    let [phone, laptop] = fixture.join_owners(["phone", "laptop"]);
+    let daemon = laptop.start_daemon(&[]);
+    let client = HttpClient::for_daemon(&daemon);
+    let household = serde_json::from_value(laptop.call(&["status"])["household"].take()).unwrap();
+    for (prefix_count, expected_status) in [(257, 400), (256, 200)] {
+        let allowed_prefixes: Vec<_> = (0..prefix_count).map(|index| format!("{index:0900}")).collect();
+        let build_write = |key: &str| json!({ "key": format!("{key}/{prefix_count}"), "value": "1" });
+        let write = json!({ "write": build_write("put"), "allowed_prefixes": allowed_prefixes });
+        let reads = Delegation { allowed_prefixes: allowed_prefixes.into() }.build_reads(household);
+        let action = json!({ "request_id": "id", "kind": "any", "reads": reads, "writes": [build_write("action")] });
+        for (path, body) in [("write/delegated", write), ("action/submit", json!({ "action": action }))] {
+            let (status, response) = client.fetch("POST", path, body);
+            assert_eq!(status, expected_status, "{path}: {response}");
+            assert_eq!(response.to_string().contains("the limit is 256"), status == 400, "{path}: {response}");
+        }
+    }
+    sync_devices(&[&laptop, &phone]);
+    let page = phone.call(&["list"]);
+    let keys: Vec<_> = page["items"].as_array().unwrap().iter().map(|item| &item["key"]).collect();
+    assert_eq!(keys, ["action/256", "put/256"]);
 }

@@ -116,22 +116,22 @@ pub struct Exchange {
 impl Exchange {
     /// A store has at most one such exchange at a time.
     pub fn for_cloud() -> Self {
-        Self::new(SessionKind::Cloud, Counterpart::Cloud(None))
+        Self::new(Session::new(SessionKind::Cloud), Counterpart::Cloud(None))
     }
 
     /// A second connection to the cloud. See [`Self::activate`].
     pub fn for_standby_cloud() -> Self {
-        Self::new(SessionKind::Cloud, Counterpart::StandbyCloud)
+        Self::new(Session::new(SessionKind::Cloud), Counterpart::StandbyCloud)
     }
 
     /// `peer` is the authenticated device at the other end.
     pub fn for_peer(peer: DeviceId) -> Self {
-        Self::new(SessionKind::Peer, Counterpart::Peer(peer))
+        Self::new(Session::for_peer(peer), Counterpart::Peer(peer))
     }
 
-    fn new(kind: SessionKind, counterpart: Counterpart) -> Self {
+    fn new(session: Session, counterpart: Counterpart) -> Self {
         Self {
-            session: Session::new(kind),
+            session,
             counterpart,
             peer_holder: None,
             started_at: None,

@@ -8,6 +8,7 @@ use super::{
 };
 use crate::{
     Result,
+    membership::precedes_enrollment,
     sync::{
         LogSender, get_seen,
         manifest::{ManifestContext, ManifestReceiver},
@@ -82,7 +83,8 @@ impl Evaluator<'_> {
         if manifest_hash.map_or(Ok(false), |hash| is_upload_finished(&mut self.overlay, device, hash))? {
             hello.reupload = None;
         }
-        let mut log_sender = LogSender::new(self.overlay.log, &hello)?;
+        let is_new = precedes_enrollment(&mut self.overlay, device, hello.knowledge.cursor.position)?;
+        let mut log_sender = LogSender::new(self.overlay.log, &hello, is_new)?;
         if hello.reupload.is_none() && self.overlay.log.is_mostly_superseded(log_sender.get_sent_position())? {
             log_sender.omit_superseded(self.overlay.log)?;
         }

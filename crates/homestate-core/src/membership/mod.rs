@@ -15,12 +15,12 @@ pub mod sync_time;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::records::list_devices_removed_after;
 pub use self::records::{
     DeviceRecord, Digest, HouseholdRecord, InviteRecord, get_device, get_household, list_devices, list_invites,
     list_removed_devices,
 };
 use self::records::{HOUSEHOLD_KEY, build_device_key, build_invite_key, get_invite};
+pub(crate) use self::records::{list_devices_removed_after, precedes_enrollment};
 use crate::{
     DeviceId, Error, HouseholdId, Result, Role, contract, item::Item, limits::MAX_DEVICES_PER_HOUSEHOLD,
     request::Context, restore, system, view::ItemView,

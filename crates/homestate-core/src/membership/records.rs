@@ -73,6 +73,22 @@ pub fn get_device(view: &mut (impl ItemView + ?Sized), device: DeviceId) -> Resu
     system::read_value(view, &build_device_key(device), merge_devices)
 }
 
+/// Reports whether `view` has writes after `position` that precede the enrollment of `device`.
+pub(crate) fn precedes_enrollment(
+    view: &mut (impl ItemView + ?Sized),
+    device: DeviceId,
+    position: Position,
+) -> Result<bool> {
+    if position >= view.get_knowledge()?.cursor.position {
+        return Ok(false);
+    }
+    let versions = view.get_item(&build_device_key(device))?.versions;
+    if versions.is_empty() {
+        return Ok(!view.list_items(DEVICE_PREFIX, None, 1)?.is_empty());
+    }
+    Ok(versions.iter().all(|live| live.position.is_none_or(|enrollment| enrollment > position)))
+}
+
 /// Returns every device that has enrolled, removed ones included, in id order.
 pub fn list_devices(view: &mut (impl ItemView + ?Sized)) -> Result<Vec<DeviceRecord>> {
     list_records(view, DEVICE_PREFIX, merge_devices)

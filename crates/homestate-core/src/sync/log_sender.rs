@@ -55,7 +55,8 @@ pub struct LogSender {
 
 impl LogSender {
     /// Starts at the cursor of `hello`, or resumes its staged catch-up if `log` can finish it.
-    pub fn new(log: &mut (impl LogSource + ?Sized), hello: &Hello) -> Result<Self> {
+    /// If that cursor `precedes_enrollment`, the receiver is new although another sender has begun its log.
+    pub fn new(log: &mut (impl LogSource + ?Sized), hello: &Hello, precedes_enrollment: bool) -> Result<Self> {
         let sent_position = hello.knowledge.cursor.position;
         let mut sender = Self {
             sent_position,
@@ -75,7 +76,7 @@ impl LogSender {
             sender.sent_position = staged.through.position;
         }
         // A new replica must not learn what the household has deleted or overwritten.
-        if sent_position == 0 && hello.reupload.is_none() {
+        if (sent_position == 0 || precedes_enrollment) && hello.reupload.is_none() {
             let withholding = log.plan_withholding(&sender.held)?;
             let (head, positions) = (sender.initial_head, log.get_live_positions()? - withholding.positions);
             if positions.len() < head || !withholding.required_writes.is_empty() {

@@ -17,12 +17,13 @@ use super::{
     uploader::{Upload, Uploader},
 };
 use crate::{
-    Cursor, Error, Position, Result, Version,
+    Cursor, DeviceId, Error, Position, Result, Version,
     batch::Batch,
     contract,
     escrow::HolderId,
     knowledge::{EpochHistory, VersionVector},
     log::Replica,
+    membership::precedes_enrollment,
     request::{Request, Response},
     restore::{self, Generation},
     wire::{
@@ -100,6 +101,7 @@ struct Exchange {
 #[derive(Debug)]
 pub struct Session {
     kind: SessionKind,
+    peer: Option<DeviceId>,
     holder: Option<HolderId>,
     /// Present once the cloud has answered `Hello`.
     cloud_generation: Option<Generation>,
@@ -136,9 +138,14 @@ pub struct Session {
 }
 
 impl Session {
+    pub fn for_peer(peer: DeviceId) -> Self {
+        Self { peer: Some(peer), ..Self::new(SessionKind::Peer) }
+    }
+
     pub fn new(kind: SessionKind) -> Self {
         Self {
             kind,
+            peer: None,
             holder: None,
             cloud_generation: None,
             features: None,
@@ -604,7 +611,8 @@ impl Session {
         let seen = super::get_seen(replica, &hello.knowledge.unpositioned)?;
         let welcome = Welcome { features: hello.features.negotiate(), head, seen, ..Welcome::default() };
         self.control_messages.extend(ManifestContext::abridge_reply(manifest.as_ref(), Message::Welcome(welcome)));
-        let log_sender = self.log_sender.insert(LogSender::new(replica, hello)?);
+        let is_new = self.peer.map_or(Ok(false), |peer| precedes_enrollment(replica, peer, cursor.position))?;
+        let log_sender = self.log_sender.insert(LogSender::new(replica, hello, is_new)?);
         if log_sender.needs_pinned_end(hello) {
             let mut pinned = replica.read_pinned_ends()?;
             if log_sender.pin_end(replica, hello, &mut pinned)? {

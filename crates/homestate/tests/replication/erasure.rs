@@ -82,6 +82,24 @@ fn a_new_replica_receives_no_superseded_value_from_the_cloud_or_a_peer() {
     }
 }
 
+#[test]
+fn a_new_replica_that_began_with_a_lagging_peer_receives_no_value_that_was_superseded_before_it_enrolled() {
+    let (mut network, clock) = (Network::new(4), Arc::new(ManualClock(AtomicI64::new(0))));
+    let lagging_peer = 3;
+    network.stores[lagging_peer].put("first", "1").unwrap();
+    network.sync_cloud(lagging_peer);
+    let superseded = supersede_values(&mut network);
+    network.enroll_devices();
+    network.sync_cloud(LAPTOP);
+    for peer in [None, Some(LAPTOP)] {
+        let directory = create_store(&mut network, HUB, &clock);
+        network.try_sync(HUB, Some(lagging_peer)).unwrap();
+        network.try_sync(HUB, peer).unwrap();
+        assert_eq!(network.stores[HUB].list("").unwrap().items, network.stores[LAPTOP].list("").unwrap().items);
+        assert_eq!(count_stored(directory.path(), &superseded), 0, "from {peer:?}");
+    }
+}
+
 /// Counts the `values` that the store's log or pending writes hold once they are decompressed.
 fn count_decompressed(store: &Store, values: &[Vec<u8>]) -> usize {
     let batches = store.write(|transaction| {

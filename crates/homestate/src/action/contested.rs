@@ -3,6 +3,8 @@
 //! [`WriteHeader::contests`] is the rule, as at the authority. It is applied to superseded writes too. A sender may
 //! omit those, so a write also contests if it supersedes a version that this replica never received.
 
+mod acknowledgements;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use homestate_core::{
@@ -17,6 +19,7 @@ use homestate_core::{
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
+use self::acknowledgements::{Acknowledgements, Acknowledger};
 use super::{
     entry::LocalTime,
     own_actors::{delete_own_actors, is_write_of_copy},
@@ -43,6 +46,9 @@ pub(super) struct Watches {
     received_position: Position,
     /// The gated commits that were received since the last check. This device's own writes so far had not seen them.
     new_gated_watches: Vec<Watch>,
+    /// The replica showed several stores of this device at the last check.
+    had_several_stores: bool,
+    pub acknowledger: Acknowledger,
 }
 
 /// Where the commits that the last restore moved were visible in the lost log, which left this one after `fork`.
@@ -90,6 +96,8 @@ impl Watches {
             checked_unpositioned,
             received_position,
             new_gated_watches: Vec::new(),
+            had_several_stores: false,
+            acknowledger: Acknowledger::default(),
         })
     }
 
@@ -169,6 +177,7 @@ impl Watches {
             contested.extend(self.remove_contested(transaction, &changes, now)?);
             has_changes = true;
         } else if !self.index.is_empty() {
+            self.recheck_for_new_copy(transaction)?;
             let (changes, own_changes) = self.collect_changes(transaction, cursor.position, !new_watches.is_empty())?;
             has_changes = changes.iter().any(|change| change.position.is_some());
             contested = self.remove_contested(transaction, &changes, now)?;
@@ -184,6 +193,16 @@ impl Watches {
         self.checked_unpositioned = unpositioned;
         self.save_position(transaction, has_changes)?;
         Ok(contested)
+    }
+
+    /// A new copy's writes arrive ahead of its record, and count as this store's until then.
+    fn recheck_for_new_copy(&mut self, transaction: &mut StoreTransaction<'_>) -> Result<()> {
+        let device = transaction.get_store().get_principal().device;
+        let has_several_stores = have_stores_coexisted(transaction, device, Position::MAX)?;
+        if !std::mem::replace(&mut self.had_several_stores, has_several_stores) && has_several_stores {
+            self.checked_position = self.saved_position.into_iter().fold(self.checked_position, Position::min);
+        }
+        Ok(())
     }
 
     /// Returns the restore that has lost positions of the watches since the last check. A store that knew a commit only
@@ -283,11 +302,19 @@ impl Watches {
             return Ok(contested);
         }
         let moved: MovedCommits = transaction.read_document(MOVED_COMMITS_DOCUMENT)?.unwrap_or_default();
+        let (keys, mut cache) = (changes.iter().map(|change| change.key.as_bytes()).collect(), None);
         for (id, groups) in candidates {
             let Some(watch) = read_watch(transaction, id)? else { continue };
             if watch.is_expired(now) {
                 self.index.remove_watch(transaction, id, &watch)?;
-            } else if is_contested(transaction, &watch, &moved, groups.into_iter().flatten().copied())? {
+            } else if is_contested(
+                transaction,
+                &watch,
+                &moved,
+                groups.into_iter().flatten().copied(),
+                &keys,
+                &mut cache,
+            )? {
                 self.index.remove_watch(transaction, id, &watch)?;
                 contested.push(watch.request_id);
             }
@@ -427,26 +454,39 @@ fn has_concurrent_own_write(
     Ok(false)
 }
 
+/// `cache` is shared by the calls with the same `changed_keys`, which include those of `changes`.
 fn is_contested<'a>(
     transaction: &mut StoreTransaction<'_>,
     watch: &Watch,
     moved: &MovedCommits,
     changes: impl Iterator<Item = &'a Change>,
+    changed_keys: &BTreeSet<&[u8]>,
+    cache: &mut Option<Acknowledgements>,
 ) -> Result<bool> {
     let device = transaction.get_store().get_principal().device;
+    let is_contested_by = |change: &Change, commit_position| {
+        change.contests(device, watch, moved.translate_position(watch, commit_position, change))
+    };
+    let changes = Vec::from_iter(changes.filter(|change| change.get_sort_position() > watch.position));
     let mut commit_position = watch.get_commit().find_position(transaction)?;
-    if !watch.is_gated {
-        // An outcome or a report rewrites the record, and the commit is its first version.
-        let key = ActionId::new(&watch.request_id, device).build_key(ACTION_PREFIX);
-        let (unpositioned, is_record) =
-            (transaction.get_knowledge()?.unpositioned, |other: &[u8]| other == key.as_bytes());
-        transaction.scan_headers(watch.position, &unpositioned, is_record, |_, position| {
-            commit_position = commit_position.min(position.unwrap_or(Position::MAX));
-        })?;
+    if watch.is_gated {
+        return Ok(changes.iter().any(|change| is_contested_by(change, commit_position)));
     }
-    // A store that was copied after a local commit has it without a position, which `read_position` cannot show.
-    let includes_copies = watch.is_gated || have_stores_coexisted(transaction, device, watch.position)?;
-    Ok(changes
-        .filter(|change| change.get_sort_position() > watch.position && (includes_copies || !change.is_from_copy))
-        .any(|change| change.contests(device, watch, moved.translate_position(watch, commit_position, change))))
+    let acknowledgements = match cache.take().filter(|known| known.start_position <= watch.position) {
+        Some(known) => cache.insert(known),
+        None => cache.insert(Acknowledgements::scan_writes(transaction, watch.position, changed_keys)?),
+    };
+    commit_position =
+        acknowledgements.find_commit_position(&watch.request_id).into_iter().fold(commit_position, Position::min);
+    // A store that was copied after the commit has it without a position. No older store was.
+    let copy_position = if acknowledgements.is_inherited(&watch.request_id) { watch.position } else { Position::MAX };
+    let includes_copies = have_stores_coexisted(transaction, device, copy_position)?;
+    for change in changes.into_iter().filter(|change| includes_copies || !change.is_from_copy) {
+        if is_contested_by(change, commit_position)
+            && !acknowledgements.covers_write(transaction, &watch.request_id, &change.header, change.position)?
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

@@ -224,7 +224,11 @@ impl Store {
 
     /// Reacts to what a peer has delivered: decisions, recalls and writes that contest an action.
     pub(crate) fn advance_actions(&self) {
-        if let Err(error) = self.actions.lock().run_step(self, advance_actions) {
+        let result = self.actions.lock().run_step(self, |step, entries| {
+            step.watches.acknowledger.acknowledge_relayed_commits(step.transaction)?;
+            advance_actions(step, entries)
+        });
+        if let Err(error) = result {
             tracing::warn!(%error, "actions are suspended");
         }
     }

@@ -52,6 +52,9 @@ pub(super) fn advance_entries(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>)
 pub(super) fn advance_actions(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>) -> Result<()> {
     advance_entries(step, entries)?;
     super::lost_cancellations::apply_cancellations(step, entries)?;
+    if step.holder.is_restored {
+        step.watches.acknowledger.acknowledge_inherited_commits(step.transaction)?;
+    }
     if !step.holder.is_restored && escrow::release_shares(step.transaction, step.process.holder)? {
         step.holder.record_guarded_change(step.transaction)?;
         step.output.needs_session = true;

@@ -242,6 +242,9 @@ impl<'a> StoreTransaction<'a> {
 
     pub(super) fn add_local_write(&mut self, write: &PreparedWrite) -> Result<Version> {
         self.check_complete()?;
+        if self.last_local_version.is_none() && !self.state.is_repairing {
+            self.acknowledge_own_commits(&write.key)?;
+        }
         self.run_mutation(|this| {
             let Version { actor, sequence } = this.last_local_version.unwrap_or_else(|| Version {
                 actor: ActorId(this.store.get_random().generate_u64().max(1)),

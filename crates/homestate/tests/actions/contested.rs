@@ -201,3 +201,29 @@ fn edit_of_a_conflict_contests_only_if_its_device_lacked_the_commit() {
         }
     }
 }
+
+#[test]
+fn write_contests_a_commit_from_a_peer_only_if_it_preceded_the_delivery() {
+    for (writer, is_concurrent) in [(LAPTOP, false), (WATCH, false), (LAPTOP, true), (WATCH, true)] {
+        for returns_by_peer in [true, false] {
+            let mut world = World::create();
+            let reads = vec![world.get_store(PHONE).list("rule/").unwrap().token];
+            assert_committed(&world.submit(PHONE, Action { reads, ..Action::new("wake", "timer") }));
+            if is_concurrent {
+                world.get_store(writer).put("rule/early", "yes").unwrap();
+            }
+            world.sync_peers(PHONE, LAPTOP);
+            world.sync_peers(LAPTOP, WATCH);
+            let reads = vec![world.get_store(PHONE).list("rule/").unwrap().token];
+            assert_committed(&world.submit(PHONE, Action { reads, ..Action::new("unseen", "timer") }));
+            world.restart_device(writer);
+            world.get_store(writer).put("rule/late", "yes").unwrap();
+            if returns_by_peer {
+                world.sync_peers(writer, PHONE);
+            }
+            [writer, PHONE].into_iter().for_each(|index| world.sync(index));
+            let flags = ["wake", "unseen"].map(|request_id| world.get_status(PHONE, request_id).contested);
+            assert_eq!(flags, [is_concurrent, true], "{writer} {returns_by_peer}");
+        }
+    }
+}

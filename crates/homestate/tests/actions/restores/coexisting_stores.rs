@@ -113,3 +113,41 @@ fn only_store_answers_its_own_wait_in_the_same_sync() {
     let booking = Action { reads: Vec::new(), ..build_booking_after_rules(&world, copy) };
     assert_committed(&world.submit_and_sync(copy, booking));
 }
+
+fn commit_timer(world: &mut World) {
+    let reads = vec![world.get_store(PHONE).list("rule/").unwrap().token];
+    assert_committed(&world.submit(PHONE, Action { reads, ..Action::new("wake", "timer") }));
+}
+
+#[test]
+fn write_of_a_new_copy_that_lacks_the_local_commit_contests_it() {
+    for upload_commit in [|_: &mut World, _| {}, World::sync, World::connect] {
+        let mut world = World::create();
+        let copy = world.copy_device(PHONE);
+        commit_timer(&mut world);
+        upload_commit(&mut world, PHONE);
+        world.get_store(copy).put("rule/alarm", "8:00").unwrap();
+        [copy, PHONE, copy, PHONE].into_iter().for_each(|index| world.sync(index));
+        assert!(world.get_status(PHONE, "wake").contested);
+    }
+}
+
+#[test]
+fn restored_store_tells_its_own_lost_write_from_that_of_its_copy() {
+    for is_copy_writing in [false, true] {
+        let mut world = World::create();
+        let copy = world.copy_device(PHONE);
+        [copy, PHONE, copy].into_iter().for_each(|index| world.sync(index));
+        commit_timer(&mut world);
+        let backup = world.take_backup(PHONE);
+        world.restart_device(PHONE);
+        world.get_store(PHONE).put("rule/alarm", "8:00").unwrap();
+        if is_copy_writing {
+            world.get_store(copy).put("rule/quiet", "22:00").unwrap();
+        }
+        [PHONE, copy].into_iter().for_each(|index| world.sync(index));
+        world.reopen_device(PHONE, Some(&backup));
+        (0..2).for_each(|_| world.sync(PHONE));
+        assert_eq!(world.get_status(PHONE, "wake").contested, is_copy_writing);
+    }
+}

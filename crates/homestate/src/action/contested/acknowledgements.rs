@@ -1,0 +1,215 @@
+//! Shows that the author of a write had a commit without a position, which its `read_position` cannot.
+//!
+//! An acknowledgement is the delete of a system key that names the version of an action's record. It covers the earlier
+//! versions of that actor too. The cloud purges it like any tombstone, and an earlier release ignores it.
+
+use std::collections::BTreeSet;
+
+use homestate_core::{
+    ActorId, DeviceId, Position, Version,
+    batch::WriteHeader,
+    contract::{ACTION_PREFIX, ActionId, has_had_copies, have_stores_coexisted},
+    knowledge::VersionVector,
+    system,
+    view::ItemView,
+};
+use rustc_hash::FxHashMap;
+
+use crate::{Result, StoreTransaction, action::watch_index::has_watches};
+
+/// Followed by `SCOPE/ACTOR/SEQUENCE/`, and by a suffix that keeps another store from superseding it.
+const KEY_PREFIX: &str = "\0acknowledged/";
+/// Covers every later write of the author's device.
+const DEVICE_SCOPE: &str = "device";
+/// Covers the later writes of the author's actor.
+const ACTOR_SCOPE: &str = "actor";
+/// States that a store was copied or restored with the commit, so that several stores of its device may have it.
+const COPY_SCOPE: &str = "copy";
+/// Bounds what each process of a long offline period adds.
+const MAX_ACKNOWLEDGEMENTS_PER_ACTOR: usize = 16;
+
+/// Returns the last pending record of each actor whose device satisfies `is_match`, oldest first. It omits those that
+/// `excluded` covers.
+fn list_pending_records(
+    transaction: &mut StoreTransaction<'_>,
+    excluded: &VersionVector,
+    is_match: impl Fn(DeviceId) -> bool,
+) -> Result<Vec<Version>> {
+    let (head, mut versions) = (transaction.get_knowledge()?.cursor.position, Vec::new());
+    let is_record = |key: &[u8]| key.starts_with(ACTION_PREFIX.as_bytes());
+    transaction.scan_headers(head, excluded, is_record, |header, _| {
+        versions.extend(is_match(header.device).then_some(header.version));
+    })?;
+    let mut last_versions = VersionVector::default();
+    last_versions.extend(versions.iter().copied());
+    versions.retain(|version| last_versions.get_sequence(version.actor) == version.sequence);
+    Ok(versions)
+}
+
+fn write_acknowledgements(
+    transaction: &mut StoreTransaction<'_>,
+    scope: &str,
+    versions: &[Version],
+    suffix: u64,
+) -> Result<()> {
+    for Version { actor, sequence } in versions {
+        let key = format!("{KEY_PREFIX}{scope}/{}/{sequence}/{suffix}", actor.0);
+        if transaction.get_item(&key)?.versions.is_empty() {
+            system::delete_value(transaction, &key)?;
+            transaction.end_local_transaction()?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns the scope and the acknowledged version.
+fn parse_key(key: &str) -> Option<(&str, Version)> {
+    let mut parts = key.strip_prefix(KEY_PREFIX)?.split('/');
+    let scope = parts.next()?;
+    Some((scope, Version { actor: ActorId(parts.next()?.parse().ok()?), sequence: parts.next()?.parse().ok()? }))
+}
+
+/// The pending writes among which this process has acknowledged the records.
+#[derive(Default)]
+pub(in crate::action) struct Acknowledger {
+    checked_relayed: VersionVector,
+    checked_inherited: VersionVector,
+}
+
+impl Acknowledger {
+    /// Call it after a peer has delivered writes.
+    pub fn acknowledge_relayed_commits(&mut self, transaction: &mut StoreTransaction<'_>) -> Result<()> {
+        Self::acknowledge_commits(transaction, DEVICE_SCOPE, &mut self.checked_relayed)
+    }
+
+    /// Call it before a copied or restored store uploads its writes.
+    pub fn acknowledge_inherited_commits(&mut self, transaction: &mut StoreTransaction<'_>) -> Result<()> {
+        Self::acknowledge_commits(transaction, COPY_SCOPE, &mut self.checked_inherited)
+    }
+
+    fn acknowledge_commits(
+        transaction: &mut StoreTransaction<'_>,
+        scope: &str,
+        checked: &mut VersionVector,
+    ) -> Result<()> {
+        if transaction.is_reuploading() {
+            return Ok(());
+        }
+        let own_device = transaction.get_store().get_principal().device;
+        let is_match = |device| (device == own_device) == (scope == COPY_SCOPE) && device != DeviceId::CLOUD;
+        let versions = list_pending_records(transaction, checked, is_match)?;
+        write_acknowledgements(transaction, scope, &versions, own_device.0)?;
+        *checked = transaction.get_knowledge()?.unpositioned;
+        Ok(())
+    }
+}
+
+impl StoreTransaction<'_> {
+    /// Call it before a new actor first writes, to `key`. A restore loses the local list of this store's actors, and beside
+    /// a copy only the log then tells their writes from the copy's.
+    pub(crate) fn acknowledge_own_commits(&mut self, key: &str) -> Result<()> {
+        let own_device = self.get_store().get_principal().device;
+        if key.starts_with(KEY_PREFIX)
+            || self.is_reuploading()
+            || !has_watches(self)?
+            || !have_stores_coexisted(self, own_device, Position::MAX)?
+        {
+            return Ok(());
+        }
+        let versions = list_pending_records(self, &VersionVector::default(), |device| device == own_device)?;
+        let newest = &versions[versions.len().saturating_sub(MAX_ACKNOWLEDGEMENTS_PER_ACTOR)..];
+        write_acknowledgements(self, ACTOR_SCOPE, newest, self.get_store().get_random().generate_u64())
+    }
+}
+
+/// Whose later writes an acknowledgement covers.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Author {
+    Actor(ActorId),
+    Device(DeviceId),
+}
+
+/// The records of this device's actions and their acknowledgements. An index counts the scanned writes, whose order
+/// extends that of each store.
+#[derive(Default)]
+pub(super) struct Acknowledgements {
+    /// The scan began after it.
+    pub start_position: Position,
+    /// The versions of each record, oldest first, by request id.
+    records: FxHashMap<String, Vec<(Version, Option<Position>)>>,
+    /// What those with [`COPY_SCOPE`] cover.
+    inherited_versions: VersionVector,
+    /// By author and acknowledged actor: each one's index, with the highest sequence so far.
+    sequences: FxHashMap<(Author, ActorId), Vec<(usize, u64)>>,
+    write_indexes: FxHashMap<Version, usize>,
+}
+
+impl Acknowledgements {
+    /// `keys` are those of the writes that are passed to [`Self::covers_write`].
+    pub fn scan_writes(
+        transaction: &StoreTransaction<'_>,
+        start_position: Position,
+        keys: &BTreeSet<&[u8]>,
+    ) -> Result<Self> {
+        let (mut result, device) =
+            (Self { start_position, ..Self::default() }, transaction.get_store().get_principal().device);
+        let is_match = |key: &[u8]| {
+            [ACTION_PREFIX, KEY_PREFIX].iter().any(|prefix| key.starts_with(prefix.as_bytes())) || keys.contains(key)
+        };
+        transaction.scan_headers(start_position, &VersionVector::default(), is_match, |header, position| {
+            let index = result.write_indexes.len();
+            if !system::is_system_key(header.key) {
+                result.write_indexes.insert(header.version, index);
+            } else if let Some((scope, version)) = parse_key(header.key) {
+                let author = match scope {
+                    ACTOR_SCOPE => Author::Actor(header.version.actor),
+                    DEVICE_SCOPE => Author::Device(header.device),
+                    _ => return result.inherited_versions.extend([version]),
+                };
+                let sequences = result.sequences.entry((author, version.actor)).or_default();
+                sequences.push((index, sequences.last().map_or(0, |(_, last)| *last).max(version.sequence)));
+            } else if let Some(id) = ActionId::parse_key(header.key).filter(|id| id.device == device) {
+                result.records.entry(id.request_id).or_default().push((header.version, position));
+            }
+        })?;
+        Ok(result)
+    }
+
+    fn iter_record_writes(&self, request_id: &str) -> impl Iterator<Item = (Version, Option<Position>)> {
+        self.records.get(request_id).into_iter().flatten().copied()
+    }
+
+    /// Returns the position of the record's first version. An outcome or a report rewrites the record.
+    pub fn find_commit_position(&self, request_id: &str) -> Option<Position> {
+        self.iter_record_writes(request_id).next()?.1
+    }
+
+    /// Reports whether a store was copied or restored with the commit `request_id` while that had no position.
+    pub fn is_inherited(&self, request_id: &str) -> bool {
+        self.iter_record_writes(request_id).any(|(version, _)| self.inherited_versions.contains(version))
+    }
+
+    /// Reports whether the author of the write at `position` had the commit `request_id`.
+    pub fn covers_write(
+        &self,
+        transaction: &mut StoreTransaction<'_>,
+        request_id: &str,
+        &WriteHeader { version, device, .. }: &WriteHeader<'_>,
+        position: Option<Position>,
+    ) -> Result<bool> {
+        let Some(write_index) = self.write_indexes.get(&version) else { return Ok(false) };
+        let is_acknowledged_by = |author| {
+            self.iter_record_writes(request_id).any(|(record, _)| {
+                let sequences = self.sequences.get(&(author, record.actor)).map_or(&[][..], Vec::as_slice);
+                let earlier = &sequences[..sequences.partition_point(|(index, _)| index <= write_index)];
+                earlier.last().is_some_and(|(_, sequence)| *sequence >= record.sequence)
+            })
+        };
+        // The cloud only purges acknowledgements. A write may also be another store's, or the gate's for an older action.
+        Ok(device != DeviceId::CLOUD
+            && (is_acknowledged_by(Author::Actor(version.actor))
+                || (is_acknowledged_by(Author::Device(device))
+                    && !has_had_copies(transaction, device)?
+                    && !transaction.is_requested_write(version, device, position)?)))
+    }
+}

@@ -157,6 +157,8 @@ define_requests! {
         pub stream_id: Option<String>,
         /// How many effects the client runs at a time, by default 1. With 0 it gets only those of local commits.
         pub max_running: Option<usize>,
+        /// Extends the 10 minutes after which an unfinished effect is `unknown`.
+        pub extra_timeout_s: Option<u32>,
     }
 
     pub struct CloseEffectStream {

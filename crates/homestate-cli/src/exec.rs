@@ -25,8 +25,8 @@ use crate::input::parse_seconds;
 pub const HANDLER_VARIABLE: &str = "HOMESTATE_HANDLER";
 /// The only exit code with which a command states that nothing happened.
 const FAILED_EXIT_CODE: i32 = 10;
-/// The exit code of `sh` for a command that it cannot find.
-const NOT_FOUND_EXIT_CODE: i32 = 127;
+/// The exit codes of `sh` for a command that it cannot execute or find.
+const NOT_STARTED_EXIT_CODES: [i32; 2] = [126, 127];
 const MAX_RUNNING_HANDLERS: u64 = 256;
 /// The input pipe, the output, the process handle, a connection to the daemon, and as many for the process itself.
 const DESCRIPTORS_PER_HANDLER: u64 = 8;
@@ -59,10 +59,12 @@ pub struct EffectCommand {
 }
 
 impl EffectCommand {
-    /// Sets `max_running`, unless `filter` has it, to what the descriptor limit of this process allows.
+    /// Sets `max_running`, unless `filter` has it, to what the descriptor limit of this process allows. The daemon also
+    /// waits one timeout for the handler's start, and one for its exit.
     pub fn limit_filter(&self, filter: StreamEffects) -> StreamEffects {
         let max_running = (get_descriptor_limit() / DESCRIPTORS_PER_HANDLER).clamp(1, MAX_RUNNING_HANDLERS) as usize;
-        StreamEffects { max_running: filter.max_running.or(Some(max_running)), ..filter }
+        let extra_timeout_s = Some(self.timeout.as_secs().saturating_mul(2).try_into().unwrap_or(u32::MAX));
+        StreamEffects { max_running: filter.max_running.or(Some(max_running)), extra_timeout_s, ..filter }
     }
 
     /// Retries for up to the handler's timeout while descriptors or processes are exhausted, unless a permit would
@@ -122,7 +124,9 @@ impl EffectCommand {
             Some(0) => Outcome::Succeeded,
             Some(FAILED_EXIT_CODE) => Outcome::Failed,
             // A handler that did start may exit with this code too.
-            Some(NOT_FOUND_EXIT_CODE) if is_unknown_command(program).await => Outcome::NotRun,
+            Some(code) if NOT_STARTED_EXIT_CODES.contains(&code) && is_unknown_command(&self.command).await => {
+                Outcome::NotRun
+            }
             _ => Outcome::Unknown,
         }
     }
@@ -145,11 +149,34 @@ fn is_resource_exhausted(error: &io::Error) -> bool {
     matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::EAGAIN))
 }
 
+/// Returns the first word of `command` with its quotes, if `sh` runs at most one program for `command`.
+fn find_only_command_word(command: &str) -> Option<&str> {
+    let command = command.trim_ascii_start();
+    let (mut characters, mut quote, mut word_end) = (command.char_indices().peekable(), None, None);
+    while let Some((index, character)) = characters.next() {
+        match (quote, character) {
+            // A comment or `$'` would change the meaning of the quotes.
+            (_, '\n') => return None,
+            (None | Some('"'), '$') if characters.peek().is_some_and(|(_, next)| matches!(next, '(' | '\'')) => {
+                return None;
+            }
+            (Some(opening), _) if opening == character => quote = None,
+            (Some('\''), _) => {}
+            (_, '\\') => _ = characters.next(),
+            (_, '`') | (None, ';' | '&' | '|' | '(') => return None,
+            (None, '\'' | '"') => quote = Some(character),
+            (None, '>') => _ = characters.next_if(|(_, next)| *next == '&'),
+            (None, ' ' | '\t') => _ = word_end.get_or_insert(index),
+            _ => {}
+        }
+    }
+    Some(&command[..word_end.unwrap_or(command.len())])
+}
+
 /// Returns the first word of `command`, if `sh` expands at most a leading `~/` in it and runs nothing else.
 fn find_only_program(command: &str) -> Option<String> {
-    let is_single = !command.replace(">&", ">").contains([';', '&', '|', '(', '`', '\n']);
     let is_literal = |word: &String| !word.contains(['$', '*', '?', '[', '{', '<', '>', '=', '!']);
-    let word = shlex::Shlex::new(command).next().filter(|word| is_single && is_literal(word))?;
+    let word = shlex::Shlex::new(find_only_command_word(command)?).next().filter(is_literal)?;
     match command.trim_ascii_start().strip_prefix('~') {
         Some(remainder) if remainder.starts_with('/') => Some(std::env::var("HOME").ok()? + word.strip_prefix('~')?),
         Some(_) => None,
@@ -172,10 +199,13 @@ fn is_executable(path: &Path) -> bool {
     interpreter.is_none_or(|interpreter| interpreter.is_empty() || has_permission(Path::new(interpreter)))
 }
 
-async fn is_unknown_command(program: Option<&str>) -> bool {
-    let Some(name) = program.filter(|program| !program.contains('/')) else { return false };
-    let lookup = Command::new("/bin/sh").args(["-c", "command -v \"$1\"", "sh", name]).output().await;
-    lookup.is_ok_and(|output| output.status.code().is_some_and(|code| code != 0))
+/// Reports whether the only program of `command`, as `sh` expands it, is missing or not executable.
+async fn is_unknown_command(command: &str) -> bool {
+    let is_program = |word: &&str| !word.contains(['<', '>', '=', '!']);
+    let Some(word) = find_only_command_word(command).filter(is_program) else { return false };
+    let test = r#"case $1 in "") ;; */*) [ -f "$1" ] && [ -x "$1" ];; *) command -v "$1" > /dev/null;; esac"#;
+    let lookup = Command::new("/bin/sh").args(["-c", &format!("set -- {word}; {test} || echo missing")]).output().await;
+    lookup.is_ok_and(|output| output.stdout == b"missing\n")
 }
 
 #[cfg(test)]
@@ -216,6 +246,14 @@ mod tests {
             (create_script("unmarked", "#!/bin/sh\n", 0o644), Outcome::NotRun),
             (create_script("orphan", "#!/no/such/interpreter\n", 0o755), Outcome::NotRun),
             (format!("sh {}", create_script("started", "no-such-command\n", 0o644)), Outcome::Unknown),
+            ("/no/such/handler 'seat=aisle&bags=1' \"a;b\" c\\|d".to_owned(), Outcome::NotRun),
+            ("$PWD/no/such/handler".to_owned(), Outcome::NotRun),
+            (format!("\"$UNSET_VARIABLE\"{}", create_script("expanded", "", 0o644)), Outcome::NotRun),
+            ("$UNSET_VARIABLE sh -c 'exit 127'".to_owned(), Outcome::Unknown),
+            ("${UNSET_VARIABLE}/bin/sh -c 'exit 127'".to_owned(), Outcome::Unknown),
+            ("${UNSET_VARIABLE:-sh -c} 'exit 127'".to_owned(), Outcome::Unknown),
+            ("/no/such/handler \"$(true)\"".to_owned(), Outcome::Unknown),
+            ("/no/such/handler # it's\ntrue # it's".to_owned(), Outcome::Succeeded),
             ("true; no-such-handler".to_owned(), Outcome::Unknown),
             ("exit 127".to_owned(), Outcome::Unknown),
         ] {

@@ -47,7 +47,8 @@ struct Subscriber {
 
 enum Destination {
     Command(EffectCommand),
-    Client(mpsc::Sender<PendingEffect>),
+    /// With the timeout of each effect.
+    Client(mpsc::Sender<PendingEffect>, Duration),
 }
 
 fn matches_filter(filter: &StreamEffects, request_id: &str, kind: &str) -> bool {
@@ -59,12 +60,12 @@ impl Subscriber {
     fn get_command(&self) -> Option<&EffectCommand> {
         match &*self.destination {
             Destination::Command(command) => Some(command),
-            Destination::Client(_) => None,
+            Destination::Client(..) => None,
         }
     }
 
     fn is_closed(&self) -> bool {
-        matches!(&*self.destination, Destination::Client(sender) if sender.is_closed())
+        matches!(&*self.destination, Destination::Client(sender, _) if sender.is_closed())
     }
 
     fn takes_gated_effects(&self) -> bool {
@@ -113,7 +114,8 @@ impl EffectRouter {
         let (sender, mut receiver) = mpsc::channel(MAX_QUEUED_EFFECTS);
         let mut state = self.state.lock();
         state.subscribers.retain(|subscriber| !subscriber.is_closed());
-        state.subscribers.push(Subscriber { filter, destination: Destination::Client(sender).into() });
+        let timeout = CLIENT_TIMEOUT + Duration::from_secs(filter.extra_timeout_s.unwrap_or(0).into());
+        state.subscribers.push(Subscriber { filter, destination: Destination::Client(sender, timeout).into() });
         futures::stream::poll_fn(move |context| receiver.poll_recv(context))
     }
 
@@ -162,7 +164,9 @@ impl EffectRouter {
             (accepted.map(|(destination, _)| destination).or_else(find_destination), permit_expiry)
         };
         match destination.as_deref() {
-            Some(Destination::Client(sender)) => self.run_on_client(sender, effect, permit_expiry).await,
+            Some(Destination::Client(sender, timeout)) => {
+                self.run_on_client(sender, *timeout, effect, permit_expiry).await
+            }
             // The device has just checked the permit.
             Some(Destination::Command(command)) => {
                 command.run_effect(&effect, permit_expiry.is_none(), None).await.into()
@@ -174,14 +178,15 @@ impl EffectRouter {
     async fn run_on_client(
         &self,
         sender: &mpsc::Sender<PendingEffect>,
+        timeout: Duration,
         action: Effect,
         permit_expiry: Option<BootTime>,
     ) -> EffectResult {
         let effect_id = format!("{:032x}", rand::random::<u128>());
         let ((reply, mut result), request_id) = (oneshot::channel(), action.request_id.clone());
         self.state.lock().unfinished.insert(effect_id.clone(), reply);
-        let deadline = tokio::time::Instant::now() + CLIENT_TIMEOUT;
-        let timeout_uptime_ms = SystemClock.get_boot_time().uptime_ms + CLIENT_TIMEOUT.as_millis() as u64;
+        let deadline = tokio::time::Instant::now() + timeout;
+        let timeout_uptime_ms = SystemClock.get_boot_time().uptime_ms + timeout.as_millis() as u64;
         let event = PendingEffect {
             effect_id: effect_id.clone(),
             action,
@@ -244,9 +249,7 @@ impl EffectHandler for EffectRouter {
 
     /// The command and the clients have timeouts of their own.
     fn get_timeout(&self) -> Duration {
-        let state = self.state.lock();
-        let command = state.subscribers.first().and_then(Subscriber::get_command);
-        CLIENT_TIMEOUT + command.map_or(Duration::ZERO, |command| command.timeout)
+        Duration::MAX
     }
 
     fn run_effect(&self, effect: Effect) -> BoxFuture<'_, EffectResult> {
@@ -310,6 +313,22 @@ mod tests {
         let mut route = router.run_effect(effect);
         assert!((&mut route).now_or_never().is_none());
         assert_eq!(stream.next().await.unwrap().action.request_id, "mail");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_commands_effect_is_not_unknown_within_its_exec_timeout() {
+        use clap::{Args, FromArgMatches};
+
+        let parser = crate::exec::ExecArgs::augment_args(clap::Command::new("sync"));
+        let matches = parser.get_matches_from(["sync", "--exec=true", "--exec-timeout=3600"]);
+        let command = crate::exec::ExecArgs::from_arg_matches(&matches).unwrap().build_command().unwrap();
+        let router = EffectRouter::default();
+        let mut stream = router.subscribe(command.limit_filter(StreamEffects::default()));
+        let text = r#"{"request_id": "mail", "device": "0000000000000001", "kind": "send"}"#;
+        let started_at = tokio::time::Instant::now();
+        let (result, _event) = tokio::join!(router.run_effect(serde_json::from_str(text).unwrap()), stream.next());
+        assert_eq!(result.outcome, Outcome::Unknown);
+        assert!(started_at.elapsed().min(router.get_timeout()) > command.timeout);
     }
 
     #[tokio::test]

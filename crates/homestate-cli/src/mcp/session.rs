@@ -57,6 +57,8 @@ struct Attachment {
     reads: Vec<ReadToken>,
     /// Replaces [`Executor::Default`].
     default_executor: Executor,
+    /// The submission ended with an error, so the store may lack the action.
+    is_unconfirmed: bool,
 }
 
 /// An action's status, with what the model should do next and the `recall` calls that this needs.
@@ -207,7 +209,14 @@ impl Session {
         let written_keys: Vec<String> = action.writes.iter().map(|write| write.key.clone()).collect();
         let filter = build_action_filter(&request_id, self.is_offline);
         let request = SubmitAction { action, offline: self.is_offline, timeout_s: None };
-        let status = match target.call_with_handler(request, self.effect_command.clone(), filter).await {
+        let result = target.call_with_handler(request, self.effect_command.clone(), filter).await;
+        let error_code = result.as_ref().err().and_then(|error| Some(error.downcast_ref::<Error>()?.code));
+        if matches!(error_code, Some(ErrorCode::Unavailable | ErrorCode::Internal)) {
+            self.attachments
+                .entry(request_id.clone())
+                .or_insert(Attachment { is_unconfirmed: true, ..attachment.clone() });
+        }
+        let status = match result {
             Ok(status) => status,
             // A retry after a restart of the server has other reads. A model that took a new id would pay twice.
             Err(error) => match target.call(GetActionStatus { request_id }).await {
@@ -220,7 +229,7 @@ impl Session {
                 _ => return Err(error),
             },
         };
-        self.attachments.insert(request_id, attachment);
+        self.attachments.insert(request_id, Attachment { is_unconfirmed: false, ..attachment });
         self.reads.expect_action_writes(&status, written_keys);
         self.reads.absorb_action_writes(target).await?;
         Ok(self.present_status(status))
@@ -238,6 +247,7 @@ impl Session {
         let has_declaration = action.reads.iter().any(|token| Delegation::is_declaration(&token.read));
         ensure!(!has_declaration, "reads has the token of a reserved key");
         let (mut policy, action_hash) = (target.call(ShowPolicy {}).await?, self.hasher.hash_one(&action));
+        self.remove_unsaved_attachment(target, &action.request_id).await?;
         let earlier = self.attachments.get(&action.request_id).cloned();
         // A retry gets its decision whatever the policy says now. Its attached reads declare the model's rights.
         if earlier.as_ref().is_none_or(|earlier| earlier.action_hash != action_hash) {
@@ -253,7 +263,12 @@ impl Session {
                 let policy_executor = policy.take_kind(&action.kind).and_then(|kind| kind.executor);
                 let uses_handler = policy_executor.is_none() && self.effect_command.is_some();
                 let default_executor = if uses_handler { Executor::Device } else { Executor::Default };
-                Attachment { action_hash, reads: self.list_attached_reads(target, &action).await?, default_executor }
+                Attachment {
+                    action_hash,
+                    reads: self.list_attached_reads(target, &action).await?,
+                    default_executor,
+                    is_unconfirmed: false,
+                }
             }
         };
         if action.executor == Executor::Default {
@@ -261,6 +276,18 @@ impl Session {
         }
         action.reads.extend(attachment.reads.iter().cloned());
         Ok((action, attachment))
+    }
+
+    /// An action that a failed submission has not saved gets the current reads.
+    async fn remove_unsaved_attachment(&mut self, target: &Target, request_id: &str) -> Result<()> {
+        if self.attachments.get(request_id).is_some_and(|attachment| attachment.is_unconfirmed) {
+            match target.call(GetActionStatus { request_id: request_id.to_owned() }).await {
+                Ok(status) if status.device == target.call(GetStatus {}).await?.device => {}
+                Err(error) if matches!(error.code, ErrorCode::Unavailable | ErrorCode::Internal) => bail!(error),
+                _ => _ = self.attachments.remove(request_id),
+            }
+        }
+        Ok(())
     }
 
     async fn list_attached_reads(&self, target: &Target, action: &Action) -> Result<Vec<ReadToken>> {

@@ -237,3 +237,23 @@ fn a_session_supersedes_the_write_of_its_action_that_was_held() {
     assert_eq!(laptop.get_values("seat"), ["booked"]);
     assert_eq!(agent.call_tool("remember", json!({ "key": "seat", "value": "changed" }))["conflict"], false);
 }
+
+#[test]
+fn a_retry_after_an_error_has_the_reads_of_the_saved_action() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    laptop.call(&["cloud", "set", &silent_listener.local_addr().unwrap().to_string()]);
+    let (daemon, agent) = (laptop.start_daemon(&[]), Agent::connect(&laptop));
+    let action = json!({ "request_id": "trip", "kind": "book" });
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            wait_until("the action is held", || laptop.run(&["action", "status", "trip"]).exit_code == Some(3));
+            drop(daemon);
+        });
+        assert!(agent.call_tool("submit_action", action.clone())["error"].is_string());
+    });
+    let _daemon = laptop.start_daemon(&["--offline"]);
+    agent.call_tool("recall", json!({ "key": "trip" }));
+    assert_eq!(agent.call_tool("submit_action", action)["state"], "held");
+}

@@ -78,11 +78,7 @@ impl LogSource for StoreTransaction<'_> {
     }
 
     fn get_required_writes(&mut self) -> core::Result<VersionVector> {
-        Ok(if self.lacks_only_pending_values()? {
-            VersionVector::default()
-        } else {
-            self.read_pending_required_writes()?
-        })
+        Ok(self.read_log_required_writes()?)
     }
 
     fn plan_withholding(&mut self, held: &VersionVector) -> core::Result<Withholding> {

@@ -33,8 +33,8 @@ use super::{
 use crate::Result;
 
 const DOCUMENT_NAME: &str = "required-writes";
-/// Holds [`ElidedPuts`]. It exists while every visible required write has arrived by relay.
-const ELIDED_PUTS_DOCUMENT: &str = "elided-puts";
+/// Holds [`RelayState`]. Without it, the log needs every visible required write.
+const RELAY_DOCUMENT: &str = "required-relays";
 /// Holds required writes that depend on no other pending write. Any other may depend on all that arrived before it.
 const CLOSURE_DOCUMENT: &str = "required-closure";
 /// A relay's own writes may precede the required ones that it received. The authority takes a batch of this size.
@@ -50,6 +50,14 @@ pub(super) struct RequiredWrites {
 
 /// The sequence of each actor's first put that arrived without its value.
 pub(super) type ElidedPuts = BTreeMap<ActorId, u64>;
+
+/// What has arrived by relay since the last catch-up with required writes.
+#[derive(Serialize, Deserialize)]
+struct RelayState {
+    /// The visible required writes before those relays. The log needs no other until one of `elided_puts` has a position.
+    earlier_required: VersionVector,
+    elided_puts: ElidedPuts,
+}
 
 /// The first pending writes in the order of their arrival, which depend on no later one.
 #[derive(Default)]
@@ -98,7 +106,7 @@ impl StoreTransaction<'_> {
         change(&mut required);
         required.visible = self.select_unpositioned(required.visible.iter())?;
         if required.visible.is_empty() && !was_empty {
-            self.delete_document(ELIDED_PUTS_DOCUMENT)?;
+            self.delete_document(RELAY_DOCUMENT)?;
             self.delete_document(CLOSURE_DOCUMENT)?;
         }
         required.staged.retain(|_| self.state.staged.is_some());
@@ -119,7 +127,7 @@ impl StoreTransaction<'_> {
             }
         }
         if !required.is_empty() {
-            self.delete_document(ELIDED_PUTS_DOCUMENT)?;
+            self.delete_document(RELAY_DOCUMENT)?;
         }
         self.update_required_writes(|stored| stored.visible.extend(required.iter()))
     }
@@ -130,14 +138,15 @@ impl StoreTransaction<'_> {
         required: &VersionVector,
         mut elided_puts: ElidedPuts,
     ) -> Result<()> {
-        let earlier_puts = match self.read_required_writes()?.visible.is_empty() {
-            true => Some(ElidedPuts::new()),
-            false => self.read_document(ELIDED_PUTS_DOCUMENT)?,
+        let earlier = match self.read_document(RELAY_DOCUMENT)? {
+            Some(earlier) => earlier,
+            None => {
+                RelayState { earlier_required: self.read_required_writes()?.visible, elided_puts: ElidedPuts::new() }
+            }
         };
         self.add_required_writes(required)?;
-        let Some(earlier_puts) = earlier_puts else { return Ok(()) };
-        elided_puts.extend(earlier_puts);
-        self.write_document(ELIDED_PUTS_DOCUMENT, &elided_puts)
+        elided_puts.extend(earlier.elided_puts);
+        self.write_document(RELAY_DOCUMENT, &RelayState { elided_puts, ..earlier })
     }
 
     /// `required` depends on no other pending write.
@@ -152,18 +161,26 @@ impl StoreTransaction<'_> {
 
     /// Returns the visible required writes that are pending. A repair may have lost some.
     pub(super) fn read_pending_required_writes(&self) -> Result<VersionVector> {
+        Ok(self.select_pending(&self.read_required_writes()?.visible))
+    }
+
+    fn select_pending(&self, required: &VersionVector) -> VersionVector {
         let limit_version = |Version { actor, sequence }| Version {
             actor,
             sequence: sequence.min(self.state.unpositioned.get_sequence(actor)),
         };
-        Ok(self.read_required_writes()?.visible.iter().map(limit_version).filter(|held| held.sequence > 0).collect())
+        required.iter().map(limit_version).filter(|held| held.sequence > 0).collect()
     }
 
-    /// Reports whether the store is known to lack only values of pending puts.
-    pub(super) fn lacks_only_pending_values(&self) -> Result<bool> {
-        let Some(puts) = self.read_document::<ElidedPuts>(ELIDED_PUTS_DOCUMENT)? else { return Ok(false) };
-        let versions = puts.iter().map(|(&actor, &sequence)| Version { actor, sequence });
-        Ok(self.select_unpositioned(versions)?.iter().count() == puts.len())
+    /// As [`Self::read_pending_required_writes`], without the relayed ones that supersede only pending puts.
+    pub(super) fn read_log_required_writes(&self) -> Result<VersionVector> {
+        if let Some(RelayState { earlier_required, elided_puts }) = self.read_document(RELAY_DOCUMENT)? {
+            let versions = elided_puts.iter().map(|(&actor, &sequence)| Version { actor, sequence });
+            if self.select_unpositioned(versions)?.iter().count() == elided_puts.len() {
+                return Ok(self.select_pending(&self.select_unpositioned(earlier_required.iter())?));
+            }
+        }
+        self.read_pending_required_writes()
     }
 
     fn select_unpositioned(&self, versions: impl Iterator<Item = Version>) -> Result<VersionVector> {

@@ -256,6 +256,29 @@ fn hub_with_a_large_backlog_serves_a_catch_up_after_it_received_a_write_without_
 }
 
 #[test]
+fn hub_with_a_large_backlog_and_an_incomplete_log_serves_a_catch_up_after_a_relay_without_a_value() {
+    let (mut network, [watch, tablet]) = (Network::new(5), [3, 4]);
+    (0..14).for_each(|index| _ = network.stores[HUB].put(&format!("memory/{index}"), vec![1; 1_000_000]).unwrap());
+    network.stores[PHONE].put("rule", "superseded value").unwrap();
+    network.stores[PHONE].put("dependent", "value").unwrap();
+    network.sync_cloud(PHONE);
+    network.stores[PHONE].put("rule", "new").unwrap();
+    network.try_sync(HUB, Some(PHONE)).unwrap();
+    network.sync_cloud(LAPTOP);
+    ["superseded value", "new"].into_iter().for_each(|value| _ = network.stores[LAPTOP].put("seat", value).unwrap());
+    [LAPTOP, HUB].into_iter().for_each(|peer| network.try_sync(watch, Some(peer)).map(drop).unwrap());
+
+    let connection = network.connect(tablet, Some(HUB));
+    while network.run_step(connection, 0, 1).unwrap() | network.run_step(connection, 1, 1).unwrap() {
+        let [has_rule, has_dependent] =
+            ["rule", "dependent"].map(|key| !network.stores[tablet].get(key).unwrap().item.is_absent());
+        assert!(has_rule || !has_dependent, "a write is visible without the rule on which it depends");
+    }
+    assert!(list_values(&network.stores[tablet]) == list_values(&network.stores[HUB]));
+    assert_eq!(count_decompressed(&network.stores[tablet], &[b"superseded value".to_vec()]), 0);
+}
+
+#[test]
 fn peer_whose_large_backlog_precedes_its_first_catch_up_serves_a_catch_up_with_the_dependencies_of_its_required_writes()
 {
     let (mut network, tablet) = (Network::new(4), 3);

@@ -6,13 +6,15 @@
 //! promise, and complete its quorum afterwards. It adopts the highest term heard as
 //! already voted in, and supports no candidate whose log is behind the most advanced one heard: the *log floor*.
 //!
+//! A sole voter may have added others since its disk was copied, so it waits for its learners and the shard's targets.
+//!
 //! The floor may include an entry that was never synced and is later lost. So a replica that is still behind it
 //! and has no leader queries again, and replaces the floor.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{LogPosition, Membership, Message, ReplicaState, context::Context, replica::Replica};
-use crate::{NodeId, ReplicaId};
+use crate::{NodeId, ReplicaId, ShardId};
 
 const MAX_QUERY_INTERVAL_MS: u64 = 1_000;
 
@@ -31,14 +33,22 @@ pub(super) struct Recovery {
     round: Option<QueryRound>,
     /// The operator has vouched for the disk, so a round ends without the unreachable voters.
     is_disk_confirmed: bool,
+    /// The operator has made this replica the only voter in this boot.
+    pub is_recreated: bool,
     /// The last node that sent a Raft message during recovery. It may be the only known current member.
     contact: Option<NodeId>,
 }
 
 impl Recovery {
     pub fn new(context: &mut Context) -> Self {
-        let mut recovery =
-            Self { is_complete: false, log_floor: None, round: None, is_disk_confirmed: false, contact: None };
+        let mut recovery = Self {
+            is_complete: false,
+            log_floor: None,
+            round: None,
+            is_disk_confirmed: false,
+            is_recreated: false,
+            contact: None,
+        };
         recovery.start_round(context);
         recovery
     }
@@ -94,6 +104,14 @@ fn can_be_sole_shared_voter(replica: ReplicaId, voter_sets: &[&[ReplicaId]]) -> 
     own_sets.next().is_some_and(|first| first.len() % 2 == 1 || own_sets.any(|voters| voters != first))
 }
 
+/// The other nodes that a sole voter with `state` may have promoted since, if its map is current.
+fn list_possible_voters(shard: ShardId, state: &ReplicaState, context: &mut Context) -> Vec<NodeId> {
+    let mut nodes = context.get_targets(shard);
+    nodes.extend(state.membership.learners.iter().map(|learner| learner.get_node()));
+    nodes.retain(|node| *node != context.node);
+    nodes
+}
+
 impl QueryRound {
     fn intersects_every_quorum(&self, voters: &[ReplicaId], own_node: NodeId, is_new_group: bool) -> bool {
         let replies = || voters.iter().filter_map(|voter| self.replies.get(&voter.get_node()));
@@ -146,6 +164,11 @@ impl Replica {
         let term = states.iter().map(|state| state.term).max().unwrap_or(0);
         let voter_sets = list_voter_sets(&states);
         let mut unanswered: BTreeSet<_> = voter_sets.concat().iter().map(|voter| voter.get_node()).collect();
+        let is_sole_voter =
+            !self.recovery.is_recreated && voter_sets[0] == [self.id] && context.map.replication_factor > 1;
+        let possible_voters =
+            if is_sole_voter { list_possible_voters(self.shard, &own_state, context) } else { Vec::new() };
+        unanswered.extend(&possible_voters);
         // A reply from before the first election may be outdated, so it is requested again.
         let has_answered = |node: &NodeId| matches!(round.replies.get(node), Some(Some(state)) if state.term > 0);
         unanswered.retain(|node| *node != context.node && !has_answered(node));
@@ -153,7 +176,9 @@ impl Replica {
         let has_replied = |voter: &ReplicaId| *voter == self.id || round.replies.contains_key(&voter.get_node());
         let has_all_replies = |voters: &&[ReplicaId]| !voters.contains(&self.id) || voters.iter().all(has_replied);
         let is_covered = voter_sets.iter().all(|voters| round.intersects_every_quorum(voters, context.node, term == 0))
-            && (!can_be_sole_shared_voter(self.id, &voter_sets) || voter_sets.iter().all(has_all_replies));
+            && (!can_be_sole_shared_voter(self.id, &voter_sets) || voter_sets.iter().all(has_all_replies))
+            && possible_voters.iter().all(|node| round.replies.contains_key(node))
+            && !(is_sole_voter && context.peers.has_later_map(context.map.version));
         // A former voter may not be monitored, so a node counts as silent unless it has been heard.
         let is_silent = |node: NodeId| context.peers.get_uptime_ms(node, context.get_now_ms()).is_none();
         let is_overridden = self.recovery.is_disk_confirmed

@@ -103,6 +103,7 @@ impl Replica {
         (self.needs_write, context.has_membership_change) = (true, true);
         // The replies of the former members, and the log floor that they set, no longer count.
         self.recovery = Recovery::new(context);
+        self.recovery.is_recreated = true;
         self.tick_recovery(context);
     }
 }

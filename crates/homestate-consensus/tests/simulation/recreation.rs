@@ -65,6 +65,7 @@ fn former_members_that_return_with_their_disks_rejoin_the_recreated_group() {
     world.run_for(1_000);
     world.cut_power(1);
     world.start_node(1);
+    world.call(1, Request::ConfirmDisk).unwrap();
     world.commit_entry(0, 8);
 
     [2, 3].into_iter().for_each(|node| world.start_node(node));
@@ -99,5 +100,43 @@ fn empty_initial_nodes_create_no_shard_that_added_nodes_know() {
         world.network.blocked.clear();
         world.run_for(10_000);
         assert_eq!(world.get_status().stalled_shards, expected, "{has_metadata_leader}");
+    }
+}
+
+#[test]
+fn old_disk_from_when_it_was_the_only_voter_leads_nothing_alone() {
+    for are_others_replaced in [false, true] {
+        let mut world = World::start(1, 3, 1, Options::default());
+        [2, 3].into_iter().for_each(|node| world.kill_node(node));
+        world.run_for(1_000);
+        recreate_groups(&mut world, 1);
+        world.commit_entry(0, 8);
+        world.run_for(1_000);
+        let old_disk = world.machines[&1].disk.copy_durable_state();
+        for node in [2, 3] {
+            if are_others_replaced {
+                world.start_node(node + 2);
+                for change in [
+                    ClusterChange::AddNode(build_node_info(node + 2)),
+                    ClusterChange::DrainNode(node),
+                    ClusterChange::RemoveNode(node),
+                ] {
+                    world.call(1, Request::ChangeCluster(change)).unwrap();
+                }
+            } else {
+                world.restart_with_disk(node, &Disk::default());
+            }
+        }
+        world.wait_until("the replication", 100, |world| world.get_status().healthy);
+        world.commit_entry(0, 8);
+        world.isolate_node(1);
+        world.restart_with_disk(1, &old_disk);
+        world.run_for(10_000);
+        for shard in [0, METADATA_SHARD] {
+            assert!(world.list_leaders(shard).iter().all(|leader| leader.node != 1), "shard {shard}");
+        }
+        world.network.blocked.clear();
+        world.wait_until("the catch-up", 100, |world| world.get_status().healthy);
+        world.commit_entry(0, 8);
     }
 }

@@ -155,6 +155,7 @@ These verdicts come from the diff alone. Changes that only add tests, pass a new
 | Test | Change and reason |
 |---|---|
 | `new_shards_whose_initial_voter_died_are_started_by_a_shard_restore` | It asserted the stall. As `new_shards_start_although_an_initial_voter_died` it requires leaders without a restore, and keeps its other steps |
+| `former_members_that_return_with_their_disks_rejoin_the_recreated_group` | The restarted sole voter gets `ConfirmDisk`, because leading without it [was a bug](bugs/old-disk-of-sole-voter.md). Same assertions |
 
 ## Simulator and checker since 74af8de8
 

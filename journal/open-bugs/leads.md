@@ -4,6 +4,7 @@ Suspected bugs with no script, model-labelled. Each comes from reading the code 
 known issues, and `../bugs/` the limits of each fix.
 
 ## Sync and device store
+- A peer with 12 MiB of unsent writes may still refuse a catch-up in [three rarer orders](../bugs/relay-after-large-backlog-refuses.md).
 - All confirmed records on a damaged page count as lost. So does a pending transaction that fd4c218 left partly positioned.
 - A page that fd4c218 or a rebuild wrote last has no hash, so a lost write of it is found only if it contradicts another page.
 - A peer with a longer log of another lineage starts a rebuild that only the cloud can end.
@@ -24,7 +25,6 @@ known issues, and `../bugs/` the limits of each fix.
 - Losing a voter during a replica's rebuild was not tried. The shard has two voters then.
 - Held uploads can exceed `max_bulk_bytes`: only new sessions are refused, and a frame that is still arriving is not charged.
 - A paused follower that is short of space gets a needless snapshot.
-- With only the leader's listening port cut, a follower accepted no write for 60 s (1 of 2 runs).
 - Once a cluster stayed unhealthy for 60 s after a node's pause during `move-archive` (four reruns passed).
 - Delivery to 600 change streams took 2.5 s against 0.76 s on fd4c218 (one run, different build profiles).
 

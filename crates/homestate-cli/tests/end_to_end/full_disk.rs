@@ -41,6 +41,21 @@ fn serve_starts_and_answers_reads() {
 }
 
 #[test]
+fn a_store_opens_repeatedly_without_a_free_inode() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    laptop.call(&["put", "seat", "aisle"]);
+    let script = r#"
+        mount -o remount,nr_inodes=64 disk
+        for attempt in 1 2 3; do
+            while mktemp -p disk > /dev/null 2>&1; do :; done
+            "$homestate" get seat
+        done"#;
+    let Some(output) = run_on_small_disk(&laptop, script) else { return };
+    assert_eq!(output.matches("aisle").count(), 3, "{output}");
+}
+
+#[test]
 fn a_sync_that_fills_the_disk_keeps_and_counts_what_it_saved() {
     let fixture = Fixture::start();
     let [laptop, phone] = fixture.join_owners(["laptop", "phone"]);

@@ -79,7 +79,13 @@ impl Files {
             return Err(Error::NotJoined { directory: directory.to_owned() });
         }
         let files = Self::lock(directory, options)?;
-        Ok((files.open_store()?, files))
+        let has_no_free_inode =
+            || rustix::fs::statvfs(directory).is_ok_and(|disk| disk.f_files > 0 && disk.f_favail == 0);
+        let connection = match files.open_store() {
+            Err(_) if has_no_free_inode() && files.monitor.remove_copy() => files.open_store(),
+            result => result,
+        };
+        Ok((connection?, files))
     }
 
     /// A read error causes a rebuild only if an earlier process has found damage too, and the error persists.

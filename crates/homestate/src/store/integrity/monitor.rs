@@ -1,7 +1,7 @@
 //! The directory's lock, and what a store knows about its files from outside them.
 
 use std::{
-    fs::{File, TryLockError},
+    fs::{self, File, TryLockError},
     io,
     path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering::SeqCst},
@@ -25,6 +25,8 @@ struct Commits {
     confirmed: Option<CommitRecord>,
     /// A write of the lock file has failed, so it may hold another record than `confirmed`.
     is_file_outdated: bool,
+    /// The copy was removed to free its inode, and is due at the close.
+    is_copy_removed: bool,
     /// Of the commit in progress, unless that leaves the state unchanged.
     next_witness: Option<Witness>,
 }
@@ -161,6 +163,20 @@ impl Monitor {
         Ok(())
     }
 
+    /// Leaves only the copy if the lock file still names a failed commit, whose frames the close of the database has deleted.
+    fn discard_outdated_file(&self, commits: &mut Commits) -> io::Result<()> {
+        let path = self.copy_path.with_file_name(LOCK_FILE);
+        self.rewrite_outdated_file(commits).or_else(|_| self.lock_file.set_len(0)).or_else(|_| fs::remove_file(path))
+    }
+
+    /// Frees an inode for the WAL until the close, unless only the copy has the record. Returns whether it did.
+    pub fn remove_copy(&self) -> bool {
+        let mut commits = self.commits.lock();
+        commits.is_copy_removed = commits.confirmed.as_ref().is_some_and(|record| record.wal.is_some())
+            && fs::remove_file(&self.copy_path).is_ok();
+        commits.is_copy_removed
+    }
+
     /// The repair reads the page again, and rebuilds the store only if that fails too.
     pub(super) fn record_failed_read(&self) {
         self.has_failed_read.store(true, SeqCst);
@@ -229,8 +245,15 @@ impl Monitor {
 }
 
 impl Drop for Monitor {
-    /// Closing is not enough: a child process shares the descriptor between its fork and its exec.
     fn drop(&mut self) {
+        let mut commits = self.commits.lock();
+        if let Some(record) = commits.confirmed.as_ref().filter(|_| commits.is_copy_removed) {
+            record.write_copy(&self.copy_path, false);
+        }
+        if let Err(error) = self.discard_outdated_file(&mut commits) {
+            tracing::warn!(%error, "{LOCK_FILE} may name a failed commit");
+        }
+        // Closing is not enough: a child process shares the descriptor between its fork and its exec.
         let _ = self.lock_file.unlock();
     }
 }
@@ -273,5 +296,29 @@ mod tests {
         redirect(&original);
         store.put("later", "saved").unwrap();
         assert_keys(&["before", "later"]);
+    }
+
+    #[test]
+    fn a_lock_file_that_names_a_failed_commit_does_not_outlive_the_close() {
+        let directory = tempfile::tempdir().unwrap();
+        let principal = Principal { device: DeviceId(1), member: "gisela".to_owned(), role: Role::Owner };
+        let options = Options { guard: Arc::new(MemoryGuard::default()), ..Options::default() };
+        let store = Store::create(directory.path(), principal, &options).unwrap();
+        store.put("before", "saved").unwrap();
+        drop(store);
+        let store = Store::open(&directory, &options).unwrap();
+        // The next commit's record is written, and its sync and every later write fail.
+        let monitor = &store.files.as_ref().unwrap().monitor;
+        let mut record = monitor.get_record().unwrap();
+        record.witness.commit_count += 1;
+        record.write_file(&monitor.lock_file, false).unwrap();
+        // SAFETY: the descriptor is open until the store is dropped, and only `lock_file` closes it.
+        let mut descriptor = ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(monitor.lock_file.as_raw_fd()) });
+        monitor.lock_file.unlock().unwrap();
+        rustix::io::dup2(File::create("/dev/full").unwrap(), &mut descriptor).unwrap();
+        store.put("failed", "unsaved").unwrap_err();
+        drop(store);
+        let items = Store::open(&directory, &options).unwrap().list("").unwrap().items;
+        assert_eq!(Vec::from_iter(items.into_iter().map(|item| item.key)), ["before"]);
     }
 }

@@ -8,4 +8,4 @@
 - **Test:** `a_copy_of_a_store_that_has_the_damaged_write_does_not_end_the_wait`, for a recipient, an author and a relayed author.
 - **Cost:** a store that is gone, or has lost both the write and its guard, keeps the repair waiting until its device is removed. An author
   that has lost the write must sync after the repair's first sync. A commit that receives a peer's pending writes also updates one document.
-- **Not covered:** a copy that is damaged before its first open answers too. A peer of an earlier release has [its own fix](fd4c218-peer-copy-ends-repair-wait.md).
+- **Later fixes:** [a damaged copy](damaged-copy-ends-repair-wait.md), and [a peer of an earlier release](fd4c218-peer-copy-ends-repair-wait.md).

@@ -15,9 +15,7 @@ known issues, and `../bugs/` the limits of each fix.
 
 ## Copied and restored stores
 - A debit that the guard lacks is still uploaded by a repair, and after a crash between the two writes if the next process cannot open the guard.
-- A copy that a library caller opens with another guard directory reads the original's guard only at its first open.
-- A guard with 10,000 entries omits the cancellation of a sent action. A lost commit that an earlier release guarded has no amount.
-- A copy of a peer's store that is damaged before its first open has the original's holder id, and answers a repair's request for it.
+- A guard with 10,000 entries omits the cancellation of a sent action.
 - A store that is copied between the gate's reply and the commit's download may take the other store's later write for concurrent, and set `contested`.
 - A replaced store that submits another device's read tokens in its first sync may not await its copy.
 

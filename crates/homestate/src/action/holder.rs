@@ -101,6 +101,16 @@ impl Holder {
         Ok(transaction.read_document(DOCUMENT_NAME)?.map(|document: HolderDocument| document.id))
     }
 
+    /// Returns the stored id if its guard belongs to this store. It also works during a repair.
+    pub fn read_guarded_id(transaction: &StoreTransaction<'_>) -> Result<Option<HolderId>> {
+        let store = transaction.get_store();
+        let candidates = Candidates::load(transaction, &*store.actions.guard)?;
+        let has_guard = |saved: &HolderDocument| {
+            matches!(candidates.find_guard(store, saved.id, saved.sequence), Ok(Search::Found(..)))
+        };
+        Ok(transaction.read_document(DOCUMENT_NAME)?.filter(has_guard).map(|saved| saved.id))
+    }
+
     /// Compares the store with its guard.
     pub fn load(transaction: &mut StoreTransaction<'_>, configured: &dyn RollbackGuard) -> Result<Self> {
         let candidates = Candidates::load(transaction, configured)?;
@@ -152,7 +162,8 @@ impl Holder {
         let download_count = location.with_guard(configured, |guard| {
             DownloadCount::load(transaction, guard, document.id, salvaged_sequence.is_some())
         })?;
-        let related_guards = RelatedGuards::load(transaction, document.id, candidates.list_locations(&location))?;
+        let related_guards =
+            RelatedGuards::load(transaction, document.id, candidates.list_locations(transaction, &location)?)?;
         let mut holder = Self {
             related_guards,
             document,

@@ -111,6 +111,11 @@ impl StoreTransaction<'_> {
         super::holder::Holder::read_id(self)
     }
 
+    /// As [`Self::read_holder_id`], but returns `None` for a store that may be a copy.
+    pub(crate) fn read_guarded_holder_id(&self) -> Result<Option<HolderId>> {
+        super::holder::Holder::read_guarded_id(self)
+    }
+
     /// Reports whether an action of this store has writes, and no record in the log. It also works during a repair.
     pub(crate) fn has_undecided_action_writes(&mut self) -> Result<bool> {
         let device = self.get_store().get_principal().device;

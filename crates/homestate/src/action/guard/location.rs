@@ -8,12 +8,24 @@ use super::{FileGuard, RollbackGuard};
 use crate::{Result, Store, StoreTransaction};
 
 const DOCUMENT_NAME: &str = "guard_directory";
+/// The previous value of [`DOCUMENT_NAME`]. The original of a copied store may still use that directory.
+const PREVIOUS_DOCUMENT_NAME: &str = "previous_guard_directory";
 
 /// The directory of a holder's guard, or `None` for a configured guard that has no directories.
 #[derive(Clone, PartialEq)]
 pub(in crate::action) struct GuardLocation(pub Option<PathBuf>);
 
 impl GuardLocation {
+    fn read_document(transaction: &StoreTransaction<'_>, name: &str) -> Result<Self> {
+        Ok(Self(transaction.read_document(name)?.map(|bytes| OsString::from_vec(bytes).into())))
+    }
+
+    fn write_document(&self, transaction: &StoreTransaction<'_>, name: &str) -> Result<()> {
+        self.0
+            .iter()
+            .try_for_each(|directory| transaction.write_document(name, &directory.as_os_str().as_encoded_bytes()))
+    }
+
     pub fn with_guard<T>(&self, configured: &dyn RollbackGuard, access: impl FnOnce(&dyn RollbackGuard) -> T) -> T {
         match &self.0 {
             Some(directory) => access(&FileGuard::new(directory)),
@@ -41,8 +53,7 @@ pub(in crate::action) struct Candidates<'a> {
 
 impl<'a> Candidates<'a> {
     pub fn load(transaction: &StoreTransaction<'_>, configured: &'a dyn RollbackGuard) -> Result<Self> {
-        let bytes: Option<Vec<u8>> = transaction.read_document(DOCUMENT_NAME)?;
-        let recorded = GuardLocation(bytes.map(|bytes| OsString::from_vec(bytes).into()));
+        let recorded = GuardLocation::read_document(transaction, DOCUMENT_NAME)?;
         let directories = configured.list_directories(recorded.0.as_deref());
         let locations = match directories.is_empty() {
             true => vec![GuardLocation(None)],
@@ -91,16 +102,24 @@ impl<'a> Candidates<'a> {
         create(&self.locations[0]).or_else(|error| fallback.map_or(Err(error), create))
     }
 
-    /// Returns `first` and the other locations.
-    pub fn list_locations(&self, first: &GuardLocation) -> Vec<GuardLocation> {
-        [first].into_iter().chain(self.locations.iter().filter(|location| *location != first)).cloned().collect()
+    /// Returns `first` and the other locations that may have a guard of the device.
+    pub fn list_locations(
+        &self,
+        transaction: &StoreTransaction<'_>,
+        first: &GuardLocation,
+    ) -> Result<Vec<GuardLocation>> {
+        let previous = GuardLocation::read_document(transaction, PREVIOUS_DOCUMENT_NAME)?;
+        let previous = Some(&previous).filter(|previous| previous.0.is_some() && !self.locations.contains(previous));
+        let others = self.locations.iter().chain(previous).filter(|location| *location != first);
+        Ok([first].into_iter().chain(others).cloned().collect())
     }
 
     /// Records `location` in the store, so that later processes find the guard in any environment.
     pub fn record_location(&self, transaction: &StoreTransaction<'_>, location: &GuardLocation) -> Result<()> {
-        match location.0.as_deref().filter(|_| *location != self.recorded) {
-            Some(directory) => transaction.write_document(DOCUMENT_NAME, &directory.as_os_str().as_encoded_bytes()),
-            None => Ok(()),
+        if location.0.is_none() || *location == self.recorded {
+            return Ok(());
         }
+        self.recorded.write_document(transaction, PREVIOUS_DOCUMENT_NAME)?;
+        location.write_document(transaction, DOCUMENT_NAME)
     }
 }

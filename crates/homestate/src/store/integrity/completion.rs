@@ -135,7 +135,6 @@ impl StoreTransaction<'_> {
         if losses.write_count > 0 || losses.is_incomplete {
             self.write_sync_time()?;
         }
-        // A store that has also lost its guard gets another holder after its repair.
         self.answer_sync_requests()?;
         former_log::delete_documents(self.connection)?;
         self.delete_document(AWAITED_DOCUMENT)?;
@@ -173,7 +172,7 @@ impl StoreTransaction<'_> {
 
     fn answer_sync_requests(&mut self) -> Result<()> {
         let device = self.store.get_principal().device;
-        for holder in [None, self.read_holder_id()?] {
+        for holder in [None, self.read_guarded_holder_id()?] {
             sync_time::answer_sync_request(self, (device, holder))?;
         }
         Ok(())

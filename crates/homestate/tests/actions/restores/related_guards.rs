@@ -4,7 +4,9 @@ use std::{io, path::Path, sync::Arc};
 
 use homestate::{
     Options,
-    action::{Action, Executor, GuardState, HolderId, MemoryGuard, OnUnavailable, Outcome, Reason, RollbackGuard},
+    action::{
+        Action, Executor, FileGuard, GuardState, HolderId, MemoryGuard, OnUnavailable, Outcome, Reason, RollbackGuard,
+    },
 };
 
 use crate::world::*;
@@ -147,4 +149,22 @@ fn synchronized_copy_does_not_run_what_its_original_has_cancelled() {
         world.sync(index);
         assert_refused(&world.get_status(index, "trip"), Reason::Cancelled);
     }
+}
+
+#[test]
+fn copy_with_another_guard_directory_keeps_reading_the_guard_of_its_original() {
+    let (mut world, directory) = (World::create(), tempfile::tempdir().unwrap());
+    let [first, second, hidden] = ["first", "second", "hidden"].map(|name| directory.path().join(name));
+    let open_store = |source: &homestate::Store, path: &Path| {
+        let store = source.copy_to_memory(&Options { guard: Arc::new(FileGuard::new(path)), ..Options::default() });
+        store.inspect(|store| drop(store.get_guard_status())).unwrap()
+    };
+    world.devices[WATCH].store = open_store(world.get_store(WATCH), &first);
+    world.sync(WATCH);
+    // A store in memory has no path by which the guard could tell it from its original.
+    std::fs::rename(&first, &hidden).unwrap();
+    let copy = open_store(world.get_store(WATCH), &second);
+    std::fs::rename(&hidden, &first).unwrap();
+    assert_committed(&world.submit(WATCH, Action::new("door", "timer")));
+    assert_eq!(open_store(&copy, &second).get_action_status("door").unwrap().outcome, Some(Outcome::Unknown));
 }

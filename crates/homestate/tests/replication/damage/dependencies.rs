@@ -260,6 +260,23 @@ fn a_peer_that_named_no_holder_is_awaited_until_it_delivers_or_is_removed() {
 }
 
 #[test]
+fn a_copy_that_is_damaged_before_its_first_open_does_not_end_the_wait() {
+    let mut network = Network::new(4);
+    network.sync_all();
+    let options = network.build_options();
+    let copy = network.stores[HUB].salvage_to_memory(&options, |_| {}).unwrap();
+    network.stores[PHONE].put("document", "max=1000").unwrap();
+    network.try_sync(PHONE, Some(HUB)).unwrap();
+    network.stores[PHONE].put("reference", "document").unwrap();
+    damage_text(&mut network, PHONE, "max=1000");
+    assert!(sync_and_list_keys(&mut network, [PHONE, PHONE]).is_empty());
+    let original = std::mem::replace(&mut network.stores[HUB], copy);
+    assert!(sync_and_list_keys(&mut network, [HUB, PHONE]).is_empty());
+    network.replace_store(HUB, original);
+    assert_eq!(sync_and_list_keys(&mut network, [HUB, PHONE]), ["document", "reference"]);
+}
+
+#[test]
 fn two_damaged_peers_that_wait_for_each_other_both_finish() {
     let mut network = Network::new(4);
     network.sync_all();

@@ -100,10 +100,13 @@ impl Replica {
     fn find_snapshot_recipient(&self, snapshots: &Snapshots, context: &Context) -> Option<ReplicaId> {
         let needs_snapshot = |(id, follower, progress): &(ReplicaId, &Follower, Progress)| {
             let offer_ms = snapshots.offers.get(&(self.shard, *id)).map(|(_, offer_ms)| *offer_ms);
+            // A follower that was unreachable has not yet had the time to take the log.
+            let uptime_ms = context.peers.get_uptime_ms(id.get_node(), context.get_now_ms());
+            let refuses_log = offer_ms.is_some() && uptime_ms >= Some(OFFER_INTERVAL_MS);
             // An absent voter is replaced by a learner first.
             let is_missing = match follower.is_absent {
                 true => self.membership.learners.contains(id),
-                false => progress.next_index <= self.raft.get_log().truncated.index || offer_ms.is_some(),
+                false => progress.next_index <= self.raft.get_log().truncated.index || refuses_log,
             };
             is_missing
                 && progress.state != ReplicationState::Snapshot

@@ -205,3 +205,40 @@ fn snapshot_includes_a_damaged_part_only_once_no_voter_may_have_it_intact() {
         assert_eq!(count_damaged_parts(&world), if is_last_copy_intact { 0 } else { 5 });
     }
 }
+
+#[test]
+fn paused_follower_that_is_short_of_space_catches_up_from_the_log() {
+    for seed in 0..10 {
+        let mut world = World::start(seed, 3, 1, Options::default());
+        let paused = world.get_leader(0).node % 3 + 1;
+        world.commit_entry(0, 20_000);
+        world.machines[&paused].disk.state_machine.set_capacity(Some(30_000));
+        world.run_for(1_000);
+        world.set_paused(paused, true);
+        world.commit_entry(0, 8);
+        world.run_for(15_000 + 10 * seed);
+        world.get_machine(paused).sync_delay_ms = 150;
+        world.set_paused(paused, false);
+        world.run_for(5_000);
+        world.check_convergence();
+        assert_eq!(world.snapshot_bytes, 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn voter_that_fails_during_a_rebuild_stalls_the_shard_only_until_it_returns() {
+    for is_leader_failing in [false, true] {
+        let options = Options { snapshot_bytes_per_second: 2_000, max_message_bytes: 500, ..Options::default() };
+        let (mut world, [leader, emptied, other]) = start_world(options);
+        let failing = if is_leader_failing { leader } else { other };
+        world.restart_with_disk(emptied, &Disk::default());
+        world.wait_until("the first chunk", 1, |world| world.snapshot_bytes > 0);
+        world.cut_power(failing);
+        world.run_for(30_000);
+        assert_eq!(world.list_leaders(0), []);
+        world.start_node(failing);
+        world.wait_until_settled();
+        world.commit_entry(0, 8);
+        world.check_convergence();
+    }
+}

@@ -6,7 +6,7 @@
 mod replica;
 mod world;
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, OnceLock};
 
 use homestate_core::{Error, contract::Outcome};
 use stateright::{Checker, HasDiscoveries, Model, Property, UniformChooser};
@@ -45,8 +45,24 @@ enum SeededBug {
 struct EscrowModel {
     depth: usize,
     bug: Option<SeededBug>,
+    /// The steps to the last state of a model with a `bug`. Only a simulation on one thread may check such a model.
+    trace: Mutex<Vec<Step>>,
     /// A simulation of `stateright` 0.31 records ignored steps too, so it may panic when it replays a discovery.
-    has_overspent: AtomicBool,
+    overspending_trace: OnceLock<Vec<Step>>,
+}
+
+/// Replays `trace` in a new world with `bug`, without the steps that are impossible there, and returns the highest spend.
+fn replay_trace(trace: &[Step], bug: Option<SeededBug>) -> u64 {
+    let model = EscrowModel { depth: trace.len(), bug, ..Default::default() };
+    let mut state = model.init_states().remove(0);
+    for &step in trace {
+        let mut possible_steps = Vec::new();
+        model.actions(&state, &mut possible_steps);
+        if possible_steps.contains(&step) {
+            state = model.next_state(&state, step).unwrap_or(state);
+        }
+    }
+    state.0.real_spend.into_iter().fold(0, u64::max)
 }
 
 impl Model for EscrowModel {
@@ -116,7 +132,13 @@ impl Model for EscrowModel {
             // A split during a restore hold.
             Err(Error::PermissionDenied(_)) => None,
             Err(error) => panic!("{step:?} failed: {error}"),
-            Ok(()) => (world != *previous).then_some((world, step_count + 1)),
+            Ok(()) if world == *previous => None,
+            Ok(()) => {
+                if self.bug.is_some() {
+                    self.trace.lock().unwrap().splice(*step_count.., [step]);
+                }
+                Some((world, step_count + 1))
+            }
         }
     }
 
@@ -124,7 +146,9 @@ impl Model for EscrowModel {
         vec![
             Property::<Self>::always(WITHIN_LIMIT, |model, (world, _)| {
                 let is_within_limit = world.real_spend.iter().all(|&spend| spend <= LIMIT);
-                model.has_overspent.fetch_or(!is_within_limit, Ordering::Relaxed);
+                if !is_within_limit {
+                    model.overspending_trace.get_or_init(|| model.trace.lock().unwrap().clone());
+                }
                 is_within_limit
             }),
             Property::<Self>::always("charges and shares fit in the limit", |model, (world, _)| {
@@ -172,6 +196,10 @@ fn each_seeded_bug_overspends() {
             .finish_when(HasDiscoveries::AnyOf([WITHIN_LIMIT].into()))
             .spawn_simulation(0, UniformChooser)
             .join();
-        assert!(checker.model().has_overspent.load(Ordering::Relaxed), "{bug:?} in {} states", checker.state_count());
+        let trace = checker.model().overspending_trace.get();
+        let trace = trace.unwrap_or_else(|| panic!("{bug:?} did not overspend in {} states", checker.state_count()));
+        println!("{bug:?}: {trace:?}");
+        assert!(replay_trace(trace, Some(bug)) > LIMIT, "the trace does not overspend with {bug:?}");
+        assert!(replay_trace(trace, None) <= LIMIT, "the trace also overspends without {bug:?}");
     }
 }

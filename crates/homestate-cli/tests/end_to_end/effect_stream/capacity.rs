@@ -251,33 +251,3 @@ fn a_handler_reaches_a_daemon_whose_other_connections_are_exhausted() {
         assert_eq!(hub.get_values("note"), ["stored"]);
     }
 }
-
-#[test]
-fn simultaneous_actions_that_must_not_be_held_each_wait_for_capacity() {
-    let fixture = Fixture::start();
-    let [hub] = fixture.join_owners(["hub"]);
-    hub.submit_action(&build_action("first"), &["--offline"]).expect_json(3);
-    let daemon = hub.start_daemon(&[]);
-    let client = HttpClient::for_daemon(&daemon);
-    let mut effects = client.open_stream("effect/stream");
-    let effect_id = effects.read_event("effect").data["effect_id"].take();
-    let (sender, receiver) = std::sync::mpsc::channel();
-    std::thread::scope(|scope| {
-        for index in 0..6 {
-            let (client, sender, mut action) = (&client, sender.clone(), build_action(&format!("call-{index}")));
-            action["on_unavailable"] = "refuse".into();
-            scope.spawn(move || {
-                let started_at = std::time::Instant::now();
-                let status = client.post("action/submit", json!({ "action": action, "timeout_s": 3 }));
-                sender.send((status["state"].clone(), started_at.elapsed().as_secs())).unwrap();
-            });
-        }
-        // All see the slot that this frees. Its next effect never ends, so the others wait until their deadlines.
-        std::thread::sleep(std::time::Duration::from_millis(500));
-        client.post("effect/finish", json!({ "effect_id": effect_id, "outcome": "succeeded" }));
-        let answers: Vec<_> = receiver.iter().take(5).collect();
-        drop(effects);
-        assert!(answers.iter().any(|(state, _)| state == "refused"), "{answers:?}");
-        assert!(answers.iter().all(|(state, waited_s)| state != "refused" || *waited_s >= 3), "{answers:?}");
-    });
-}

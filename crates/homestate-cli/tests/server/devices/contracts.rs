@@ -1,12 +1,12 @@
 //! What a device's connection contributes to contracts: refused renewals, checked reports and ordered changes.
 
-use std::sync::atomic::Ordering;
+use std::{collections::BTreeSet, sync::atomic::Ordering};
 
 use homestate::{
     BootTime, Clock, SystemClock,
     action::{
-        ActionWrite, Effect, EffectHandler, EffectResult, Executor, OnUnavailable, Outcome, PERMIT_LIFETIME_MS, Reason,
-        Report, Spend,
+        ActionWrite, Effect, EffectCapacity, EffectHandler, EffectResult, Executor, OnUnavailable, Outcome,
+        PERMIT_LIFETIME_MS, Reason, Report, Spend,
     },
 };
 
@@ -155,4 +155,56 @@ async fn effect_whose_permit_expires_after_its_start_record_is_not_run() {
     laptop.set_effect_handler(handler);
     let action = Action { executor: Executor::Device, ..Action::new("trip", "book") };
     assert_eq!(laptop.run_action(action, Duration::from_secs(180)).await.unwrap().outcome, Some(Outcome::NotRun));
+}
+
+/// Has one slot. Its effects end once it has denied that slot to `WAITER_COUNT` actions.
+#[derive(Default)]
+struct SerialHandler {
+    denied_ids: tokio::sync::watch::Sender<BTreeSet<String>>,
+}
+
+impl SerialHandler {
+    const WAITER_COUNT: usize = 5;
+}
+
+impl EffectHandler for SerialHandler {
+    fn get_capacity(&self, running_count: usize) -> EffectCapacity {
+        let (denied_ids, mut is_free) = (self.denied_ids.clone(), running_count == 0);
+        Box::new(move |request_id, _| {
+            denied_ids.send_if_modified(|ids| !is_free && ids.insert(request_id.to_owned()));
+            std::mem::take(&mut is_free)
+        })
+    }
+
+    fn run_effect(&self, _: Effect) -> futures::future::BoxFuture<'_, EffectResult> {
+        Box::pin(async {
+            self.denied_ids.subscribe().wait_for(|ids| ids.len() >= Self::WAITER_COUNT).await.unwrap();
+            Outcome::Succeeded.into()
+        })
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn simultaneous_actions_that_must_not_be_held_each_wait_for_capacity() {
+    let household = Household::create().await;
+    let invite = household.cluster.admin.create_invite(household.id, "gisela", Role::Owner).await.unwrap();
+    let directory = household.root.path().join("hub");
+    let run_actions = async move {
+        let hub = Device::join(directory, "hub", &invite, build_options(&Arc::default())).await.unwrap();
+        hub.set_effect_handler(Arc::new(SerialHandler::default()));
+        let _connection = hub.hold_connection();
+        hub.sync().await.unwrap();
+        // No deadline arrives, because a paused clock does not advance while a blocking task runs.
+        let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || receiver.recv_timeout(Duration::from_secs(180)));
+        tokio::time::pause();
+        let runs = (0..=SerialHandler::WAITER_COUNT).map(|index| {
+            let action = Action { executor: Executor::Device, ..Action::new(format!("call-{index}"), "book") };
+            hub.run_action(Action { on_unavailable: OnUnavailable::Refuse, ..action }, Duration::from_secs(3))
+        });
+        futures::future::try_join_all(runs).await.unwrap()
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let statuses = tokio::task::spawn_blocking(move || runtime.block_on(run_actions)).await.unwrap();
+    assert!(statuses.iter().all(|status| status.outcome == Some(Outcome::Succeeded)), "{statuses:#?}");
 }

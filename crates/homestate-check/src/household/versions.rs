@@ -82,7 +82,10 @@ impl<'a> VersionResolver<'a> {
         }
         let mut observed =
             ObservedItem { key, conflict: item.conflict, writes: SmallVec::new(), has_marker: has_implicit_marker };
-        for &(version, value) in &item.versions {
+        for (index, &(version, value)) in item.versions.iter().enumerate() {
+            if item.versions[..index].iter().any(|(other, _)| *other == version) {
+                errors.push((Category::P1, format!("{version:?} is listed twice")));
+            }
             match self.resolve_version(household, key, version, value, household.reads[read].end_ns) {
                 Ok(write) if household.get_transaction(write).start_ns > household.reads[read].end_ns => {
                     errors.push((Category::P2, format!("{} had not started", household.describe_write(write))));

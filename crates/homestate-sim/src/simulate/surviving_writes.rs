@@ -2,13 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
+use bytes::Bytes;
 use homestate::{DeviceId, HouseholdId, Store, Version};
+use homestate_check::history;
 use homestate_core::{
+    ActorId,
     batch::{Entry, Operation, WriteHeader},
     log::Replica as _,
     restore::{get_copy_version, may_be_copy_version},
-    system::is_system_key,
+    system::{decode_value, is_system_key},
+    wire::decode_positions,
 };
 
 use super::{
@@ -18,6 +22,9 @@ use super::{
     reference::Reference,
 };
 use crate::fleet::household::convert_version;
+
+/// The items that list, for one actor each, the sequences that reuploads have passed without their writes.
+const SKIPPED_PREFIX: &str = "\0skipped/";
 
 /// What a store had when it was damaged. It is taken before the damage.
 pub struct StoreContents {
@@ -119,6 +126,8 @@ pub struct LoggedWrites {
     superseded: BTreeSet<Version>,
     /// Of any log.
     copies: BTreeMap<Version, Identity>,
+    /// Of any log, at any time.
+    skipped: BTreeSet<Version>,
 }
 
 impl LoggedWrites {
@@ -157,6 +166,10 @@ impl LoggedWrites {
                         self.copies.insert(header.version, (build_content(&header, value), header.timestamp_ms));
                     }
                     self.superseded.extend(header.supersedes);
+                } else if header.key.starts_with(SKIPPED_PREFIX) && header.operation == Operation::Put {
+                    let (actor, sequences): (ActorId, Bytes) = decode_value(value)?;
+                    self.skipped
+                        .extend(decode_positions(&sequences)?.iter().map(|sequence| Version { actor, sequence }));
                 }
                 anyhow::Ok(())
             })?;
@@ -167,20 +180,38 @@ impl LoggedWrites {
     fn has_other_version(&self, version: Version, content: &Content) -> bool {
         self.current.iter().chain(&self.missing).any(|other| *other.0 != version && other.1 == content)
     }
+
+    /// Returns the original of each copy that may exist: of a skipped write, or of one of `damaged_pending_writes`.
+    fn find_originals(
+        &self,
+        damaged_pending_writes: &BTreeMap<Identity, Version>,
+    ) -> BTreeMap<history::Version, history::Version> {
+        let originals = self.skipped.iter().chain(damaged_pending_writes.values());
+        let unchanged = originals.map(|&original| (get_copy_version(original), original));
+        let relinked = self.copies.iter().filter_map(|(&copy, identity)| {
+            Some((copy, *damaged_pending_writes.get(identity).filter(|original| **original != copy)?))
+        });
+        relinked.chain(unchanged).map(|(copy, original)| (convert_version(copy), convert_version(original))).collect()
+    }
+
+    /// Finds a write that survived `damage`, and that the log neither has nor supersedes under any version.
+    fn find_dropped_write(&self, damage: &DamageRecord) -> Option<(&Version, &Content)> {
+        self.missing.iter().find(|(version, content)| {
+            // The upload of its new version omits the value if it also has an overwrite.
+            let is_overwritten = |version| self.current.contains_key(version) && self.superseded.contains(version);
+            damage.surviving_versions.contains(version)
+                && !self.superseded.contains(version)
+                && !self.has_other_version(**version, content)
+                && !damage.repaired_versions.get(content).is_some_and(is_overwritten)
+        })
+    }
 }
 
 impl Household {
-    /// Tells the history which write each copy stands for.
+    /// Tells the history which write each copy stands for. Its checker rejects any other copy.
     pub(super) fn record_copies(&mut self, cloud: &Cloud) -> Result<()> {
-        let logged = LoggedWrites::read(cloud, self.id)?;
-        let originals = logged.current.keys().chain(logged.missing.keys()).chain(self.damaged_pending_writes.values());
-        let unchanged = originals.map(|&original| (get_copy_version(original), original));
-        let relinked = logged.copies.iter().filter_map(|(&copy, identity)| {
-            Some((copy, *self.damaged_pending_writes.get(identity).filter(|original| **original != copy)?))
-        });
-        let pairs =
-            relinked.chain(unchanged).map(|(copy, original)| (convert_version(copy), convert_version(original)));
-        self.history.original_versions.extend(pairs);
+        self.history.original_versions =
+            LoggedWrites::read(cloud, self.id)?.find_originals(&self.damaged_pending_writes);
         Ok(())
     }
 
@@ -188,20 +219,62 @@ impl Household {
     pub(super) fn check_surviving_writes(&self, cloud: &Cloud) -> Result<()> {
         let logged = LoggedWrites::read(cloud, self.id)?;
         for device in &self.devices {
-            for (version, content) in &logged.missing {
-                // The upload of its new version omits the value if it also has an overwrite.
-                let new_version = device.damage.repaired_versions.get(content);
-                ensure!(
-                    !device.damage.surviving_versions.contains(version)
-                        || logged.superseded.contains(version)
-                        || logged.has_other_version(*version, content)
-                        || new_version.is_some_and(|new_version| logged.current.contains_key(new_version)),
-                    "the log lacks the write {version} of {:?}, which was intact in the damaged store {}",
-                    content.0,
-                    device.history_index
-                );
+            if let Some((version, (key, ..))) = logged.find_dropped_write(&device.damage) {
+                let index = device.history_index;
+                bail!("the log lacks the write {version} of {key:?}, which was intact in the damaged store {index}");
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::simulate::history::History;
+
+    const ORIGINAL: Version = Version { actor: ActorId(1), sequence: 1 };
+
+    #[test]
+    fn new_version_of_a_surviving_write_needs_its_value_or_an_overwrite() {
+        let is_dropped = |logged_value: Option<&[u8]>, is_overwritten: bool| {
+            let build_content = |value: Option<&[u8]>| ("note".to_owned(), DeviceId(1), value.map(Vec::from));
+            let (content, new_version) = (build_content(Some(b"saved")), Version { actor: ActorId(2), ..ORIGINAL });
+            let logged = LoggedWrites {
+                current: [(new_version, build_content(logged_value))].into(),
+                missing: [(ORIGINAL, content.clone())].into(),
+                superseded: is_overwritten.then_some(new_version).into_iter().collect(),
+                ..Default::default()
+            };
+            let (surviving_versions, repaired_versions) = ([ORIGINAL].into(), [(content, new_version)].into());
+            let damage = DamageRecord { surviving_versions, repaired_versions, ..Default::default() };
+            logged.find_dropped_write(&damage).is_some()
+        };
+        assert_eq!([is_dropped(Some(b"saved"), false), is_dropped(None, true)], [false; 2]);
+        assert_eq!([is_dropped(Some(b"other"), false), is_dropped(None, false)], [true; 2]);
+    }
+
+    /// Returns the finding for a store that saves `ORIGINAL`, and whose final state has its value under `versions`.
+    fn check_final_versions(versions: &[Version], is_skipped: bool) -> Option<String> {
+        let (mut recorded, replica, value) = (History::new(None), history::Replica::Device(0), Some(1));
+        let logged =
+            LoggedWrites { skipped: is_skipped.then_some(ORIGINAL).into_iter().collect(), ..Default::default() };
+        recorded.original_versions = logged.find_originals(&BTreeMap::new());
+        let write =
+            history::Write { key: "note".into(), value, version: Some(convert_version(ORIGINAL)), replaces: None };
+        let outcome = history::WriteOutcome::Saved;
+        recorded.record(history::Operation::Transaction { replica, writes: vec![write], outcome });
+        let versions = Vec::from_iter(versions.iter().map(|&version| (convert_version(version), value)));
+        let item = history::Item { key: "note".into(), conflict: versions.len() > 1, versions };
+        recorded.record(history::Operation::FinalState { replica, digest: 0, items: Some(vec![item]) });
+        recorded.check().err().map(|error| error.to_string())
+    }
+
+    #[test]
+    fn copy_needs_a_cause_and_never_appears_beside_its_original() {
+        let copy = get_copy_version(ORIGINAL);
+        assert_eq!(check_final_versions(&[copy], true), None);
+        assert!(check_final_versions(&[copy], false).unwrap().contains("no client wrote"));
+        assert!(check_final_versions(&[ORIGINAL, copy], true).unwrap().contains("is listed twice"));
     }
 }

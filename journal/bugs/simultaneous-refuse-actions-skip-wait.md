@@ -8,6 +8,6 @@
 
 **Fix:** One lock covers the check and the submission, and a loser waits again until its deadline.
 
-**Test:** `simultaneous_actions_that_must_not_be_held_each_wait_for_capacity`. It asserts a lower bound on the wait, which no load can break. It failed before the fix.
+**Test:** `simultaneous_actions_that_must_not_be_held_each_wait_for_capacity`. Its first form, which measured the wait, failed before the fix. It now pauses the clock, and requires that every action succeeds.
 
 **Cost:** None.

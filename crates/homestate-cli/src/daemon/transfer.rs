@@ -9,7 +9,7 @@ use std::{
 use axum::{
     Json,
     body::Body,
-    http::header,
+    http::{Uri, header},
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
@@ -31,8 +31,16 @@ const MAX_EXPORT_WAIT: Duration = Duration::from_secs(1);
 const MIN_FREE_BYTES: u64 = 64 << 20;
 const EXPORT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
+fn reject_parameters(uri: &Uri) -> Result<()> {
+    match uri.query() {
+        None | Some("") => Ok(()),
+        Some(query) => Err(Error::invalid_input(format!("{} takes no parameters; the query is {query:?}", uri.path()))),
+    }
+}
+
 /// The whole body is spooled first, because an import is one transaction.
-pub async fn import_lines(CallerBackend(backend): CallerBackend, body: Body) -> Result<Json<Imported>> {
+pub async fn import_lines(CallerBackend(backend): CallerBackend, uri: Uri, body: Body) -> Result<Json<Imported>> {
+    reject_parameters(&uri)?;
     let mut spool = create_spool(backend.get_device().get_directory().unwrap_or(Path::new(".")));
     let build_spool_error = |error| Error::new(ErrorCode::Internal, format!("cannot spool the import: {error}"));
     let build_timeout_error = |_| Error::invalid_input(format!("the body was idle for {IMPORT_IDLE_TIMEOUT:?}"));
@@ -114,7 +122,8 @@ impl Write for ChunkSender {
 }
 
 /// A failure after the first chunk ends the response without its last chunk, which a client reports as an error.
-pub async fn export_lines(CallerBackend(backend): CallerBackend) -> Result<Response> {
+pub async fn export_lines(CallerBackend(backend): CallerBackend, uri: Uri) -> Result<Response> {
+    reject_parameters(&uri)?;
     let ((sender, mut receiver), caller) = (mpsc::channel(MAX_QUEUED_CHUNKS), backend.get_caller());
     let export = tokio::task::spawn_blocking(move || {
         let directory = backend.get_device().get_directory().unwrap_or(Path::new(".")).to_owned();

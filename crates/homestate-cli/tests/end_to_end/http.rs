@@ -154,3 +154,14 @@ pub fn check_errors(client: &HttpClient) {
     assert_eq!(get_status(client, "GET", "absent", Value::Null), 404);
     assert_eq!(get_status(client, "GET", "action/status?request_id=absent", Value::Null), 404);
 }
+
+#[test]
+fn import_and_export_reject_parameters() {
+    let fixture = crate::support::Fixture::start();
+    let [hub] = fixture.join_owners(["hub"]);
+    let daemon = hub.start_daemon(&["--offline"]);
+    let client = HttpClient::for_daemon(&daemon);
+    assert_eq!(client.send_request("GET", "export?prefix=public/", String::new()).status(), 400);
+    assert_eq!(client.fetch("POST", "import?dry_run=true", json!({ "key": "diary", "value": "secret" })).0, 400);
+    assert_eq!(hub.run(&["export"]).stdout, "");
+}

@@ -277,6 +277,22 @@ impl ClusterMap {
         Ok(())
     }
 
+    /// As [`Self::change_fields`]. If no spare is left for the drain of a node that `is_silent`, a down node becomes active
+    /// again. The map is then as if the drain had preceded the automatic repair that took the spare.
+    pub(crate) fn apply_request(&mut self, change: &ClusterChange, is_silent: impl Fn(NodeId) -> bool) -> Result<()> {
+        let Err(error) = self.change_fields(change) else { return Ok(()) };
+        let inner_change = if let ClusterChange::Command(_, inner_change) = change { inner_change } else { change };
+        let down_node = self.nodes.values().find(|record| record.state == NodeState::Down).map(|record| record.info.id);
+        match (inner_change, down_node) {
+            (&ClusterChange::DrainNode(node), Some(down_node)) if is_silent(node) => {
+                let mut map = self.clone();
+                map.change_fields(&ClusterChange::MarkUp(down_node))?;
+                map.change_fields(change).map(|()| *self = map)
+            }
+            _ => Err(error),
+        }
+    }
+
     fn deactivate_node(&mut self, node: NodeId, state: NodeState) -> Result<()> {
         let other_count =
             self.nodes.iter().filter(|(id, record)| **id != node && record.state == NodeState::Active).count();

@@ -223,7 +223,7 @@ impl Node {
             map.add_unmarked_nodes(context.map.nodes.keys().copied().filter(may_speak_protocol_2));
         }
         for (node, change_id, change) in self.metadata.queued.drain(..) {
-            match map.change_fields(&change) {
+            match map.apply_request(&change, |node| !context.peers.is_reachable(node)) {
                 Ok(()) => requesters.push((node, change_id)),
                 Err(error) => context.send(node, Message::ChangeReply { change_id, result: Err(error) }),
             }

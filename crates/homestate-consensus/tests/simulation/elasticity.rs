@@ -183,3 +183,19 @@ fn new_leader_learns_from_a_tombstone_that_a_removal_is_committed() {
     world.commit_entry(0, 8);
     world.wait_until_settled();
 }
+
+#[test]
+fn dead_node_is_drained_after_a_repair_has_taken_the_spare() {
+    let mut world = World::start(1, 4, 4, Options { repair_delay_ms: 5_000, ..Options::default() });
+    world.cut_power(1);
+    world.run_for(60_000);
+    assert_eq!(world.map.get_node_state(1), Some(NodeState::Down));
+    let result = world.call(3, Request::ChangeCluster(ClusterChange::DrainNode(2)));
+    assert!(matches!(result, Err(Error::InvalidChange(_))), "{result:?}");
+    world.cut_power(2);
+    world.run_for(20_000);
+    change_cluster(&mut world, 3, ClusterChange::DrainNode(2));
+    world.run_for(20_000);
+    assert_eq!([1, 2].map(|node| world.map.get_node_state(node).unwrap()), [NodeState::Active, NodeState::Draining]);
+    (0..4).for_each(|shard| _ = world.commit_entry(shard, 8));
+}

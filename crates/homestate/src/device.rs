@@ -49,7 +49,7 @@ impl Device {
         addresses: Vec<String>,
         options: Options,
     ) -> Result<Self> {
-        let store = Enrollment { credentials, addresses }.create_store(directory.as_ref(), &options)?;
+        let store = Enrollment { credentials, addresses }.create_store(directory.as_ref(), None, &options)?;
         Self::from_store(store, options)
     }
 
@@ -58,7 +58,7 @@ impl Device {
         Self::from_store(Store::open(directory, &options)?, options)
     }
 
-    fn from_store(store: Store, options: Options) -> Result<Self> {
+    pub(crate) fn from_store(store: Store, options: Options) -> Result<Self> {
         let context = Arc::new(Context::new(store, options)?);
         Ok(Self { _shutdown: Arc::new(context.shutdown.clone().drop_guard()), context })
     }

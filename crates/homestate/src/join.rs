@@ -42,12 +42,8 @@ pub(crate) async fn join_household(directory: &Path, name: &str, invite: &Invite
             let (enrollment, leader_address, policy) = enroll_pending_key(&path, name, invite, &options).await?;
             let directory = directory.to_owned();
             network::run_blocking(move || {
-                let Enrollment { credentials, addresses } = enrollment.clone();
-                let device = Device::create(directory, credentials, addresses, options)?;
+                let device = Device::from_store(enrollment.create_store(&directory, policy, &options)?, options)?;
                 leader_address.into_iter().for_each(|address| device.context.initialize_leader_address(address));
-                if let Some(policy) = policy {
-                    device.write(|transaction| transaction.write_document(INITIAL_POLICY_DOCUMENT, &policy))?;
-                }
                 enrollment.save(&device.context).map(|()| device)
             })
             .await?

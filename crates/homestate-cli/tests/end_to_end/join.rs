@@ -64,3 +64,21 @@ fn join_that_is_killed_at_any_time_enrolls_one_device() {
     assert!(!device.directory.join("join.keys").exists());
     device.call(&["sync"]);
 }
+
+/// Each file size limit stops the join at another write.
+#[test]
+fn join_that_is_repeated_after_its_first_commit_has_the_policy() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let policy = r#"{"kinds": {}, "writers": {"rule/": {"roles": ["owner"]}}}"#;
+    laptop.run_with_input(&["policy", "set", "-"], policy).expect_json(0);
+    let (phone, invite) = (fixture.get_device("phone"), fixture.create_invite(&fixture.household, "member"));
+    let is_joined = (4..4096).step_by(4).any(|block_count| {
+        let mut command = phone.build_command("/bin/sh");
+        let script = format!("ulimit -f {block_count}; exec \"$0\" join --name phone \"$1\"");
+        command.args(["-c", &script, PROGRAM, &invite]);
+        run_process(command, b"").exit_code == Some(0)
+    });
+    assert!(is_joined);
+    phone.run(&["put", "rule/bedtime", "never"]).expect_error("rule/");
+}

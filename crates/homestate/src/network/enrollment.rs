@@ -42,14 +42,17 @@ impl Enrollment {
         Ok(enrollment)
     }
 
-    /// Creates a store with this enrollment.
-    pub fn create_store(&self, directory: &Path, options: &Options) -> Result<Store> {
-        let store = Store::create_with_document(directory, self.parse_identity()?, options, Self::DOCUMENT, self)?;
+    /// Creates a store with this enrollment and the initial `policy`, in one transaction.
+    pub fn create_store(&self, directory: &Path, policy: Option<Vec<u8>>, options: &Options) -> Result<Store> {
+        let mut documents = vec![(Self::DOCUMENT, postcard::to_stdvec(self)?)];
         let revoked_nodes = &self.credentials.trust_root.revoked_nodes;
         if !revoked_nodes.is_empty() {
-            store.write(|transaction| transaction.write_document(REVOKED_NODES_DOCUMENT, revoked_nodes))?;
+            documents.push((REVOKED_NODES_DOCUMENT, postcard::to_stdvec(revoked_nodes)?));
         }
-        Ok(store)
+        if let Some(policy) = policy {
+            documents.push((crate::join::INITIAL_POLICY_DOCUMENT, postcard::to_stdvec(&policy)?));
+        }
+        Store::create_with_documents(directory, self.parse_identity()?, options, &documents)
     }
 
     /// Makes this the enrollment of the device.

@@ -123,17 +123,17 @@ impl Store {
         Self::create_with(directory.as_ref(), options, |_| Ok(principal))
     }
 
-    /// As [`Self::create`], storing `document` in the transaction that creates the schema.
-    pub(crate) fn create_with_document(
+    /// As [`Self::create`], storing the `encoded_documents` in the transaction that creates the schema.
+    pub(crate) fn create_with_documents(
         directory: &Path,
         DeviceIdentity { household, principal }: DeviceIdentity,
         options: &Options,
-        name: &str,
-        document: &impl serde::Serialize,
+        encoded_documents: &[(&str, Vec<u8>)],
     ) -> Result<Self> {
         Self::create_with(directory, options, |connection| {
             documents::write_document(connection, documents::HOUSEHOLD, &household)?;
-            documents::write_document(connection, name, document).map(|()| principal)
+            encoded_documents.iter().try_for_each(|(name, bytes)| documents::write_bytes(connection, name, bytes))?;
+            Ok(principal)
         })
     }
 

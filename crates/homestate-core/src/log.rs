@@ -62,7 +62,7 @@ pub trait LogSource: ItemView {
         // This reads no values.
         if head.saturating_sub(after) <= min_count as u64 {
             let selectors = SelectorSet { prefixes: vec![prefix], ..SelectorSet::default() };
-            self.scan_changes(after, &selectors, &mut |key, version| {
+            self.scan_changes(after, &selectors, &mut |key, version, _| {
                 _ = (!seen.unpositioned.contains(version)).then(|| visit(key));
             })?;
             return Ok(None);

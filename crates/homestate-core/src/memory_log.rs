@@ -123,7 +123,7 @@ impl ItemView for MemoryLog {
         &mut self,
         after: Position,
         selectors: &SelectorSet<'_>,
-        visit: &mut dyn FnMut(&str, Version),
+        visit: &mut dyn FnMut(&str, Version, Option<Position>),
     ) -> Result<()> {
         self.get_records_after(after).iter().for_each(|record| record.scan_changes(after, selectors, visit));
         Ok(())

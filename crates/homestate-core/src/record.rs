@@ -146,11 +146,16 @@ impl Record {
     }
 
     /// Implements [`crate::view::ItemView::scan_changes`] for this record.
-    pub fn scan_changes(&self, after: Position, selectors: &SelectorSet<'_>, visit: &mut dyn FnMut(&str, Version)) {
+    pub fn scan_changes(
+        &self,
+        after: Position,
+        selectors: &SelectorSet<'_>,
+        visit: &mut dyn FnMut(&str, Version, Option<Position>),
+    ) {
         let skipped_count = self.positions.iter().take_while(|position| *position <= after).count();
         for entry in find_entries(&self.batch.versions, &self.batch.keys, |key| selectors.matches(key)) {
             if entry.index >= skipped_count && entry.header.operation != Operation::Retire {
-                visit(entry.header.key, entry.header.version);
+                visit(entry.header.key, entry.header.version, self.positions.get_position(entry.index));
             }
         }
     }

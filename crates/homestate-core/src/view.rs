@@ -67,7 +67,7 @@ pub trait ItemView {
         &mut self,
         after: Position,
         selectors: &SelectorSet<'_>,
-        visit: &mut dyn FnMut(&str, Version),
+        visit: &mut dyn FnMut(&str, Version, Option<Position>),
     ) -> Result<()>;
 
     /// The default is that of a replica in a test or a simulation.

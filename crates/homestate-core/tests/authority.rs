@@ -330,8 +330,8 @@ fn round_that_the_next_leader_has_appended_to_reports_a_leader_change_and_sends_
     assert_eq!(cloud.authority.poll_reply(LAPTOP), None);
 }
 
-/// Fails every lookup of a user item, which on a node decompresses values.
-struct ScanOnlyView(MemoryLog);
+/// Fails every lookup of a user item, which on a node decompresses values, and counts the scans.
+struct ScanOnlyView(MemoryLog, usize);
 
 impl ItemView for ScanOnlyView {
     fn get_knowledge(&mut self) -> Result<Knowledge> {
@@ -359,9 +359,48 @@ impl ItemView for ScanOnlyView {
         &mut self,
         after: u64,
         selectors: &SelectorSet<'_>,
-        visit: &mut dyn FnMut(&str, Version),
+        visit: &mut dyn FnMut(&str, Version, Option<u64>),
     ) -> Result<()> {
+        self.1 += 1;
         self.0.scan_changes(after, selectors, visit)
+    }
+}
+
+#[test]
+fn reads_of_different_points_share_one_scan() {
+    let (mut cloud, keys) = (Cloud::new(), ["a", "a/1", "a/2", "ab", "b"]);
+    cloud.upload(PHONE, &Vec::from_iter((1..).zip(keys).map(|(sequence, key)| build_put(PHONE, sequence, key))));
+    let items = keys.map(|key| cloud.log.get_item(key).unwrap());
+    let mut cursors = vec![cloud.log.get_knowledge().unwrap().cursor];
+    let written_keys = ["a/1", "b", "a", "a/1", "ab", "a/2"];
+    for (sequence, key) in (1..).zip(written_keys) {
+        cloud.upload(LAPTOP, &[build_put(LAPTOP, sequence, key)]);
+        cursors.push(cloud.log.get_knowledge().unwrap().cursor);
+    }
+    // Each read with its expected stale keys.
+    let mut reads = Vec::<(_, Vec<&str>)>::new();
+    for (positioned_count, cursor) in cursors.into_iter().enumerate() {
+        for seen_count in positioned_count..=written_keys.len() {
+            let version = Version { actor: ActorId(LAPTOP), sequence: seen_count as u64 };
+            let unpositioned = (seen_count > positioned_count).then_some(version).into_iter().collect();
+            let (knowledge, unseen) = (Knowledge { cursor, unpositioned }, written_keys[seen_count..].iter().copied());
+            for item in &items {
+                let expected = unseen.clone().filter(|key| *key == item.key).collect();
+                reads.push((ReadToken::for_item(item, knowledge.clone()), expected));
+            }
+            for prefix in ["", "a", "a/", "a/1", "b"] {
+                let expected = unseen.clone().filter(|key| key.starts_with(prefix)).collect();
+                reads.push((ReadToken::for_prefix(prefix, false, knowledge.clone()), expected));
+            }
+        }
+    }
+    let mut view = ScanOnlyView(cloud.log, 0);
+    for case in 0..reads.len().pow(2) {
+        let selected = [case, case / reads.len(), case / 13].map(|index| &reads[index % reads.len()]);
+        let expected = std::collections::BTreeSet::from_iter(selected.iter().flat_map(|(_, keys)| keys).copied());
+        let read_set = ReadSet::from_tokens(&mut view, &selected.map(|(token, _)| token.clone())).unwrap();
+        assert_eq!(read_set.find_stale_keys(&mut view).unwrap(), Vec::from_iter(expected), "{read_set:?}");
+        assert!(std::mem::take(&mut view.1) <= 1, "several scans for {read_set:?}");
     }
 }
 
@@ -374,7 +413,7 @@ fn reads_of_present_keys_are_checked_without_a_lookup() {
     let tokens = writes.map(|write| ReadToken::for_item(&cloud.log.get_item(write.key).unwrap(), knowledge.clone()));
     cloud.upload(PHONE, &[build_successor(PHONE, 3, writes[0], Some("new"))]);
     let reads = ReadSet::from_tokens(&mut cloud.log, &tokens).unwrap();
-    assert_eq!(reads.find_stale_keys(&mut ScanOnlyView(cloud.log)).unwrap(), ["changed"]);
+    assert_eq!(reads.find_stale_keys(&mut ScanOnlyView(cloud.log, 0)).unwrap(), ["changed"]);
 }
 
 #[test]

@@ -112,7 +112,7 @@ proptest! {
             let copy = record.filter(|_, _| true)?.expect("a valid record is not empty");
             prop_assert!(copy.positions.iter().eq(record.positions.iter()));
             let selectors = SelectorSet { prefixes: vec![""], ..SelectorSet::default() };
-            record.scan_changes(0, &selectors, &mut |key, _| assert!(!key.starts_with('\0')));
+            record.scan_changes(0, &selectors, &mut |key, _, _| assert!(!key.starts_with('\0')));
         }
     }
 

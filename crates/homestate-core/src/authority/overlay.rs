@@ -408,7 +408,7 @@ impl ItemView for Overlay<'_> {
         &mut self,
         after: Position,
         selectors: &SelectorSet<'_>,
-        visit: &mut dyn FnMut(&str, Version),
+        visit: &mut dyn FnMut(&str, Version, Option<Position>),
     ) -> Result<()> {
         let after = self.shared_scan.as_ref().map_or(after, |scan| scan.replay(after, selectors, visit));
         if after < self.committed_head.position {
@@ -418,7 +418,7 @@ impl ItemView for Overlay<'_> {
         records.for_each(|record| record.scan_changes(after, selectors, visit));
         for (position, write) in (self.record_head + 1..).zip(&self.writes) {
             if position > after && write.operation != Operation::Retire && selectors.matches(write.key.as_bytes()) {
-                visit(&write.key, write.version);
+                visit(&write.key, write.version, Some(position));
             }
         }
         Ok(())

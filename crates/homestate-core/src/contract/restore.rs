@@ -207,7 +207,7 @@ pub fn abandon_forgotten_effects(
     is_tracked: impl Fn(&str) -> bool,
 ) -> Result<bool> {
     let (selectors, mut ids) = (SelectorSet { prefixes: vec![ACTION_PREFIX], ..Default::default() }, BTreeSet::new());
-    transaction.scan_changes(position, &selectors, &mut |key, _| {
+    transaction.scan_changes(position, &selectors, &mut |key, _, _| {
         ids.extend(ActionId::parse_key(key).filter(|id| id.device == device && !is_tracked(&id.request_id)));
     })?;
     let is_earlier = |process: Process| process.holder == current.holder && process != current;

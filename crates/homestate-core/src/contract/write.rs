@@ -172,7 +172,7 @@ impl WriteId {
     ) -> Result<Vec<RepeatedTransaction>> {
         let selectors = SelectorSet { prefixes: vec![RECEIPT_PREFIX], ..Default::default() };
         let mut hashes = list_changed_receipts(transaction, position)?;
-        transaction.scan_changes(position, &selectors, &mut |key, _| hashes.extend(parse_key_hash(key)))?;
+        transaction.scan_changes(position, &selectors, &mut |key, _, _| hashes.extend(parse_key_hash(key)))?;
         let (mut transactions, mut dropped) = (Vec::new(), Vec::new());
         // The upload may have made the authority rewrite the node of an earlier summary.
         let is_earlier = |stored: &StoredReceipt| {

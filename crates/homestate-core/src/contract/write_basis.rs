@@ -10,7 +10,7 @@ use crate::{
     DeviceId, Error, Result,
     item::{Basis, PreparedWrite},
     limits,
-    token::{ReadPoint, ReadToken, Selector, translate_lost_cursor},
+    token::{Coverage, ReadPoint, ReadToken, Selector, SelectorMap, translate_lost_cursor},
     view::ItemView,
 };
 
@@ -25,13 +25,13 @@ pub(super) fn prepare_writes(
         return Ok(Vec::new());
     }
     limits::validate_transaction(writes.iter().map(|write| (write.key.as_str(), write.value.as_deref())))?;
-    let mut written_keys = BTreeSet::new();
+    let (mut written_keys, reads) = (BTreeSet::new(), index_tokens(reads));
     let mut prepared = Vec::with_capacity(writes.len());
     for write in writes {
         if !written_keys.insert(&write.key) {
             return Err(Error::InvalidInput(format!("writes names the key {:?} twice", write.key)));
         }
-        let basis = match find_read_basis(view, &write.key, reads)? {
+        let basis = match find_read_basis(view, &write.key, &reads)? {
             Some(basis) => basis,
             None => {
                 let item = view.get_item(&write.key)?;
@@ -54,27 +54,45 @@ pub(super) fn resolve_listed_writes(view: &mut dyn ItemView, submission: &Submis
         let build_point = || ReadPoint::new(view.get_household(), translated.as_ref().unwrap_or(knowledge).clone());
         listings.extend(prefix_reads.map(|read| ReadToken::new(read, build_point())));
     }
+    // A read position tells `contested` which commits the author had seen, so it must not advance to the gate's head.
+    let listed_positions = listings.iter().map(|token| token.point.knowledge.cursor.position);
+    let seen_position = listed_positions.fold(submission.cursor.position, u64::max);
+    let listings = index_tokens(&listings);
     for write in &mut writes {
         if let Some(basis) = find_read_basis(view, &write.key, &listings)? {
-            write.basis = basis;
+            write.basis = Basis { read_position: basis.read_position.min(seen_position), ..basis };
         }
     }
     Ok(writes)
 }
 
+/// Each token has its index among the declared reads.
+type TokenIndex<'a> = SelectorMap<'a, Vec<(usize, &'a ReadToken)>>;
+
+fn index_tokens(tokens: &[ReadToken]) -> TokenIndex<'_> {
+    let returns_items = |token: &ReadToken| {
+        token.read.coverage != Coverage::NoItems || matches!(token.read.selector, Selector::Key { .. })
+    };
+    let tokens = tokens.iter().enumerate().filter(|(_, token)| returns_items(token));
+    SelectorMap::new(tokens.map(|(index, token)| (&token.read, (index, token))), Vec::push)
+}
+
 /// Returns the basis from the first of `reads` that returned `key` and whose versions `view` can name.
-fn find_read_basis(view: &mut dyn ItemView, key: &str, reads: &[ReadToken]) -> Result<Option<Basis>> {
-    let mut tokens = reads.iter().filter(|token| token.read.covers_key(key)).peekable();
-    if tokens.peek().is_none() {
+fn find_read_basis(view: &mut dyn ItemView, key: &str, reads: &TokenIndex<'_>) -> Result<Option<Basis>> {
+    let mut groups = reads.iter_groups(key).peekable();
+    if groups.peek().is_none() {
         return Ok(None);
     }
-    let item = view.get_item(key)?;
-    for token in tokens {
-        if (matches!(token.read.selector, Selector::Key { .. }) || token.is_seen_by(view)?)
-            && let Some(basis) = token.find_basis(view, &item)?
-        {
-            return Ok(Some(basis));
+    let (item, mut first_index, mut first_basis) = (view.get_item(key)?, usize::MAX, None);
+    for group in groups {
+        for &(index, token) in &group[..group.partition_point(|(index, _)| *index < first_index)] {
+            if (matches!(token.read.selector, Selector::Key { .. }) || token.is_seen_by(view)?)
+                && let Some(basis) = token.find_basis(view, &item)?
+            {
+                (first_index, first_basis) = (index, Some(basis));
+                break;
+            }
         }
     }
-    Ok(None)
+    Ok(first_basis)
 }

@@ -3,18 +3,20 @@
 mod lost_log;
 mod point;
 mod read_set;
+mod selector_map;
 mod text;
+mod unseen_changes;
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-pub(crate) use self::lost_log::translate_lost_cursor;
 pub use self::{
     lost_log::LostLog,
     point::{JournalRange, Origin, ReadPoint},
     read_set::{ReadSet, has_seen},
 };
+pub(crate) use self::{lost_log::translate_lost_cursor, selector_map::SelectorMap};
 use crate::{
     Error, Position, Result, Version,
     item::{Basis, Item, LiveVersion},
@@ -181,6 +183,7 @@ impl ReadToken {
 #[derive(Debug, Default)]
 pub struct SelectorSet<'a> {
     pub keys: FxHashSet<&'a [u8]>,
+    /// In order, and none is under another.
     pub prefixes: Vec<&'a str>,
 }
 
@@ -195,15 +198,27 @@ impl<'a> SelectorSet<'a> {
             }
         }
         selectors.prefixes.sort_unstable();
-        selectors.prefixes.dedup();
+        if selectors.prefixes.first() == Some(&"") {
+            selectors.prefixes.retain(|prefix| prefix.is_empty() || is_system_key(prefix));
+        }
+        selectors.prefixes.dedup_by(|prefix, earlier| is_under_prefix(prefix.as_bytes(), earlier));
         selectors
     }
 
     /// The empty prefix matches every user key and no system key.
     #[inline]
     pub fn matches(&self, key: &[u8]) -> bool {
-        self.keys.contains(key) || self.prefixes.iter().any(|prefix| is_under_prefix(key, prefix))
+        self.keys.contains(key) || is_under_any_prefix(key, &self.prefixes)
     }
+}
+
+/// `prefixes` are those of a [`SelectorSet`].
+#[inline]
+pub(crate) fn is_under_any_prefix(key: &[u8], prefixes: &[impl AsRef<str>]) -> bool {
+    // System prefixes sort between the empty prefix and its keys.
+    let Some((first, others)) = prefixes.split_first() else { return false };
+    let candidates = &others[..others.partition_point(|prefix| prefix.as_ref().as_bytes() <= key)];
+    is_under_prefix(key, first.as_ref()) || candidates.last().is_some_and(|last| is_under_prefix(key, last.as_ref()))
 }
 
 /// Reports whether `key` starts with `prefix`. System keys match only a system prefix.

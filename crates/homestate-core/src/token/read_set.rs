@@ -1,15 +1,15 @@
 //! The check of whether a set of reads is still current.
 //!
 //! A read is current if the checking replica has no write under its selector that the reader had
-//! not seen. The check scans the changes after the reader's cursor, so its cost does not depend on
+//! not seen. The check scans the changes after the oldest cursor once, so its cost does not depend on
 //! the size of the state. Where the scan cannot decide a key, its live versions are compared.
 
-use std::{borrow::Cow, collections::BTreeSet};
+use std::{borrow::Cow, collections::hash_map::Entry};
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
-use super::{MAX_CHANGED_KEYS, Read, ReadToken, Selector, SelectorSet, translate_lost_cursor};
+use super::{MAX_CHANGED_KEYS, Read, ReadToken, Selector, translate_lost_cursor, unseen_changes::UnseenChanges};
 use crate::{
     Knowledge, Result, Version,
     item::Item,
@@ -27,7 +27,7 @@ impl ReadSet {
     /// Fails if a token is of another household. A read that `view` cannot interpret is stale.
     pub fn from_tokens(view: &mut (impl ItemView + ?Sized), tokens: &[ReadToken]) -> Result<Self> {
         let mut groups: Vec<(Knowledge, Vec<Read>)> = Vec::new();
-        let mut group_points = Vec::new();
+        let mut group_indexes = FxHashMap::<_, usize>::default();
         for token in tokens {
             let mut read = token.read.clone();
             if !token.point.check_origin(view)? {
@@ -38,11 +38,11 @@ impl ReadSet {
             if !token.is_last_page_covered_by(view)? {
                 point.to_mut().invalidate();
             }
-            match group_points.iter().rposition(|known| *known == point) {
-                Some(index) => groups[index].1.push(read),
-                None => {
-                    groups.push((point.resolve_knowledge(view)?, vec![read]));
-                    group_points.push(point);
+            match group_indexes.entry(point) {
+                Entry::Occupied(entry) => groups[*entry.get()].1.push(read),
+                Entry::Vacant(entry) => {
+                    groups.push((entry.key().resolve_knowledge(view)?, vec![read]));
+                    entry.insert(groups.len() - 1);
                 }
             }
         }
@@ -67,39 +67,40 @@ impl ReadSet {
         view: &mut (impl ItemView + ?Sized),
         ignored: &[Version],
     ) -> Result<Vec<String>> {
-        let mut stale_keys = BTreeSet::new();
         if self.groups.is_empty() {
             return Ok(Vec::new());
         }
         let ignored = &ignored.iter().copied().collect();
         let (purge_horizon, current) = (get_purge_horizon(view)?, view.get_knowledge()?);
+        let mut groups = Vec::with_capacity(self.groups.len());
         for (knowledge, reads) in &self.groups {
             let has_prefix = reads.iter().any(|read| matches!(read.selector, Selector::Prefix(_)));
             let translated = if has_prefix { translate_lost_cursor(view, knowledge)? } else { None };
             let knowledge = translated.as_ref().unwrap_or(knowledge);
             let is_scannable = knowledge.cursor.position >= purge_horizon && has_seen(view, knowledge)?;
-            let changed_keys = if is_scannable && *knowledge != current {
-                find_unseen_changes(view, knowledge, reads, ignored)?
-            } else {
-                BTreeSet::new()
-            };
-            // A reupload can bring back a write that the reader had already superseded and compacted.
-            let precedes_reupload = !changed_keys.is_empty() && knowledge.cursor.position < get_repair_horizon(view)?;
+            groups.push((translated, is_scannable));
+        }
+        let mut scanned_reads = Vec::new();
+        for ((knowledge, reads), (translated, is_scannable)) in self.groups.iter().zip(&groups) {
+            let knowledge = translated.as_ref().unwrap_or(knowledge);
+            if *is_scannable && *knowledge != current {
+                scanned_reads.extend(reads.iter().map(|read| (read, knowledge)));
+            }
+        }
+        let mut changes = UnseenChanges::scan_log(view, scanned_reads, ignored)?;
+        let repair_horizon = if changes.has_key_writes() { get_repair_horizon(view)? } else { 0 };
+        let mut stale_keys = std::mem::take(&mut changes.listed_keys);
+        for ((knowledge, reads), (translated, is_scannable)) in self.groups.iter().zip(groups) {
             for read in reads {
                 match &read.selector {
-                    Selector::Prefix(prefix) if !is_scannable => stale_keys.extend([prefix.clone()]),
-                    Selector::Prefix(prefix) => stale_keys.extend(
-                        changed_keys
-                            .range(prefix.clone()..)
-                            .take_while(|key| key.starts_with(prefix))
-                            .take(MAX_CHANGED_KEYS)
-                            .cloned(),
-                    ),
+                    Selector::Prefix(prefix) => stale_keys.extend((!is_scannable).then(|| prefix.clone())),
                     Selector::Key { key, versions, is_absent } => {
                         let is_scannable = is_scannable && translated.is_none();
-                        if is_scannable && !changed_keys.contains(key) {
+                        if is_scannable && !changes.has_unseen_write(key, knowledge) {
                             continue;
                         }
+                        // A reupload can bring back a write that the reader had already superseded and compacted.
+                        let precedes_reupload = knowledge.cursor.position < repair_horizon;
                         // An unseen write may leave an absent item absent. A lookup costs far more than the scan.
                         let is_proven_stale = is_scannable && !is_absent && !precedes_reupload;
                         if is_proven_stale
@@ -132,22 +133,6 @@ pub(super) fn has_versions(
         }
     }
     Ok(true)
-}
-
-fn find_unseen_changes(
-    view: &mut (impl ItemView + ?Sized),
-    knowledge: &Knowledge,
-    reads: &[Read],
-    ignored: &FxHashSet<Version>,
-) -> Result<BTreeSet<String>> {
-    let selectors = SelectorSet::for_reads(reads);
-    let mut changed_keys = BTreeSet::new();
-    view.scan_changes(knowledge.cursor.position, &selectors, &mut |key, version| {
-        if !knowledge.unpositioned.contains(version) && !ignored.contains(&version) && !changed_keys.contains(key) {
-            changed_keys.insert(key.to_owned());
-        }
-    })?;
-    Ok(changed_keys)
 }
 
 fn is_item_current(item: &Item, versions: &[Version], was_absent: bool, ignored: &FxHashSet<Version>) -> bool {

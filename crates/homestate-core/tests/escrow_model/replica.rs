@@ -68,7 +68,12 @@ impl ItemView for Replica {
             .collect())
     }
 
-    fn scan_changes(&mut self, _: Position, _: &SelectorSet<'_>, _: &mut dyn FnMut(&str, Version)) -> Result<()> {
+    fn scan_changes(
+        &mut self,
+        _: Position,
+        _: &SelectorSet<'_>,
+        _: &mut dyn FnMut(&str, Version, Option<Position>),
+    ) -> Result<()> {
         unreachable!("no cursor is contained in this replica")
     }
 }

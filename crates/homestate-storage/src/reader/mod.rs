@@ -215,14 +215,15 @@ impl ItemView for HouseholdReader<'_> {
         &mut self,
         after: Position,
         selectors: &SelectorSet<'_>,
-        visit: &mut dyn FnMut(&str, Version),
+        visit: &mut dyn FnMut(&str, Version, Option<Position>),
     ) -> homestate_core::Result<()> {
         self.read(|log| {
             log.visit_records(after, Columns::Keys, |record, files| {
                 record.load_keys(files)?;
-                for (_, entry) in record.find_entries(|position, key| position > after && selectors.matches(key)) {
+                for (position, entry) in record.find_entries(|position, key| position > after && selectors.matches(key))
+                {
                     if entry.header.operation != Operation::Retire {
-                        visit(entry.header.key, entry.header.version);
+                        visit(entry.header.key, entry.header.version, Some(position));
                     }
                 }
                 Ok(true)

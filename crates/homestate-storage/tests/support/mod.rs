@@ -144,7 +144,7 @@ fn read_writes(log: &mut dyn HouseholdLog, after: Position, max_bytes: usize) ->
 
 fn scan_versions(log: &mut dyn HouseholdLog, after: Position, selectors: &SelectorSet<'_>) -> BTreeSet<Version> {
     let mut versions = BTreeSet::new();
-    log.scan_changes(after, selectors, &mut |_, version| assert!(versions.insert(version))).unwrap();
+    log.scan_changes(after, selectors, &mut |_, version, _| assert!(versions.insert(version))).unwrap();
     versions
 }
 

@@ -122,6 +122,6 @@ fn count_unconfirmed_log_writes(transaction: &mut StoreTransaction<'_>) -> Resul
     let (positioned, mut write_count) = (list_unconfirmed_actors(transaction)?, 0);
     let user_keys = SelectorSet { prefixes: vec![""], ..SelectorSet::default() };
     transaction
-        .scan_changes(limit, &user_keys, &mut |_, version| write_count += u64::from(positioned.contains(version)))?;
+        .scan_changes(limit, &user_keys, &mut |_, version, _| write_count += u64::from(positioned.contains(version)))?;
     Ok(write_count)
 }

@@ -409,11 +409,11 @@ impl ItemView for StoreTransaction<'_> {
         &mut self,
         after: Position,
         selectors: &SelectorSet<'_>,
-        visit: &mut dyn FnMut(&str, Version),
+        visit: &mut dyn FnMut(&str, Version, Option<Position>),
     ) -> core::Result<()> {
-        let visit_header = |header: &WriteHeader<'_>, _| {
+        let visit_header = |header: &WriteHeader<'_>, position| {
             if header.operation != Operation::Retire {
-                visit(header.key, header.version);
+                visit(header.key, header.version, position);
             }
         };
         Ok(self.scan_headers(after, &VersionVector::default(), |key| selectors.matches(key), visit_header).map(drop)?)

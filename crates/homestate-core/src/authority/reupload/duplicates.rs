@@ -33,7 +33,7 @@ pub(super) fn retire_duplicate_writes(
     let scan_position = start_positions.fold(restore_position.min(upload_position), Position::min);
     let pairs = transactions.iter().flat_map(|transaction| &transaction.version_pairs);
     let versions: BTreeSet<_> = pairs.flat_map(|(original, repetition)| [*original, *repetition]).collect();
-    overlay.scan_changes(scan_position, &user_keys, &mut |key, version| {
+    overlay.scan_changes(scan_position, &user_keys, &mut |key, version, _| {
         keys.extend(versions.contains(&version).then(|| (version, key.to_owned())));
     })?;
     for RepeatedTransaction { uploaded_receipt, version_pairs, .. } in transactions {

@@ -142,7 +142,7 @@ pub(super) fn visit_changed_entries(
     mut visit: impl FnMut(Entry),
 ) -> Result<()> {
     let (selectors, mut keys) = (SelectorSet { prefixes: vec![ROOT_KEY], ..Default::default() }, BTreeSet::new());
-    view.scan_changes(position, &selectors, &mut |key, _| _ = keys.insert(key.to_owned()))?;
+    view.scan_changes(position, &selectors, &mut |key, _, _| _ = keys.insert(key.to_owned()))?;
     for key in keys {
         decode_entries(&view.get_item(&key)?)?.into_iter().for_each(&mut visit);
     }

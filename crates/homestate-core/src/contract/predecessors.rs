@@ -1,7 +1,12 @@
 //! Lets the writes of a held action supersede those of its caller's earlier actions, which had no versions yet.
 //!
 //! The device lists those actions in an item, which it uploads before the action. The decision deletes the item.
+//! A long list may omit earlier actions, which the lists of its members then name. So a refusal retains a long list, until
+//! the device deletes it.
 
+use std::collections::VecDeque;
+
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use super::{ActionId, ContentHash, get_record, is_same_content};
@@ -13,6 +18,10 @@ use crate::{
 };
 
 const PREDECESSORS_PREFIX: &str = "\0predecessors/";
+/// Below the length at which a device truncates the predecessors of one key.
+const MIN_RETAINED_LENGTH: usize = 8;
+/// Per write. Each commit has superseded its own predecessors, so the search for omitted ones ends after this many.
+const MAX_FOLLOWED_COMMITS: usize = 16;
 
 /// The request ids and content hashes of actions of the same device.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -33,9 +42,20 @@ impl Predecessors {
         system::read_value(view, &id.build_key(PREDECESSORS_PREFIX), |first, _| first)
     }
 
+    /// Call it after the decision on `id` is written.
     pub(super) fn delete(transaction: &mut dyn Transaction, id: &ActionId) -> Result<()> {
-        let is_stored = Self::load(transaction, id)?.is_some();
-        if is_stored { system::delete_value(transaction, &id.build_key(PREDECESSORS_PREFIX)) } else { Ok(()) }
+        let is_unneeded = Self::load(transaction, id)?.is_some() && !Self::are_retained(transaction, id)?;
+        if is_unneeded { Self::delete_retained(transaction, id) } else { Ok(()) }
+    }
+
+    /// Reports whether `id` is refused, and a later action may still need its predecessors.
+    pub fn are_retained(view: &mut dyn ItemView, id: &ActionId) -> Result<bool> {
+        Ok(Self::load(view, id)?.is_some_and(|predecessors| predecessors.0.len() >= MIN_RETAINED_LENGTH)
+            && get_record(view, id)?.is_some_and(|record| record.get_commit().is_none()))
+    }
+
+    pub fn delete_retained(transaction: &mut dyn Transaction, id: &ActionId) -> Result<()> {
+        system::delete_value(transaction, &id.build_key(PREDECESSORS_PREFIX))
     }
 
     /// Calls [`Self::supersede_versions`] with the stored predecessors of `id`.
@@ -51,18 +71,33 @@ impl Predecessors {
         device: DeviceId,
         writes: &mut [PreparedWrite],
     ) -> Result<()> {
-        let mut versions = rustc_hash::FxHashSet::default();
-        for (request_id, content_hash) in &self.0 {
-            let record = get_record(view, &ActionId::new(request_id, device))?;
-            let record = record.filter(|record| is_same_content(&record.content_hash, content_hash));
-            versions.extend(
-                record.iter().filter_map(|record| record.get_commit()).flat_map(|commit| commit.get_write_versions()),
-            );
+        // The live versions that a predecessor may have written, each with the index of its key's write.
+        let mut candidates = FxHashMap::default();
+        for (index, write) in writes.iter().enumerate().filter(|_| !self.0.is_empty()) {
+            let versions = view.get_item(&write.key)?.versions.into_iter();
+            let versions =
+                versions.filter(|live| live.device == device && !write.basis.supersedes.contains(&live.version));
+            candidates.extend(versions.map(|live| (live.version, index)));
         }
-        for write in writes.iter_mut().filter(|_| !versions.is_empty()) {
-            let mut live_versions = view.get_item(&write.key)?.get_version_ids();
-            live_versions.retain(|version| versions.contains(version) && !write.basis.supersedes.contains(version));
-            write.basis.supersedes.extend(live_versions);
+        let (mut queue, mut commit_count) = (VecDeque::from(self.0.clone()), 0);
+        let mut queued = FxHashSet::from_iter(self.0.iter().cloned());
+        while let Some((request_id, content_hash)) = queue.pop_front().filter(|_| !candidates.is_empty()) {
+            let id = ActionId::new(&request_id, device);
+            let record = get_record(view, &id)?;
+            if record.as_ref().is_some_and(|record| !is_same_content(&record.content_hash, &content_hash)) {
+                continue;
+            }
+            if let Some(commit) = record.as_ref().and_then(|record| record.get_commit()) {
+                commit_count += 1;
+                for (version, index) in
+                    commit.get_write_versions().iter().filter_map(|own| candidates.remove_entry(own))
+                {
+                    writes[index].basis.supersedes.push(version);
+                }
+            } else if record.is_some() && commit_count < MAX_FOLLOWED_COMMITS * writes.len() {
+                let inherited = Self::load(view, &id)?.unwrap_or_default().0;
+                queue.extend(inherited.into_iter().filter(|predecessor| queued.insert(predecessor.clone())));
+            }
         }
         Ok(())
     }

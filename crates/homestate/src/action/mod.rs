@@ -45,6 +45,7 @@ mod phase;
 mod plan;
 mod progress;
 mod report;
+mod retained_predecessors;
 mod session;
 mod submission;
 mod unguarded_debits;

@@ -18,6 +18,7 @@ use super::{
     entry::Entry,
     operations::find_entry,
     phase::{EffectPhase, Event, Phase},
+    retained_predecessors::{delete_entry, release_predecessors},
     session::PERMIT_LIFETIME_MS,
 };
 use crate::{BootTime, Result};
@@ -37,15 +38,17 @@ pub(super) fn advance_entries(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>)
     }
     step.output.has_stored_results = true;
     let is_removed = entries.iter().any(|entry| entry.is_held()) && step.is_removed()?;
+    let mut has_ended_writes = false;
     for mut entry in std::mem::take(entries) {
         if advance_entry(step, &mut entry, is_removed)? {
-            entry.delete(step.transaction)?;
+            delete_entry(step, &entry)?;
+            has_ended_writes |= !entry.submission.writes.is_empty();
         } else {
             entries.push(entry);
         }
         step.transaction.end_local_transaction()?;
     }
-    Ok(())
+    if has_ended_writes { release_predecessors(step, entries) } else { Ok(()) }
 }
 
 /// Also releases recalled shares, answers another store's repair and marks contested actions, which only sync can cause.
@@ -169,11 +172,13 @@ pub(super) fn cancel_entry(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>, in
         && contract::get_record_or_hold(step.transaction, &entry.get_action_id(step.principal.device))?.is_none()
     {
         refuse_unsent_entry(step, entry, Cause::new(Reason::Cancelled, ""))?;
-        return entries.remove(index).delete(step.transaction);
+        delete_entry(step, &entries.remove(index))?;
+        return release_predecessors(step, entries);
     }
     entry.apply(step.transaction, Event::Cancel)?;
     if advance_entry(step, entry, false)? {
-        return entries.remove(index).delete(step.transaction);
+        delete_entry(step, &entries.remove(index))?;
+        return release_predecessors(step, entries);
     }
     step.publish_status(entry).map(drop)
 }
@@ -244,6 +249,10 @@ fn replicate_decision(step: &mut Step<'_, '_>, entry: &mut Entry, record: &Actio
     if is_due {
         step.output.needs_session |= contract::restore_decision(step.transaction, &id, &entry.submission, record)?;
         entry.apply(step.transaction, Event::Replicate)?;
+        step.transaction.get_store().early_writes.remove_commit(&entry.submission, record);
+    } else {
+        let early_writes = &step.transaction.get_store().early_writes;
+        early_writes.add_commit(&entry.submission, record, entry.is_from_handle, entry.revision == 0);
     }
     Ok(is_due)
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use homestate::{
     Caller,
-    action::{Action, ActionWrite, Executor, Reason},
+    action::{Action, ActionWrite, Executor, Outcome, Reason, Report},
     core::{
         token::{Coverage, ReadToken},
         view::ItemView,
@@ -141,5 +141,121 @@ fn held_action_of_the_handle_keeps_the_write_of_a_caller() {
         world.restart_device(LAPTOP);
         world.submit(LAPTOP, build_write_action("bought"));
         assert_eq!(get_sorted_values(&mut world), ["bought", "reserved"]);
+    }
+}
+
+#[test]
+fn write_under_a_listing_contests_only_the_commits_that_its_submitter_had_not_seen() {
+    for has_seen_commit in [false, true] {
+        let mut world = World::create();
+        let reads = vec![world.get_store(LAPTOP).list("timer/").unwrap().token];
+        assert_committed(&world.submit_and_sync(LAPTOP, Action { reads, ..Action::new("cook", "gated") }));
+        if has_seen_commit {
+            world.sync(PHONE);
+        }
+        let action = build_action("gated", world.get_store(PHONE).list("timer/").unwrap().token);
+        assert_committed(&world.submit_and_sync(PHONE, action));
+        world.sync_all();
+        assert_eq!(world.get_status(LAPTOP, "cook").contested, !has_seen_commit);
+    }
+}
+
+#[test]
+fn held_action_supersedes_a_commit_before_any_number_of_refusals() {
+    for (is_named, is_cancelled) in [(false, false), (false, true), (true, false)] {
+        let mut world = World::create();
+        let reads = vec![world.get_store(LAPTOP).get("rule").unwrap().token];
+        let stale_actions = (0..50).map(|index| Action {
+            request_id: index.to_string(),
+            reads: reads.clone(),
+            ..build_write_action("stale")
+        });
+        let other_caller = Some(Caller::new(16).into());
+        world.get_store(LAPTOP).submit_action_as(other_caller, build_write_action("other")).unwrap();
+        for action in
+            [build_write_action("reserved")].into_iter().chain(stale_actions).chain([build_write_action("booked")])
+        {
+            let caller = is_named.then(|| Arc::new(Caller::with_name(b"planner", 16)));
+            world.get_store(LAPTOP).submit_action_as(caller, action).unwrap();
+        }
+        for index in (0..50).filter(|_| is_cancelled) {
+            world.get_store(LAPTOP).cancel_action(&index.to_string()).unwrap();
+        }
+        world.put_from_cloud("rule", "changed");
+        assert_eq!(get_sorted_values(&mut world), ["booked", "other"]);
+        assert_eq!(world.log.list_items("\0predecessors/", None, 1).unwrap(), []);
+    }
+}
+
+/// Commits the phone's write of "booking", and delivers the decision without the download.
+fn commit_ahead_of_download(world: &mut World, caller: Option<Arc<Caller>>) {
+    world.get_store(PHONE).submit_action_as(caller, build_write_action("booking")).unwrap();
+    world.open_link(PHONE);
+    world.step_device(PHONE, Vec::new());
+    let mut replies = world.take_cloud_messages(PHONE);
+    replies.retain(|message| !message.is_download());
+    world.step_device(PHONE, replies);
+    world.disconnect(PHONE);
+    assert_committed(&world.get_status(PHONE, "booking"));
+}
+
+#[test]
+fn write_supersedes_its_callers_commit_that_is_not_downloaded() {
+    for operation in ["put", "report", "local action", "report of another caller"] {
+        for is_restarted in [false, true] {
+            let mut world = World::create();
+            let build_caller =
+                |name: &[u8]| operation.starts_with("report").then(|| Caller::with_name(name, 16).into());
+            commit_ahead_of_download(&mut world, build_caller(b"report"));
+            if is_restarted {
+                world.restart_device(PHONE);
+            }
+            let (phone, action) =
+                (world.get_store(PHONE), Action { kind: "timer".into(), ..build_write_action("booked") });
+            match operation {
+                "put" => ["draft", "booked"].into_iter().for_each(|value| _ = phone.put(KEY, value).unwrap()),
+                "local action" => assert_committed(&phone.submit_action(action).unwrap()),
+                _ => {
+                    let report = Report { writes: action.writes, ..Report::from(Outcome::Succeeded) };
+                    phone.report_outcome_as(build_caller(operation.as_bytes()), "booking", report).unwrap();
+                }
+            }
+            let expected = if operation.ends_with("caller") { &["booked", "booking"][..] } else { &["booked"] };
+            // The peer delivers the action's write while the later one has no position.
+            world.sync(LAPTOP);
+            world.sync_peers(PHONE, LAPTOP);
+            assert_eq!(world.get_store(PHONE).get(KEY).unwrap().item.versions.len(), expected.len(), "{operation}");
+            assert_eq!(get_sorted_values(&mut world), expected, "{operation}");
+            assert_eq!(count_versions(&mut world), [expected.len(); 3]);
+        }
+    }
+}
+
+#[test]
+fn replicas_converge_if_a_restore_loses_a_commit_that_was_superseded_before_its_download() {
+    // Each of four digits selects a device and the round trips after which its sync is interrupted.
+    for schedule in (0..12usize.pow(4)).step_by(23) {
+        let mut world = World::create();
+        let backup = world.log.clone();
+        commit_ahead_of_download(&mut world, None);
+        world.sync(LAPTOP);
+        world.get_store(PHONE).put(KEY, "booked").unwrap();
+        if schedule % 5 < 2 {
+            world.sync_peers(PHONE, [LAPTOP, WATCH][schedule % 5]);
+        }
+        if schedule % 7 < 4 {
+            world.restore_snapshot(backup)
+        } else {
+            world.restore_cloud(backup)
+        }
+        for digit in (0..4).map(|exponent| schedule / 12usize.pow(exponent) % 12) {
+            world.open_link(digit % 3);
+            (0..[2, 3, 4, 9][digit / 3]).for_each(|_| _ = world.run_round_trip());
+            world.disconnect(digit % 3);
+        }
+        world.sync_all();
+        assert!(get_sorted_values(&mut world).contains(&"booked".to_owned()), "schedule {schedule}");
+        let expected_count = world.log.get_item(KEY).unwrap().versions.len();
+        assert_eq!(count_versions(&mut world), [expected_count; 3], "schedule {schedule}");
     }
 }

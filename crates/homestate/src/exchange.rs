@@ -400,11 +400,14 @@ impl Exchange {
         transaction.enter_session(self.rebuild_count)?;
         let mut output_bytes = 0;
         while output_bytes < max_output_bytes {
-            let Some(message) = self.session.poll_message(transaction)? else { return Ok(()) };
+            let Some(message) = self.session.poll_message(transaction)? else { break };
             output_bytes += message.get_bulk_bytes() + size_of::<Message>();
             step.messages.push(message);
         }
-        step.has_more = true;
+        step.has_more |= output_bytes >= max_output_bytes;
+        if let Counterpart::Cloud(Some(actions)) = &mut self.counterpart {
+            actions.set_upload_waiting(transaction.get_store(), self.session.has_unsent_writes(transaction)?);
+        }
         Ok(())
     }
 

@@ -90,7 +90,7 @@ pub use self::{
     lost_report::{get_lost_commit_status, merge_lost_reports, report_lost_commit},
     lost_spend::GuardedSpends,
     messages::{Event, Request, Response},
-    outbox::{Dispatch, Effect, EffectState, OUTBOX_KEY, Outbox, OutboxEntry, get_outbox},
+    outbox::{Dispatch, Effect, EffectState, OUTBOX_KEY, Outbox, OutboxEntry, count_free_outbox_slots, get_outbox},
     outcome::{EffectResult, PreparedReport, Report, record_not_run, record_outcome, report_outcome},
     permit::Permit,
     policy::{
@@ -105,6 +105,7 @@ pub use self::{
         abandon_forgotten_effects, build_removal_cause, has_due_settlement, has_reported_writes, restore_decision,
     },
     status::{ActionState, ActionStatus, Cause, Outcome, Reason},
+    sync_wait::build_full_gate_cause,
     sync_wait::list_sync_wait_ids,
     version_1::ActionRecordV1,
     watch::{MAX_WATCHED_ACTIONS, WATCH_DURATION_MS},

@@ -130,7 +130,12 @@ pub fn get_outbox(view: &mut dyn ItemView) -> Result<Outbox> {
 }
 
 pub(super) fn is_full(view: &mut dyn ItemView) -> Result<bool> {
-    Ok(get_outbox(view)?.len() >= MAX_PENDING_EFFECTS)
+    Ok(count_free_outbox_slots(view)? == 0)
+}
+
+/// Returns how many more webhooks can be pending, as `view` shows it.
+pub fn count_free_outbox_slots(view: &mut dyn ItemView) -> Result<usize> {
+    Ok(MAX_PENDING_EFFECTS.saturating_sub(get_outbox(view)?.len()))
 }
 
 pub(super) fn enqueue_effect(

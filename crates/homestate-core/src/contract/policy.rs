@@ -174,7 +174,7 @@ impl Policy {
         Ok(())
     }
 
-    pub(super) fn get_kind(&self, kind: &str) -> Option<&KindPolicy> {
+    pub(crate) fn get_kind(&self, kind: &str) -> Option<&KindPolicy> {
         self.kinds.get(kind).or_else(|| self.kinds.get(ANY_KIND))
     }
 

@@ -155,7 +155,7 @@ impl SyncWaits {
             return Ok(None);
         }
         if !HoldIndex::load(context.transaction)?.has_room_for(&action.id) {
-            return Ok(Some(Cause::new(Reason::QueueFull, "the gate holds as many actions as it can")));
+            return Ok(Some(build_full_gate_cause()));
         }
         let cause = describe_wait(Reason::FreshFrom, &awaited);
         self.open_wait(context.now_ms, Subject::Action(action), awaited);
@@ -319,6 +319,11 @@ pub(super) fn find_version_1_status(context: &mut Context<'_>, id: &ActionId) ->
         false => describe_wait(Reason::FreshFrom, &devices),
     };
     Ok(Some(ActionStatus::new(&id.request_id, id.device, &action.kind, ActionState::Held).with_cause(cause)))
+}
+
+/// A device compares a cause with this one, because a full outbox has the same reason.
+pub fn build_full_gate_cause() -> Cause {
+    Cause::new(Reason::QueueFull, "the gate holds as many actions as it can")
 }
 
 /// Returns the devices that are not removed and that `filter` accepts.

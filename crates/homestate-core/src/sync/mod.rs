@@ -11,6 +11,7 @@ mod log_sender;
 pub(crate) mod manifest;
 pub(crate) mod packing;
 mod pinned_ends;
+mod queued;
 pub mod resumption;
 mod session;
 mod submission_age;

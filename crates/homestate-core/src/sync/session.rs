@@ -12,6 +12,7 @@ use super::{
     log_receiver::{LogReceiver, build_divergence_error},
     manifest::{ManifestContext, ManifestSender, PeerManifest},
     packing::{is_link_slow, unpack_message},
+    queued::Queued,
     resumption::{Part, RemotePartial},
     submission_age::{SubmissionAges, SubmissionBound},
     uploader::{Upload, Uploader},
@@ -82,20 +83,14 @@ pub struct Progress {
     pub part: Option<Part>,
 }
 
-/// Something to send once the writes that preceded it are delivered.
-#[derive(Debug)]
-struct Queued {
-    message: Message,
-    /// Taken at the first poll after the message was queued.
-    preceding_writes: Option<VersionVector>,
-}
-
 /// The state from `Hello` on. A rewind starts it again.
 #[derive(Debug)]
 struct Exchange {
     backlog: VersionVector,
     uploader: Uploader,
     is_backlog_end_sent: bool,
+    /// The uploader had nothing to send at its last poll.
+    is_upload_exhausted: bool,
 }
 
 #[derive(Debug)]
@@ -247,9 +242,17 @@ impl Session {
         id
     }
 
-    /// Returns when the clock reading arrived for which the unanswered submission `id` waited. It was sent no earlier.
-    pub fn get_reading_uptime_ms(&self, id: u64) -> Option<u64> {
-        self.submission_ages.get_reading_uptime_ms(id)
+    /// Returns the lowest id of a request that has yet to leave. Requests leave in the order of their ids.
+    pub fn get_first_queued_id(&self) -> Option<u64> {
+        self.queued_requests.iter().find_map(Queued::get_request_id)
+    }
+
+    /// Sends `request` in place of the request `id`, unless that has left.
+    pub fn replace_queued_request(&mut self, id: u64, request: Request) {
+        if let Some(queued) = self.queued_requests.iter_mut().find(|queued| queued.get_request_id() == Some(id)) {
+            queued.message = Message::Request { id, request };
+            self.unanswered.insert(id, queued.message.clone());
+        }
     }
 
     /// Queues a ping behind every write that the replica holds, and returns its id. So its
@@ -287,6 +290,14 @@ impl Session {
         let upload_bytes =
             || self.exchange.as_ref().map_or(0, |exchange| exchange.uploader.count_unacknowledged_bytes());
         self.unanswered.values().any(is_awaited).then(upload_bytes)
+    }
+
+    /// Reports whether the last poll has left writes that wait for the link, and so would a new request.
+    pub fn has_unsent_writes(&self, replica: &mut (impl Replica + ?Sized)) -> Result<bool> {
+        let Some(exchange) = self.exchange.as_ref().filter(|exchange| !exchange.is_upload_exhausted) else {
+            return Ok(false);
+        };
+        Ok(!exchange.uploader.get_delivered().contains_all(&replica.get_knowledge()?.unpositioned))
     }
 
     pub fn has_unacknowledged_writes(&self) -> bool {
@@ -371,12 +382,13 @@ impl Session {
         }
         let preceding_writes = match self.queued_requests.front_mut() {
             _ if !exchange.is_backlog_end_sent => Some(&exchange.backlog),
-            Some(Queued { preceding_writes: Some(writes), .. }) => Some(&*writes),
-            Some(queued) => Some(&*queued.preceding_writes.insert(replica.get_knowledge()?.unpositioned)),
+            Some(queued) => Some(queued.update_preceding_writes(replica, exchange.uploader.get_delivered())?),
             None => None,
         };
         if !preceding_writes.is_some_and(|writes| exchange.uploader.get_delivered().contains_all(writes)) {
-            match exchange.uploader.poll_upload(replica, partial, self.now_ms)? {
+            let upload = exchange.uploader.poll_upload(replica, partial, self.now_ms)?;
+            exchange.is_upload_exhausted = matches!(upload, Upload::Exhausted);
+            match upload {
                 Upload::Message(message) => {
                     if let (Some(log_sender), Message::Writes(writes)) = (&mut self.log_sender, &*message) {
                         log_sender.add_held(writes.batch.versions.iter_last_versions());
@@ -502,7 +514,7 @@ impl Session {
             Message::Ping { id } if is_peer => {
                 // `head` covers only the log, so the pong must follow the writes that have no position.
                 let message = Message::Pong { id, head: replica.get_head()?.position };
-                self.queued_requests.push_back(Queued { message, preceding_writes: None });
+                self.queued_requests.push_back(Queued::new(message));
             }
             // The authority asks only whether the device responds.
             Message::Ping { id } => self.control_messages.push_back(Message::Pong { id, head: 0 }),
@@ -548,7 +560,7 @@ impl Session {
         self.next_id += 1;
         let message = build_message(self.next_id);
         self.unanswered.insert(self.next_id, message.clone());
-        self.queued_requests.push_back(Queued { message, preceding_writes: None });
+        self.queued_requests.push_back(Queued::new(message));
         self.next_id
     }
 
@@ -589,6 +601,7 @@ impl Session {
             backlog: hello.knowledge.unpositioned.clone(),
             uploader: Uploader::new(self.kind, &hello),
             is_backlog_end_sent: false,
+            is_upload_exhausted: false,
         });
         self.own_manifest
             .abridge_hello(hello)?
@@ -644,11 +657,7 @@ impl Session {
         let fork = replica.get_epochs()?.find_fork(epochs, limit);
         replica.rewind(fork)?;
         self.events.push_back(Event::Rewound { fork });
-        self.queued_requests = self
-            .unanswered
-            .values()
-            .map(|message| Queued { message: message.clone(), preceding_writes: None })
-            .collect();
+        self.queued_requests = self.unanswered.values().cloned().map(Queued::new).collect();
         self.exchange = None;
         Ok(())
     }

@@ -21,11 +21,12 @@ const ACCEPTED_ROUND_TRIP_MS: u64 = 500;
 #[derive(Clone, Copy, Debug)]
 enum QueueTime {
     /// With `clock_reader`, it awaits a reading.
-    Local { uptime_ms: u64, clock_reader: Option<HolderId> },
+    Local {
+        uptime_ms: u64,
+        clock_reader: Option<HolderId>,
+    },
     Cloud {
         time_ms: i64,
-        /// When the reading arrived.
-        reading_uptime_ms: u64,
     },
 }
 
@@ -67,13 +68,6 @@ impl SubmissionAges {
         if let QueueTime::Local { clock_reader, .. } = self.queue_times.get(&id)? { *clock_reader } else { None }
     }
 
-    pub fn get_reading_uptime_ms(&self, id: u64) -> Option<u64> {
-        match self.queue_times.get(&id)? {
-            QueueTime::Cloud { reading_uptime_ms, .. } => Some(*reading_uptime_ms),
-            QueueTime::Local { .. } => None,
-        }
-    }
-
     /// Returns the request for a reading, unless one is unanswered.
     pub fn poll_clock_request(&mut self, id: u64, holder: HolderId, now_ms: u64) -> Option<Request> {
         self.clock_request.is_none().then(|| {
@@ -97,7 +91,6 @@ impl SubmissionAges {
             *time = match result {
                 Ok(Response::Contract(contract::Response::Done { now_ms: cloud_ms, .. })) => QueueTime::Cloud {
                     time_ms: cloud_ms.saturating_sub_unsigned(sent_at_ms).saturating_add_unsigned(uptime_ms),
-                    reading_uptime_ms: now_ms,
                 },
                 _ => QueueTime::Local { uptime_ms, clock_reader: None },
             };
@@ -115,7 +108,7 @@ impl SubmissionAges {
                 Attempt { age_ms: attempt.age_ms.saturating_add_unsigned(end_ms.saturating_sub(uptime_ms)), ..*attempt }
             }
             // With an unbounded age, the gate takes `not_before_ms` for the time of submission.
-            QueueTime::Cloud { time_ms, .. } => {
+            QueueTime::Cloud { time_ms } => {
                 let estimate_ms = time_ms.saturating_sub(attempt.age_ms);
                 let bound = self.latest_times_ms.get(&id);
                 let submitted_ms = bound.map_or(estimate_ms, |bound| bound.limit_estimate(estimate_ms));

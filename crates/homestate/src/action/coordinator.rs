@@ -43,6 +43,8 @@ pub(crate) struct ActionRuntime {
     pub(super) guard: Arc<dyn RollbackGuard>,
     /// Each session that the cloud has welcomed holds a clone.
     pub(super) connection_token: Arc<()>,
+    /// Each such session holds a clone while its writes wait for the link.
+    pub(super) upload_token: Arc<()>,
     /// Notified when a session has something to send or an effect has started or ended.
     pub(super) changes: watch::Sender<()>,
     /// Notified when there are new [`Coordinator::started_effects`], or [`Coordinator::results`] that a step failed to store.
@@ -133,6 +135,7 @@ impl ActionRuntime {
             coordinator: Mutex::new(coordinator),
             guard,
             connection_token: Arc::new(()),
+            upload_token: Arc::new(()),
             changes,
             effect_starts: Notify::new(),
             effect_runner: Once::new(),
@@ -162,6 +165,10 @@ impl ActionRuntime {
 
     pub(super) fn is_connected(&self) -> bool {
         Arc::strong_count(&self.connection_token) > 1
+    }
+
+    pub(super) fn is_upload_waiting(&self) -> bool {
+        Arc::strong_count(&self.upload_token) > 1
     }
 }
 

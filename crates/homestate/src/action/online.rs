@@ -92,7 +92,7 @@ impl Device {
         query_actions(&self.context, move |store| get_wait(&store.actions.lock()).is_some()).await
     }
 
-    /// Saves `action`. Until `deadline` it waits for the handler's capacity where a lack of that would be a refusal.
+    /// Saves `action`. Until `deadline` it waits for the capacity of the link and the handler, where a lack would be a refusal.
     async fn save_when_sendable(
         &self,
         caller: Option<Arc<Caller>>,
@@ -106,7 +106,8 @@ impl Device {
             let (device, caller, action, prepared) = (self.clone(), caller.clone(), action.clone(), prepared.clone());
             match run_blocking(move || device.save_action(caller, &action, prepared, may_wait)).await? {
                 Some(status) => return Ok(status),
-                None => _ = timeout_at(deadline, changes.changed()).await,
+                // The end of an upload is no change of the actions.
+                None => _ = timeout_at(deadline.min(Instant::now() + ANSWER_POLL_INTERVAL), changes.changed()).await,
             }
         }
     }

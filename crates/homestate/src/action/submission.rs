@@ -72,7 +72,7 @@ impl Store {
             };
             let device = step.principal.device;
             let build_status = |state| ActionStatus::for_submission(&submission, device, state);
-            Ok(match apply_availability(step, action, &submission, decision, true) {
+            Ok(match apply_availability(step, action, &submission, decision, None) {
                 LocalDecision::Commit(class) => {
                     step.transaction.check_record_quota()?;
                     step.transaction.check_quota(&submission.writes)?;
@@ -112,7 +112,7 @@ impl Store {
         })
     }
 
-    /// With `may_wait` it saves nothing and returns `None` in place of a refusal for the handler's capacity.
+    /// With `may_wait` it saves nothing and returns `None` in place of a refusal for [`find_send_delay`].
     pub(super) fn save_action(
         &self,
         caller: Option<Arc<Caller>>,
@@ -158,9 +158,11 @@ impl Store {
             {
                 escrow::record_demand(step.transaction, step.process.holder, spend)?;
             }
-            let has_capacity =
-                action.on_unavailable == OnUnavailable::Hold || has_free_slot(step, entries, &submission)?;
-            let record = match apply_availability(step, action, &submission, decision, has_capacity) {
+            let delay = match action.on_unavailable {
+                OnUnavailable::Hold => None,
+                OnUnavailable::Refuse => find_send_delay(step, entries, &submission)?,
+            };
+            let record = match apply_availability(step, action, &submission, decision, delay) {
                 LocalDecision::Hold { cause, expiry_ms } => {
                     // Another instance of a restored store may have sent it.
                     let phase = if step.holder.is_restored { Phase::Sent(cause) } else { Phase::Unsent(cause) };
@@ -258,11 +260,11 @@ fn check_refusal_capacity(step: &mut Step<'_, '_>) -> Result<()> {
     step.holder.check_refusal_capacity()
 }
 
-/// Reports whether `action` would be refused now, because the handler has no capacity for it.
+/// Reports whether `action` would be refused now, because the link or the handler has no capacity for it.
 fn lacks_capacity(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) -> Result<bool> {
     Ok(match evaluate_action(step, entries, action)? {
         Evaluation::New(submission, LocalDecision::Hold { .. }) => {
-            step.can_execute(&submission) && !has_free_slot(step, entries, &submission)?
+            step.can_execute(&submission) && find_send_delay(step, entries, &submission)?.is_some()
         }
         _ => false,
     })
@@ -341,17 +343,29 @@ fn apply_availability(
     action: &Action,
     submission: &Submission,
     decision: LocalDecision,
-    has_capacity: bool,
+    delay: Option<&str>,
 ) -> LocalDecision {
     let LocalDecision::Hold { cause, expiry_ms } = decision else { return decision };
     let cause = if step.can_execute(submission) { cause } else { contract::build_no_handler_cause() };
     let is_reachable = step.is_connected && step.can_execute(submission);
-    if action.on_unavailable == OnUnavailable::Hold || (is_reachable && has_capacity) {
+    if action.on_unavailable == OnUnavailable::Hold || (is_reachable && delay.is_none()) {
         return LocalDecision::Hold { cause, expiry_ms };
     }
-    let obstacle = if is_reachable { "the handler has no capacity for another effect" } else { &cause.detail };
+    let obstacle = delay.filter(|_| is_reachable).unwrap_or(&cause.detail);
     let detail = format!("the action cannot be sent to the gate now, and {obstacle}");
     LocalDecision::Refuse(Cause::new(Reason::Unavailable, detail))
+}
+
+/// Describes why a connected device would not send `submission` at once.
+fn find_send_delay(
+    step: &mut Step<'_, '_>,
+    entries: &[Entry],
+    submission: &Submission,
+) -> Result<Option<&'static str>> {
+    if step.transaction.get_store().actions.is_upload_waiting() {
+        return Ok(Some("earlier writes are still waiting for their upload"));
+    }
+    Ok((!has_free_slot(step, entries, submission)?).then_some("the handler has no capacity for another effect"))
 }
 
 /// Reports whether the handler could start the effect of `submission`, beside those that get their permits first.

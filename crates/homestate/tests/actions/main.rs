@@ -8,6 +8,7 @@ mod downtime;
 mod effects;
 mod escrow;
 mod expiry;
+mod full_gate;
 mod guard_damage;
 mod guard_failures;
 mod held;

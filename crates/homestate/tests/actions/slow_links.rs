@@ -1,5 +1,7 @@
 //! What decisions, recalls and reconnects wait for on a slow link.
 
+mod queued_actions;
+
 use std::time::Duration;
 
 use homestate::{

@@ -3,6 +3,7 @@
 //! [`crate::Exchange`] polls it before the session's first message, so that held actions are
 //! answered ahead of the download, and then in each step, outside any store transaction.
 
+mod late_permits;
 mod requests;
 
 use std::{
@@ -21,7 +22,7 @@ use homestate_core::{
 };
 use tokio::sync::watch;
 
-use self::requests::BacklogWindow;
+use self::{late_permits::LatePermits, requests::BacklogWindow};
 use super::{
     coordinator::Step,
     entry::Entry,
@@ -32,7 +33,7 @@ use super::{
 };
 use crate::{BootTime, Result, Store};
 
-/// A permit is valid for this long after its request was queued.
+/// A permit is valid for this long after the earliest time at which the gate can have granted it.
 pub const PERMIT_LIFETIME_MS: u64 = 10_000;
 /// How long a sync waits for a bounded hold's decision beyond the gate's own deadline.
 const DECISION_MARGIN_MS: u64 = 2000;
@@ -60,7 +61,10 @@ struct SentRequest {
     time_bound: Option<core::sync::SubmissionBound>,
     /// [`Entry::revision`].
     revision: u64,
+    /// It left the session's queue no earlier.
     sent_at: BootTime,
+    /// For a lookup that dates a [late permit](late_permits): the authority's time of the grant.
+    grant_time_ms: Option<i64>,
     /// [`Entry::encoded_bytes`].
     byte_count: usize,
 }
@@ -78,6 +82,7 @@ impl SentRequest {
             time_bound: None,
             revision: u64::MAX,
             sent_at,
+            grant_time_ms: None,
             byte_count: 0,
         }
     }
@@ -90,13 +95,18 @@ enum Wait {
     Decision { deadline_ms: Option<u64> },
     /// The gate could not hold the action. It is sent again when the replica shows room.
     Room,
+    /// As `Room`, or room in the outbox.
+    OutboxRoom,
+    /// As `Room`, or the end of the restore hold.
+    RestoreEnd,
     /// The permit is requested again once the replica's cursor has left this position.
     Permit { cursor_position: Position },
     /// The action's record is too large for a reply, and the log through this position has it.
     Record { position: Position },
     /// The action's executor contradicts a policy that the log through this position has.
     Policy { position: Position },
-    /// The answer was a transient error. The request is repeated at this uptime, for which a sync does not wait.
+    /// The answer was a transient error, or the gate had no room for a recall. The request is repeated at this uptime,
+    /// for which a sync does not wait.
     Retry { deadline_ms: u64 },
     /// The answer was a permanent error, or a cancellation that stands.
     NextSession,
@@ -106,8 +116,11 @@ enum Wait {
 pub(crate) struct ActionSession {
     /// Present once the cloud has welcomed the session.
     connection_token: Option<Arc<()>>,
+    /// Present while writes wait for the link.
+    upload_token: Option<Arc<()>>,
     in_flight: BTreeMap<u64, SentRequest>,
     backlog_window: BacklogWindow,
+    late_permits: LatePermits,
     replies: Vec<(SentRequest, core::Result<request::Response>)>,
     /// By request id, with whether the request was a cancellation.
     waiting: BTreeMap<String, (Wait, bool)>,
@@ -172,8 +185,10 @@ impl ActionSession {
     pub fn new(store: &Store, is_welcomed: bool) -> Self {
         Self {
             connection_token: is_welcomed.then(|| store.actions.connection_token.clone()),
+            upload_token: None,
             in_flight: BTreeMap::new(),
             backlog_window: BacklogWindow::default(),
+            late_permits: LatePermits::default(),
             replies: Vec::new(),
             waiting: BTreeMap::new(),
             retry_delays_ms: BTreeMap::new(),
@@ -217,6 +232,10 @@ impl ActionSession {
         self.confirmed_at = Some(sent_at);
     }
 
+    pub fn set_upload_waiting(&mut self, store: &Store, is_waiting: bool) {
+        self.upload_token = (is_waiting && self.connection_token.is_some()).then(|| store.actions.upload_token.clone());
+    }
+
     /// Reports whether no action waits for a reply or for a recall that is about to end.
     pub fn is_idle(&self) -> bool {
         self.in_flight.is_empty() && self.replies.is_empty() && self.get_sync_deadline_ms().is_none()
@@ -246,7 +265,7 @@ impl ActionSession {
     }
 
     /// Stores the replies, advances the actions and queues the next requests unless the session has ended.
-    pub fn poll(&mut self, store: &Store, session: Option<&mut Session>) -> Result<()> {
+    pub fn poll(&mut self, store: &Store, mut session: Option<&mut Session>) -> Result<()> {
         let mut coordinator = store.actions.lock();
         // Sync does not depend on the guard. Each operation on an action reports the error.
         if let Err(error) = coordinator.load_state(store) {
@@ -257,14 +276,13 @@ impl ActionSession {
         let requests = coordinator.run_step(store, |step, entries| {
             self.store_replies(step, entries)?;
             advance_actions(step, entries)?;
-            if session.is_some() { self.collect_requests(step, entries) } else { Ok(Vec::new()) }
+            let Some(session) = &mut session else { return Ok(Vec::new()) };
+            self.update_queued_requests(step, entries, session);
+            self.collect_requests(step, entries)
         })?;
         // Under the lock, so that no later change by another thread counts as handled.
         self.unhandled_changes = Some(store.watch_actions());
         let Some(session) = session else { return Ok(()) };
-        for (id, sent) in self.in_flight.iter_mut().filter(|(_, sent)| sent.clock_reader.is_some()) {
-            sent.sent_at.uptime_ms = session.get_reading_uptime_ms(*id).unwrap_or(sent.sent_at.uptime_ms);
-        }
         coordinator.revision += requests.len() as u64;
         for (request, sent) in requests {
             let id = if matches!(request, request::Request::Contract(contract::Request::Submit { .. })) {
@@ -312,6 +330,12 @@ impl ActionSession {
         Ok(())
     }
 
+    fn schedule_retry(&mut self, request_id: &str, previous_delay_ms: u64, now: BootTime) -> Wait {
+        let delay_ms = (2 * previous_delay_ms).clamp(MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);
+        self.retry_delays_ms.insert(request_id.to_owned(), delay_ms);
+        Wait::Retry { deadline_ms: now.uptime_ms + delay_ms }
+    }
+
     fn store_reply(
         &mut self,
         step: &mut Step<'_, '_>,
@@ -319,8 +343,10 @@ impl ActionSession {
         request: SentRequest,
         result: core::Result<request::Response>,
     ) -> Result<()> {
+        let mut cloud_ms = None;
         if let Ok(request::Response::Contract(Response::Done { now_ms, .. } | Response::Gate { now_ms, .. })) = &result
         {
+            cloud_ms = Some(*now_ms);
             step.holder.document.clock_reading =
                 Some(ClockReading { cloud_ms: *now_ms, requested_at: request.sent_at });
             step.holder.clock_history.add_reading(step.transaction, *now_ms, request.sent_at, step.now)?;
@@ -349,6 +375,17 @@ impl ActionSession {
         let Some(entry) = entries.iter_mut().find(|entry| entry.submission.request_id == request_id) else {
             return Ok(());
         };
+        if let Some(grant_time_ms) = request.grant_time_ms {
+            let granted_at = cloud_ms
+                .and_then(|cloud_ms| late_permits::compute_grant_time(grant_time_ms, cloud_ms, request.sent_at));
+            if let Ok(request::Response::Contract(Response::Gate {
+                reply: GateReply::Decided { record, .. }, ..
+            })) = result
+            {
+                entry.apply(step.transaction, phase::Event::Decide(record))?;
+            }
+            return granted_at.map_or(Ok(()), |granted_at| use_permit(step, entry, Permit::Granted, granted_at));
+        }
         let reply = match result {
             Ok(request::Response::Contract(Response::Gate { reply, .. })) => reply,
             Ok(request::Response::Contract(Response::Done { position, .. })) if !request.is_cancellation => {
@@ -366,9 +403,7 @@ impl ActionSession {
                 let wait = if matches!(error, core::Error::InvalidInput(_)) {
                     Wait::NextSession
                 } else {
-                    let delay_ms = (2 * previous_delay_ms).clamp(MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);
-                    self.retry_delays_ms.insert(request_id.clone(), delay_ms);
-                    Wait::Retry { deadline_ms: step.now.boot_time.uptime_ms + delay_ms }
+                    self.schedule_retry(&request_id, previous_delay_ms, step.now.boot_time)
                 };
                 self.waiting.insert(request_id, (wait, request.is_cancellation));
                 let cause = Cause::new(Reason::NeedsGate, format!("the gate returned an error: {error}"));
@@ -383,6 +418,12 @@ impl ActionSession {
                     return Ok(());
                 }
                 let is_postponed = permit == Permit::Postponed;
+                let age_ms = step.now.boot_time.get_elapsed_ms(request.sent_at);
+                if let Some(cloud_ms) =
+                    cloud_ms.filter(|_| permit == Permit::Granted && age_ms >= Some(PERMIT_LIFETIME_MS))
+                {
+                    self.late_permits.add_permit(entry, cloud_ms);
+                }
                 use_permit(step, entry, permit, request.sent_at)?;
                 match (is_postponed, request.is_cancellation) {
                     (true, _) => Wait::Permit { cursor_position: step.transaction.get_knowledge()?.cursor.position },
@@ -400,7 +441,14 @@ impl ActionSession {
             }
             GateReply::Full { cause, position } => {
                 self.full_position = position;
-                set_hold_cause(step, entry, cause).map(|()| Wait::Room)?
+                let wait = match cause.reason {
+                    // The replica does not show the end of a recall.
+                    Reason::EscrowRecall => self.schedule_retry(&request_id, previous_delay_ms, step.now.boot_time),
+                    Reason::CloudRestored => Wait::RestoreEnd,
+                    Reason::QueueFull if cause != contract::build_full_gate_cause() => Wait::OutboxRoom,
+                    _ => Wait::Room,
+                };
+                set_hold_cause(step, entry, cause).map(|()| wait)?
             }
         };
         self.waiting.insert(request_id, (wait, request.is_cancellation));

@@ -6,6 +6,7 @@ use homestate_core::{
     Position,
     contract::{self, Attempt, Executor, Request, Submission},
     escrow, request, restore,
+    sync::Session,
     view::ItemView,
 };
 
@@ -16,6 +17,7 @@ use crate::{
         EffectCapacity,
         coordinator::Step,
         entry::Entry,
+        operations::find_entry,
         phase::{Event, Phase},
         progress::{awaits_permit, set_hold_cause},
     },
@@ -25,7 +27,7 @@ use crate::{
 const MAX_REQUESTS_IN_FLIGHT: usize = 256;
 const INITIAL_BACKLOG_WINDOW_BYTES: usize = 512 << 10;
 /// An action of this size that an earlier session has sent is looked up first. It takes a second at 32 kbit/s.
-const MIN_LOOKUP_BYTES: usize = 4 << 10;
+pub(super) const MIN_LOOKUP_BYTES: usize = 4 << 10;
 /// An action that expires within this time could expire on the link, so it is dated by the authority's clock.
 const SHORT_EXPIRY_MS: i64 = 24 * 3600 * 1000;
 
@@ -55,13 +57,63 @@ impl BacklogWindow {
 }
 
 impl ActionSession {
+    /// Dates the requests that still wait behind an upload, and replaces those of cancelled actions by their cancellations.
+    pub(super) fn update_queued_requests(&mut self, step: &Step<'_, '_>, entries: &[Entry], session: &mut Session) {
+        let Some(first_id) = session.get_first_queued_id() else { return };
+        let cancelled = Vec::from_iter(entries.iter().filter(|entry| entry.progress.phase.is_cancelling()));
+        for (&id, sent) in self.in_flight.range_mut(first_id..) {
+            sent.sent_at = step.now.boot_time;
+            let entry = cancelled.iter().find(|entry| sent.request_id.as_ref() == Some(&entry.submission.request_id));
+            if let Some(entry) = entry.filter(|_| !sent.is_cancellation) {
+                session.replace_queued_request(id, request::Request::Contract(build_request(step, entry, false)));
+                let (request_id, is_live, revision) = (sent.request_id.take(), sent.is_live, sent.revision);
+                *sent = SentRequest {
+                    request_id,
+                    is_cancellation: true,
+                    is_live,
+                    revision,
+                    ..SentRequest::for_store(sent.sent_at)
+                };
+            }
+        }
+    }
+
+    /// Returns the lookups that date late permits. They precede the step's other requests.
+    fn collect_permit_lookups(
+        &mut self,
+        step: &mut Step<'_, '_>,
+        entries: &[Entry],
+    ) -> Result<Vec<(request::Request, SentRequest)>> {
+        let mut requests = Vec::new();
+        self.late_permits.request_ids.retain(|request_id| find_entry(entries, request_id).is_some());
+        for (request_id, grant_time_ms) in std::mem::take(&mut self.late_permits.grant_times_ms) {
+            if let Some(entry) = find_entry(entries, &request_id).map(|index| &entries[index])
+                && awaits_permit(step, entry)?
+            {
+                let sent = SentRequest {
+                    request_id: Some(request_id),
+                    is_lookup: true,
+                    is_live: entry.is_live,
+                    revision: entry.revision,
+                    grant_time_ms: Some(grant_time_ms),
+                    ..SentRequest::for_store(step.now.boot_time)
+                };
+                requests.push((request::Request::Contract(build_request(step, entry, true)), sent));
+            }
+        }
+        Ok(requests)
+    }
+
     pub(super) fn collect_requests(
         &mut self,
         step: &mut Step<'_, '_>,
         entries: &mut [Entry],
     ) -> Result<Vec<(request::Request, SentRequest)>> {
         let (sent_at, cursor_position) = (step.now.boot_time, step.transaction.get_knowledge()?.cursor.position);
-        let mut requests = Vec::new();
+        let mut requests = self.collect_permit_lookups(step, entries)?;
+        let mut sent_ids = self.in_flight.values().flat_map(|sent| &sent.request_id);
+        let mut is_renewing =
+            !requests.is_empty() || sent_ids.any(|request_id| self.late_permits.request_ids.contains(request_id));
         self.grant_wait.advance(step)?;
         if let Some(report) = self.reporter.take_request(step)? {
             requests.push((request::Request::Restore(report), SentRequest::for_store(sent_at)));
@@ -101,7 +153,8 @@ impl ActionSession {
                     break;
                 }
                 let request_id = entry.submission.request_id.as_str();
-                if busy_ids.contains(request_id) {
+                let had_late_permit = self.late_permits.request_ids.contains(request_id);
+                if busy_ids.contains(request_id) || (had_late_permit && is_renewing) {
                     continue;
                 }
                 if self.waiting.contains_key(request_id) || !needs_request(step, entry)? {
@@ -158,8 +211,10 @@ impl ActionSession {
                         .filter(|_| has_rebooted),
                     revision: entry.revision,
                     sent_at,
+                    grant_time_ms: None,
                     byte_count: request_bytes,
                 };
+                is_renewing |= had_late_permit;
                 requests.push((request::Request::Contract(build_request(step, entry, is_lookup)), sent));
                 (free_count, byte_count) = (free_count - 1, byte_count + request_bytes);
             }
@@ -188,9 +243,14 @@ impl ActionSession {
         if self.waiting.is_empty() {
             return Ok(());
         }
-        let mut room =
-            if cursor_position < self.full_position { 0 } else { contract::count_free_hold_slots(step.transaction)? };
-        room = room.saturating_sub(self.in_flight.len());
+        let (mut hold_room, mut outbox_room, mut is_restore_over) = (0, 0, false);
+        let needs_room = |(wait, _): &(Wait, bool)| matches!(wait, Wait::Room | Wait::OutboxRoom | Wait::RestoreEnd);
+        if cursor_position >= self.full_position && self.waiting.values().any(needs_room) {
+            hold_room = contract::count_free_hold_slots(step.transaction)?.saturating_sub(self.in_flight.len());
+            outbox_room = contract::count_free_outbox_slots(step.transaction)?.saturating_sub(self.in_flight.len());
+            is_restore_over = restore::get_awaited_devices(step.transaction)?.is_none();
+        }
+        let take_slot = |room: &mut usize| room.checked_sub(1).map(|rest| *room = rest).is_some();
         let mut previous = std::mem::take(&mut self.waiting);
         for entry in entries {
             let Some((request_id, (mut wait, is_cancellation))) = previous.remove_entry(&entry.submission.request_id)
@@ -206,7 +266,9 @@ impl ActionSession {
                         && (entry.progress.phase.is_replicated()
                             && restore::get_awaited_devices(step.transaction)?.is_none())
                 }
-                Wait::Room => room.checked_sub(1).map(|rest| room = rest).is_some(),
+                Wait::Room => take_slot(&mut hold_room),
+                Wait::OutboxRoom => take_slot(&mut hold_room) || take_slot(&mut outbox_room),
+                Wait::RestoreEnd => is_restore_over || take_slot(&mut hold_room),
                 Wait::Permit { cursor_position: position } => *position != cursor_position,
                 Wait::Record { position } | Wait::Policy { position } => cursor_position >= *position,
                 Wait::Retry { deadline_ms } => *deadline_ms <= step.now.boot_time.uptime_ms,

@@ -1,0 +1,67 @@
+//! A message that a session sends once the writes that precede it are delivered.
+
+use crate::{
+    Result, Version,
+    contract::{self, POLICY_KEY, StoredPolicy},
+    knowledge::VersionVector,
+    log::Replica,
+    request::Request,
+    system,
+    token::SelectorSet,
+    wire::Message,
+};
+
+/// Keeps continuous writes under an action's reads from delaying it for ever. The first put already makes it stale.
+const MAX_EXTENSION_COUNT: u32 = 8;
+
+#[derive(Debug)]
+pub(super) struct Queued {
+    pub message: Message,
+    /// Taken when the message reaches the front of the queue.
+    preceding_writes: Option<VersionVector>,
+    /// How often later writes were added to `preceding_writes`.
+    extension_count: u32,
+}
+
+impl Queued {
+    pub fn new(message: Message) -> Self {
+        Self { message, preceding_writes: None, extension_count: 0 }
+    }
+
+    pub fn get_request_id(&self) -> Option<u64> {
+        if let Message::Request { id, .. } = self.message { Some(id) } else { None }
+    }
+
+    /// Returns the writes that must leave first. A submission also follows the later ones that change its reads or its grant.
+    pub fn update_preceding_writes(
+        &mut self,
+        replica: &mut (impl Replica + ?Sized),
+        delivered: &VersionVector,
+    ) -> Result<&VersionVector> {
+        let pending = replica.get_knowledge()?.unpositioned;
+        let writes = self.preceding_writes.get_or_insert_with(|| pending.clone());
+        // Another device has delivered the writes of an actor that has no pending one.
+        writes.retain(|version| pending.contains(version));
+        if self.extension_count < MAX_EXTENSION_COUNT
+            && delivered.contains_all(writes)
+            && !delivered.contains_all(&pending)
+        {
+            writes.extend(list_writes_under_reads(replica, &self.message)?);
+            self.extension_count += u32::from(!delivered.contains_all(writes));
+        }
+        Ok(writes)
+    }
+}
+
+/// If `message` is a submission, returns the pending writes of its reads and its grant.
+fn list_writes_under_reads(replica: &mut (impl Replica + ?Sized), message: &Message) -> Result<Vec<Version>> {
+    let mut versions = Vec::new();
+    if let Message::Request { request: Request::Contract(contract::Request::Submit { submission, .. }), .. } = message {
+        let stored = system::read_value(replica, POLICY_KEY, StoredPolicy::merge)?;
+        let grant = stored.as_ref().and_then(|stored| stored.policy.get_kind(&submission.kind)?.grant.as_deref());
+        let (mut selectors, head) = (SelectorSet::for_reads(submission.reads.iter()), replica.get_head()?.position);
+        selectors.keys.extend(grant.map(str::as_bytes));
+        replica.scan_changes(head, &selectors, &mut |_, version| versions.push(version))?;
+    }
+    Ok(versions)
+}

@@ -1,0 +1,148 @@
+//! Actions that wait on their device behind an upload, or whose own upload is slow.
+
+use homestate::action::{ActionWrite, Executor, OnUnavailable, Outcome};
+
+use super::*;
+
+/// Longer than a permit's lifetime.
+const UPLOAD_DURATION_MS: i64 = 20_000;
+
+/// Saves 4 MB on the phone, which take several round trips.
+fn save_backlog(world: &World) {
+    let first_index = world.get_store(PHONE).list("photo/").unwrap().items.len() as u64;
+    let (mut random, mut value) = (StdRng::seed_from_u64(first_index), vec![0; 100_000]);
+    for index in first_index..first_index + 40 {
+        random.fill_bytes(&mut value);
+        world.get_store(PHONE).put(&format!("photo/{index}"), &value).unwrap();
+    }
+}
+
+/// Leaves `action` in the queue of the phone's session, behind a backlog.
+fn queue_action(world: &mut World, action: Action, is_live: bool) {
+    if is_live {
+        world.connect(PHONE);
+    }
+    save_backlog(world);
+    world.get_store(PHONE).submit_action(action).unwrap();
+    if !is_live {
+        world.open_link(PHONE);
+    }
+    run_round_trips(world, PHONE, 2);
+    assert_held(&world.get_status(PHONE, "trip"), Reason::NeedsGate);
+}
+
+#[test]
+fn action_that_is_cancelled_behind_an_upload_does_not_commit() {
+    for (is_live, expires_in_s) in [(false, None), (true, None), (false, Some(600)), (true, Some(600))] {
+        let mut world = World::create();
+        queue_action(
+            &mut world,
+            Action { executor: Executor::Cloud, expires_in_s, ..Action::new("trip", "book") },
+            is_live,
+        );
+        world.get_store(PHONE).cancel_action("trip").unwrap();
+        world.deliver_messages();
+        world.sync(LAPTOP);
+        [PHONE, LAPTOP]
+            .into_iter()
+            .for_each(|index| assert_refused(&world.get_status(index, "trip"), Reason::Cancelled));
+    }
+}
+
+#[test]
+fn queued_action_follows_a_later_write_under_its_reads() {
+    let mut world = World::create();
+    let reads = vec![world.get_store(PHONE).list("rule/").unwrap().token];
+    queue_action(&mut world, Action { reads, ..Action::new("trip", "book") }, true);
+    save_backlog(&world);
+    world.get_store(PHONE).put("rule/red-eye", "never").unwrap();
+    world.deliver_messages();
+    assert_refused(&world.get_status(PHONE, "trip"), Reason::StaleRead);
+}
+
+#[test]
+fn queued_action_follows_a_later_delete_of_its_grant() {
+    let mut world = World::create();
+    world.set_policy(r#"{"kinds": {"book": {"grant": "grant/travel"}}}"#);
+    world.get_store(PHONE).put("grant/travel", "yes").unwrap();
+    queue_action(&mut world, Action::new("trip", "book"), true);
+    save_backlog(&world);
+    world.get_store(PHONE).delete("grant/travel").unwrap();
+    world.deliver_messages();
+    assert_refused(&world.get_status(PHONE, "trip"), Reason::NoGrant);
+}
+
+#[test]
+fn queued_action_precedes_later_writes_of_other_keys() {
+    let mut world = World::create();
+    let reads = vec![world.get_store(PHONE).list("rule/").unwrap().token];
+    queue_action(&mut world, Action { reads, ..Action::new("trip", "book") }, true);
+    (0..2).for_each(|_| save_backlog(&world));
+    while world.get_status(PHONE, "trip").reason == Some(Reason::NeedsGate) {
+        run_round_trips(&mut world, PHONE, 1);
+    }
+    assert_committed(&world.get_status(PHONE, "trip"));
+    assert!(world.get_store(PHONE).get_status().unwrap().unsynced_writes > 0);
+}
+
+#[test]
+fn action_that_must_not_be_held_is_refused_while_an_upload_waits() {
+    let mut world = World::create();
+    let build_action = |request_id| Action { on_unavailable: OnUnavailable::Refuse, ..Action::new(request_id, "book") };
+    save_backlog(&world);
+    world.open_link(PHONE);
+    run_round_trips(&mut world, PHONE, 2);
+    assert_refused(&world.get_store(PHONE).submit_action(build_action("early")).unwrap(), Reason::Unavailable);
+    world.deliver_messages();
+    world.get_store(PHONE).put("note", "small").unwrap();
+    assert_committed(&world.submit(PHONE, build_action("late")));
+}
+
+fn submit_large_effect(world: &World, request_id: &str) {
+    let writes = vec![ActionWrite { key: format!("sent/{request_id}"), value: Some("x".repeat(100_000).into()) }];
+    let action = Action { executor: Executor::Device, writes, ..Action::new(request_id, "send") };
+    world.get_store(PHONE).submit_action(action).unwrap();
+}
+
+/// Runs round trips in which each large message of the phone takes `upload_ms`, and the answers take `download_ms`.
+/// Returns the number of large messages.
+fn run_slow_round_trips(world: &mut World, upload_ms: i64, download_ms: i64) -> usize {
+    let (mut incoming, mut large_count) = (Vec::new(), 0);
+    for _ in 0..12 {
+        let TestDevice { store, link: Some(link), .. } = &mut world.devices[PHONE] else { panic!("no link") };
+        let (step, session) = (link.exchange.run_step(store, std::mem::take(&mut incoming), usize::MAX), link.session);
+        assert!(step.error.is_none(), "{:?}", step.error);
+        world.run_effects(PHONE);
+        for message in step.messages {
+            let is_large = postcard::to_stdvec(&message).unwrap().len() > 50_000;
+            large_count += usize::from(is_large);
+            world.advance_time(if is_large { upload_ms } else { 10 });
+            world.authority.receive(session, message);
+            incoming.extend(world.take_cloud_messages(PHONE));
+        }
+        world.advance_time(download_ms);
+    }
+    large_count
+}
+
+#[test]
+fn effects_start_although_each_upload_outlasts_a_permit() {
+    for (request_ids, expected_upload_count) in [(&["first"][..], 1), (&["first", "second", "third"], 5)] {
+        let mut world = World::create();
+        world.connect(PHONE);
+        request_ids.iter().for_each(|request_id| submit_large_effect(&world, request_id));
+        assert_eq!(run_slow_round_trips(&mut world, UPLOAD_DURATION_MS, 10), expected_upload_count);
+        assert_eq!(world.effects.len(), request_ids.len());
+        assert!(request_ids.iter().all(|id| world.get_status(PHONE, id).outcome == Some(Outcome::Succeeded)));
+    }
+}
+
+#[test]
+fn permit_whose_reply_is_late_starts_no_effect() {
+    let mut world = World::create();
+    world.connect(PHONE);
+    submit_large_effect(&world, "first");
+    run_slow_round_trips(&mut world, 10, UPLOAD_DURATION_MS);
+    assert_committed(&world.get_status(PHONE, "first"));
+    assert!(world.effects.is_empty());
+}

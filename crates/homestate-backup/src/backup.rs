@@ -13,8 +13,8 @@ use crate::{
     BackupError, BackupId, LedShard, ReplayOptions, Repository, Result, ShardEntry, UNKNOWN_TIME_MS,
     error::ignore_damage,
     layout::{
-        Chunk, HouseholdBackup, HouseholdState, Manifest, build_read_times_name, locate_data, locate_manifests,
-        locate_served_generations,
+        Chunk, HouseholdBackup, HouseholdState, Manifest, build_read_times_name, build_unrestored_name, locate_data,
+        locate_manifests, locate_served_generations,
     },
     repository::run_blocking,
     segment::{IncrementEnd, IncrementReader, READ_BYTES, count_bytes},
@@ -110,6 +110,10 @@ impl Repository {
         let changed: Vec<_> = changed.collect();
         if !changed.is_empty() && manifest.finished_at_ms != UNKNOWN_TIME_MS {
             uploaded_bytes += self.write_object(build_read_times_name(shard, &manifest), &changed).await?.byte_count;
+        }
+        let unrestored = storage.list_unrestored_households(shard);
+        if !unrestored.is_empty() {
+            uploaded_bytes += self.write_object(build_unrestored_name(shard, &manifest), &unrestored).await?.byte_count;
         }
         // A prune that follows another manifest may have deleted what this call uploaded or reused.
         if self.list_numbers(&locate_manifests(shard)).await?.pop() != previous_id {

@@ -97,6 +97,11 @@ pub(crate) fn build_read_times_name(shard: u32, manifest: &Manifest) -> String {
     locate_data(shard).build_name([manifest.finished_at_ms, 0])
 }
 
+/// The object that lists the households which a restore had skipped at the time of `manifest`, if there are any.
+pub(crate) fn build_unrestored_name(shard: u32, manifest: &Manifest) -> String {
+    locate_data(shard).build_name([manifest.finished_at_ms, 1])
+}
+
 pub(crate) fn locate_generations(shard: u32) -> Directory<1> {
     Directory(format!("{ROOT}/shards/{shard}/generations"))
 }

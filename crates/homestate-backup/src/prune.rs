@@ -101,7 +101,7 @@ impl Repository {
             };
             let objects = manifest.households.iter().flat_map(HouseholdBackup::iter_objects);
             used_names.extend(objects.map(|object| object.name.clone()));
-            used_names.insert(build_read_times_name(shard, &manifest));
+            used_names.extend([build_read_times_name(shard, &manifest), build_unrestored_name(shard, &manifest)]);
             if manifest.session.is_some_and(|session| sessions.insert([session.generation.0, session.archive_id])) {
                 stream_use.starts.extend(self.find_stream_starts(shard, &manifest).await?);
             }

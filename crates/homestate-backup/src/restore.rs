@@ -17,8 +17,10 @@ use homestate_storage::{HouseholdHandle, RestoreEntry, RestoreStep, ShardChange,
 
 use crate::{
     BackupError, LedShard, ReplayOptions, Repository, Result, ShardEntry,
+    error::ignore_damage,
     history::Base,
     image::HouseholdImage,
+    layout::build_unrestored_name,
     replay::{ReplayScope, ReplayedHousehold, ShardImage},
     repository::run_blocking,
     segment::IncrementReader,
@@ -74,6 +76,11 @@ impl Repository {
         target.commit_entry(ShardEntry::Change(ShardChange::BeginRestore(generation))).await?;
         let scope = ReplayScope { adds_fences: true, ..ReplayScope::default() };
         let base = self.read_restore_base(target, options, is_rolled_back).await?;
+        let unrestored_name = build_unrestored_name(shard, &base.manifest);
+        let unrestored: Option<Vec<HouseholdId>> = match self.has_object(&unrestored_name).await? {
+            true => ignore_damage(self.read_object(&unrestored_name).await)?,
+            false => None,
+        };
         let mut image = self.replay_shard(shard, base, scope, Some(storage), target.get_spool_directory()).await?;
         if is_rolled_back {
             merge_deletions(&mut image, storage, shard, replica_index);
@@ -82,6 +89,13 @@ impl Repository {
             image.deleted_households.retain(|id| storage.get_household(*id).is_none());
         }
         let report = self.apply_image(target, image, generation).await?;
+        // The hidden, empty log keeps a repeated creation from taking the id.
+        for id in [unrestored.unwrap_or_default(), report.skipped_households.clone()].concat() {
+            if storage.get_household(id).is_none() && !storage.is_deleted(id) {
+                let entry = RestoreEntry { attempt: rand::random(), step: RestoreStep::Begin };
+                target.commit_entry(ShardEntry::Restore(id, entry)).await?;
+            }
+        }
         self.record_losses(cluster, None, &report).await.map(|()| report)
     }
 
@@ -161,9 +175,6 @@ impl Repository {
                 report.count_restored(id, RestoreSource::Snapshot);
             } else if !is_directory(id) {
                 tracing::error!(household = %id, "skipping a household whose backup is damaged");
-                // The hidden, empty log keeps a repeated creation from taking the id.
-                let entry = RestoreEntry { attempt: rand::random(), step: RestoreStep::Begin };
-                target.commit_entry(ShardEntry::Restore(id, entry)).await?;
                 report.skipped_households.push(id);
             }
         }

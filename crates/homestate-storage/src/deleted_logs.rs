@@ -28,6 +28,14 @@ impl ShardState {
 }
 
 impl Storage {
+    /// Returns the households of `shard` that are not deleted, and for which [`Self::has_partial_restore`] holds.
+    pub fn list_unrestored_households(&self, shard: u32) -> Vec<HouseholdId> {
+        let Some(shard) = self.node.find_shard(shard) else { return Vec::new() };
+        let mut ids = Vec::from_iter(shard.state.lock().households.keys().copied());
+        ids.retain(|id| self.has_partial_restore(*id) && !self.is_deleted(*id));
+        ids
+    }
+
     /// Reports whether an unfinished restore has left a hidden log of `id`. A deletion discards it.
     pub fn has_partial_restore(&self, id: HouseholdId) -> bool {
         let Some(shard) = self.node.find_shard(id.shard) else { return false };

@@ -100,9 +100,12 @@ async fn creation_does_not_replace_a_skipped_household() {
     {
         fs::write(path, "damaged").unwrap();
     }
-    erase_cluster(&mut cluster).await;
-    expect_success(&format!("cluster restore {} --allow-gaps", location.option), cluster.get_path()).await;
-    expect_refusal("household create --name home --external-id kept", cluster.get_path(), "has skipped").await;
+    // The second restore starts from a backup that lacks both households.
+    for _ in 0..2 {
+        erase_cluster(&mut cluster).await;
+        expect_success(&format!("cluster restore {} --allow-gaps", location.option), cluster.get_path()).await;
+        expect_refusal("household create --name home --external-id kept", cluster.get_path(), "has skipped").await;
+    }
 
     let arguments = format!("cluster restore --household {kept} --backup {}", older_backup["backup"]);
     assert_eq!(expect_success(&arguments, cluster.get_path()).await["restored_count"], 1);

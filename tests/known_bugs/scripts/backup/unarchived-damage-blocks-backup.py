@@ -1,4 +1,4 @@
-"""A household has a write that the archive lacks, and is then damaged on every replica. `backup --full` misses its whole
+"""A household has a write that the archive lacks, and is then damaged on every replica. `backup --full` misses its
 shard. In the control that write is archived."""
 
 import signal

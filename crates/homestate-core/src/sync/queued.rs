@@ -61,7 +61,7 @@ fn list_writes_under_reads(replica: &mut (impl Replica + ?Sized), message: &Mess
         let grant = stored.as_ref().and_then(|stored| stored.policy.get_kind(&submission.kind)?.grant.as_deref());
         let (mut selectors, head) = (SelectorSet::for_reads(submission.reads.iter()), replica.get_head()?.position);
         selectors.keys.extend(grant.map(str::as_bytes));
-        replica.scan_changes(head, &selectors, &mut |_, version| versions.push(version))?;
+        replica.scan_changes(head, &selectors, &mut |_, version, _| versions.push(version))?;
     }
     Ok(versions)
 }

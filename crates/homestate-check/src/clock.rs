@@ -1,6 +1,8 @@
 //! Vector clocks over chains. A chain is a sequence of transactions by one author in which each
 //! transaction causally depends on the previous one.
 
+use std::collections::BTreeSet;
+
 use smallvec::SmallVec;
 
 /// A transaction's chain, and its index in that chain, starting at 1.
@@ -44,5 +46,35 @@ impl Clock {
         for (length, other_length) in self.0.iter_mut().zip(&other.0) {
             *length = (*length).max(*other_length);
         }
+    }
+}
+
+/// A set of transactions that may have one without its predecessors in its chain.
+#[derive(Clone, Default)]
+pub struct DotSet {
+    pub prefixes: Clock,
+    other_dots: BTreeSet<Dot>,
+}
+
+impl From<Clock> for DotSet {
+    fn from(prefixes: Clock) -> Self {
+        Self { prefixes, other_dots: BTreeSet::new() }
+    }
+}
+
+impl DotSet {
+    pub fn contains(&self, dot: Dot) -> bool {
+        self.prefixes.contains(dot) || self.other_dots.contains(&dot)
+    }
+
+    /// Adds only `dot`.
+    pub fn insert(&mut self, dot: Dot) {
+        self.other_dots.insert(dot);
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.prefixes.merge(&other.prefixes);
+        self.other_dots.extend(&other.other_dots);
+        self.other_dots.retain(|dot| !self.prefixes.contains(*dot));
     }
 }

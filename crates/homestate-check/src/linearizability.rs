@@ -141,7 +141,9 @@ fn build_commit(registers: &Registers, record: &ActionRecord, committed: &Clock)
             for run in registers.runs[key].iter().filter(|run| committed.get(run.chain) > 0) {
                 let seen = run.list_latest(&knowledge.read_clocks[index]).find(is_commit);
                 commit.seen.extend(seen.map(|write| registers.get_dot(write)));
-                let unseen = (run.list_between(&registers.find_omissible(key, item, GATE, decided_ns), committed))
+                let omissible = registers.find_omissible(key, item, GATE, decided_ns);
+                let unseen = (run.list_between(&omissible.prefixes, committed))
+                    .filter(|write| !omissible.contains(registers.get_dot(*write)))
                     .filter(|write| !household.losses.may_be_absent(*write, GATE, decided_ns))
                     .filter(|write| !is_write_waived(registers, *write, record))
                     .find(|write| is_commit(write) && item.is_none_or(|item| !item.writes.contains(write)));

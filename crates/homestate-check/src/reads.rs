@@ -32,6 +32,7 @@ pub fn check_reads(registers: &Registers, report: &mut Report) {
                 let superseded = registers.find_superseded(key, held);
                 let is_superseded = |write: &&usize| {
                     superseded.contains(registers.get_dot(**write)) && !household.repetitions.is_waived(**write)
+                        || registers.has_successor(**write, held)
                         || read.selector.is_none() && registers.is_superseded_attempt(**write, held)
                 };
                 let is_repeated = |write: &&usize| {

@@ -5,13 +5,17 @@
 //! that are `certain` to be superseded wherever it is present, and those for which that is
 //! `possible`. Both are transitive, and both grow along a chain.
 
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use crate::clock::{Clock, Dot};
+use crate::clock::{Clock, Dot, DotSet};
 use crate::connectivity::NEVER;
 use crate::history::Replica;
 use crate::household::{Author, Household, ObservedItem};
 use crate::knowledge::Knowledge;
+
+/// An action supersedes the writes of at most this many earlier actions for each key.
+const MAX_PREDECESSOR_COUNT: usize = 16;
 
 /// One chain's writes to one key.
 pub struct Run {
@@ -41,7 +45,7 @@ impl Run {
 #[derive(Clone, Default)]
 struct Superseded {
     certain: Clock,
-    possible: Clock,
+    possible: DotSet,
 }
 
 pub struct Registers<'a> {
@@ -51,12 +55,15 @@ pub struct Registers<'a> {
     pub runs: Vec<SmallVec<[Run; 1]>>,
     /// Per write. `None` if it was rejected or, during construction, is not bounded yet.
     superseded: Vec<Option<Superseded>>,
+    /// By write of an action: the writes of later actions that certainly supersede it, although their bounds lack it.
+    successors: FxHashMap<usize, Vec<usize>>,
 }
 
 impl<'a> Registers<'a> {
     pub fn build(household: &'a Household<'a>, knowledge: &'a Knowledge) -> Self {
         let runs = household.keys.iter().map(|_| SmallVec::new()).collect();
-        let mut registers = Self { household, knowledge, runs, superseded: vec![None; household.writes.len()] };
+        let superseded = vec![None; household.writes.len()];
+        let mut registers = Self { household, knowledge, runs, superseded, successors: FxHashMap::default() };
         let writes = knowledge.causal_order.iter().flat_map(|&index| household.transactions[index].writes.clone());
         let mut predecessors = Vec::new();
         for write in writes.clone() {
@@ -120,14 +127,14 @@ impl<'a> Registers<'a> {
 
     /// Returns the writes to `key` that a read may omit if it returns `item` (`None`: absent) on
     /// `replica` at `time_ns`.
-    pub fn find_omissible(&self, key: usize, item: Option<&ObservedItem>, replica: Author, time_ns: u64) -> Clock {
-        let mut omissible = Clock::default();
+    pub fn find_omissible(&self, key: usize, item: Option<&ObservedItem>, replica: Author, time_ns: u64) -> DotSet {
+        let mut omissible = DotSet::default();
         let mut causes = item.map_or_else(SmallVec::new, |item| item.writes.clone());
         if item.is_none_or(|item| item.has_marker) {
             let reachable = self.find_reachable(key, replica, time_ns);
             for run in &self.runs[key] {
                 if let Some(delete) = run.list_latest(&reachable).find(|&write| !self.is_put(write)) {
-                    omissible.insert(self.get_dot(delete));
+                    omissible.prefixes.insert(self.get_dot(delete));
                     causes.push(delete);
                 }
             }
@@ -135,7 +142,7 @@ impl<'a> Registers<'a> {
         for write in causes {
             match &self.superseded[write] {
                 Some(bounds) => omissible.merge(&bounds.possible),
-                None => return self.find_reachable(key, replica, time_ns),
+                None => return self.find_reachable(key, replica, time_ns).into(),
             }
         }
         omissible
@@ -152,9 +159,10 @@ impl<'a> Registers<'a> {
     ) -> Option<usize> {
         let omissible = self.find_omissible(key, item, replica, time_ns);
         let is_shown = |write: usize| item.is_some_and(|item| item.writes.contains(&write));
-        self.list_between(key, &omissible, held).find(|&write| {
+        self.list_between(key, &omissible.prefixes, held).find(|&write| {
             let mut repetitions = self.household.repetitions.iter_others(write);
             !is_shown(write)
+                && !omissible.contains(self.get_dot(write))
                 && !self.household.losses.may_be_absent(write, replica, time_ns)
                 && !repetitions.any(|other| is_shown(other) || omissible.contains(self.get_dot(other)))
         })
@@ -187,6 +195,11 @@ impl<'a> Registers<'a> {
         self.merge_latest_bounds(key, held, |_| true).certain
     }
 
+    /// Returns true if an action in `held` certainly supersedes `write`, because that is of an earlier action.
+    pub fn has_successor(&self, write: usize, held: &Clock) -> bool {
+        self.successors.get(&write).into_iter().flatten().any(|&successor| held.contains(self.get_dot(successor)))
+    }
+
     fn merge_latest_bounds(&self, key: usize, held: &Clock, is_selected: impl Fn(&Run) -> bool) -> Superseded {
         let mut merged = Superseded::default();
         let latest =
@@ -205,29 +218,37 @@ impl<'a> Registers<'a> {
         let certain = self.knowledge.read_clocks[read].clone();
         let mut possible = if item.is_none() && !self.is_put(write) {
             // This delete is among the deletes that `find_omissible` would consider.
-            self.find_reachable(key, transaction.author, transaction.end_ns)
+            self.find_reachable(key, transaction.author, transaction.end_ns).into()
         } else {
             self.find_omissible(key, item, transaction.author, transaction.end_ns)
         };
-        possible.merge(&certain);
+        possible.prefixes.merge(&certain);
         Superseded { certain, possible }
     }
 
-    /// An action's write may also supersede that of an earlier action of its store, if that can have committed first and
-    /// the store need not have held it at the submission.
-    fn add_earlier_actions(&self, write: usize, mut bounds: Superseded) -> Superseded {
+    /// An action's write also supersedes those of the earlier actions in its store that commit first. `bounds` has those
+    /// that the store must have held at the submission.
+    fn add_earlier_actions(&mut self, write: usize, mut bounds: Superseded) -> Superseded {
         let household = self.household;
         let (key, transaction) = (household.writes[write].key, household.get_transaction(write));
         let Some(action) = transaction.action else { return bounds };
-        let is_earlier = |other: &usize| {
-            let earlier = household.get_transaction(*other);
-            earlier.action.is_some_and(|index| index < action)
-                && earlier.client != Replica::Cloud
-                && household.is_same_device(earlier.client, transaction.client)
-                && earlier.start_ns <= transaction.end_ns
-                && !self.knowledge.submission_clocks[action].contains(self.get_dot(*other))
-        };
-        for other in self.runs[key].iter().flat_map(|run| &run.entries).map(|(_, other)| *other).filter(is_earlier) {
+        let earlier_writes = household.actions[..action].iter().rev().filter_map(|record| {
+            let mut writes = household.transactions[record.transaction].writes.clone();
+            let other = writes.find(|&other| household.writes[other].key == key)?;
+            household.has_submission(transaction.client, record).then_some(other)
+        });
+        for (distance, other) in earlier_writes.enumerate() {
+            let dot = self.knowledge.dots[household.writes[other].transaction];
+            let is_first = self.is_committed_before(other, write);
+            if dot.is_none_or(|dot| self.knowledge.submission_clocks[action].contains(dot))
+                || household.get_transaction(other).start_ns > transaction.end_ns
+                || is_first == Some(false)
+            {
+                continue;
+            }
+            if is_first == Some(true) && distance < MAX_PREDECESSOR_COUNT {
+                self.successors.entry(other).or_default().push(write);
+            }
             bounds.possible.insert(self.get_dot(other));
             match &self.superseded[other] {
                 Some(earlier) => bounds.possible.merge(&earlier.possible),
@@ -235,6 +256,15 @@ impl<'a> Registers<'a> {
             }
         }
         bounds
+    }
+
+    /// Returns `None` unless each write has one known version, and the two have one actor.
+    fn is_committed_before(&self, write: usize, other: usize) -> Option<bool> {
+        let household = self.household;
+        let get_version =
+            |write: usize| household.writes[write].version.filter(|_| !household.repetitions.is_waived(write));
+        let (version, other_version) = (get_version(write)?, get_version(other)?);
+        (version.actor == other_version.actor).then_some(version.sequence < other_version.sequence)
     }
 
     /// A write that names no read supersedes the item's only version or, in a conflict, only its
@@ -270,13 +300,15 @@ impl<'a> Registers<'a> {
             && !self.household.repetitions.is_key_affected(key)
             && self.list_between(key, past, &reachable).all(|other| other == write);
         if is_state_known {
-            let is_conflict = |superseded: &Clock| {
-                let live: SmallVec<[usize; 4]> = self.list_between(key, superseded, past).collect();
+            let is_conflict = |superseded: &DotSet| {
+                let writes = self.list_between(key, &superseded.prefixes, past);
+                let live: SmallVec<[usize; 4]> =
+                    writes.filter(|&write| !superseded.contains(self.get_dot(write))).collect();
                 live.len() > 1 && live.iter().any(|&write| self.is_put(write))
             };
             let superseded = self.merge_latest_bounds(key, past, |_| true);
-            if !is_conflict(&superseded.certain) {
-                return Superseded { certain: past.clone(), possible: past.clone() };
+            if !is_conflict(&superseded.certain.into()) {
+                return Superseded { certain: past.clone(), possible: past.clone().into() };
             }
             if is_device(author) && is_conflict(&superseded.possible) {
                 // The gate may attribute an action's writes to the submitting device.
@@ -286,11 +318,11 @@ impl<'a> Registers<'a> {
                     }
                     _ => true,
                 };
-                let mut possible = select_past(&may_be_own);
+                let mut possible = DotSet::from(select_past(&may_be_own));
                 possible.merge(&self.merge_latest_bounds(key, past, may_be_own).possible);
                 return Superseded { certain: own, possible };
             }
         }
-        Superseded { certain: own, possible: reachable }
+        Superseded { certain: own, possible: reachable.into() }
     }
 }

@@ -213,7 +213,7 @@ pub struct Spend {
     pub amount: u64,
 }
 
-/// A submitted action.
+/// A submitted action. All actions of a store must have one caller, as those of its library handles do.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Action {
     pub id: ActionId,

@@ -186,21 +186,33 @@ impl Household<'_> {
         })
     }
 
-    /// Returns true if the two stores are one, or restores and copies lead to both from one store.
-    pub fn is_same_device(&self, left: Replica, right: Replica) -> bool {
-        let find_parent = |store: &Replica| {
+    /// Lists `store` and the stores from which restores and copies lead to it, each with the time until which `store`
+    /// has its history.
+    fn iter_ancestors(&self, store: Replica) -> impl Iterator<Item = (Replica, u64)> {
+        std::iter::successors(Some((store, NEVER)), |&(store, fork_ns)| {
             self.events.iter().find_map(|event| match event.operation {
                 Operation::DeviceBackup { device, restored_as: child }
                 | Operation::DeviceCopied { device, copy: child }
-                    if Replica::Device(child) == *store =>
+                    if Replica::Device(child) == store =>
                 {
-                    Some(Replica::Device(device))
+                    Some((Replica::Device(device), event.start_ns.min(fork_ns)))
                 }
                 _ => None,
             })
-        };
-        let find_root = |store| std::iter::successors(Some(store), find_parent).last();
+        })
+    }
+
+    /// Returns true if the two stores are one, or restores and copies lead to both from one store.
+    pub fn is_same_device(&self, left: Replica, right: Replica) -> bool {
+        let find_root = |store| self.iter_ancestors(store).last().map(|(root, _)| root);
         find_root(left) == find_root(right)
+    }
+
+    /// Returns true if `record` was submitted to the device `store`, or to a store before `store` was copied from it.
+    pub fn has_submission(&self, store: Replica, record: &ActionRecord) -> bool {
+        let is_submitter =
+            |(ancestor, fork_ns)| ancestor == record.action.get_client() && record.submitted_ns <= fork_ns;
+        store != Replica::Cloud && self.iter_ancestors(store).any(is_submitter)
     }
 
     /// Returns true if the store of `record` may have lost it after its submission, by a restore or by damage.

@@ -228,21 +228,61 @@ fn policy_detail_may_be_absent_and_never_changes() {
     assert_eq!(run(&[None, Some("a"), None, Some("b")]), [P3]);
 }
 
+/// Each of `devices` in turn holds an action that writes one key, and all commit. `sequences` are those of their versions.
+/// If `copy_index` is set, the phone is copied from the laptop before that action.
+fn check_held_writes(
+    devices: &[DeviceIndex],
+    sequences: &[u64],
+    copy_index: Option<usize>,
+    shown_indexes: &[usize],
+) -> Vec<homestate_check::Category> {
+    let mut scenario = Scenario::new();
+    [LAPTOP, PHONE].into_iter().for_each(|device| scenario.set_online(device, false));
+    let (mut stored, mut ids) = (Vec::new(), Vec::new());
+    for (index, (&device, &sequence)) in devices.iter().zip(sequences).enumerate() {
+        if copy_index == Some(index) {
+            scenario.record(Operation::DeviceCopied { device: LAPTOP, copy: PHONE });
+        }
+        let (version, value) = (Version { actor: 7, sequence }, Some(sequence));
+        stored.push(Stored { key: "trip".into(), version, value });
+        let write = Write { key: "trip".into(), value, version: Some(version), replaces: None };
+        ids.push(scenario.run_action(Action { writes: vec![write], ..build_action(device, &[]) }, Held));
+    }
+    [LAPTOP, PHONE].into_iter().for_each(|device| scenario.set_online(device, true));
+    ids.into_iter().for_each(|id| scenario.reply(id, Committed));
+    let state = Vec::from_iter(shown_indexes.iter().map(|index| &stored[*index]));
+    scenario.record_final_states(&[LAPTOP, PHONE], &state);
+    scenario.check_complete()
+}
+
 #[test]
-fn held_action_may_supersede_only_an_earlier_action_of_its_own_device() {
-    let run = |first_device, shown_indexes: &[usize]| {
+fn held_action_supersedes_exactly_the_earlier_actions_in_its_store_that_commit_first() {
+    for (second_device, sequences, copy_index, is_superseded) in [
+        (LAPTOP, [1, 2], None, true),
+        (LAPTOP, [2, 1], None, false),
+        (PHONE, [1, 2], None, false),
+        (PHONE, [1, 2], Some(0), false),
+        (PHONE, [1, 2], Some(1), true),
+    ] {
+        let findings = [&[0][..], &[1], &[0, 1]]
+            .map(|shown| check_held_writes(&[LAPTOP, second_device], &sequences, copy_index, shown));
+        let expected = [true, !is_superseded, is_superseded].map(|is_wrong| Vec::from_iter(is_wrong.then_some(P1)));
+        assert_eq!(findings, expected, "device {second_device}, sequences {sequences:?}, copy_index {copy_index:?}");
+    }
+}
+
+#[test]
+fn held_actions_keep_another_devices_commit_that_precedes_both() {
+    let run = |shown_count: usize| {
         let mut scenario = Scenario::new();
-        let stored = [(); 2].map(|()| scenario.create_version("trip", true));
-        [LAPTOP, PHONE].into_iter().for_each(|device| scenario.set_online(device, false));
-        let write = Write { key: "trip".into(), value: stored[0].value, version: None, replaces: None };
-        let first = scenario.run_action(Action { writes: vec![write], ..build_action(first_device, &[]) }, Held);
-        let second = scenario.hold_blind_write(&stored[1]);
-        [LAPTOP, PHONE].into_iter().for_each(|device| scenario.set_online(device, true));
-        [first, second].into_iter().for_each(|id| scenario.reply(id, Committed));
-        let state = Vec::from_iter(shown_indexes.iter().map(|index| &stored[*index]));
-        scenario.record_final_states(&[LAPTOP, PHONE], &state);
+        let [first, second, concurrent] = [(); 3].map(|()| scenario.create_version("trip", true));
+        let ids = [&first, &second].map(|stored| scenario.hold_blind_write(stored));
+        let write = Write { key: "trip".into(), value: concurrent.value, version: None, replaces: None };
+        scenario.run_action(Action { writes: vec![write], ..build_action(PHONE, &[]) }, Committed);
+        scenario.set_online(LAPTOP, true);
+        ids.into_iter().for_each(|id| scenario.reply(id, Committed));
+        scenario.record_final_states(&[LAPTOP, PHONE], &[&second, &concurrent][..shown_count]);
         scenario.check_complete()
     };
-    assert_eq!((run(LAPTOP, &[1]), run(LAPTOP, &[0, 1])), (vec![], vec![]));
-    assert_eq!((run(LAPTOP, &[0]), run(PHONE, &[1])), (vec![P1], vec![P1]));
+    assert_eq!((run(2), run(1)), (vec![], vec![P1]));
 }

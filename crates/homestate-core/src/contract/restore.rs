@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ACTION_PREFIX, ActionId, ActionRecord, Cause, Commit, Consistency, Executor, Outcome, Process, Reason, Submission,
-    get_record,
+    ACTION_PREFIX, ActionId, ActionRecord, Cause, Commit, Consistency, Executor, Outcome, Predecessors, Process,
+    Reason, Submission, get_record,
     hold::index_orphaned_holds,
     idempotency::{build_idempotency_key, take_idempotency_key},
     outbox,
@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     Cursor, DeviceId, Position, Result, escrow,
-    item::PreparedWrite,
+    item::{Item, PreparedWrite},
     request::Context,
     restore::{self, RestoreId},
     system,
@@ -122,6 +122,18 @@ pub fn has_reported_writes(transaction: &mut dyn Transaction, id: &ActionId) -> 
         && !transaction.get_item(&id.build_key(REPORTED_WRITES_PREFIX))?.is_absent())
 }
 
+/// Lists the items of [`ReportedWrites`] in the order of their commits, because one may supersede an earlier one.
+fn list_reported_writes(view: &mut dyn ItemView) -> Result<Vec<Item>> {
+    let mut items = Vec::new();
+    for item in view.list_items(REPORTED_WRITES_PREFIX, None, usize::MAX)? {
+        let reported: Option<ReportedWrites> = system::decode_item(&item, |first, _| first)?;
+        let record = reported.map_or(Ok(None), |reported| get_record(view, &reported.id))?;
+        items.push((record.map(|record| (record.decided_at_ms, record.position)), item));
+    }
+    items.sort_by_key(|(decided_at, _)| *decided_at);
+    Ok(items.into_iter().map(|(_, item)| item).collect())
+}
+
 /// Applies the reported writes whose originals no store had. They take new versions, so this waits for the end of the
 /// hold, until which the originals may return. Those that the transaction has no room for stay due.
 pub(crate) fn apply_reported_writes(context: &mut Context<'_>) -> Result<()> {
@@ -129,20 +141,22 @@ pub(crate) fn apply_reported_writes(context: &mut Context<'_>) -> Result<()> {
     if restore::get_awaited_devices(transaction)?.is_some() {
         return Ok(());
     }
-    for item in transaction.list_items(REPORTED_WRITES_PREFIX, None, usize::MAX)? {
+    for item in list_reported_writes(transaction)? {
         if !transaction.has_room() {
             break;
         }
-        if let Some(ReportedWrites { id, cursor, writes }) = system::decode_item(&item, |first, _| first)?
+        if let Some(ReportedWrites { id, cursor, mut writes }) = system::decode_item(&item, |first, _| first)?
             && let Some(mut record) = get_record(transaction, &id)?
             && let Some(commit) = record.get_commit_mut()
             && has_lost_writes(transaction, commit)?
         {
+            Predecessors::extend_bases(transaction, &id, &mut writes)?;
             transaction.set_author(id.device);
             commit.writes = apply_submitted_writes(transaction, cursor, writes)?;
             commit.rewrite_count += 1;
             transaction.set_author(context.principal.device);
             write_record(transaction, &id, &record)?;
+            Predecessors::delete(transaction, &id)?;
         }
         system::delete_value(transaction, &item.key)?;
     }

@@ -149,3 +149,25 @@ fn effect_that_a_rollback_made_the_store_forget_is_unknown_in_a_shorter_log() {
     (0..2).for_each(|_| world.sync_all());
     assert_eq!(world.get_status(LAPTOP, "alarm").outcome, Some(Outcome::Unknown));
 }
+
+#[test]
+fn reapplied_write_supersedes_that_of_its_callers_earlier_action() {
+    for request_ids in [["a", "b"], ["b", "a"]] {
+        let mut world = ArchivedWorld::create();
+        for request_id in request_ids {
+            let writes = vec![homestate::action::ActionWrite { key: "booking".into(), value: Some(request_id.into()) }];
+            world.submit(PHONE, Action { writes, ..Action::new(request_id, "book") });
+        }
+        world.open_link(PHONE);
+        world.step_device(PHONE, Vec::new());
+        let mut messages = world.take_cloud_messages(PHONE);
+        messages.retain(|message| matches!(message, Message::Welcome(_) | Message::Response { .. }));
+        world.step_device(PHONE, messages);
+        request_ids.iter().for_each(|request_id| assert_committed(&world.get_status(PHONE, request_id)));
+        world.restore();
+        world.sync_all();
+        let item = world.log.get_item("booking").unwrap();
+        assert!(item.iter_values().eq([request_ids[1]]), "{item:?}");
+        assert_eq!(world.log.list_items("\0predecessors/", None, 1).unwrap(), []);
+    }
+}

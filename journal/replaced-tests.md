@@ -138,7 +138,7 @@ These verdicts come from the diff alone. Changes that only add tests, pass a new
 
 | Check | Change and reason | Verdict |
 |---|---|---|
-| `add_earlier_actions` | An action's blind write may supersede that of an earlier action of its device, which is the new rule | Not as strict as fd4c218, and wider than the rule: it admits any caller and any copy of the store, and never requires the supersession. A test rejects another device and the reverse order |
+| `add_earlier_actions` | An action's blind write may supersede that of an earlier action of its device, which is the new rule | Not as strict as fd4c218, and wider than the rule: it admits any caller and any copy of the store, and never requires the supersession. A test rejects another device and the reverse order. Restored, awaiting a second check: the earlier action must be in the store, and must not have the later version. If it has the earlier version, the supersession is required for the last 16 actions, which found [a bug](bugs/reapplied-writes-ignore-predecessors.md). The waiver also no longer covers other devices' earlier commits. `held_action_supersedes_exactly_the_earlier_actions_in_its_store_that_commit_first` and `held_actions_keep_another_devices_commit_that_precedes_both` fail with the old check. A history has one caller for each store, and does not order the versions of two actors |
 | `build_commit` | The search for a serial order skips a write that a repair reported as lost | Not as strict as fd4c218. Accepted: it is the rule of the other checks, and has a test |
 | `check_surviving_writes` | It accepts the new version that the repaired store showed, because an upload omits an overwritten value | Not as strict: that version need only be in the log. The check requires neither its value nor an overwrite, and only a seed tests it. Restored, awaiting a second check: the log must have its value or an overwrite, as `new_version_of_a_surviving_write_needs_its_value_or_an_overwrite` shows |
 | `Losses::build` | It runs again after the versions are resolved | Accepted: it waives more writes, but only those that a repair listed |

@@ -12,7 +12,7 @@ gate. Its P1 failures were the checker's: it let an action supersede only what i
 also admits the same store's earlier actions.
 
 **Test.** The last four tests of `write_bases.rs` failed without the fix, and the script passes.
-`held_action_may_supersede_only_an_earlier_action_of_its_own_device` bounds the checker's rule.
+`held_action_supersedes_exactly_the_earlier_actions_in_its_store_that_commit_first` bounds the checker's rule.
 
 **Cost.** One item and its tombstone for each such action. A gate of an earlier release ignores the item and leaves it. If the
 later action commits first, the writes still conflict.

@@ -122,6 +122,12 @@ pub fn record_store_sync(
     Ok(is_due)
 }
 
+/// Reports whether `holder` has written its record since it last received it from the cloud.
+pub fn has_pending_store_record(view: &mut dyn ItemView, device: DeviceId, holder: HolderId) -> Result<bool> {
+    let item = view.get_item(&format!("{}{holder}", build_prefix(device)))?;
+    Ok(item.versions.iter().any(|live| live.position.is_none()))
+}
+
 /// Reports whether a second holder of `device` has ever synchronized.
 pub fn has_had_copies(view: &mut dyn ItemView, device: DeviceId) -> Result<bool> {
     Ok(!view.list_items(&build_prefix(device), None, 1)?.is_empty())

@@ -77,7 +77,10 @@ pub use self::{
     action::{Action, Consistency, ContentHash, Executor, MAX_RESULT_BYTES, OnUnavailable, Spend, Submission},
     checks::find_refusal,
     content_hash::is_same_content,
-    copies::{announce_store, answer_sync_waits, has_had_copies, have_stores_coexisted, record_store_sync},
+    copies::{
+        announce_store, answer_sync_waits, has_had_copies, has_pending_store_record, have_stores_coexisted,
+        record_store_sync,
+    },
     dispatcher::{Command, Delivery, Dispatcher, Input, TargetTerms},
     gate::{Attempt, GateReply},
     hold::{MAX_HELD_ACTIONS, count_free_hold_slots, get_held_submission},

@@ -33,6 +33,10 @@ pub struct Reuploads(BTreeSet<Range>);
 impl SystemValue for Reuploads {}
 
 impl Reuploads {
+    /// The `read_position` of a put that had its position in another log than the one whose purge its reupload brings.
+    /// It precedes every enrollment, so no device has read there.
+    pub const FOREIGN_READ_POSITION: Position = 1;
+
     /// Omits the ranges of lost logs, which a later reupload brings back.
     pub fn load(view: &mut dyn ItemView) -> Result<Self> {
         let mut ranges = BTreeSet::new();

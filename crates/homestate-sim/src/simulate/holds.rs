@@ -48,6 +48,8 @@ pub struct Holds {
     pub is_first_hold: bool,
     /// That hold has ended, and its outcomes may take further rounds.
     has_unchecked_effects: bool,
+    /// The cluster that the household's last restore replaced. A later restore of another shard keeps its log.
+    replaced_generation: u64,
     /// With the generation whose hold it ends.
     override_request: Option<(u64, OperatorRequest)>,
     /// When each device last lost data.
@@ -206,7 +208,7 @@ impl Household {
     /// The lost log may have started the effect of any commit in the restored log, so none stays pending after the hold.
     fn check_pending_effects(&self, cloud: &mut Cloud) -> Result<()> {
         let outcomes = &self.history.outcomes;
-        let Some(logs) = cloud.lost_logs.get_mut(&(cloud.cluster.generation - 1)) else { return Ok(()) };
+        let Some(logs) = cloud.lost_logs.get_mut(&self.holds.replaced_generation) else { return Ok(()) };
         let kept = list_decisions(outcomes, logs.kept.get_log(self.id))?;
         for (id, status) in list_decisions(outcomes, cloud.cluster.reference.get_log(self.id))? {
             let is_gated = status.consistency == Some(Consistency::Gated);
@@ -288,6 +290,7 @@ impl Household {
         let start_ns = *self.holds.start_ns.get_or_insert(now_ns);
         self.history.record_since(archive_ms * 1_000_000, Operation::CloudRestored);
         self.record_inactive_stores(cloud, start_ns)?;
+        self.holds.replaced_generation = cloud.cluster.generation.saturating_sub(1);
         (self.holds.is_first_hold, self.holds.has_unchecked_effects) = (self.is_held(cloud)?, false);
         let losses = self
             .holds

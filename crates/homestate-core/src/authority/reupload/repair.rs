@@ -25,7 +25,7 @@ use crate::{
     batch::{Batch, BatchBuilder, Operation, WriteHeader},
     contract::ReuploadWatches,
     item::{Item, LiveVersion},
-    restore::{RestoreState, SkippedWrites},
+    restore::{RestoreState, Reuploads, SkippedWrites},
     system::{self, PURGE_HORIZON_KEY, is_system_key},
     view::ItemView,
     wire::{ReuploadActor, decode_positions},
@@ -40,6 +40,13 @@ struct DeviceActor {
     sequence: u64,
     positioned_sequence: u64,
     live_sequences: RoaringTreemap,
+}
+
+impl DeviceActor {
+    /// Reports whether the log whose purge the upload brings has given a position to the put `sequence`.
+    fn was_checked_for_purge(&self, sequence: u64, read_position: Position) -> bool {
+        sequence <= self.positioned_sequence && read_position != Reuploads::FOREIGN_READ_POSITION
+    }
 }
 
 #[derive(Debug)]
@@ -225,7 +232,7 @@ impl Repair {
     fn may_have_missed_purge(&self, version: Version, read_position: Position) -> bool {
         self.find_seen(version).is_none_or(|actor| {
             actor.live_sequences.contains(version.sequence)
-                && version.sequence > actor.positioned_sequence
+                && !actor.was_checked_for_purge(version.sequence, read_position)
                 && Some(read_position) < self.lost_purge_horizon
         })
     }
@@ -236,9 +243,9 @@ impl Repair {
         let is_tracked = |version: &Version| {
             self.descendant_sequences.get(&version.actor).is_some_and(|sequences| sequences.contains(version.sequence))
         };
-        let was_live = self
-            .find_seen(header.version)
-            .is_some_and(|actor| sequence <= actor.positioned_sequence && actor.live_sequences.contains(sequence));
+        let was_live = self.find_seen(header.version).is_some_and(|actor| {
+            actor.was_checked_for_purge(sequence, header.read_position) && actor.live_sequences.contains(sequence)
+        });
         let is_descendant =
             (was_live && header.operation == Operation::Put) || header.supersedes.iter().any(is_tracked);
         if is_descendant {

@@ -128,7 +128,11 @@ impl ActionSession {
         wait_ids.retain(|wait_id| !self.answered_waits.contains_key(wait_id));
         self.answered_waits.extend(wait_ids.iter().map(|&wait_id| (wait_id, Position::MAX)));
         let lacks_reading = step.holder.is_restored && step.holder.document.clock_reading.is_none();
-        let is_reading_due = !is_held && (lacks_reading || step.holder.clock_history.is_reading_due(sent_at));
+        // After a step of the authority's clock, a copy of this store would delete each record with an older reading as idle.
+        let has_dated_record =
+            contract::has_pending_store_record(step.transaction, step.principal.device, step.process.holder)?;
+        let is_reading_due =
+            !is_held && (lacks_reading || has_dated_record || step.holder.clock_history.is_reading_due(sent_at));
         let needs_reading = !std::mem::replace(&mut self.has_requested_clock, is_reading_due) && is_reading_due;
         let (settlement_index, mut has_released) = (requests.len(), false);
         if budget_count > self.settled_budget_count || !wait_ids.is_empty() || has_recorded_answer || needs_reading {

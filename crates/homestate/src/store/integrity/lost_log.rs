@@ -19,7 +19,7 @@ use homestate_core::{
     knowledge::VersionVector,
     log::{ActorEntry, LogSource, Replica},
     membership,
-    restore::{self, SkippedWrites, get_copy_version, may_be_copy_version},
+    restore::{self, Reuploads, SkippedWrites, get_copy_version, may_be_copy_version},
     system::{self, PURGE_HORIZON_KEY, is_system_key},
     view::ItemView,
     wire::encode_positions,
@@ -433,6 +433,7 @@ impl StoreTransaction<'_> {
 
     /// Rewinds the store to `fork`, and adds `lost` to what it uploads again.
     pub(super) fn start_reupload(&mut self, log: &FormerLog, lost: &LostLog, fork: Position) -> Result<()> {
+        let has_purged_since_fork = self.state.purge_horizon > fork;
         self.rewrite_index(|row| row.entries.retain(|entry| !lost.superseded_versions.contains(&entry.version)))?;
         self.rewind(fork)?;
         // That of an earlier reupload from the same fork would pass for this one's.
@@ -450,6 +451,10 @@ impl StoreTransaction<'_> {
                 WriteHeader { ends_transaction: header.ends_transaction || precedes_gap, ..header.clone() };
             if lost.copied_writes.contains(&header.version) {
                 header.version = get_copy_version(header.version);
+            }
+            // A further restore may lose that purge, which the reupload then brings back together with this put.
+            if has_purged_since_fork && header.operation == Operation::Put {
+                header.read_position = Reuploads::FOREIGN_READ_POSITION;
             }
             self.insert_pending_write(Some(id), &header, value).map(drop)
         })?;

@@ -151,3 +151,14 @@ fn restored_store_tells_its_own_lost_write_from_that_of_its_copy() {
         assert_eq!(world.get_status(PHONE, "wake").contested, is_copy_writing);
     }
 }
+
+#[test]
+fn connected_stores_stop_writing_after_a_step_of_the_cloud_clock() {
+    let mut world = World::create_with_shares([0; 3]);
+    let copy = world.copy_device(PHONE);
+    [copy, PHONE].into_iter().for_each(|index| world.connect(index));
+    world.now_ms += 30 * DAY_MS;
+    // Only the new session reads the clock.
+    world.open_link(PHONE);
+    assert!((0..50).any(|_| !world.run_round_trip()), "the stores still write after 50 round trips");
+}

@@ -281,3 +281,24 @@ fn a_put_is_flagged_for_a_lost_purged_delete_whichever_page_is_damaged() {
         assert!(network.stores[PHONE].get("grant").unwrap().item.is_conflict(), "page {page_index}");
     }
 }
+
+#[test]
+fn a_confirmed_put_is_flagged_for_a_purged_delete_that_a_second_restore_loses_during_the_repair() {
+    let mut network = Network::new(2);
+    network.stores[LAPTOP].put("grant", "old").unwrap();
+    network.sync_all();
+    let backup = network.log.clone();
+    network.stores[LAPTOP].put("grant", "edited").unwrap();
+    network.sync_cloud(LAPTOP);
+    network.restart_cloud(Some(backup.clone()));
+    network.stores[PHONE].delete("grant").unwrap();
+    network.sync_cloud(PHONE);
+    purge_tombstones(&mut network, PHONE);
+    let options = network.build_options();
+    network.replace_store(LAPTOP, network.stores[LAPTOP].salvage_to_memory(&options, |_| {}).unwrap());
+    assert!(matches!(network.try_sync(LAPTOP, None), Err(Error::Damaged(_))));
+    network.restart_cloud(Some(backup));
+    repair_laptop(&mut network);
+    network.sync_all();
+    assert_values_everywhere(&network, "grant", &["deleted", "edited"]);
+}

@@ -16,7 +16,7 @@ const MAX_BACKOFF_MS: u64 = 60_000;
 const MAX_SUBMIT_ATTEMPTS: u32 = 64;
 /// The backoff between those requests stops doubling at 6.4 s.
 const MAX_SUBMIT_BACKOFF_INDEX: u32 = 5;
-/// Only the leader stores a `Retry-After`, so a former leader must give up soon.
+/// A leader of an earlier release cannot store a `Retry-After`, so a former leader must give up soon.
 const MAX_DEFER_ATTEMPTS: u32 = 3;
 
 /// How a webhook request ended.

@@ -202,15 +202,13 @@ pub(super) fn advance_effect(
     if !is_archived {
         return Ok(EffectState::AwaitingArchive { retry_after_ms: (wait_ms / 4).clamp(100, VISIBLE_ARCHIVE_WAIT_MS) });
     }
-    let Some(attempt) = attempt else {
-        let remaining_ms = get_duration_ms(context.now_ms, stored.expires_at_ms).min(remaining_window_ms);
-        let retry_at_ms = system::read_value(context.transaction, &id.build_key(RETRY_TIME_PREFIX), i64::max)?;
-        return Ok(match retry_at_ms.map_or(0, |retry_at_ms| get_duration_ms(context.now_ms, retry_at_ms)) {
-            0 => EffectState::Pending { remaining_ms },
-            // The check after `remaining_ms` ends the effect.
-            delay_ms => EffectState::Deferred { delay_ms: delay_ms.min(remaining_ms + 1) },
-        });
-    };
+    let remaining_ms = get_duration_ms(context.now_ms, stored.expires_at_ms).min(remaining_window_ms);
+    // A former leader may store a delay between the check and the start of an attempt.
+    if let delay_ms @ 1.. = get_retry_delay_ms(context, id)? {
+        // The check after `remaining_ms` ends the effect.
+        return Ok(EffectState::Deferred { delay_ms: delay_ms.min(remaining_ms + 1) });
+    }
+    let Some(attempt) = attempt else { return Ok(EffectState::Pending { remaining_ms }) };
     let start = Some(match entry.start {
         Some((starter, started_at_ms)) => (if starter == attempt { starter } else { SEVERAL_ATTEMPTS }, started_at_ms),
         None => (attempt, context.now_ms),
@@ -221,6 +219,11 @@ pub(super) fn advance_effect(
     }
     let StoredEffect { effect, committed_at_ms, .. } = stored;
     Ok(EffectState::Started(Box::new(Dispatch { effect, committed_at_ms, elapsed_ms, is_from_version_1 })))
+}
+
+fn get_retry_delay_ms(context: &mut Context<'_>, id: &ActionId) -> Result<u64> {
+    let retry_at_ms = system::read_value(context.transaction, &id.build_key(RETRY_TIME_PREFIX), i64::max)?;
+    Ok(retry_at_ms.map_or(0, |retry_at_ms| get_duration_ms(context.now_ms, retry_at_ms)))
 }
 
 fn get_duration_ms(start_ms: i64, end_ms: i64) -> u64 {
@@ -248,6 +251,7 @@ pub(super) fn defer_effect(context: &mut Context<'_>, id: &ActionId, delay_ms: u
     if !get_outbox(context.transaction)?.contains_key(id) {
         return Ok(());
     }
+    let delay_ms = delay_ms.max(get_retry_delay_ms(context, id)?);
     let retry_at_ms = context.now_ms.saturating_add_unsigned(delay_ms);
     system::write_value(context.transaction, &id.build_key(RETRY_TIME_PREFIX), &retry_at_ms)
 }

@@ -2,7 +2,8 @@
 //!
 //! `unknown` lets the application report `failed`, which frees the money and the idempotency key. So the former leader
 //! renews its start record while the request runs, and its successor ends the effect only once the renewals have stopped.
-//! This applies to a target that is not idempotent. Any other gets the request again.
+//! This applies to a target that is not idempotent. Any other gets the request again, after one renewal timeout in which
+//! the former leader can store a `Retry-After`.
 
 use std::{convert::Infallible, time::Duration};
 
@@ -12,10 +13,18 @@ use homestate_core::{
 };
 use tokio::time::sleep;
 
-use super::{LISTING_RETRY_DELAY, OutboxAuthority};
+use super::{LISTING_RETRY_DELAY, OutboxAuthority, Target};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(4);
+/// The wait for a former leader could use up a shorter retry window.
+const MIN_RETRY_WINDOW_MS: u64 = 30_000;
+
+/// Reports whether an effect for `target` has time for [`ObservedStart::wait_for_predecessor`].
+pub(super) fn can_wait(target: Option<&Target>) -> bool {
+    let retry_window_ms = target.and_then(|target| target.get_terms().retry_window_ms);
+    retry_window_ms.is_none_or(|window_ms| window_ms >= MIN_RETRY_WINDOW_MS)
+}
 
 /// Renews the start record of `id` whenever another node leads the household, until it is dropped.
 pub(super) async fn renew_start(authority: &dyn OutboxAuthority, household: HouseholdId, id: &ActionId) -> Infallible {

@@ -215,8 +215,11 @@ impl Outbox {
             }
             input = match (command, target) {
                 (Command::Submit(request), _) => {
-                    let ends_attempt = matches!(request, Request::FinishEffect { .. } | Request::ReleaseEffect { .. });
-                    if !is_idempotent && !ends_attempt {
+                    let ends_attempt = matches!(
+                        request,
+                        Request::FinishEffect { .. } | Request::ReleaseEffect { .. } | Request::DeferEffect { .. }
+                    );
+                    if handover::can_wait(target) && !ends_attempt {
                         observed.wait_for_predecessor(authority, household, &id).await?;
                     }
                     let is_renewed = !is_idempotent && dispatcher.is_attempt_open();

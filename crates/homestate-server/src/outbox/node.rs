@@ -31,11 +31,11 @@ impl OutboxAuthority for NodeAuthority {
             use contract::EffectState::{AwaitingArchive, Pending, Started};
             use contract::Request::{DeferEffect, FinishEffect, GetOutbox, ReleaseEffect, RenewAttempt};
             // The end of an attempt is recorded through whichever node leads. Only the leader starts one.
-            let is_outcome = matches!(request, FinishEffect { .. } | ReleaseEffect { .. } | RenewAttempt { .. });
-            ensure!(
-                is_outcome || matches!(request, GetOutbox | DeferEffect { .. }) || !self.0.is_outbox_paused(),
-                "the outbox is paused"
+            let is_outcome = matches!(
+                request,
+                FinishEffect { .. } | ReleaseEffect { .. } | RenewAttempt { .. } | DeferEffect { .. }
             );
+            ensure!(is_outcome || matches!(request, GetOutbox) || !self.0.is_outbox_paused(), "the outbox is paused");
             let (operator, request) = (Principal::for_cloud(Role::Owner), Request::Contract(request));
             let response = match is_outcome {
                 true => self.0.submit_request(household, operator, request).await?,

@@ -214,3 +214,29 @@ async fn new_leader_waits_for_the_retry_after_that_its_predecessor_received() {
     run_until_idle(&receiver.build_outbox(), Link::new(&household, None, None)).await;
     assert_eq!((receiver.get_request_count(), household.get_status().outcome), (2, Some(Outcome::Succeeded)));
 }
+
+#[tokio::test]
+async fn new_leader_waits_for_a_retry_after_that_its_predecessor_has_yet_to_store() {
+    let (receiver, household) = (Receiver::start(&[(429, "")], Some(3600)).await, Household::create());
+    *receiver.retry_after.lock() = Some("600");
+    run_until_crash(&household, &receiver, 6).await;
+    let link = Link::new(&household, None, None);
+    receiver.build_outbox().dispatch_effects(link.clone(), HOUSEHOLD);
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    let id = ActionId::new("trip", homestate_core::DeviceId::CLOUD);
+    household.submit(Request::DeferEffect { id, delay_ms: 600_000 });
+    // The successor lists the outbox twice, and then checks the effect.
+    wait_until(|| link.step_count.load(Ordering::Relaxed) >= 6).await;
+    assert_eq!(receiver.get_request_count(), 1);
+}
+
+#[test]
+fn late_retry_after_stops_a_checked_attempt_and_shortens_no_other() {
+    use homestate_core::contract::EffectState::Deferred;
+    let (household, id) = (Household::create(), ActionId::new("trip", homestate_core::DeviceId::CLOUD));
+    for delay_ms in [600_000, 1000] {
+        household.submit(Request::DeferEffect { id: id.clone(), delay_ms });
+    }
+    let response = household.submit(Request::StartAttempt { id, dispatcher: 1, retry_window_ms: Some(3_570_000) });
+    assert_eq!(response, Response::Effect(Deferred { delay_ms: 600_000 }));
+}

@@ -15,5 +15,5 @@ by which later handles inherit it. Commands, MCP and daemon clients without `Hom
 **Test.** `held_action_of_the_handle_keeps_the_write_of_a_caller` and
 `a_held_action_without_a_caller_keeps_the_writes_of_earlier_held_actions` failed before the fix.
 
-**Cost.** One local document, `from-handle/`, for each unfinished action of a handle that has writes. Two held actions of commands or
-of one MCP session that write one key conflict, as in fd4c218.
+**Cost.** One local document, `from-handle/`, for each unfinished action of a handle that has writes. Two held actions of commands
+that write one key conflict, as in fd4c218. For MCP see `mcp-held-actions-conflict.md`.

@@ -115,6 +115,10 @@ define_requests! {
         pub offline: bool,
         /// How long to wait for a decision before the action is returned as held. By default 15.
         pub timeout_s: Option<f64>,
+        /// A unique name of a client without `Homestate-Caller`. The action's writes supersede those of that client's
+        /// earlier held actions. Ignored by a cloud node.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub session: Option<String>,
     }
 
     pub struct ExplainAction {

@@ -85,7 +85,12 @@ pub async fn run_command(command: ActionCommand, directory: &DirectoryArgs, is_j
             if command.is_some() && lacks_executor(&target, &action).await? {
                 eprintln!("warning: --exec does not run, because the action has no \"executor\": \"device\"");
             }
-            let request = SubmitAction { action, offline, timeout_s: timeout.map(|timeout| timeout.as_secs_f64()) };
+            let request = SubmitAction {
+                action,
+                offline,
+                session: None,
+                timeout_s: timeout.map(|timeout| timeout.as_secs_f64()),
+            };
             target.call_with_handler(request, command, filter).await?
         }
         ActionCommand::Explain { file } => {

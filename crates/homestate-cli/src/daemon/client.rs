@@ -6,9 +6,10 @@ use axum::body::Body;
 use bytes::Bytes;
 use eventsource_stream::Eventsource;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use homestate::{Clock, SystemClock};
 use homestate_api::{Error, ErrorCode, Imported, Operation, PendingEffect, Result, StreamEffects};
 use http_body_util::BodyExt;
-use hyper::{Method, Request, body::Incoming, header, http::request::Builder};
+use hyper::{Method, Request, Response, body::Incoming, header, http::request::Builder};
 use hyper_util::{
     client::legacy::{Client, connect::HttpConnector},
     rt::TokioExecutor,
@@ -16,7 +17,7 @@ use hyper_util::{
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 
-use super::Endpoint;
+use super::{Endpoint, http::UPTIME_HEADER};
 use crate::{exec::HANDLER_VARIABLE, input::CHUNK_BYTES};
 
 /// A request may take any time, but a running daemon answers a probe at once. A stopped one still accepts connections.
@@ -73,19 +74,34 @@ impl DaemonClient {
         Ok(self.read_chunks(body))
     }
 
-    /// Registers the caller as an effect handler before it returns.
+    /// Registers the caller as an effect handler before it returns. The deadlines are by the clock of this process.
     pub async fn stream_effects(
         &self,
         request: &StreamEffects,
     ) -> Result<impl Stream<Item = Result<PendingEffect>> + Unpin + use<>> {
         let query = serde_urlencoded::to_string(request).map_err(Error::invalid_input)?;
-        let body = self.send_request(Method::GET, &format!("effect/stream?{query}"), Body::empty()).await?;
-        Ok(body.into_data_stream().eventsource().map(|event| {
-            serde_json::from_str(&event.map_err(build_transport_error)?.data).map_err(build_transport_error)
+        let sent_ms = SystemClock.get_boot_time().uptime_ms as i64;
+        let response = self.fetch_response(Method::GET, &format!("effect/stream?{query}"), Body::empty()).await?;
+        let round_trip = sent_ms..=SystemClock.get_boot_time().uptime_ms as i64;
+        let daemon_ms =
+            response.headers().get(UPTIME_HEADER).and_then(|value| value.to_str().ok()?.parse::<i64>().ok());
+        // A container may have its own uptime. This bound of the offset makes no deadline later.
+        let offset_ms =
+            daemon_ms.filter(|time_ms| !round_trip.contains(time_ms)).map_or(0, |time_ms| sent_ms - time_ms);
+        Ok(response.into_body().into_data_stream().eventsource().map(move |event| {
+            let mut effect: PendingEffect =
+                serde_json::from_str(&event.map_err(build_transport_error)?.data).map_err(build_transport_error)?;
+            effect.deadline_uptime_ms =
+                effect.deadline_uptime_ms.map(|time_ms| time_ms.saturating_add_signed(offset_ms));
+            Ok(effect)
         }))
     }
 
     async fn send_request(&self, method: Method, path: &str, body: Body) -> Result<Incoming> {
+        self.fetch_response(method, path, body).await.map(Response::into_body)
+    }
+
+    async fn fetch_response(&self, method: Method, path: &str, body: Body) -> Result<Response<Incoming>> {
         let request = Request::builder()
             .method(method)
             .uri(format!("{}/{path}", self.base_url))
@@ -101,7 +117,7 @@ impl DaemonClient {
         if !response.status().is_success() {
             return Err(self.read_json(response.into_body()).await?);
         }
-        Ok(response.into_body())
+        Ok(response)
     }
 
     /// Any response counts. A failed connection is left for the request itself to report.
@@ -145,4 +161,28 @@ impl DaemonClient {
 
 fn build_transport_error(error: impl std::error::Error + Send + Sync + 'static) -> Error {
     Error::new(ErrorCode::Unavailable, format!("the request to the daemon failed: {:#}", anyhow::Error::new(error)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_effects_deadline_is_converted_from_the_clock_of_the_daemon() {
+        let get_uptime_ms = || SystemClock.get_boot_time().uptime_ms;
+        for daemon_ms in [0, get_uptime_ms() + 86_400_000] {
+            let action = r#"{"request_id": "mail", "device": "0000000000000001", "kind": "send"}"#;
+            let event =
+                format!(r#"{{"effect_id": "1", "action": {action}, "deadline_uptime_ms": {}}}"#, daemon_ms + 500);
+            let response = ([(UPTIME_HEADER, daemon_ms)], format!("data: {event}\n\n"));
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let (http_address, token) = (listener.local_addr().unwrap(), String::new());
+            let router = axum::Router::new().fallback(move || std::future::ready(response));
+            tokio::spawn(async { axum::serve(listener, router).await });
+            let endpoint = Endpoint { pid: 0, http_address, handler_address: None, listen_address: None, token };
+            let (client, started_ms) = (DaemonClient::new(&endpoint), get_uptime_ms());
+            let effect = client.stream_effects(&StreamEffects::default()).await.unwrap().next().await.unwrap().unwrap();
+            assert!((started_ms + 500..=get_uptime_ms() + 500).contains(&effect.deadline_uptime_ms.unwrap()));
+        }
+    }
 }

@@ -17,6 +17,7 @@ use axum::{
     routing::{any, get, post},
 };
 use futures::StreamExt;
+use homestate::{Clock, SystemClock};
 use homestate_api::{
     Error, ErrorCode, Result, Scope,
     http::{
@@ -33,6 +34,8 @@ use super::{
 use crate::local::LocalBackend;
 
 const CALLER_HEADER: &str = "homestate-caller";
+/// Of the effect stream's response: the daemon's reading of the clock of `deadline_uptime_ms` when it got the request.
+pub(super) const UPTIME_HEADER: &str = "homestate-uptime-ms";
 const MEMORY_BUDGET_BYTES: usize = 64 << 20;
 
 pub fn build_router(backend: LocalBackend, token: String) -> Router {
@@ -90,10 +93,11 @@ async fn handle_operation(
 
 async fn stream_effects(State(backend): State<LocalBackend>, request: Request) -> Result<Response> {
     let filter = serde_urlencoded::from_str(request.uri().query().unwrap_or("")).map_err(Error::invalid_input)?;
+    let headers = [(UPTIME_HEADER, SystemClock.get_boot_time().uptime_ms)];
     let events = backend.subscribe_effects(filter).map(|effect| {
         Ok::<_, Infallible>(Event::default().event("effect").json_data(effect).expect("an effect has only string keys"))
     });
-    Ok(Sse::new(events).keep_alive(KeepAlive::default()).into_response())
+    Ok((headers, Sse::new(events).keep_alive(KeepAlive::default())).into_response())
 }
 
 fn verify_same_origin(headers: &HeaderMap) -> Result<()> {

@@ -362,7 +362,8 @@ impl LocalBackend {
 
     async fn submit_action(&self, request: SubmitAction) -> Result<ActionStatus, Failure> {
         let timeout = convert_timeout(request.timeout_s.unwrap_or(DEFAULT_ACTION_TIMEOUT_S))?;
-        let caller = Some(self.get_action_caller());
+        let session = request.session.as_deref().filter(|_| self.caller.is_none());
+        let caller = Some(session.map_or_else(|| self.get_action_caller(), |name| Caller::for_session(name).into()));
         Ok(if !request.offline && !self.is_cloud_disabled {
             self.device.run_action_as(caller, request.action, timeout).await?
         } else {

@@ -32,6 +32,8 @@ use crate::{
 const MAX_UNFINISHED_READS: usize = 16;
 
 pub struct Session {
+    /// For [`SubmitAction::session`].
+    name: String,
     /// That of the current tool call, like `delivery`.
     cancellation: CancellationToken,
     delivery: Arc<Delivery>,
@@ -77,6 +79,7 @@ impl Session {
         let (cancellation, delivery, queue, reads, pending_pages, attachments, hasher, unfinished_reads) =
             Default::default();
         Self {
+            name: format!("{:032x}", rand::random::<u128>()),
             cancellation,
             delivery,
             queue,
@@ -208,7 +211,8 @@ impl Session {
         let request_id = action.request_id.clone();
         let written_keys: Vec<String> = action.writes.iter().map(|write| write.key.clone()).collect();
         let filter = build_action_filter(&request_id, self.is_offline);
-        let request = SubmitAction { action, offline: self.is_offline, timeout_s: None };
+        let session = (!written_keys.is_empty()).then(|| self.name.clone());
+        let request = SubmitAction { action, offline: self.is_offline, timeout_s: None, session };
         let result = target.call_with_handler(request, self.effect_command.clone(), filter).await;
         let error_code = result.as_ref().err().and_then(|error| Some(error.downcast_ref::<Error>()?.code));
         if matches!(error_code, Some(ErrorCode::Unavailable | ErrorCode::Internal)) {

@@ -257,3 +257,23 @@ fn a_retry_after_an_error_has_the_reads_of_the_saved_action() {
     agent.call_tool("recall", json!({ "key": "trip" }));
     assert_eq!(agent.call_tool("submit_action", action)["state"], "held");
 }
+
+#[test]
+fn a_held_action_supersedes_only_the_held_writes_of_its_own_session() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    for (key, has_daemon) in [("direct", false), ("served", true)] {
+        laptop.call(&["put", key, "old"]);
+        let daemon = has_daemon.then(|| laptop.start_daemon(&["--offline"]));
+        let agents = [(); 2].map(|()| Agent::connect_with(&laptop, &["--offline"]));
+        for (index, value) in [(0, "reserved"), (1, "bought"), (0, "booked")] {
+            let writes = json!([{ "key": key, "value": value }]);
+            let action =
+                json!({ "request_id": format!("{key}/{value}"), "kind": "book", "executor": "none", "writes": writes });
+            assert_eq!(agents[index].call_tool("submit_action", action)["state"], "held");
+        }
+        drop((agents, daemon));
+        laptop.call(&["sync"]);
+        assert_eq!(laptop.get_values(key), ["booked", "bought"]);
+    }
+}

@@ -6,7 +6,7 @@ use homestate_core::Version;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::StoreTransaction;
+use super::{Caller, StoreTransaction};
 use crate::Result;
 
 const BUCKET_COUNT: u64 = 16_384;
@@ -30,6 +30,14 @@ struct Entry {
 
 fn build_bucket_name(key_hash: u64) -> String {
     format!("authorship/{}", key_hash % BUCKET_COUNT)
+}
+
+impl Caller {
+    /// As [`Self::for_anonymous_clients`], for one action of a client that passes its reads as tokens. That action supersedes
+    /// the writes of the earlier actions with this `session` name.
+    pub fn for_session(session: &str) -> Self {
+        Self { name_hash: Some(!xxh3_64(session.as_bytes())), is_anonymous: true, ..Self::new(usize::MAX) }
+    }
 }
 
 impl StoreTransaction<'_> {

@@ -95,7 +95,7 @@ pub use self::{
     messages::{Event, Request, Response},
     outbox::{Dispatch, Effect, EffectState, OUTBOX_KEY, Outbox, OutboxEntry, count_free_outbox_slots, get_outbox},
     outcome::{EffectResult, PreparedReport, Report, record_not_run, record_outcome, report_outcome},
-    permit::Permit,
+    permit::{Permit, stop_forgotten_effects},
     policy::{
         GRANT_PREFIX, KindPolicy, POLICY_KEY, Policy, Writers, check_write_permission, get_kind_policy, get_policy,
     },
@@ -301,6 +301,7 @@ pub fn handle_event(context: &mut Context<'_>, event: Event) -> Result<()> {
             lost_report::settle_uploaded_reports(context, &keys)?;
             keys.iter().filter_map(|key| ActionId::parse_key(key)).try_for_each(|id| {
                 outbox::abandon_unlisted_effect(context, &id)?;
+                permit::skip_uploaded_effect(context, &id)?;
                 outcome::credit_action(context, &id)
             })
         }

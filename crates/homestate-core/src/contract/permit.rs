@@ -3,16 +3,17 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ActionId, ActionRecord, Cause, Commit, GateReply, Transition, apply_transition,
+    ActionId, ActionRecord, Cause, Commit, GateReply, Reason, Transition, apply_transition,
     checks::recheck_commit,
     gate::GateInput,
-    get_outbox, get_record,
+    get_outbox, get_record, has_had_copies,
     hold::{self, HoldIndex},
     outbox,
     outcome::credit_action,
     suspension::find_suspension,
+    write_record,
 };
-use crate::{Result, request::Context};
+use crate::{DeviceId, Result, request::Context, view::Transaction};
 
 /// Whether the process that asked may start the effect.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -97,4 +98,39 @@ pub(super) fn skip_stopped_effect(
         outbox::skip_effect(context, id, cause)?;
     }
     Ok(get_record(context.transaction, id)?.unwrap_or(record))
+}
+
+/// Applies [`skip_stopped_effect`] to a record that a device has uploaded, if no permit was issued.
+pub(super) fn skip_uploaded_effect(context: &mut Context<'_>, id: &ActionId) -> Result<()> {
+    match get_record(context.transaction, id)? {
+        Some(record) if record.get_commit().is_some_and(Commit::is_unclaimed) => {
+            skip_stopped_effect(context, id, record).map(drop)
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Asks the gate to end the unclaimed effects of `device` whose request id `is_tracked` rejects, unless another
+/// store of that device may have their payloads. `has_handler` gets the request id and the kind. Returns whether it wrote.
+pub fn stop_forgotten_effects(
+    transaction: &mut dyn Transaction,
+    device: DeviceId,
+    is_tracked: impl Fn(&str) -> bool,
+    mut has_handler: impl FnMut(&str, &str) -> bool,
+) -> Result<bool> {
+    let (index, mut has_stopped) = (HoldIndex::load(transaction)?, false);
+    for id in index.iter_ids().filter(|id| id.device == device && !is_tracked(&id.request_id)) {
+        if let Some(mut record) = get_record(transaction, id)?
+            && record.get_commit().is_some_and(|commit| commit.is_unclaimed() && commit.stop_cause.is_none())
+            && !has_had_copies(transaction, device)?
+            && has_handler(&id.request_id, &record.kind)
+            && let Some(commit) = record.get_commit_mut()
+        {
+            let detail = "a restore or a repair of the submitter's store has lost the action's content";
+            commit.stop_cause = Some(Cause::new(Reason::Cancelled, detail));
+            write_record(transaction, id, &record)?;
+            has_stopped = true;
+        }
+    }
+    Ok(has_stopped)
 }

@@ -4,7 +4,11 @@ use std::collections::BTreeSet;
 
 use homestate_core::contract::{self, ActionId, ActionStatus, Fingerprint, Reason};
 
-use super::{coordinator::Step, entry::Entry, operations::cancel_known_action};
+use super::{
+    coordinator::Step,
+    entry::Entry,
+    operations::{cancel_known_action, find_entry},
+};
 use crate::Result;
 
 /// Has the request ids.
@@ -28,6 +32,19 @@ pub(super) fn recover_cancellations(step: &mut Step<'_, '_>) -> Result<()> {
         if step.holder.is_guarded(step.transaction, fingerprint)? {
             save_cancellation(step, &id.request_id)?;
         }
+    }
+    Ok(())
+}
+
+/// Cancels the commits that this process would claim if it had their entries, and so their payloads.
+fn cancel_forgotten_effects(step: &mut Step<'_, '_>, entries: &[Entry]) -> Result<()> {
+    if step.holder.is_restored || step.transaction.is_reuploading() {
+        return Ok(());
+    }
+    let (is_tracked, has_handler) = (|request_id: &str| find_entry(entries, request_id).is_some(), step.get_capacity());
+    if contract::stop_forgotten_effects(step.transaction, step.principal.device, is_tracked, has_handler)? {
+        step.transaction.end_local_transaction()?;
+        step.output.needs_session = true;
     }
     Ok(())
 }
@@ -62,5 +79,5 @@ pub(super) fn apply_cancellations(step: &mut Step<'_, '_>, entries: &mut Vec<Ent
             step.output.needs_session = true;
         }
     }
-    Ok(())
+    cancel_forgotten_effects(step, entries)
 }

@@ -114,3 +114,19 @@ fn resubmission_after_a_restore_watches_the_reads_again() {
         assert!(world.get_status(LAPTOP, "trip").contested);
     }
 }
+
+#[test]
+fn restored_store_ends_the_unclaimed_effect_of_a_forgotten_action_and_a_copy_does_not() {
+    for is_copy in [false, true] {
+        let mut world = World::create_with_shares([0, 0, 0]);
+        let (backup, copy) = (world.take_backup(LAPTOP), world.copy_device(LAPTOP));
+        let (executor, fresh_from) = (homestate::action::Executor::Device, vec![get_device_id(PHONE)]);
+        let action = Action { executor, fresh_from, ..build_booking("trip", 100) };
+        assert_held(&world.submit_and_sync(LAPTOP, action), Reason::FreshFrom);
+        world.reopen_device(LAPTOP, (!is_copy).then_some(&backup));
+        let index = if is_copy { copy } else { LAPTOP };
+        [index, PHONE, index, index, LAPTOP, LAPTOP].into_iter().for_each(|index| world.sync(index));
+        let expected = if is_copy { (Some(Outcome::Succeeded), 100) } else { (Some(Outcome::NotRun), 0) };
+        assert_eq!((world.get_status(LAPTOP, "trip").outcome, world.get_budget().spent), expected);
+    }
+}

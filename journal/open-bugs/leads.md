@@ -52,7 +52,7 @@ known issues, and `../bugs/` the limits of each fix.
 - A late `Settle` can cancel or revert a write-off. The share stays reserved, so nothing is overspent.
 - A transfer that reaches a written-off holder returns to the free pool. A lost transfer that fd4c218 spent counts twice in the period of its donor's write-off.
 - If a removed owner reports a running effect as `succeeded` on its submitter's store, the revert drops the executor's outcome too, and the effect stays pending until that store restarts.
-- A held action's write conflicts with that of its caller's earlier action if that one commits later.
+- A commit that arrived from a peer is still contested by a later write of a device that has had a copy, or of a gated action.
 - A write with an outdated token, or by a named caller that has not read a delete, may contest a commit that its device had received.
 - During a rolling upgrade: an agreeing report that fd4c218 applied can be overturned, `Session.features` survives a change to an old leader, and an old relay may drop a value that a model replaced.
 - From 0.1.0: a retried put with `replaces` got 400 (seen once).

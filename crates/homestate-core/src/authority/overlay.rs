@@ -21,7 +21,7 @@ use crate::{
     view::{ItemView, Transaction},
 };
 
-/// The authority's writes are split into batches at the first transaction boundary after this.
+/// The authority's writes are split into batches at the first transaction boundary after this, or after the size of a full round.
 const MAX_BATCH_RAW_BYTES: usize = 256 << 10;
 /// A round takes no further request, upload, held action or marker once it has this size. The largest such step, a
 /// relayed transaction of 12 MiB with a marker for each value, then still fits a Raft entry of 32 MiB.
@@ -311,10 +311,11 @@ impl<'a> Overlay<'a> {
 
     fn seal_writes(&mut self) {
         let value_bytes: usize = self.writes.iter().map(|write| write.value.len()).sum();
-        let mut builder = BatchBuilder::with_value_capacity(value_bytes.min(MAX_BATCH_RAW_BYTES));
+        let max_batch_bytes = self.max_round_bytes.min(MAX_BATCH_RAW_BYTES as u64) as usize;
+        let mut builder = BatchBuilder::with_value_capacity(value_bytes.min(max_batch_bytes));
         for write in std::mem::take(&mut self.writes) {
             builder.push(&write.get_header(self.now_ms), &write.value);
-            if write.ends_transaction && builder.get_raw_bytes() >= MAX_BATCH_RAW_BYTES {
+            if write.ends_transaction && builder.get_raw_bytes() >= max_batch_bytes {
                 self.push_record(std::mem::take(&mut builder).finish());
             }
         }

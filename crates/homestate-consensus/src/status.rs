@@ -166,6 +166,11 @@ impl ClusterStatus {
             let voters = &leader.previous_voters;
             voters.is_empty() || voters.iter().filter(is_voting).count() > voters.len() / 2
         };
+        // The leader may promote a learner before it notices that the learner has stopped.
+        let keeps_next_quorum = |leader: &ReplicaStatus, stopped: NodeId| {
+            let may_be_promoted = leader.learners.contains(&stopped) && reports.contains_key(&stopped);
+            !may_be_promoted || 2 * count_ready_voters(leader, None) > leader.voters.len() + 1
+        };
         let has_quorum = |leader: &&ReplicaStatus| keeps_quorum(leader, None);
         let all_shards = (0..map.shard_count).chain([METADATA_SHARD]);
         let stalled_shards: Vec<_> = all_shards.filter(|shard| !leaders.get(shard).is_some_and(has_quorum)).collect();
@@ -207,7 +212,11 @@ impl ClusterStatus {
                 map_version: report.map_or(0, |report| report.map_version),
                 sync_latency_ms: report.map_or(0, |report| report.sync_latency_ms),
                 safe_to_stop: !may_be_in_leaderless_group
-                    && groups.iter().all(|leader| keeps_quorum(leader, Some(id)) && keeps_previous_quorum(leader, id)),
+                    && groups.iter().all(|leader| {
+                        keeps_quorum(leader, Some(id))
+                            && keeps_previous_quorum(leader, id)
+                            && keeps_next_quorum(leader, id)
+                    }),
                 dependent_group_count: groups.len() + leaderless_count,
             }
         };

@@ -298,3 +298,31 @@ fn no_other_node_is_safe_to_stop_before_the_leader_has_noticed_a_restart() {
     let safe_nodes: Vec<_> = status.nodes.iter().filter(|node| node.safe_to_stop).map(|node| node.id).collect();
     assert_eq!((status.healthy, safe_nodes), (false, vec![follower]));
 }
+
+#[test]
+fn learner_is_safe_to_stop_only_if_its_promotion_leaves_a_quorum() {
+    for (has_dead_voter, delay_ms) in (0..300).step_by(10).flat_map(|delay_ms| [(false, delay_ms), (true, delay_ms)]) {
+        let mut world = World::start(1, 3, 1, Options::default());
+        if has_dead_voter {
+            world.kill_node(3);
+        }
+        world.start_node(4);
+        world.run_for(3_000);
+        for change in [ClusterChange::AddNode(build_node_info(4)), ClusterChange::DrainNode(3)] {
+            world.call(1, Request::ChangeCluster(change)).unwrap();
+        }
+        world.wait_until("a learner", 1, |world| world.get_status().nodes[3].dependent_group_count > 0);
+        world.run_for(delay_ms);
+        let is_safe_to_stop = world.get_status().nodes[3].safe_to_stop;
+        assert!(is_safe_to_stop || has_dead_voter, "delay_ms {delay_ms}");
+        if is_safe_to_stop {
+            world.cut_power(4);
+            world.run_for(5_000);
+            assert_eq!(
+                world.get_status().stalled_shards,
+                [0; 0],
+                "has_dead_voter {has_dead_voter}, delay_ms {delay_ms}"
+            );
+        }
+    }
+}

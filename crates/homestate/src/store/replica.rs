@@ -245,8 +245,7 @@ impl Replica for StoreTransaction<'_> {
             let dropped_writes = this.read_dropped_writes(&end.actors)?;
             this.record_positioned_actors(&end.actors, Deletion::default())?;
             this.rebuild_overlay(Some(live_positions))?;
-            end.writes.iter().try_for_each(|batch| this.apply_unpositioned(batch))?;
-            this.add_required_writes(&required)?;
+            this.add_catch_up_writes(end.writes.as_ref(), &required)?;
             this.add_copies(&dropped_writes)
         })?)
     }

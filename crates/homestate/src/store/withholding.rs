@@ -18,7 +18,7 @@ use homestate_core::{
     delegation::{Delegation, DelegationScope},
     knowledge::VersionVector,
     limits::{MAX_TRANSACTION_BYTES, WRITE_OVERHEAD_BYTES},
-    log::Withholding,
+    log::{Replica, Withholding},
     system::is_system_key,
     view::ItemView,
 };
@@ -51,10 +51,11 @@ pub(super) struct RequiredWrites {
 /// The sequence of each actor's first put that arrived without its value.
 pub(super) type ElidedPuts = BTreeMap<ActorId, u64>;
 
-/// What has arrived by relay since the last catch-up with required writes.
+/// What has arrived by relay while the store has had visible required writes.
 #[derive(Serialize, Deserialize)]
 struct RelayState {
-    /// The visible required writes before those relays. The log needs no other until one of `elided_puts` has a position.
+    /// The visible required writes before those relays, and those of later catch-ups. The log needs no other until one
+    /// of `elided_puts` has a position.
     earlier_required: VersionVector,
     elided_puts: ElidedPuts,
 }
@@ -118,7 +119,7 @@ impl StoreTransaction<'_> {
     }
 
     /// Makes `required` part of the visible required writes. Fails if this store lacks one of them.
-    pub(super) fn add_required_writes(&mut self, required: &VersionVector) -> Result<()> {
+    fn add_required_writes(&mut self, required: &VersionVector) -> Result<()> {
         for version in required.iter() {
             if self.get_highest_sequence(version.actor)? < version.sequence {
                 return Err(
@@ -126,10 +127,23 @@ impl StoreTransaction<'_> {
                 );
             }
         }
-        if !required.is_empty() {
-            self.delete_document(RELAY_DOCUMENT)?;
-        }
         self.update_required_writes(|stored| stored.visible.extend(required.iter()))
+    }
+
+    /// Stores the `writes` that end a catch-up, whose log needs `required`.
+    pub(super) fn add_catch_up_writes(&mut self, writes: Option<&Batch>, required: &VersionVector) -> Result<()> {
+        // Read first, because `apply_unpositioned` records `writes` as relayed.
+        let relays = self.read_document::<RelayState>(RELAY_DOCUMENT)?;
+        writes.into_iter().try_for_each(|batch| self.apply_unpositioned(batch))?;
+        match relays {
+            _ if required.is_empty() => {}
+            Some(mut relays) => {
+                relays.earlier_required.extend(required.iter());
+                self.write_document(RELAY_DOCUMENT, &relays)?;
+            }
+            None => self.delete_document(RELAY_DOCUMENT)?,
+        }
+        self.add_required_writes(required)
     }
 
     /// As [`Self::add_required_writes`], for relayed writes that supersede the pending `elided_puts`.

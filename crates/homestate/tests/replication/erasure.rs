@@ -257,16 +257,36 @@ fn hub_with_a_large_backlog_serves_a_catch_up_after_it_received_a_write_without_
 
 #[test]
 fn hub_with_a_large_backlog_and_an_incomplete_log_serves_a_catch_up_after_a_relay_without_a_value() {
-    let (mut network, [watch, tablet]) = (Network::new(5), [3, 4]);
+    check_catch_up_from_hub_with_relay(false);
+}
+
+#[test]
+fn hub_with_a_large_backlog_serves_a_catch_up_if_a_relay_without_a_value_preceded_its_own() {
+    check_catch_up_from_hub_with_relay(true);
+}
+
+fn check_catch_up_from_hub_with_relay(is_relay_first: bool) {
+    let (mut network, [watch, tablet, speaker]) = (Network::new(6), [3, 4, 5]);
+    if is_relay_first {
+        // A hub without a log would get the watch's writes as a catch-up.
+        network.stores[HUB].put("first", "value").unwrap();
+        network.sync_cloud(HUB);
+    }
     (0..14).for_each(|index| _ = network.stores[HUB].put(&format!("memory/{index}"), vec![1; 1_000_000]).unwrap());
     network.stores[PHONE].put("rule", "superseded value").unwrap();
     network.stores[PHONE].put("dependent", "value").unwrap();
     network.sync_cloud(PHONE);
     network.stores[PHONE].put("rule", "new").unwrap();
-    network.try_sync(HUB, Some(PHONE)).unwrap();
-    network.sync_cloud(LAPTOP);
+    if !is_relay_first {
+        network.try_sync(HUB, Some(PHONE)).unwrap();
+        network.sync_cloud(LAPTOP);
+    }
     ["superseded value", "new"].into_iter().for_each(|value| _ = network.stores[LAPTOP].put("seat", value).unwrap());
     [LAPTOP, HUB].into_iter().for_each(|peer| network.try_sync(watch, Some(peer)).map(drop).unwrap());
+    if is_relay_first {
+        network.try_sync(speaker, Some(PHONE)).unwrap();
+        network.try_sync(HUB, Some(speaker)).unwrap();
+    }
 
     let connection = network.connect(tablet, Some(HUB));
     while network.run_step(connection, 0, 1).unwrap() | network.run_step(connection, 1, 1).unwrap() {

@@ -14,5 +14,5 @@ script passes.
 
 **Cost.** The document `required-relays` replaces `elided-puts`, which no release wrote.
 
-**Limit.** The refusal remains if the transaction came from a catch-up of fd4c218, if the relay precedes the catch-up, or if a peer delivers
+**Limit.** The refusal [remains](../open-bugs/positioned-relay-after-backlog-refuses.md) if the transaction came from a catch-up of fd4c218, or if a peer delivers
 the position of the put without that of its overwrite. It ends when the store has reached the cloud.

@@ -20,7 +20,6 @@ known issues, and `../bugs/` the limits of each fix.
 - A replaced store that submits another device's read tokens in its first sync may not await its copy.
 
 ## Cluster and nodes
-- Held uploads can exceed `max_bulk_bytes`: only new sessions are refused, and a frame that is still arriving is not charged.
 - `cluster status` exited 1 right after a successful `restore` (seen once in a Rust test, not traced).
 - Once a cluster stayed unhealthy for 60 s after a node's pause during `move-archive` (four reruns passed).
 - Delivery to 600 change streams took 2.5 s against 0.76 s on fd4c218 (one run, different build profiles).

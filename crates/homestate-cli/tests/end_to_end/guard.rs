@@ -173,3 +173,38 @@ fn restored_store_runs_the_request_ids_of_other_devices_of_an_earlier_release() 
     request_ids.iter().for_each(|request_id| submit_timer(&restored, request_id, "tea", &[]));
     assert_eq!(fixture.read_effects()[4..], ["uploaded", "different", "existing", "upgraded"]);
 }
+
+/// Leaves the closed store as one that this release has not opened.
+fn downgrade_store(device: &Device) {
+    let guard = std::sync::Arc::new(homestate::action::UnavailableGuard);
+    let store = homestate::Store::open(&device.directory, &homestate::Options { guard, ..Default::default() }).unwrap();
+    store.write(|transaction| transaction.delete_document("is_holder_announced")).unwrap();
+}
+
+#[test]
+fn upgraded_original_tells_its_deleted_copy_from_a_deleted_device() {
+    let fixture = Fixture::start();
+    let [phone, tablet] = fixture.join_owners(["phone", "tablet"]);
+    phone.set_up_contracts();
+    copy_directory(&phone.directory, &fixture.get_path("backup"));
+    for (device, request_id) in [(restore_backup(&fixture, "copy"), "own"), (tablet, "foreign")] {
+        device.call(&["sync"]);
+        submit_timer(&device, request_id, "tea", &["--offline"]);
+        fs::remove_dir_all(device.directory).unwrap();
+    }
+    downgrade_guards(&fixture);
+    downgrade_store(&phone);
+    ["own", "foreign"].into_iter().for_each(|request_id| submit_timer(&phone, request_id, "tea", &[]));
+    assert_eq!(fixture.read_effects(), ["own", "foreign", "foreign"]);
+}
+
+#[test]
+fn guard_of_a_device_that_never_synchronized_is_not_from_an_earlier_release() {
+    let fixture = Fixture::start();
+    let (phone, tablet) = (join_and_lose_guard(&fixture), fixture.get_device("tablet"));
+    tablet.call(&["join", "--name=tablet", &fixture.create_invite(&fixture.household, "owner")]);
+    submit_timer(&tablet, "tea", "tea", &["--offline"]);
+    fs::remove_dir_all(tablet.directory).unwrap();
+    submit_timer(&phone, "tea", "tea", &[]);
+    assert_eq!(fixture.read_effects(), ["tea", "tea"]);
+}

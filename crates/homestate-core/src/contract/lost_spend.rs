@@ -7,8 +7,8 @@ use std::collections::{HashMap, VecDeque};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ActionId, ActionRecord, Charge, Fingerprint, Spend, action::compute_hash, find_charges, has_lost_fingerprint,
-    lost::list_possible_commits, summary::hash_request_id,
+    ActionId, ActionRecord, Charge, Fingerprint, Spend, action::compute_hash, find_charges, find_records,
+    has_lost_fingerprint, lost::list_possible_commits, summary::hash_request_id,
 };
 use crate::{
     DeviceId, Result,
@@ -95,16 +95,18 @@ impl GuardedSpends {
         state: &GuardState,
         logged: &HolderCounters,
     ) -> Result<()> {
-        let (known, unknown): (Vec<_>, Vec<_>) = list_possible_commits(view, device, &state.commits)?
-            .into_iter()
-            .partition(|lost| self.0.contains_key(lost));
+        let mut unknown = list_possible_commits(view, device, &state.commits)?;
+        unknown.retain(|lost| !self.0.contains_key(lost));
         let ([commit], mut gaps) = (&unknown[..], Vec::new()) else { return Ok(()) };
+        if has_foreign_record(view, (device, holder), state)? {
+            return Ok(());
+        }
         for (budget, counters) in &state.counters.0 {
             let budget_hash = hash_budget(budget)?;
-            let later_spends = known.iter().map(|lost| self.0[lost]).filter(|spend| spend.budget_hash == budget_hash);
+            let start = logged.0.get(budget).map_or(0, |counters| counters.spent);
+            let later_spends = self.0.values().filter(|spend| spend.budget_hash == budget_hash && spend.spent > start);
             let spent =
                 later_spends.map(|spend| spend.spent.saturating_sub(spend.amount)).fold(counters.spent, u64::min);
-            let start = logged.0.get(budget).map_or(0, |counters| counters.spent);
             // Damage can lose the counters and keep a record.
             let is_in_gap = |charge: &Charge| {
                 charge.spend.budget == *budget
@@ -143,6 +145,22 @@ impl GuardedSpends {
         }
         Ok(())
     }
+}
+
+/// Reports whether the request id of a commit in `state` has the record of another commit, which hides a lost one.
+fn has_foreign_record(
+    view: &mut dyn ItemView,
+    (device, holder): (DeviceId, HolderId),
+    state: &GuardState,
+) -> Result<bool> {
+    let guarded: HashMap<_, _> = state.commits.iter().map(|commit| (commit.request_hash, *commit)).collect();
+    let is_own =
+        |charge: &Charge| matches!(charge.funding, Funding::Share { holder: spender, .. } if spender == holder);
+    Ok(find_records(view, |id, _| id.device == device)?.iter().any(|(id, record)| {
+        let recorded = Fingerprint::from_hash(&id.request_id, &record.content_hash);
+        let charge = record.get_commit().and_then(|commit| commit.charge.as_ref());
+        guarded.get(&recorded.request_hash).is_some_and(|commit| *commit != recorded || !charge.is_none_or(is_own))
+    }))
 }
 
 pub(super) fn get_lost_charge(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<Charge>> {

@@ -182,6 +182,11 @@ impl Holder {
             prepared_write: None,
             has_dropped_commits: false,
         };
+        // A write whose sync has failed can still be read.
+        if !is_restored && !has_new_debit && transaction.has_unguarded_debit()? {
+            holder.record_revertible_change(transaction)?;
+            holder.has_new_debit = Some(true);
+        }
         holder.save(transaction)?;
         Ok(holder)
     }
@@ -349,7 +354,7 @@ impl Holder {
     }
 
     /// Reports whether the guard lists a cancellation of the action, or another refusal by the device.
-    pub fn has_cancelled(&mut self, transaction: &StoreTransaction<'_>, submission: &Submission) -> Result<bool> {
+    pub fn has_cancelled(&mut self, transaction: &mut StoreTransaction<'_>, submission: &Submission) -> Result<bool> {
         Ok(contains_cancellation(self.guarded.commits.iter(), submission)
             || self.has_related_cancellation(transaction, submission)?)
     }
@@ -357,9 +362,10 @@ impl Holder {
     /// As [`Self::has_cancelled`], for the guards of the device's other stores on this machine only.
     pub fn has_related_cancellation(
         &mut self,
-        transaction: &StoreTransaction<'_>,
+        transaction: &mut StoreTransaction<'_>,
         submission: &Submission,
     ) -> Result<bool> {
+        self.related_guards.match_orphans(transaction, submission)?;
         Ok(contains_cancellation(self.related_guards.read_commits(transaction.get_store())?, submission))
     }
 

@@ -4,9 +4,9 @@
 
 use std::{io, sync::atomic::Ordering::SeqCst};
 
-use crate::{Result, Store};
+use crate::{Result, Store, StoreTransaction};
 
-/// Informs a later process that cannot read the guard. It is ignored once the store was compared with its guard.
+/// Informs a later process that cannot read the guard. A load writes the guard again while it exists.
 const DOCUMENT_NAME: &str = "guard/has-unguarded-debit";
 
 impl Store {
@@ -45,5 +45,11 @@ impl Store {
             }
             error => error,
         })
+    }
+}
+
+impl StoreTransaction<'_> {
+    pub(super) fn has_unguarded_debit(&self) -> Result<bool> {
+        Ok(self.get_store().has_unguarded_debit.load(SeqCst) || self.read_document::<()>(DOCUMENT_NAME)?.is_some())
     }
 }

@@ -129,3 +129,14 @@ fn two_open_copies_with_one_guard_spend_the_share_once() {
         assert_held(&statuses[1], homestate::core::contract::Reason::StoreRestored);
     }
 }
+
+#[test]
+fn open_store_does_not_create_its_missing_guard_again() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, _, path) = create_store_with_guard_file(directory.path());
+    assert_eq!(store.get_budget(BUDGET).unwrap().local_share, 400);
+    fs::rename(&path, path.with_extension("hidden")).unwrap();
+    store.transfer_share(BUDGET, get_device_id(PHONE), 400).unwrap_err();
+    fs::rename(path.with_extension("hidden"), &path).unwrap();
+    assert_eq!(store.get_budget(BUDGET).unwrap().local_share, 400);
+}

@@ -102,6 +102,38 @@ fn transfer_that_the_guard_lacks_is_not_uploaded() {
     world.sync_peers(WATCH, PHONE);
 }
 
+#[test]
+fn debit_whose_guard_was_written_but_not_synced_is_not_uploaded() {
+    #[derive(Debug)]
+    struct UnsyncedGuard(Arc<MemoryGuard>);
+
+    impl RollbackGuard for UnsyncedGuard {
+        fn load_state(&self, holder: HolderId, directory: Option<&Path>) -> io::Result<Option<GuardState>> {
+            self.0.load_state(holder, directory)
+        }
+
+        fn store_state(&self, holder: HolderId, directory: Option<&Path>, state: &GuardState) -> io::Result<()> {
+            self.0.store_state(holder, directory, state).and(Err(io::ErrorKind::StorageFull.into()))
+        }
+    }
+
+    let world = World::create_with_shares([0, 0, 400]);
+    let options = Options { guard: Arc::new(UnsyncedGuard(world.devices[WATCH].guard.clone())), ..Options::default() };
+    let store = world.take_backup(WATCH).copy_to_memory(&options).unwrap();
+    store.transfer_share(BUDGET, get_device_id(PHONE), 400).unwrap_err();
+    assert!(Exchange::for_cloud().run_step(&store, Vec::new(), usize::MAX).messages.is_empty());
+}
+
+#[test]
+fn upgraded_store_keeps_its_share_if_the_holder_index_cannot_be_created() {
+    let world = World::create_with_shares([0, 0, 400]);
+    world.get_store(WATCH).write(|transaction| transaction.delete_document("is_holder_announced")).unwrap();
+    let guard = Arc::new(ReadOnlyGuard { inner: world.devices[WATCH].guard.clone(), is_writable: false.into() });
+    let store = world.take_backup(WATCH).copy_to_memory(&Options { guard, ..Options::default() }).unwrap();
+    assert_eq!(store.get_guard_status().unwrap().problem, None);
+    assert_eq!(store.get_budget(BUDGET).unwrap().local_share, 400);
+}
+
 fn build_immediate_booking(request_id: &str) -> Action {
     Action { on_unavailable: OnUnavailable::Refuse, ..build_booking(request_id, 10) }
 }

@@ -11,7 +11,7 @@ use homestate_core::escrow::{GuardState, HolderId};
 
 use super::{
     GuardWrite, RollbackGuard, check_sequence,
-    slots::{Contents, Slot, read_contents, read_download_count, write_download_count, write_slot},
+    slots::{Contents, Slot, has_download_count, read_contents, read_download_count, write_download_count, write_slot},
 };
 
 /// One small file per holder. It records its store's path, so that a copy on the same machine is
@@ -96,6 +96,10 @@ fn write_state(file: &File, previous: Option<&Slot>, directory: Option<Vec<u8>>,
     if previous.is_none() {
         slot.generation += 1;
         write_slot(file, &slot)?;
+        // The count tells a store's guard from one of an earlier release.
+        if slot.directory.is_some() && !has_download_count(file)? {
+            write_download_count(file, 0)?;
+        }
     }
     file.sync_data()
 }
@@ -156,11 +160,8 @@ impl RollbackGuard for FileGuard {
         directory: Option<&Path>,
         state: &GuardState,
     ) -> io::Result<Option<GuardWrite>> {
-        let (file, Contents { slot, .. }) = match self.lock_file(holder, false) {
-            // `store_state` creates a missing file.
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            result => result?,
-        };
+        // A missing file is an error too. Its volume may be unmounted, and would later hide a new one.
+        let (file, Contents { slot, .. }) = self.lock_file(holder, false)?;
         check_sequence(slot.as_ref().map(|slot| &slot.state), state)?;
         let (directory, state, map_error) =
             (encode_directory(directory), state.clone(), self.build_error_mapper(holder)?);

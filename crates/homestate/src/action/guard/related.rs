@@ -11,7 +11,10 @@ use homestate_core::{
     membership,
 };
 
-use super::{GuardLocation, GuardWrite, RollbackGuard, unindexed::UnindexedHolders};
+use super::{
+    GuardLocation, GuardWrite, RollbackGuard,
+    unindexed::{Orphan, UnindexedHolders},
+};
 use crate::{Result, Store, StoreTransaction};
 
 /// Exists in a store that has replaced its holder, or is from an earlier release. No other holder can be missing from the index.
@@ -25,8 +28,7 @@ pub(in crate::action) struct RelatedGuards {
     locations: Vec<GuardLocation>,
     /// What the other guards list, once the current step has read them.
     commits: Option<Vec<Fingerprint>>,
-    /// See [`UnindexedHolders::orphans`]. It is empty unless the store has replaced its holder.
-    orphans: Vec<HolderId>,
+    orphans: Vec<Orphan>,
     /// What the guards of `orphans` list for the submission of the current step.
     orphan_entries: Vec<Fingerprint>,
     /// It is never called, and only holds the lock of the index.
@@ -58,11 +60,16 @@ impl RelatedGuards {
                 index.commits.drain(..index.commits.len().saturating_sub(MAX_INDEXED_HOLDERS));
                 index.sequence += 1;
                 let write_index = |guard: &dyn RollbackGuard| guard.store_state(get_index_id(store), None, &index);
-                location.with_guard(&*store.actions.guard, write_index)?;
+                match location.with_guard(&*store.actions.guard, write_index) {
+                    // No other store is known, and a later copy adds this holder itself.
+                    Err(error) if index.commits.len() == 1 => {
+                        tracing::debug!(%error, "the holder index was not created")
+                    }
+                    result => result?,
+                }
             }
-            if first_holder != holder {
-                orphans = unindexed.orphans;
-            }
+            orphans = unindexed.orphans;
+            orphans.retain(|orphan| first_holder != holder || orphan.may_be_successor);
         }
         Ok(Self { holder, locations, commits: None, orphans, orphan_entries: Vec::new(), index_lock: None })
     }
@@ -83,11 +90,12 @@ impl RelatedGuards {
     /// Adds the orphans' entries with the request id and the content of `submission` to [`Self::read_commits`], unless the
     /// log shows them to be another device's.
     pub fn match_orphans(&mut self, transaction: &mut StoreTransaction<'_>, submission: &Submission) -> Result<()> {
-        for &holder in &self.orphans {
-            let commits = self.collect_commits(transaction.get_store(), &[holder]).unwrap_or_default();
+        for orphan in &self.orphans {
             let entries = [Fingerprint::new, Fingerprint::for_cancellation, Fingerprint::for_request];
             for entry in entries.map(|build_entry| build_entry(submission)) {
-                if commits.contains(&entry) && !has_record_of_holder(transaction, &submission.request_id, holder)? {
+                if orphan.entries.contains(&entry)
+                    && !has_record_of_holder(transaction, &submission.request_id, orphan.holder)?
+                {
                     self.orphan_entries.push(entry);
                 }
             }
@@ -110,7 +118,11 @@ impl RelatedGuards {
         if !holders.is_empty() {
             let state = GuardState { sequence: u64::MAX, ..GuardState::default() };
             let lock = |guard: &dyn RollbackGuard| guard.prepare_state(get_index_id(store), None, &state);
-            self.index_lock = self.locations[0].with_guard(&*store.actions.guard, lock)?;
+            self.index_lock = match self.locations[0].with_guard(&*store.actions.guard, lock) {
+                // Only another location has an index.
+                Err(error) if error.kind() == ErrorKind::NotFound => None,
+                result => result?,
+            };
         }
         self.commits = Some(self.collect_commits(store, &holders)?);
         Ok(())

@@ -118,6 +118,10 @@ fn encode_download_count(count: u64) -> Vec<u8> {
     [&count.to_le_bytes()[..], &crc32fast::hash(&count.to_le_bytes()).to_le_bytes()].concat()
 }
 
+pub(super) fn has_download_count(file: &impl FileExt) -> io::Result<bool> {
+    Ok(read_bytes(file, DOWNLOAD_COUNT_BYTES, DOWNLOAD_COUNT_OFFSETS[0])?.is_some())
+}
+
 /// Returns 0 if no count was written. Fails with [`io::ErrorKind::InvalidData`] if no copy is readable and intact.
 pub(super) fn read_download_count(file: &impl FileExt) -> io::Result<u64> {
     let (mut newest, mut is_written) = (None, false);

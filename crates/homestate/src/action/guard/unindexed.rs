@@ -1,26 +1,34 @@
 //! The guard files that only an earlier release has used. No holder index lists them, and they name no device.
 
 use std::{
+    collections::HashSet,
     ffi::OsStr,
     fs::{self, File},
     os::unix::ffi::OsStrExt,
     path::Path,
 };
 
-use homestate_core::escrow::HolderId;
+use homestate_core::{contract::Fingerprint, escrow::HolderId};
 
 use super::{
     GuardLocation,
-    slots::{read_contents, read_download_count},
+    slots::{Slot, has_download_count, read_contents},
 };
 use crate::{Store, store::find_store_device};
+
+/// The guard of a store that was deleted or overwritten, and so may be of any device.
+pub(super) struct Orphan {
+    pub holder: HolderId,
+    pub entries: HashSet<Fingerprint>,
+    /// Otherwise it is of a device's first holder, or its store was moved.
+    pub may_be_successor: bool,
+}
 
 #[derive(Default)]
 pub(super) struct UnindexedHolders {
     /// Each has a store of this device in another directory.
     pub copies: Vec<HolderId>,
-    /// Their stores were deleted or overwritten, so they may be of any device.
-    pub orphans: Vec<HolderId>,
+    pub orphans: Vec<Orphan>,
 }
 
 impl UnindexedHolders {
@@ -32,12 +40,22 @@ impl UnindexedHolders {
         for entry in directories.flatten().flatten() {
             let holder = entry.file_name().to_str().and_then(|name| u64::from_str_radix(name, 16).ok()).map(HolderId);
             let Some(holder) = holder.filter(|holder| *holder != own_holder) else { continue };
-            let Some(bytes) = read_store_directory(&entry.path()) else { continue };
+            let Some(Slot { generation, directory: Some(bytes), state }) = read_earlier_slot(&entry.path()) else {
+                continue;
+            };
             let directory = Path::new(OsStr::from_bytes(&bytes));
             match find_store_device(directory).filter(|_| Some(directory) != own_directory.as_deref()) {
                 Some(device) if device == store.get_principal().device => holders.copies.push(holder),
                 Some(_) => {}
-                None => holders.orphans.push(holder),
+                None => {
+                    // A guard starts at generation 2, with the sequence 0, or 1 if it replaces another.
+                    let may_be_successor = generation.saturating_sub(2) < state.sequence;
+                    holders.orphans.push(Orphan {
+                        holder,
+                        entries: HashSet::from_iter(state.commits),
+                        may_be_successor,
+                    });
+                }
             }
         }
         holders
@@ -45,7 +63,7 @@ impl UnindexedHolders {
 }
 
 /// Returns `None` for a guard with a download count, which no earlier release writes.
-fn read_store_directory(guard_path: &Path) -> Option<Vec<u8>> {
-    let file = File::open(guard_path).ok().filter(|file| read_download_count(file).is_ok_and(|count| count == 0))?;
-    read_contents(&file).ok()?.slot?.directory
+fn read_earlier_slot(guard_path: &Path) -> Option<Slot> {
+    let file = File::open(guard_path).ok().filter(|file| matches!(has_download_count(file), Ok(false)))?;
+    read_contents(&file).ok()?.slot
 }

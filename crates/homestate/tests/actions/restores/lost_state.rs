@@ -240,6 +240,26 @@ fn only_lost_commit_without_an_amount_has_the_rest_of_the_counter() {
 }
 
 #[test]
+fn lost_commit_does_not_get_the_spend_of_one_that_a_copy_has_repeated() {
+    for is_earlier_release in [false, true] {
+        let mut world = World::create_with_shares([0, 0, 300]);
+        world.effect_outcome = Some(Outcome::Unknown);
+        let (backup, copy) = (world.take_backup(WATCH), world.copy_device(WATCH));
+        world.submit(WATCH, build_purchase("milk", 100));
+        world.submit(WATCH, Action { executor: Executor::Device, ..Action::new("tea", "timer") });
+        if is_earlier_release {
+            remove_guarded_spends(&mut world);
+        }
+        assert_committed(&world.submit_and_sync(copy, build_purchase("milk", 100)));
+        world.reopen_device(WATCH, Some(&backup));
+        world.sync(WATCH);
+        world.get_store(WATCH).report_outcome("tea", Outcome::Failed.into()).unwrap();
+        world.sync(WATCH);
+        assert_eq!(world.get_budget().spent, 200);
+    }
+}
+
+#[test]
 fn copy_that_became_idle_holds_neither_its_effect_nor_an_earlier_wait() {
     let mut world = World::create();
     let copy = world.copy_device(PHONE);

@@ -7,7 +7,7 @@
 //! The state machine records the part's changes from the start of a repair. The copy must be at least that new, and
 //! is installed only once this replica has applied as much, so the recorded changes bring it up to date.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
@@ -62,8 +62,8 @@ struct Attempts {
     expiry_count: u32,
     /// The disk had no room for the copy at some attempt.
     was_refused: bool,
-    /// The members whose own copy is damaged.
-    damaged_sources: BTreeSet<NodeId>,
+    /// The members whose own copy is damaged, with the time of their last answer.
+    damaged_sources: BTreeMap<NodeId, u64>,
 }
 
 #[derive(Default)]
@@ -136,7 +136,12 @@ impl Node {
         };
         let is_unrepairable = |part: u64| {
             let attempts = self.repairs.attempts.get(&(shard, part));
-            let is_damaged = |node| attempts.is_some_and(|attempts| attempts.damaged_sources.contains(&node));
+            // A node that has restarted or been unreachable since its answer may have repaired its copy.
+            let is_damaged = |node| {
+                let (answer_ms, now_ms) =
+                    (attempts.and_then(|attempts| attempts.damaged_sources.get(&node)), context.get_now_ms());
+                answer_ms.is_some_and(|answer_ms| context.peers.get_uptime_ms(node, now_ms) >= Some(now_ms - answer_ms))
+            };
             let mut voters = replica.iter_followers().filter(|(id, ..)| replica.membership.voters.contains(id));
             !context.health.unreadable_parts.contains(&(shard, part))
                 && voters.all(|(id, follower, _)| {
@@ -166,6 +171,7 @@ impl Node {
                 continue;
             }
             let source = sources[attempts.count % sources.len()];
+            attempts.damaged_sources.remove(&source);
             let interval_ms = context.options.tick_interval_ms << (attempts.count / sources.len()).min(8);
             (attempts.count, attempts.next_ms) = (attempts.count + 1, now_ms + interval_ms.min(MAX_RETRY_INTERVAL_MS));
             let (transfer_id, phase) = (context.generate_nonce(), Phase::Beginning);
@@ -265,7 +271,12 @@ impl Node {
 
     pub(super) fn record_damaged_source(&mut self, from: NodeId, transfer_id: u64) {
         if let Some(incoming) = self.repairs.incoming.get(&transfer_id) {
-            self.repairs.attempts.entry((incoming.shard, incoming.part)).or_default().damaged_sources.insert(from);
+            self.repairs
+                .attempts
+                .entry((incoming.shard, incoming.part))
+                .or_default()
+                .damaged_sources
+                .insert(from, self.context.get_now_ms());
         }
     }
 

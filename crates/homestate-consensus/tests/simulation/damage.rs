@@ -207,6 +207,23 @@ fn snapshot_includes_a_damaged_part_only_once_no_voter_may_have_it_intact() {
 }
 
 #[test]
+fn snapshot_with_damage_does_not_replace_a_copy_that_was_repaired_during_a_partition() {
+    let options = Options { checkpoint_bytes: 1_000, retained_log_bytes: 1_000, ..Options::default() };
+    let (mut world, nodes @ [_, repaired, _]) = start_world(options);
+    world.run_for(5_000);
+    let intact_disk = world.machines[&repaired].disk.copy_durable_state();
+    nodes.iter().for_each(|node| world.machines[node].disk.state_machine.mark_part_damaged(0, 1));
+    world.run_for(60_000);
+    world.isolate_node(repaired);
+    world.restart_with_disk(repaired, &intact_disk);
+    (0..50).for_each(|_| _ = world.commit_entry(0, 1_000));
+    world.run_for(2_000);
+    world.network.blocked.clear();
+    world.run_for(60_000);
+    assert_eq!(world.machines[&repaired].disk.state_machine.get_health().damaged_parts.len(), 0);
+}
+
+#[test]
 fn paused_follower_that_is_short_of_space_catches_up_from_the_log() {
     for seed in 0..10 {
         let mut world = World::start(seed, 3, 1, Options::default());

@@ -45,7 +45,8 @@ pub trait EffectHandler: Send + Sync {
         DEFAULT_TIMEOUT
     }
 
-    /// [`crate::Device`] calls it after [`Self::run_effect`]. The outcome is durable if `stored` is `Ok`.
+    /// [`crate::Device`] calls it after [`Self::run_effect`]. The outcome is durable if `stored` is `Ok`. It also
+    /// calls it for an accepted effect that it postpones.
     fn confirm_outcome(&self, _request_id: &str, _stored: &crate::Result<()>) {}
 }
 
@@ -64,6 +65,6 @@ where
 pub struct StartedEffect {
     pub effect: Effect,
     pub handler: Arc<dyn EffectHandler>,
-    /// From then on the effect must end as `not_run` without running. A local commit has no permit.
+    /// From then on the effect must not run: call [`crate::Store::postpone_effect`]. A local commit has no permit.
     pub permit_expiry: Option<BootTime>,
 }

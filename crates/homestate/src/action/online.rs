@@ -205,11 +205,20 @@ impl Device {
                 self.sync_action(&action, get_remaining_time()).await?;
             }
         }
-        if self.wait_for_effect(&action.request_id).await
+        while self.wait_for_effect(&action.request_id).await
             && connection.is_some()
             && self.get_sync_state().is_connected()
         {
-            return self.sync_action(&action, time_limit.min(CONNECT_TIMEOUT)).await;
+            let status = self.sync_action(&action, time_limit.min(CONNECT_TIMEOUT)).await?;
+            // That sync may have renewed the permit of a postponed effect.
+            let request_id = action.request_id.clone();
+            let is_running = move |store: &Store| store.actions.lock().running.contains_key(&request_id);
+            if status.outcome.is_some()
+                || get_remaining_time().is_zero()
+                || !query_actions(&self.context, is_running).await
+            {
+                break;
+            }
         }
         self.explain_on_blocking_pool(&action).await
     }
@@ -460,12 +469,16 @@ async fn run_effect(context: Arc<Context>, StartedEffect { effect, handler, perm
     let request_id = effect.request_id.clone();
     // A stalled disk or a pause of the process may have followed the check of the permit.
     let uptime_ms = context.store.get_clock().get_boot_time().uptime_ms;
-    let result = if permit_expiry.is_some_and(|expiry| expiry.uptime_ms <= uptime_ms) {
-        Outcome::NotRun.into()
-    } else {
-        let execution = AssertUnwindSafe(async { timeout(handler.get_timeout(), handler.run_effect(effect)).await });
-        execution.catch_unwind().await.ok().and_then(Result::ok).unwrap_or_else(|| Outcome::Unknown.into())
-    };
+    if permit_expiry.is_some_and(|expiry| expiry.uptime_ms <= uptime_ms) {
+        // The handler's slot must be free when the session wakes.
+        handler.confirm_outcome(&request_id, &Ok(()));
+        if let Err(error) = run_blocking(move || context.store.postpone_effect(&request_id)).await {
+            tracing::warn!(%error, "the outcome of an effect whose permit has expired is not stored yet");
+        }
+        return;
+    }
+    let execution = AssertUnwindSafe(async { timeout(handler.get_timeout(), handler.run_effect(effect)).await });
+    let result = execution.catch_unwind().await.ok().and_then(Result::ok).unwrap_or_else(|| Outcome::Unknown.into());
     let store_outcome = move || {
         let stored = context.store.finish_effect(&request_id, result);
         handler.confirm_outcome(&request_id, &stored);

@@ -18,6 +18,7 @@ use super::{
     coordinator::{Coordinator, Step},
     entry::Entry,
     lost_cancellations::{read_lost_status, save_cancellation},
+    phase::Event,
     progress::{advance_actions, advance_entries, cancel_entry, record_late_cancellation},
     submission::{find_predecessors, track_submission},
 };
@@ -205,6 +206,29 @@ impl Store {
         coordinator.results.push((request_id.to_owned(), result));
         coordinator.running.remove(request_id);
         self.store_results(coordinator).inspect_err(|_| self.actions.effect_starts.notify_one())
+    }
+
+    /// Withdraws the start record of a [`StartedEffect`] that was not run because its permit has expired. A session then
+    /// renews the permit. If that cannot be stored, the effect ends as `not_run`.
+    pub fn postpone_effect(&self, request_id: &str) -> Result<()> {
+        let mut coordinator = self.actions.lock();
+        let stored = coordinator.run_step(self, |step, entries| {
+            step.output.needs_session = true;
+            let Some(entry) = find_entry(entries, request_id).map(|index| &mut entries[index]) else { return Ok(()) };
+            entry.apply(step.transaction, Event::Unstart)?;
+            let record = entry.get_record(step.transaction)?;
+            let is_cancelled =
+                record.as_ref().and_then(ActionRecord::get_commit).is_some_and(|commit| commit.is_cancel_requested);
+            if is_cancelled { entry.apply(step.transaction, Event::Cancel) } else { Ok(()) }
+        });
+        if stored.is_err() {
+            drop(coordinator);
+            return self.finish_effect(request_id, contract::Outcome::NotRun.into());
+        }
+        coordinator.running.remove(request_id);
+        // A call that waits for the effect synchronizes again.
+        coordinator.outcome_revision = coordinator.revision;
+        Ok(())
     }
 
     /// Stores the results that an earlier step failed to store. Returns whether any remains.

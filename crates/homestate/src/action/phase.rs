@@ -4,6 +4,7 @@
 //! Unsent -- Send --> Sent -- Cancel --> Cancelling      any of these -- Decide --> Decided
 //!
 //! The effect of a decided action:  Pending -- Start --> Started -- Finish --> Finished
+//!                                  Started -- Unstart --> Pending
 //!                                  Pending -- Cancel --> Cancelling -- Finish --> Finished
 //! ```
 
@@ -55,6 +56,8 @@ pub(super) enum Event {
     Start {
         nonce: u64,
     },
+    /// The permit expired before this process called the handler.
+    Unstart,
     Finish,
 }
 
@@ -88,6 +91,9 @@ impl Phase {
                     Self::Decided { record, is_replicated, effect: EffectPhase::Started { nonce } }
                 }
                 (_, Event::Start { .. }) => panic!("an effect in phase {effect:?} must not start"),
+                (EffectPhase::Started { .. }, Event::Unstart) => {
+                    Self::Decided { record, is_replicated, effect: EffectPhase::Pending }
+                }
                 (_, Event::Finish) => Self::Decided { record, is_replicated, effect: EffectPhase::Finished },
                 _ => Self::Decided { record, is_replicated, effect },
             },

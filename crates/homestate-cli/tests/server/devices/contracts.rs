@@ -119,10 +119,10 @@ async fn write_that_is_prepared_before_a_sync_supersedes_the_predecessor_that_it
     assert_eq!(values, [["booked", "unseen"]; 2]);
 }
 
-/// A clock, and a handler during whose `accept_effect` that clock advances by a permit's lifetime.
+/// A clock, and a handler during whose first `accept_effect` that clock advances by a permit's lifetime.
 #[derive(Debug, Default)]
 struct PausingHandler {
-    offset_ms: std::sync::atomic::AtomicU64,
+    accept_count: std::sync::atomic::AtomicU64,
 }
 
 impl Clock for PausingHandler {
@@ -132,29 +132,33 @@ impl Clock for PausingHandler {
 
     fn get_boot_time(&self) -> BootTime {
         let now = SystemClock.get_boot_time();
-        BootTime { uptime_ms: now.uptime_ms + self.offset_ms.load(Ordering::SeqCst), ..now }
+        BootTime {
+            uptime_ms: now.uptime_ms + self.accept_count.load(Ordering::SeqCst).min(1) * PERMIT_LIFETIME_MS,
+            ..now
+        }
     }
 }
 
 impl EffectHandler for PausingHandler {
     fn accept_effect(&self, _: &Effect, _: Option<BootTime>) {
-        self.offset_ms.fetch_add(PERMIT_LIFETIME_MS, Ordering::SeqCst);
+        self.accept_count.fetch_add(1, Ordering::SeqCst);
     }
 
     fn run_effect(&self, _: Effect) -> futures::future::BoxFuture<'_, EffectResult> {
+        assert!(self.accept_count.load(Ordering::SeqCst) > 1, "the first permit has expired");
         Box::pin(async { Outcome::Succeeded.into() })
     }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn effect_whose_permit_expires_after_its_start_record_is_not_run() {
+async fn effect_whose_permit_expires_after_its_start_record_runs_only_with_a_new_one() {
     let (household, handler) = (Household::create().await, Arc::new(PausingHandler::default()));
     let invite = household.cluster.admin.create_invite(household.id, "gisela", Role::Owner).await.unwrap();
     let options = Options { clock: handler.clone(), ..build_options(&Arc::default()) };
     let laptop = Device::join(household.root.path().join("laptop"), "laptop", &invite, options).await.unwrap();
     laptop.set_effect_handler(handler);
     let action = Action { executor: Executor::Device, ..Action::new("trip", "book") };
-    assert_eq!(laptop.run_action(action, Duration::from_secs(180)).await.unwrap().outcome, Some(Outcome::NotRun));
+    assert_eq!(laptop.run_action(action, Duration::from_secs(180)).await.unwrap().outcome, Some(Outcome::Succeeded));
 }
 
 /// Has one slot. Its effects end once it has denied that slot to `WAITER_COUNT` actions.

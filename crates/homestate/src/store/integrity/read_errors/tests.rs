@@ -74,6 +74,8 @@ fn inject_fault(path: &Path, offsets: Range<u64>, remaining_count: usize) {
 
 /// Returns the files as a kill leaves them, with `note` in the database and `rule` in the WAL.
 fn create_killed_store() -> (TempDir, Options) {
+    // A new file may reuse the inode of an earlier fault.
+    READ_FAULT.set(None);
     let (directory, killed_directory) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let principal = Principal { device: DeviceId(1), member: "gisela".to_owned(), role: Role::Owner };
     let options = Options { guard: Arc::new(MemoryGuard::default()), ..Options::default() };

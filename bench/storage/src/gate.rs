@@ -24,7 +24,7 @@ fn run_lookups(log: &mut dyn HouseholdLog, action_key: &str, selectors: &Selecto
     }
     ensure!(log.list_items("\0device/", None, 100)?.len() == 5);
     let after = log.get_head()?.position - 20;
-    Ok(log.scan_changes(after, selectors, &mut |_, _| ())?)
+    Ok(log.scan_changes(after, selectors, &mut |_, _, _| ())?)
 }
 
 pub fn run_benchmark() -> Result<()> {

@@ -68,7 +68,7 @@ impl Engine for Storage {
 
     fn count_changes(&mut self, household: u64, after: Position, selectors: &SelectorSet<'_>) -> Result<usize> {
         let mut change_count = 0;
-        find_household(self, household)?.lock()?.scan_changes(after, selectors, &mut |_, _| change_count += 1)?;
+        find_household(self, household)?.lock()?.scan_changes(after, selectors, &mut |_, _, _| change_count += 1)?;
         Ok(change_count)
     }
 

@@ -40,7 +40,7 @@ pub trait Engine {
     fn count_changes(&mut self, household: u64, after: Position, selectors: &SelectorSet<'_>) -> Result<usize> {
         let mut change_count = 0;
         for record in self.read_records(household, after)? {
-            record.scan_changes(after, selectors, &mut |_, _| change_count += 1);
+            record.scan_changes(after, selectors, &mut |_, _, _| change_count += 1);
         }
         Ok(change_count)
     }

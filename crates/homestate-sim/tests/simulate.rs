@@ -137,6 +137,12 @@ fn seeds_that_once_failed_with_damage_and_repeated_restores_pass() {
 }
 
 #[test]
+fn repair_may_lose_the_first_version_of_a_reapplied_write() {
+    let options = Options { kinds: Some(vec![Kind::DeviceDamage, Kind::RestoreCycle]), ..Options::default() };
+    assert_eq!(run_seeds(201885, 1, 1, &options).failures, [].into());
+}
+
+#[test]
 fn seed_reproduces_its_trace_in_another_process() {
     let simulate = |seed: &str, thread_count: &str| {
         let mut command = Command::new(env!("CARGO_BIN_EXE_homestate-sim"));

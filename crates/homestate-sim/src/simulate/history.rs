@@ -1,7 +1,7 @@
 //! The checker's history, the trace hash and the event counts of one seed.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     hash::{DefaultHasher, Hasher},
 };
 
@@ -20,6 +20,8 @@ pub struct History {
     pub outcomes: OutcomeChecker,
     /// By the version of a copy in any log, that of its original.
     pub original_versions: BTreeMap<Version, Version>,
+    /// The writes of the final log.
+    pub logged_versions: BTreeSet<Version>,
     counts: Counts,
     /// The household's number in the trace, if that is printed.
     trace_label: Option<u64>,
@@ -45,8 +47,8 @@ fn resolve_copies(events: &mut [Event], originals: &BTreeMap<Version, Version>) 
 impl History {
     pub fn new(trace_label: Option<u64>) -> Self {
         let (writer, outcomes) = (HistoryWriter::create_in_memory(), OutcomeChecker::default());
-        let (trace, original_versions, counts) = Default::default();
-        Self { writer, outcomes, time_ns: 0, trace, original_versions, counts, trace_label }
+        let (trace, original_versions, logged_versions, counts) = Default::default();
+        Self { writer, outcomes, time_ns: 0, trace, original_versions, logged_versions, counts, trace_label }
     }
 
     pub fn advance_to(&mut self, time_ms: u64) {
@@ -122,9 +124,16 @@ impl History {
     /// Returns the trace hash and the counts, or the checker's first finding.
     pub fn check(mut self) -> Result<(u64, Counts)> {
         let mut events = self.writer.take_events();
+        let reapplied = self.outcomes.iter_reapplied_versions();
+        let last_versions = BTreeMap::from_iter(reapplied.filter(|(_, last)| self.logged_versions.contains(last)));
         for event in &mut events {
             if let Operation::Submit(action) = &mut event.operation {
                 self.outcomes.complete_submission(action);
+            } else if let Operation::DeviceRepaired { lost, .. } = &mut event.operation {
+                // The checker knows an action's write only by its last version.
+                for version in lost {
+                    *version = *last_versions.get(version).unwrap_or(version);
+                }
             }
         }
         resolve_copies(&mut events, &self.original_versions);

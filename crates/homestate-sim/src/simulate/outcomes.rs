@@ -44,6 +44,8 @@ struct TrackedAction {
     has_effect: bool,
     /// From the last status that was seen.
     write_versions: Vec<Version>,
+    /// Those of earlier statuses, each with the index of its write.
+    earlier_write_versions: BTreeSet<(usize, Version)>,
 }
 
 impl TrackedAction {
@@ -79,6 +81,7 @@ impl OutcomeChecker {
             is_cancelled: false,
             has_effect: false,
             write_versions: Vec::new(),
+            earlier_write_versions: BTreeSet::new(),
         };
         self.actions.insert(parse_action_id(&action.request_id), tracked);
     }
@@ -166,8 +169,18 @@ impl OutcomeChecker {
         if let Some(action) =
             self.actions.get_mut(&parse_action_id(&status.request_id)).filter(|_| !status.write_versions.is_empty())
         {
+            action.earlier_write_versions.extend(action.write_versions.iter().copied().enumerate());
             action.write_versions = status.write_versions.iter().copied().map(convert_version).collect();
         }
+    }
+
+    /// Returns each earlier version of a write that the gate has applied again, with its last version.
+    pub fn iter_reapplied_versions(&self) -> impl Iterator<Item = (Version, Version)> {
+        let pairs = self.actions.values().flat_map(|action| {
+            let earlier = action.earlier_write_versions.iter();
+            earlier.filter_map(|&(index, version)| Some((version, *action.write_versions.get(index)?)))
+        });
+        pairs.filter(|(earlier, last)| earlier != last)
     }
 
     pub fn get_write_versions(&self, id: ActionId) -> Vec<Version> {

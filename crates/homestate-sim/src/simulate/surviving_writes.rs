@@ -208,10 +208,11 @@ impl LoggedWrites {
 }
 
 impl Household {
-    /// Tells the history which write each copy stands for. Its checker rejects any other copy.
+    /// Tells the history which writes the log has, and which each copy stands for. Its checker rejects any other copy.
     pub(super) fn record_copies(&mut self, cloud: &Cloud) -> Result<()> {
-        self.history.original_versions =
-            LoggedWrites::read(cloud, self.id)?.find_originals(&self.damaged_pending_writes);
+        let logged = LoggedWrites::read(cloud, self.id)?;
+        self.history.original_versions = logged.find_originals(&self.damaged_pending_writes);
+        self.history.logged_versions = BTreeSet::from_iter(logged.current.keys().copied().map(convert_version));
         Ok(())
     }
 

@@ -294,10 +294,11 @@ impl Session {
 
     /// Reports whether the last poll has left writes that wait for the link, and so would a new request.
     pub fn has_unsent_writes(&self, replica: &mut (impl Replica + ?Sized)) -> Result<bool> {
-        let Some(exchange) = self.exchange.as_ref().filter(|exchange| !exchange.is_upload_exhausted) else {
-            return Ok(false);
-        };
-        Ok(!exchange.uploader.get_delivered().contains_all(&replica.get_knowledge()?.unpositioned))
+        /// About what a socket takes at once. Only its acknowledgement shows that a larger upload has left.
+        const MAX_BUFFERED_BYTES: usize = 128 << 10;
+        let Some(Exchange { uploader, is_upload_exhausted, .. }) = &self.exchange else { return Ok(false) };
+        Ok(uploader.count_unacknowledged_bytes() > MAX_BUFFERED_BYTES
+            || (!is_upload_exhausted && !uploader.get_delivered().contains_all(&replica.get_knowledge()?.unpositioned)))
     }
 
     pub fn has_unacknowledged_writes(&self) -> bool {

@@ -98,6 +98,22 @@ fn action_that_must_not_be_held_is_refused_while_an_upload_waits() {
     assert_committed(&world.submit(PHONE, build_action("late")));
 }
 
+#[test]
+fn action_that_must_not_be_held_is_refused_behind_one_large_batch() {
+    let mut world = World::create();
+    let build_action = |request_id| Action { on_unavailable: OnUnavailable::Refuse, ..Action::new(request_id, "book") };
+    world.connect(PHONE);
+    let mut value = vec![0; 500_000];
+    StdRng::seed_from_u64(0).fill_bytes(&mut value);
+    let TestDevice { store, link: Some(link), .. } = &mut world.devices[PHONE] else { panic!("no link") };
+    store.put("photo", &value).unwrap();
+    let (step, session) = (link.exchange.run_step(store, Vec::new(), usize::MAX), link.session);
+    assert_refused(&store.submit_action(build_action("early")).unwrap(), Reason::Unavailable);
+    step.messages.into_iter().for_each(|message| world.authority.receive(session, message));
+    world.deliver_messages();
+    assert_committed(&world.submit(PHONE, build_action("late")));
+}
+
 fn submit_large_effect(world: &World, request_id: &str) {
     let writes = vec![ActionWrite { key: format!("sent/{request_id}"), value: Some("x".repeat(100_000).into()) }];
     let action = Action { executor: Executor::Device, writes, ..Action::new(request_id, "send") };

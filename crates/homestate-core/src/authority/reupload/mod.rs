@@ -12,6 +12,7 @@
 
 mod accepted;
 mod duplicates;
+mod later_rules;
 mod later_settings;
 mod needless_markers;
 mod recheck;

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{repair::STEP_BYTES, upload};
+use super::{later_rules::ReturnedPuts, repair::STEP_BYTES, upload};
 use crate::{
     DeviceId, Position, Result, Version,
     authority::overlay::Overlay,
@@ -40,6 +40,13 @@ fn list_positioned_writes(overlay: &mut Overlay<'_>) -> Result<Vec<PositionedWri
     let items = overlay.list_items(POSITIONED_PREFIX, None, usize::MAX)?;
     // A decoding error would repeat in each round, and block the household.
     Ok(items.iter().flat_map(Item::iter_values).filter_map(|value| system::decode_value(value).ok()).collect())
+}
+
+/// Returns the writes after a fork that had a position according to any report.
+pub(super) fn collect_positioned_versions(overlay: &mut Overlay<'_>) -> Result<VersionVector> {
+    let mut versions = VersionVector::default();
+    list_positioned_writes(overlay)?.iter().for_each(|positioned| versions.extend(positioned.versions.iter()));
+    Ok(versions)
 }
 
 /// Logs which writes had a position according to the finished upload of `device`, before its batches are appended.
@@ -100,6 +107,8 @@ fn list_rules(overlay: &mut Overlay<'_>, mut is_selected: impl FnMut(Version) ->
 #[derive(Debug)]
 pub(super) struct NeedlessMarkers {
     markers: RuleMarkers,
+    /// A report covers these versions if it covers their puts.
+    returned_puts: ReturnedPuts,
     /// Each with the earlier rules that its log may have lacked.
     reports: Vec<(PositionedWrites, Vec<Rule>)>,
     scanned_position: Position,
@@ -108,7 +117,7 @@ pub(super) struct NeedlessMarkers {
 
 impl NeedlessMarkers {
     /// Call it after the reupload's last marker.
-    pub fn start(overlay: &mut Overlay<'_>) -> Result<Self> {
+    pub fn start(overlay: &mut Overlay<'_>, returned_puts: ReturnedPuts) -> Result<Self> {
         let (markers, mut reports) = (RuleMarkers::load(overlay)?, Vec::new());
         if !markers.is_empty() {
             let origins = RuleOrigins::load(overlay)?;
@@ -119,7 +128,7 @@ impl NeedlessMarkers {
             }
         }
         let end_position = if reports.is_empty() { 0 } else { overlay.get_head_position() };
-        Ok(Self { markers, reports, scanned_position: 0, end_position })
+        Ok(Self { markers, returned_puts, reports, scanned_position: 0, end_position })
     }
 
     pub fn is_finished(&self) -> bool {
@@ -150,7 +159,10 @@ impl NeedlessMarkers {
         let mut needless = Vec::new();
         for (PositionedWrites { restore_id, versions }, rules) in &self.reports {
             let mut others = item.get_version_ids();
-            others.retain(|version| !versions.contains(*version));
+            let is_covered = |version: &Version| versions.contains(*version);
+            others.retain(|version| {
+                !is_covered(version) && !self.returned_puts.get(version).is_some_and(|puts| puts.iter().all(is_covered))
+            });
             if others.len() < item.versions.len()
                 && others.iter().all(|version| self.markers.find_origin(*version) > Some(*restore_id))
                 && !rules

@@ -11,12 +11,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Repair, Reupload, accepted::AcceptedWrites, removed_reports::RemovedReports, repair::STEP_BYTES, upload};
+use super::{
+    Repair, Reupload,
+    accepted::AcceptedWrites,
+    later_rules::{LaterRules, ReturnedPuts, has_rule_after},
+    removed_reports::RemovedReports,
+    repair::STEP_BYTES,
+    upload,
+};
 use crate::{
     Cursor, DeviceId, EpochId, Error, Position, Principal, Result, Role, Version,
     authority::{markers::record_rule_markers, overlay::Overlay},
     batch::{Entry, Operation, WriteHeader},
-    contract::{ACTION_PREFIX, POLICY_KEY, StoredPolicy},
+    contract::{ACTION_PREFIX, POLICY_KEY, Policy, StoredPolicy},
     delegation::{Delegation, DelegationScope},
     item::LiveVersion,
     membership,
@@ -64,6 +71,8 @@ pub(super) struct Recheck {
     /// The versions of `keys` that an allowed put or delete supersedes.
     excluded_versions: FxHashSet<Version>,
     reports: RemovedReports,
+    /// If present, the rules are those after the fork, each from its position on.
+    later_rules: Option<LaterRules>,
 }
 
 impl Recheck {
@@ -83,14 +92,41 @@ impl Recheck {
         if policy.is_none() && removed_devices.is_empty() {
             return Ok(None);
         }
+        Ok(Some(Self { policy, removed_devices, ..Self::create(overlay, reupload, restore, is_reported)? }))
+    }
+
+    /// Starts the recheck that returns only the puts which [`LaterRules`] finds.
+    pub fn start_for_later_rules(
+        overlay: &mut Overlay<'_>,
+        reupload: &Reupload,
+        restore: &RestoreState,
+    ) -> Result<Option<Self>> {
+        if !restore.is_held() || !has_rule_after(overlay, reupload.fork)? {
+            return Ok(None);
+        }
+        Ok(Some(Self {
+            policy: Some(StoredPolicy { set_at_ms: i64::MIN, policy: Policy::default() }),
+            scanned_position: reupload.fork,
+            later_rules: Some(LaterRules::load(overlay, reupload.fork, reupload.start_position)?),
+            ..Self::create(overlay, reupload, restore, true)?
+        }))
+    }
+
+    /// Returns a recheck without rules.
+    fn create(
+        overlay: &mut Overlay<'_>,
+        reupload: &Reupload,
+        restore: &RestoreState,
+        is_reported: bool,
+    ) -> Result<Self> {
         let devices = membership::list_devices(overlay)?;
         let principals =
             devices.iter().map(|record| record.get_principal()).chain([Principal::for_cloud(Role::Member)]);
-        Ok(Some(Self {
+        Ok(Self {
             is_reported,
             is_held: restore.is_held(),
-            policy,
-            removed_devices,
+            policy: None,
+            removed_devices: Vec::new(),
             principals: principals.map(|principal| (principal.device, principal)).collect(),
             reupload: reupload.clone(),
             batch_count: if is_reported && restore.is_held() { reupload.batch_count } else { 0 },
@@ -103,7 +139,12 @@ impl Recheck {
             replaced_versions: FxHashSet::default(),
             excluded_versions: FxHashSet::default(),
             reports: RemovedReports::default(),
-        }))
+            later_rules: None,
+        })
+    }
+
+    pub fn into_returned_puts(self) -> ReturnedPuts {
+        self.later_rules.map(LaterRules::into_returned_puts).unwrap_or_default()
     }
 
     /// Fills an empty round after the scan of `repair`, and returns whether it was the last.
@@ -184,10 +225,12 @@ impl Recheck {
                 self.policy = self.policy.take().map(|policy| policy.merge(other));
             }
             let delegation = self.scope.visit_write(&header);
+            let mut is_forbidden = self.is_forbidden(overlay, position, &header, delegation)?;
+            if let Some(rules) = self.later_rules.as_mut().filter(|_| is_forbidden) {
+                is_forbidden = rules.record_violation(header.version, position);
+            }
             // The log that had the policy or the removal has itself checked the writes to which it gave a position.
-            if (self.is_reported && repair.was_positioned_on_device(header.version))
-                || !self.is_forbidden(overlay, position, &header, delegation)?
-            {
+            if !is_forbidden || (self.is_reported && repair.was_positioned_on_device(header.version)) {
                 continue;
             }
             let mut replaced = Vec::new();
@@ -200,7 +243,17 @@ impl Recheck {
             }
             replaced.sort_unstable();
             replaced.dedup();
-            if repair.was_live(position) {
+            if let Some(rules) = &mut self.later_rules {
+                let is_misjudged = |version: &&Version| {
+                    rules.misjudged_versions.contains(version) && repair.was_positioned_on_device(**version)
+                };
+                let puts = Vec::from_iter(replaced.iter().filter(is_misjudged).copied());
+                if repair.was_live(position) && !puts.is_empty() {
+                    self.keys.insert(header.key.to_owned());
+                    self.replaced_versions.extend(&puts);
+                    rules.overwrites.extend((puts == replaced).then_some((header.version, puts)));
+                }
+            } else if repair.was_live(position) {
                 self.keys.insert(header.key.to_owned());
                 self.replaced_versions.extend(replaced.iter().filter(|_| self.is_reported));
             }
@@ -229,7 +282,9 @@ impl Recheck {
                     .is_some()
             });
         if header.device != DeviceId::CLOUD {
-            return Ok(is_violation || self.removed_devices.contains(&header.device));
+            let is_removed = self.removed_devices.contains(&header.device)
+                || self.later_rules.as_ref().is_some_and(|rules| rules.is_removed_before(header.device, position));
+            return Ok(is_violation || is_removed);
         }
         // Unlike a marker, a write of the cloud service has the epoch of its position as its actor.
         let cursor = Cursor { epoch: EpochId(header.version.actor.0), position };
@@ -268,10 +323,11 @@ impl Recheck {
                 && self.keys.contains(header.key)
                 && !self.forbidden_writes.contains_key(&header.version)
                 && !self.excluded_versions.contains(&header.version)
-                && (self.replaced_versions.contains(&header.version) || (self.batch_count > 0 && is_live_on_device()))
+                && (self.replaced_versions.contains(&header.version)
+                    || (self.batch_count > 0 && self.later_rules.is_none() && is_live_on_device()))
         };
-        let mut markers = Vec::new();
-        visit_values(records, is_selected, |position, &WriteHeader { key, .. }, value| {
+        let (mut markers, mut live_copies) = (Vec::new(), Vec::new());
+        visit_values(records, is_selected, |position, &WriteHeader { key, version, .. }, value| {
             if !overlay.has_room() || item_count == MAX_STEP_ITEMS {
                 stop_position.get_or_insert(position - 1);
                 return Ok(());
@@ -279,16 +335,19 @@ impl Recheck {
             item_count += 1;
             let value = Bytes::copy_from_slice(value);
             let is_copy = |live: &LiveVersion| self.is_allowed(live) && live.value.as_ref() == Some(&value);
-            if overlay.log.get_item(key)?.versions.iter().any(is_copy)
-                || !copies.insert((key.to_owned(), value.clone()))
-            {
-                return Ok(());
+            if let Some(copy) = overlay.log.get_item(key)?.versions.into_iter().find(is_copy) {
+                live_copies.push((copy.version, version));
+            } else if copies.insert((key.to_owned(), value.clone())) {
+                let marker = overlay
+                    .run_transaction(DeviceId::CLOUD, |overlay| overlay.add_marker(key.to_owned(), Some(value)))?;
+                markers.push(marker);
+                live_copies.push((marker, version));
             }
-            markers.push(
-                overlay.run_transaction(DeviceId::CLOUD, |overlay| overlay.add_marker(key.to_owned(), Some(value)))?,
-            );
             Ok(())
         })?;
+        if let Some(rules) = &mut self.later_rules {
+            rules.copies.append(&mut live_copies);
+        }
         record_rule_markers(overlay, &markers)?;
         Ok(stop_position)
     }

@@ -18,7 +18,10 @@ use std::collections::BTreeSet;
 use roaring::RoaringTreemap;
 use rustc_hash::FxHashMap;
 
-use super::{REPAIR_HORIZON_KEY, Reupload, needless_markers::NeedlessMarkers, recheck::Recheck, upload};
+use super::{
+    REPAIR_HORIZON_KEY, Reupload, later_rules::ReturnedPuts, needless_markers::NeedlessMarkers, recheck::Recheck,
+    upload,
+};
 use crate::{
     ActorId, DeviceId, Position, Result, Version,
     authority::overlay::Overlay,
@@ -63,9 +66,10 @@ pub struct Repair {
     /// The sequences of the puts that were live in the lost log, and of their descendants.
     descendant_sequences: FxHashMap<ActorId, RoaringTreemap>,
     pub(super) watches: ReuploadWatches,
-    /// It follows the scan.
-    recheck: Option<Recheck>,
-    /// It starts when the recheck has ended.
+    /// They follow the scan, the last one first.
+    rechecks: Vec<Recheck>,
+    returned_puts: ReturnedPuts,
+    /// It starts when the rechecks have ended.
     needless_markers: Option<NeedlessMarkers>,
 }
 
@@ -109,6 +113,8 @@ impl Repair {
             overlay.append_batch(batch);
         }
         let now_ms = overlay.now_ms;
+        let rechecks =
+            [Recheck::start_for_later_rules(overlay, reupload, restore)?, Recheck::start(overlay, reupload, restore)?];
         Ok(Self {
             actors,
             fork,
@@ -119,7 +125,8 @@ impl Repair {
             end_position,
             descendant_sequences: FxHashMap::default(),
             watches: ReuploadWatches::load(overlay, fork, start_position, now_ms)?,
-            recheck: Recheck::start(overlay, reupload, restore)?,
+            rechecks: rechecks.into_iter().flatten().collect(),
+            returned_puts: ReturnedPuts::default(),
             needless_markers: None,
         })
     }
@@ -133,7 +140,7 @@ impl Repair {
         if let Some(markers) = self.needless_markers.as_mut().filter(|markers| !markers.is_finished()) {
             markers.run_step(overlay)?;
         } else if self.needless_markers.is_none() && self.scan_and_recheck(overlay)? {
-            self.needless_markers = Some(NeedlessMarkers::start(overlay)?);
+            self.needless_markers = Some(NeedlessMarkers::start(overlay, std::mem::take(&mut self.returned_puts))?);
         }
         Ok(self.needless_markers.as_ref().is_some_and(NeedlessMarkers::is_finished))
     }
@@ -141,14 +148,15 @@ impl Repair {
     /// Fills one round, and returns whether the scan and the recheck have ended.
     fn scan_and_recheck(&mut self, overlay: &mut Overlay<'_>) -> Result<bool> {
         if self.scanned_position < self.end_position {
-            return Ok(self.scan_records(overlay)? && self.recheck.is_none());
+            return Ok(self.scan_records(overlay)? && self.rechecks.is_empty());
         }
-        if let Some(mut recheck) = self.recheck.take()
-            && !recheck.run_step(overlay, self)?
-        {
-            self.recheck = Some(recheck);
+        if let Some(mut recheck) = self.rechecks.pop() {
+            match recheck.run_step(overlay, self)? {
+                true => self.returned_puts.extend(recheck.into_returned_puts()),
+                false => self.rechecks.push(recheck),
+            }
         }
-        Ok(self.recheck.is_none())
+        Ok(self.rechecks.is_empty())
     }
 
     /// Scans the next part of the log, and returns whether it was the last.

@@ -106,6 +106,7 @@ impl Upload {
         let progress_versions = overlay.get_item(&build_progress_key(device))?.get_version_ids();
         let mut includes_duplicates = false;
         if crate::restore::get_state(overlay)?.is_held() {
+            includes_duplicates = super::later_rules::has_rule_after(overlay, fork)?;
             for entry in actors.iter().filter(|entry| entry.device == DeviceId::CLOUD) {
                 includes_duplicates |= entry.sequence > overlay.get_highest_sequence(entry.actor)?;
             }

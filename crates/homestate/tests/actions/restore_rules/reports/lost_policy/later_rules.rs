@@ -135,3 +135,80 @@ fn report_keeps_the_accepted_value_that_a_forbidden_write_has_replaced() {
     [LAPTOP, WATCH, PHONE].into_iter().for_each(|index| world.sync(index));
     assert_eq!(list_values(&mut world, "rule/seat"), ["<deleted>", "accepted"]);
 }
+
+/// The restore loses a put of the watch that the laptop has relayed. Only the laptop has its position.
+fn lose_relayed_put(value: &str, is_delete_accepted: bool) -> ArchivedWorld {
+    let mut world = create_world(&[], "");
+    world.get_store(WATCH).put("rule/seat", value).unwrap();
+    world.sync_peers(WATCH, LAPTOP);
+    world.sync(LAPTOP);
+    world.get_store(WATCH).delete("rule/seat").unwrap();
+    if is_delete_accepted {
+        world.sync_peers(WATCH, PHONE);
+        world.sync(PHONE);
+    }
+    world.restore();
+    world
+}
+
+#[test]
+fn report_returns_an_accepted_put_that_arrived_with_its_forbidden_delete() {
+    // An upload omits the large value.
+    for value in ["accepted".to_owned(), "a".repeat(20_000)] {
+        for (rule, uploader) in [(Rule::Policy, WATCH), (Rule::Policy, PHONE), (Rule::Removal, PHONE)] {
+            let mut world = lose_relayed_put(&value, false);
+            world.sync_peers(WATCH, PHONE);
+            set_rule(&mut world, rule);
+            [uploader, LAPTOP].into_iter().for_each(|index| world.sync(index));
+            assert_eq!(list_values(&mut world, "rule/seat"), ["<deleted>", &value], "{rule:?}, uploader {uploader}");
+        }
+    }
+}
+
+#[test]
+fn report_returns_no_put_whose_delete_another_report_shows_as_accepted() {
+    for order in [[WATCH, LAPTOP, PHONE], [WATCH, PHONE, LAPTOP]] {
+        let mut world = lose_relayed_put("accepted", true);
+        set_rule(&mut world, Rule::Policy);
+        order.into_iter().for_each(|index| world.sync(index));
+        assert_eq!(list_values(&mut world, "rule/seat"), ["<deleted>"], "{order:?}");
+    }
+}
+
+#[test]
+fn report_returns_no_put_whose_delete_precedes_the_rule() {
+    for rule in [Rule::Policy, Rule::Removal] {
+        let mut world = lose_relayed_put("accepted", false);
+        world.sync(WATCH);
+        set_rule(&mut world, rule);
+        assert_eq!(list_values(&mut world, "rule/seat"), ["<deleted>"], "{rule:?}");
+    }
+}
+
+#[test]
+fn returned_put_replaces_the_copy_of_its_predecessor() {
+    let mut world = create_world(&["rule/seat"], "owner");
+    world.get_store(WATCH).put("rule/seat", "accepted").unwrap();
+    world.sync_peers(WATCH, LAPTOP);
+    world.sync(LAPTOP);
+    world.restore();
+    set_rule(&mut world, Rule::Policy);
+    ["first", "second"].into_iter().for_each(|value| _ = world.get_store(WATCH).put("rule/seat", value).unwrap());
+    world.sync(WATCH);
+    assert_eq!(list_values(&mut world, "rule/seat"), ["accepted", "second"]);
+}
+
+#[test]
+fn returned_put_keeps_the_copy_of_a_predecessor_that_a_lost_rule_protects() {
+    let mut world = create_world(&["rule/seat"], "owner");
+    set_rule(&mut world, Rule::Policy);
+    world.sync(PHONE);
+    world.restore();
+    world.get_store(WATCH).put("rule/seat", "kim").unwrap();
+    world.sync_peers(WATCH, LAPTOP);
+    world.sync(LAPTOP);
+    world.restore();
+    world.get_store(WATCH).delete("rule/seat").unwrap();
+    [PHONE, WATCH, LAPTOP].into_iter().for_each(|index| world.sync(index));
+    assert!(list_values(&mut world, "rule/seat").contains(&"owner".to_owned()));
+}

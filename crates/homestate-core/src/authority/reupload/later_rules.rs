@@ -1,0 +1,71 @@
+//! Finds the puts that a policy or a removal of the hold seemed to forbid, and that a report shows as accepted.
+//!
+//! Ingestion copies no forbidden put that its own batch supersedes. If the lost log had that put from a peer, it was
+//! confirmed, and so the [recheck](super::recheck) returns it beside the forbidden write.
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::needless_markers;
+use crate::{
+    DeviceId, Position, Result, Version, authority::overlay::Overlay, contract::POLICY_KEY, knowledge::VersionVector,
+    membership, view::ItemView,
+};
+
+/// Reports whether the log has a policy or a removal after `fork`.
+pub(super) fn has_rule_after(overlay: &mut Overlay<'_>, fork: Position) -> Result<bool> {
+    Ok(overlay.get_item(POLICY_KEY)?.versions.iter().any(|live| live.position > Some(fork))
+        || !membership::list_devices_removed_after(overlay, fork)?.is_empty())
+}
+
+/// By the version of a returned put's copy, or of a forbidden write that replaces only such puts: those puts.
+pub(super) type ReturnedPuts = FxHashMap<Version, Vec<Version>>;
+
+#[derive(Debug, Default)]
+pub(super) struct LaterRules {
+    removal_positions: Vec<(DeviceId, Position)>,
+    /// The writes that had a position according to any report.
+    accepted_versions: VersionVector,
+    /// The log's head before the upload.
+    upload_position: Position,
+    /// The accepted writes that ingestion took for forbidden.
+    pub misjudged_versions: FxHashSet<Version>,
+    /// The live forbidden writes that replace only those.
+    pub overwrites: ReturnedPuts,
+    /// Each live copy of one, with its original.
+    pub copies: Vec<(Version, Version)>,
+}
+
+impl LaterRules {
+    pub fn load(overlay: &mut Overlay<'_>, fork: Position, upload_position: Position) -> Result<Self> {
+        let mut removal_positions = Vec::new();
+        for device in membership::list_devices_removed_after(overlay, fork)? {
+            let versions = membership::get_device_item(overlay, device)?.versions;
+            let position = versions.iter().filter_map(|live| live.position).max();
+            removal_positions.extend(position.map(|position| (device, position)));
+        }
+        let accepted_versions = needless_markers::collect_positioned_versions(overlay)?;
+        Ok(Self { removal_positions, accepted_versions, upload_position, ..Self::default() })
+    }
+
+    pub fn into_returned_puts(mut self) -> ReturnedPuts {
+        let originals = FxHashSet::from_iter(self.copies.iter().map(|(_, original)| *original));
+        self.overwrites.retain(|_, puts| puts.iter().all(|put| originals.contains(put)));
+        self.overwrites.extend(self.copies.into_iter().map(|(copy, original)| (copy, vec![original])));
+        self.overwrites
+    }
+
+    pub fn is_removed_before(&self, device: DeviceId, position: Position) -> bool {
+        self.removal_positions
+            .iter()
+            .any(|(removed, removal_position)| *removed == device && *removal_position < position)
+    }
+
+    /// Records that a rule forbids the write `version` at `position`, and returns whether no report shows it as accepted.
+    pub fn record_violation(&mut self, version: Version, position: Position) -> bool {
+        let is_accepted = self.accepted_versions.contains(version);
+        if is_accepted && position <= self.upload_position {
+            self.misjudged_versions.insert(version);
+        }
+        !is_accepted
+    }
+}

@@ -130,11 +130,6 @@ pub trait Transaction: ItemView {
     /// Attributes the following user writes to `device`. A store attributes all its writes to its own device.
     fn set_author(&mut self, _device: DeviceId) {}
 
-    /// Reports whether the gate has committed `version` of `key` for this store, ahead of the store's download.
-    fn is_early_write(&self, _key: &str, _version: Version) -> bool {
-        false
-    }
-
     /// Returns `false` once work that can be continued must be left to a later transaction.
     fn has_room(&self) -> bool {
         true

@@ -303,8 +303,7 @@ pub(super) fn apply_submitted_writes(
     // The submitter may have lost a write that it read. If another replica uploads it later, it must be live everywhere.
     for write in &mut writes {
         for version in std::mem::take(&mut write.basis.supersedes) {
-            let is_seen = version.sequence <= transaction.get_highest_sequence(version.actor)?
-                || transaction.is_early_write(&write.key, version);
+            let is_seen = version.sequence <= transaction.get_highest_sequence(version.actor)?;
             write.basis.supersedes.extend(is_seen.then_some(version));
         }
     }

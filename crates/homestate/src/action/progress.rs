@@ -249,10 +249,6 @@ fn replicate_decision(step: &mut Step<'_, '_>, entry: &mut Entry, record: &Actio
     if is_due {
         step.output.needs_session |= contract::restore_decision(step.transaction, &id, &entry.submission, record)?;
         entry.apply(step.transaction, Event::Replicate)?;
-        step.transaction.get_store().early_writes.remove_commit(&entry.submission, record);
-    } else {
-        let early_writes = &step.transaction.get_store().early_writes;
-        early_writes.add_commit(&entry.submission, record, entry.is_from_handle, entry.revision == 0);
     }
     Ok(is_due)
 }

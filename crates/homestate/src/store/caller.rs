@@ -3,7 +3,6 @@
 //! Otherwise a write that sync delivers between a `get` and a `put` would be overwritten unseen.
 
 mod authorship;
-mod early_writes;
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -22,7 +21,6 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::authorship::Origin;
-pub(super) use self::early_writes::EarlyWrites;
 use super::{StoreTransaction, Write};
 use crate::Result;
 
@@ -278,10 +276,7 @@ impl StoreTransaction<'_> {
         let (caller, head) = (self.get_caller(), self.state.head);
         if !caller.table.lock().keys.contains_key(&xxh3_64(key.as_bytes())) {
             let cursor = if basis.read_position == head.position { head } else { Cursor::default() };
-            // A read of a version that the replica lacks would be void.
-            let mut versions = SmallVec::<[Version; 1]>::from_slice(&basis.supersedes);
-            versions.retain(|version| !self.store.early_writes.contains_version(key, *version));
-            caller.record_versions(key, cursor, &versions);
+            caller.record_versions(key, cursor, &basis.supersedes);
         }
     }
 

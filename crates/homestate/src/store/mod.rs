@@ -102,7 +102,6 @@ pub struct Store {
     pub(crate) commits: CommitCounter,
     /// The reads of this handle.
     caller: Arc<Caller>,
-    pub(crate) early_writes: caller::EarlyWrites,
     principal: Principal,
     /// The default for a store that was created without credentials.
     household: HouseholdId,
@@ -215,7 +214,6 @@ impl Store {
             compaction: Mutex::new(None),
             is_maintenance_due: AtomicBool::new(true),
             commits: CommitCounter::default(),
-            early_writes: Default::default(),
             actions: ActionRuntime::new(options),
             caller: Caller::for_handle(options.max_remembered_reads, &state.unpositioned).into(),
             principal,

@@ -170,9 +170,7 @@ impl Replica for StoreTransaction<'_> {
             }
             if has_dropped_writes {
                 this.rebuild_overlay(None)
-            } else if summary.has_purge_horizon
-                || this.store.early_writes.has_superseded_write(start..chunk.through.position)
-            {
+            } else if summary.has_purge_horizon {
                 this.reapply_pending_writes()
             } else {
                 Ok(())

@@ -323,8 +323,7 @@ impl ItemView for StoreTransaction<'_> {
 
     fn get_implicit_basis(&mut self, item: &Item, device: core::DeviceId) -> core::Result<core::item::Basis> {
         let head = self.state.head.position;
-        let mut basis = self.find_remembered_basis(item)?.unwrap_or_else(|| item.get_blind_basis(device, head));
-        self.supersede_early_write(&item.key, &mut basis)?;
+        let basis = self.find_remembered_basis(item)?.unwrap_or_else(|| item.get_blind_basis(device, head));
         // An older `read_position` would contest the commits that this device has received since.
         Ok(if item.may_hide_delete() { basis } else { core::item::Basis { read_position: head, ..basis } })
     }
@@ -422,10 +421,6 @@ impl ItemView for StoreTransaction<'_> {
 }
 
 impl Transaction for StoreTransaction<'_> {
-    fn is_early_write(&self, key: &str, version: Version) -> bool {
-        self.store.early_writes.contains_version(key, version)
-    }
-
     fn write(&mut self, write: PreparedWrite) -> core::Result<Version> {
         let version = self.add_local_write(&write)?;
         Ok(self.record_item_write(&write, version).map(|()| version)?)

@@ -1,10 +1,10 @@
 //! What the writes of an action supersede.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use homestate::{
     Caller,
-    action::{Action, ActionWrite, Executor, Outcome, Reason, Report},
+    action::{Action, ActionWrite, Executor, Reason},
     core::{
         token::{Coverage, ReadToken},
         view::ItemView,
@@ -188,8 +188,8 @@ fn held_action_supersedes_a_commit_before_any_number_of_refusals() {
 }
 
 /// Commits the phone's write of "booking", and delivers the decision without the download.
-fn commit_ahead_of_download(world: &mut World, caller: Option<Arc<Caller>>) {
-    world.get_store(PHONE).submit_action_as(caller, build_write_action("booking")).unwrap();
+fn commit_ahead_of_download(world: &mut World) {
+    world.get_store(PHONE).submit_action(build_write_action("booking")).unwrap();
     world.open_link(PHONE);
     world.step_device(PHONE, Vec::new());
     let mut replies = world.take_cloud_messages(PHONE);
@@ -200,44 +200,28 @@ fn commit_ahead_of_download(world: &mut World, caller: Option<Arc<Caller>>) {
 }
 
 #[test]
-fn write_supersedes_its_callers_commit_that_is_not_downloaded() {
-    for operation in ["put", "report", "local action", "report of another caller"] {
-        for is_restarted in [false, true] {
-            let mut world = World::create();
-            let build_caller =
-                |name: &[u8]| operation.starts_with("report").then(|| Caller::with_name(name, 16).into());
-            commit_ahead_of_download(&mut world, build_caller(b"report"));
-            if is_restarted {
-                world.restart_device(PHONE);
-            }
-            let (phone, action) =
-                (world.get_store(PHONE), Action { kind: "timer".into(), ..build_write_action("booked") });
-            match operation {
-                "put" => ["draft", "booked"].into_iter().for_each(|value| _ = phone.put(KEY, value).unwrap()),
-                "local action" => assert_committed(&phone.submit_action(action).unwrap()),
-                _ => {
-                    let report = Report { writes: action.writes, ..Report::from(Outcome::Succeeded) };
-                    phone.report_outcome_as(build_caller(operation.as_bytes()), "booking", report).unwrap();
-                }
-            }
-            let expected = if operation.ends_with("caller") { &["booked", "booking"][..] } else { &["booked"] };
-            // The peer delivers the action's write while the later one has no position.
-            world.sync(LAPTOP);
-            world.sync_peers(PHONE, LAPTOP);
-            assert_eq!(world.get_store(PHONE).get(KEY).unwrap().item.versions.len(), expected.len(), "{operation}");
-            assert_eq!(get_sorted_values(&mut world), expected, "{operation}");
-            assert_eq!(count_versions(&mut world), [expected.len(); 3]);
+fn peers_converge_on_a_write_that_precedes_the_download_of_its_callers_commit() {
+    for peers in [[PHONE, LAPTOP], [LAPTOP, PHONE]] {
+        let mut world = World::create();
+        commit_ahead_of_download(&mut world);
+        world.get_store(PHONE).put(KEY, "booked").unwrap();
+        world.sync(LAPTOP);
+        for peer in peers.repeat(2) {
+            world.sync_peers(peer, WATCH);
         }
+        let [laptop, phone, watch] = [LAPTOP, PHONE, WATCH]
+            .map(|index| BTreeSet::from_iter(world.get_store(index).get(KEY).unwrap().item.get_version_ids()));
+        assert_eq!([&laptop, &watch], [&phone; 2]);
     }
 }
 
 #[test]
-fn replicas_converge_if_a_restore_loses_a_commit_that_was_superseded_before_its_download() {
+fn replicas_converge_if_a_restore_loses_a_commit_whose_key_was_written_before_its_download() {
     // Each of four digits selects a device and the round trips after which its sync is interrupted.
     for schedule in (0..12usize.pow(4)).step_by(23) {
         let mut world = World::create();
         let backup = world.log.clone();
-        commit_ahead_of_download(&mut world, None);
+        commit_ahead_of_download(&mut world);
         world.sync(LAPTOP);
         world.get_store(PHONE).put(KEY, "booked").unwrap();
         if schedule % 5 < 2 {

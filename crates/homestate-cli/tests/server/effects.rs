@@ -5,10 +5,14 @@ use std::{
     net::SocketAddr,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
-use axum::{Json, Router, http::HeaderMap, routing::post};
+use axum::{
+    Json, Router,
+    http::{HeaderMap, StatusCode},
+    routing::post,
+};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use homestate::{
     Device, HouseholdId, Options, Role,
@@ -59,6 +63,14 @@ pub async fn start_receiver(cluster: &mut Cluster) -> mpsc::Receiver<String> {
 
 /// Restarts every node with a target for each kind, URL and CA certificate.
 async fn configure_webhooks(cluster: &mut Cluster, targets: &[(&str, &str, Option<&str>)]) {
+    configure_webhooks_with_window(cluster, targets, None).await;
+}
+
+async fn configure_webhooks_with_window(
+    cluster: &mut Cluster,
+    targets: &[(&str, &str, Option<&str>)],
+    idempotency_window_s: Option<u64>,
+) {
     let write_file = |name: &str, text: &str| {
         let path = cluster.get_path().join(name);
         std::fs::write(&path, text).map(|()| path).unwrap()
@@ -67,7 +79,7 @@ async fn configure_webhooks(cluster: &mut Cluster, targets: &[(&str, &str, Optio
     let build_target = |&(kind, url, ca_pem): &(&str, &str, Option<&str>)| {
         let (url, secret_file) = (url.to_owned(), secret_file.clone());
         let ca_file = ca_pem.map(|pem| write_file(&format!("{kind}.pem"), pem));
-        (kind.to_owned(), WebhookConfig { url, secret_file, idempotency_window_s: None, timeout_s: 600, ca_file })
+        (kind.to_owned(), WebhookConfig { url, secret_file, idempotency_window_s, timeout_s: 600, ca_file })
     };
     let webhooks: BTreeMap<_, _> = targets.iter().map(build_target).collect();
     for node in 1..=3 {
@@ -288,6 +300,57 @@ async fn check_drain_of_webhook_sender() -> bool {
         .await;
     assert!(requests.is_empty());
     sending_node == leader
+}
+
+/// Returns when `node` leads every shard.
+async fn move_leaders(cluster: &Cluster, node: NodeId) {
+    let command = format!("cluster prefer-leaders --zone {}", cluster.get_node(node).zone);
+    assert_eq!(cluster.run_command(&command).await.0, 0);
+    wait_until("the leaders have moved", async || {
+        let status = cluster.admin.get_cluster_status().await.unwrap();
+        status.nodes.iter().map(|node| node.leader_count).eq((1..=3).map(|id| if id == node { 6 } else { 0 }))
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn former_leader_forwards_a_retry_after_to_its_successor() {
+    const RETRY_AFTER_S: u64 = 20;
+    let (mut cluster, directory) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let (sender, mut requests) = mpsc::unbounded_channel();
+    let handle_request = async move || {
+        let (responder, status) = tokio::sync::oneshot::channel::<StatusCode>();
+        sender.send(responder).unwrap();
+        (status.await.unwrap(), [("retry-after", RETRY_AFTER_S.to_string())])
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}/", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, Router::new().route("/", post(handle_request))).into_future());
+    configure_webhooks_with_window(&mut cluster, &[("*", &url, None)], Some(3600)).await;
+    let device = join_device(&cluster.admin, cluster.create_household().await, directory.path()).await;
+    move_leaders(&cluster, 1).await;
+    device.start_background_sync();
+    device.submit_action(Action { executor: Executor::Cloud, ..Action::new("trip", "book") }).unwrap();
+    let responder = requests.recv().await.unwrap();
+
+    // The pause keeps the successor from repeating the request before the response, however slow the test is.
+    set_outbox_paused(&cluster, true).await;
+    move_leaders(&cluster, 2).await;
+    let responded_at = Instant::now();
+    responder.send(StatusCode::TOO_MANY_REQUESTS).unwrap();
+    // A node stops only after its attempts have ended.
+    cluster.processes.signal_node(1, libc::SIGTERM).unwrap();
+    let log_path = cluster.processes.get_directory().get_node_directory(1).join("node.log");
+    wait_until("the exit", async || std::fs::read_to_string(&log_path).unwrap().contains("the node has stopped")).await;
+    wait_until("the outbox is resumed", async || cluster.run_command("cluster resume-outbox").await.0 == 0).await;
+
+    let responder = tokio::time::timeout(TIME_LIMIT, requests.recv()).await.unwrap().unwrap();
+    // The delay is in cluster time, which differs from this clock by milliseconds.
+    let delay_s = responded_at.elapsed().as_secs_f64().round() as u64;
+    assert!(delay_s >= RETRY_AFTER_S, "the retry came after {delay_s} s");
+    responder.send(StatusCode::OK).unwrap();
+    wait_until("the outcome", async || device.get_action_status("trip").unwrap().outcome == Some(Outcome::Succeeded))
+        .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -15,4 +15,4 @@ takes for an omitted write.
 **Test.** `write_contests_a_commit_from_a_peer_only_if_it_preceded_the_delivery` failed before the fix.
 
 **Cost.** One tombstone for each delivery and actor with new records. A write still contests if its device runs fd4c218 or has had a
-copy, or if the gate made it for that device's action.
+copy.

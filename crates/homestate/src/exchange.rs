@@ -331,8 +331,9 @@ impl Exchange {
             let previous_versions = (!self.is_cloud()).then(|| transaction.get_unpositioned_versions().clone());
             // The messages before a bad one are kept. The store refuses to commit half of one.
             result = self.receive_messages(transaction, incoming, following_messages, step, &mut events);
-            if let Some(versions) = &previous_versions {
-                transaction.record_peer_delivery((counterpart, self.peer_holder), versions)?;
+            if let Some(versions) = previous_versions {
+                transaction.record_peer_delivery((counterpart, self.peer_holder), &versions)?;
+                transaction.acknowledge_delivered_commits(versions)?;
             }
             partial_messages::store_progress(transaction, counterpart, &mut self.session, now_ms)?;
             let has_download = self.is_cloud()

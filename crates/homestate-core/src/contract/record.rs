@@ -61,7 +61,7 @@ impl ActionId {
         Self::parse_prefixed_key(ACTION_PREFIX, key)
     }
 
-    pub(super) fn parse_prefixed_key(prefix: &str, key: &str) -> Option<Self> {
+    pub fn parse_prefixed_key(prefix: &str, key: &str) -> Option<Self> {
         let (request_id, device) = key.strip_prefix(prefix)?.split_once(KEY_SEPARATOR)?;
         Some(Self::new(request_id, device.parse().ok()?))
     }

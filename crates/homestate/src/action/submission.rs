@@ -167,7 +167,11 @@ impl Store {
                     // Another instance of a restored store may have sent it.
                     let phase = if step.holder.is_restored { Phase::Sent(cause) } else { Phase::Unsent(cause) };
                     let (predecessors, follows_backlog) = find_predecessors(step, entries, &submission.writes)?;
-                    predecessors.store(step.transaction, &ActionId::new(&action.request_id, step.principal.device))?;
+                    let id = ActionId::new(&action.request_id, step.principal.device);
+                    if !submission.writes.is_empty() {
+                        step.watches.acknowledger.mark_submission(step.transaction, &id)?;
+                    }
+                    predecessors.store(step.transaction, &id)?;
                     let may_precede_backlog = !follows_backlog || action.on_unavailable == OnUnavailable::Refuse;
                     let has_default_executor = action.executor == Executor::Default;
                     let entry = insert_entry(

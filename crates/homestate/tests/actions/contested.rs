@@ -1,7 +1,8 @@
 //! A device and the authority agree on which commits are contested.
 
 use homestate::{
-    action::Action,
+    Exchange,
+    action::{Action, ActionWrite},
     core::{
         contract::{MAX_WATCHED_ACTIONS, Request},
         view::ItemView,
@@ -225,5 +226,52 @@ fn write_contests_a_commit_from_a_peer_only_if_it_preceded_the_delivery() {
             let flags = ["wake", "unseen"].map(|request_id| world.get_status(PHONE, request_id).contested);
             assert_eq!(flags, [is_concurrent, true], "{writer} {returns_by_peer}");
         }
+    }
+}
+
+/// Commits a local action of the phone that has listed `rule/`.
+fn commit_timer(world: &mut World, request_id: &str) {
+    let reads = vec![world.get_store(PHONE).list("rule/").unwrap().token];
+    assert_committed(&world.submit(PHONE, Action { reads, ..Action::new(request_id, "timer") }));
+}
+
+/// A write or a crash could come between two transactions.
+#[test]
+fn commit_from_a_peer_is_acknowledged_in_the_transaction_that_stores_it() {
+    let mut world = World::create();
+    commit_timer(&mut world, "wake");
+    let (phone, laptop) = (world.get_store(PHONE), world.get_store(LAPTOP));
+    let [mut sender, mut receiver] = [laptop, phone].map(|peer| Exchange::for_peer(peer.get_principal().device));
+    let (mut messages, mut commit_counts) = (Vec::new(), Vec::new());
+    for _ in 0..4 {
+        messages = sender.run_step(phone, messages, usize::MAX).messages;
+        let previous_count = *laptop.watch_commits().borrow();
+        // A step with output would also record its transfer.
+        commit_counts.push(receiver.run_step(laptop, messages, 0).handled_commit_count - previous_count);
+        messages = receiver.run_step(laptop, Vec::new(), usize::MAX).messages;
+    }
+    assert_committed(&world.get_status(LAPTOP, "wake"));
+    assert_eq!(commit_counts.into_iter().max(), Some(1));
+    laptop.put("rule/late", "yes").unwrap();
+    world.sync_peers(PHONE, LAPTOP);
+    assert!(!world.get_status(PHONE, "wake").contested);
+}
+
+#[test]
+fn gated_write_contests_a_commit_from_a_peer_only_if_its_submission_preceded_the_delivery() {
+    for is_restarted in [false, true] {
+        let mut world = World::create();
+        commit_timer(&mut world, "seen");
+        world.sync_peers(PHONE, LAPTOP);
+        if is_restarted {
+            world.restart_device(LAPTOP);
+        }
+        let writes = vec![ActionWrite { key: "rule/quiet".into(), value: Some("21:00".into()) }];
+        world.submit(LAPTOP, Action { writes, ..Action::new("change", "gated") });
+        commit_timer(&mut world, "unseen");
+        world.sync_peers(PHONE, LAPTOP);
+        [LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
+        assert_committed(&world.get_status(LAPTOP, "change"));
+        assert_eq!(["seen", "unseen"].map(|request_id| world.get_status(PHONE, request_id).contested), [false, true]);
     }
 }

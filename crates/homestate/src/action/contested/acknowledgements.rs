@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use homestate_core::{
     ActorId, DeviceId, Position, Version,
     batch::WriteHeader,
-    contract::{ACTION_PREFIX, ActionId, has_had_copies, have_stores_coexisted},
+    contract::{ACTION_PREFIX, ActionId, get_record, has_had_copies, have_stores_coexisted},
     knowledge::VersionVector,
     system,
     view::ItemView,
@@ -25,6 +25,8 @@ const DEVICE_SCOPE: &str = "device";
 const ACTOR_SCOPE: &str = "actor";
 /// States that a store was copied or restored with the commit, so that several stores of its device may have it.
 const COPY_SCOPE: &str = "copy";
+/// Followed by an action's id. The writes that the gate makes for it count as made where this key was deleted.
+const SUBMISSION_PREFIX: &str = "\0acknowledged-by-action/";
 /// Bounds what each process of a long offline period adds.
 const MAX_ACKNOWLEDGEMENTS_PER_ACTOR: usize = 16;
 
@@ -74,37 +76,60 @@ fn parse_key(key: &str) -> Option<(&str, Version)> {
 pub(in crate::action) struct Acknowledger {
     checked_relayed: VersionVector,
     checked_inherited: VersionVector,
+    /// The other devices' actors with records among those writes.
+    relayed_records: VersionVector,
 }
 
 impl Acknowledger {
     /// Call it after a peer has delivered writes.
     pub fn acknowledge_relayed_commits(&mut self, transaction: &mut StoreTransaction<'_>) -> Result<()> {
-        Self::acknowledge_commits(transaction, DEVICE_SCOPE, &mut self.checked_relayed)
+        self.relayed_records.extend(Self::acknowledge_commits(transaction, DEVICE_SCOPE, &mut self.checked_relayed)?);
+        self.relayed_records.retain(|version| self.checked_relayed.contains(version));
+        Ok(())
+    }
+
+    /// Call it when the store begins to hold the action `id`, if that has writes.
+    pub fn mark_submission(&mut self, transaction: &mut StoreTransaction<'_>, id: &ActionId) -> Result<()> {
+        self.acknowledge_relayed_commits(transaction)?;
+        if !self.relayed_records.is_empty() {
+            system::delete_value(transaction, &id.build_key(SUBMISSION_PREFIX))?;
+        }
+        Ok(())
     }
 
     /// Call it before a copied or restored store uploads its writes.
     pub fn acknowledge_inherited_commits(&mut self, transaction: &mut StoreTransaction<'_>) -> Result<()> {
-        Self::acknowledge_commits(transaction, COPY_SCOPE, &mut self.checked_inherited)
+        Self::acknowledge_commits(transaction, COPY_SCOPE, &mut self.checked_inherited).map(drop)
     }
 
+    /// Returns the acknowledged versions.
     fn acknowledge_commits(
         transaction: &mut StoreTransaction<'_>,
         scope: &str,
         checked: &mut VersionVector,
-    ) -> Result<()> {
+    ) -> Result<Vec<Version>> {
         if transaction.is_reuploading() {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let own_device = transaction.get_store().get_principal().device;
         let is_match = |device| (device == own_device) == (scope == COPY_SCOPE) && device != DeviceId::CLOUD;
         let versions = list_pending_records(transaction, checked, is_match)?;
         write_acknowledgements(transaction, scope, &versions, own_device.0)?;
         *checked = transaction.get_knowledge()?.unpositioned;
-        Ok(())
+        Ok(versions)
     }
 }
 
 impl StoreTransaction<'_> {
+    /// Acknowledges the commits that a peer has delivered beyond `previous_versions`. Call it in the transaction that
+    /// stores them, so that no write that has seen them precedes the acknowledgement.
+    pub(crate) fn acknowledge_delivered_commits(&mut self, mut previous_versions: VersionVector) -> Result<()> {
+        if self.get_store().is_repairing() {
+            return Ok(());
+        }
+        Acknowledger::acknowledge_commits(self, DEVICE_SCOPE, &mut previous_versions).map(drop)
+    }
+
     /// Call it before a new actor first writes, to `key`. A restore loses the local list of this store's actors, and beside
     /// a copy only the log then tells their writes from the copy's.
     pub(crate) fn acknowledge_own_commits(&mut self, key: &str) -> Result<()> {
@@ -142,22 +167,26 @@ pub(super) struct Acknowledgements {
     /// By author and acknowledged actor: each one's index, with the highest sequence so far.
     sequences: FxHashMap<(Author, ActorId), Vec<(usize, u64)>>,
     write_indexes: FxHashMap<Version, usize>,
+    /// For each write that the gate has made, the index at which its action was submitted, if that is marked.
+    submission_indexes: FxHashMap<Version, usize>,
 }
 
 impl Acknowledgements {
     /// `keys` are those of the writes that are passed to [`Self::covers_write`].
     pub fn scan_writes(
-        transaction: &StoreTransaction<'_>,
+        transaction: &mut StoreTransaction<'_>,
         start_position: Position,
         keys: &BTreeSet<&[u8]>,
     ) -> Result<Self> {
         let (mut result, device) =
             (Self { start_position, ..Self::default() }, transaction.get_store().get_principal().device);
         let is_match = |key: &[u8]| {
-            [ACTION_PREFIX, KEY_PREFIX].iter().any(|prefix| key.starts_with(prefix.as_bytes())) || keys.contains(key)
+            [ACTION_PREFIX, KEY_PREFIX, SUBMISSION_PREFIX].iter().any(|prefix| key.starts_with(prefix.as_bytes()))
+                || keys.contains(key)
         };
+        let (mut submissions, mut index) = (Vec::new(), 0);
         transaction.scan_headers(start_position, &VersionVector::default(), is_match, |header, position| {
-            let index = result.write_indexes.len();
+            index += 1;
             if !system::is_system_key(header.key) {
                 result.write_indexes.insert(header.version, index);
             } else if let Some((scope, version)) = parse_key(header.key) {
@@ -170,8 +199,20 @@ impl Acknowledgements {
                 sequences.push((index, sequences.last().map_or(0, |(_, last)| *last).max(version.sequence)));
             } else if let Some(id) = ActionId::parse_key(header.key).filter(|id| id.device == device) {
                 result.records.entry(id.request_id).or_default().push((header.version, position));
+            } else if let Some(id) = ActionId::parse_prefixed_key(SUBMISSION_PREFIX, header.key)
+                && id.device == header.device
+            {
+                submissions.push((id, index));
             }
         })?;
+        for (id, index) in submissions {
+            let record = get_record(transaction, &id)?;
+            for version in
+                record.iter().filter_map(|record| record.get_commit()).flat_map(|commit| commit.get_write_versions())
+            {
+                result.submission_indexes.entry(version).or_insert(index);
+            }
+        }
         Ok(result)
     }
 
@@ -198,10 +239,12 @@ impl Acknowledgements {
         position: Option<Position>,
     ) -> Result<bool> {
         let Some(write_index) = self.write_indexes.get(&version) else { return Ok(false) };
+        let submission_index = self.submission_indexes.get(&version).filter(|index| *index < write_index);
+        let write_index = submission_index.unwrap_or(write_index);
         let is_acknowledged_by = |author| {
             self.iter_record_writes(request_id).any(|(record, _)| {
                 let sequences = self.sequences.get(&(author, record.actor)).map_or(&[][..], Vec::as_slice);
-                let earlier = &sequences[..sequences.partition_point(|(index, _)| index <= write_index)];
+                let earlier = &sequences[..sequences.partition_point(|(index, _)| index < write_index)];
                 earlier.last().is_some_and(|(_, sequence)| *sequence >= record.sequence)
             })
         };
@@ -210,6 +253,6 @@ impl Acknowledgements {
             && (is_acknowledged_by(Author::Actor(version.actor))
                 || (is_acknowledged_by(Author::Device(device))
                     && !has_had_copies(transaction, device)?
-                    && !transaction.is_requested_write(version, device, position)?)))
+                    && (submission_index.is_some() || !transaction.is_requested_write(version, device, position)?))))
     }
 }

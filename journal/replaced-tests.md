@@ -156,6 +156,7 @@ These verdicts come from the diff alone. Changes that only add tests, pass a new
 |---|---|
 | `effect_whose_permit_expires_after_its_start_record_runs_only_with_a_new_one` | It expected `not_run`. The permit is now [renewed](bugs/slow-guard-sync-drops-effects.md), so it expects `succeeded`, and still fails if the handler runs under the expired permit |
 | `simultaneous_actions_that_must_not_be_held_each_wait_for_capacity` | It asserted that a refusal takes 3 s. It runs the library on a paused clock, in place of the daemon, and requires that five actions wait and all six succeed. `an_action_without_capacity_is_refused_if_it_must_not_be_held_and_is_otherwise_unsent` has the refusal |
+| `write_supersedes_its_callers_commit_that_is_not_downloaded` | Removed with [its fix](bugs/peer-shows-superseded-action-write.md). The expected failure `gate/report-conflicts-with-own-action-write` shows the bug |
 | `new_shards_whose_initial_voter_died_are_started_by_a_shard_restore` | It asserted the stall. As `new_shards_start_although_an_initial_voter_died` it requires leaders without a restore, and keeps its other steps |
 | `former_members_that_return_with_their_disks_rejoin_the_recreated_group` | The restarted sole voter gets `ConfirmDisk`, because leading without it [was a bug](bugs/old-disk-of-sole-voter.md). Same assertions |
 

@@ -95,6 +95,74 @@ fn cancellation_of_a_pending_webhook_survives_a_restore() {
     }
 }
 
+fn commit_with_read(world: &mut World, request_id: &str, kind: &str) {
+    let reads = vec![world.get_store(LAPTOP).list("rule/").unwrap().token];
+    assert_committed(&world.submit_and_sync(LAPTOP, Action { reads, ..Action::new(request_id, kind) }));
+}
+
+#[test]
+fn restored_store_watches_a_commit_that_is_not_resubmitted() {
+    for (kind, is_new_machine) in [("book", false), ("book", true), ("timer", false), ("timer", true)] {
+        for (is_write_first, age_days) in [(false, 0), (true, 0), (false, 3), (false, 4), (true, 8)] {
+            let mut world = World::create();
+            let (backup, copy) = (world.take_backup(LAPTOP), world.copy_device(LAPTOP));
+            world.get_store(PHONE).put("rule/red-eye", "no").unwrap();
+            world.get_store(LAPTOP).put("rule/earlier", "yes").unwrap();
+            let reads = vec![world.get_store(LAPTOP).list("rule/").unwrap().token];
+            let replaces = Some(world.get_store(LAPTOP).get("rule/earlier").unwrap().token);
+            let writes = vec![serde_json::from_str(r#"{"key": "rule/action", "value": "yes"}"#).unwrap()];
+            assert_committed(&world.submit_and_sync(LAPTOP, Action { reads, writes, ..Action::new("trip", kind) }));
+            let write = homestate::Write { key: "rule/earlier".into(), value: None, replaces };
+            world.get_store(LAPTOP).save_transaction(&[write]).unwrap();
+            world.sync(LAPTOP);
+            world.reopen_device(LAPTOP, Some(&backup));
+            let index = if is_new_machine { copy } else { LAPTOP };
+            let case = (kind, is_new_machine, is_write_first, age_days);
+            world.advance_time(age_days * 86_400_000);
+            if !is_write_first {
+                world.sync(index);
+                assert!(!world.get_status(index, "trip").contested, "{case:?}");
+                world.restart_device(index);
+                world.advance_time(age_days * 86_400_000);
+            }
+            [PHONE, index, PHONE].into_iter().for_each(|index| world.sync(index));
+            assert_eq!(world.get_status(PHONE, "trip").contested, age_days < 4, "{case:?}");
+        }
+    }
+}
+
+#[test]
+fn concurrent_write_of_a_copy_contests_a_recovered_watch() {
+    for kind in ["book", "timer"] {
+        let mut world = World::create();
+        let copy = world.copy_device(LAPTOP);
+        [copy, LAPTOP, copy].into_iter().for_each(|index| world.sync(index));
+        let backup = world.take_backup(LAPTOP);
+        world.get_store(copy).put("rule/red-eye", "no").unwrap();
+        commit_with_read(&mut world, "trip", kind);
+        world.reopen_device(LAPTOP, Some(&backup));
+        [LAPTOP, copy, LAPTOP].into_iter().for_each(|index| world.sync(index));
+        assert!(world.get_status(LAPTOP, "trip").contested, "{kind}");
+    }
+}
+
+#[test]
+fn recovered_watch_is_not_contested_by_an_author_that_saw_its_commit() {
+    for kind in ["book", "timer"] {
+        let mut world = World::create();
+        let backup = world.take_backup(LAPTOP);
+        world.get_store(PHONE).put("rule/red-eye", "yes").unwrap();
+        [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+        commit_with_read(&mut world, "seen", kind);
+        world.sync(PHONE);
+        world.get_store(PHONE).put("rule/red-eye", "no").unwrap();
+        commit_with_read(&mut world, "unseen", kind);
+        world.reopen_device(LAPTOP, Some(&backup));
+        [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+        assert_eq!(["seen", "unseen"].map(|id| world.get_status(LAPTOP, id).contested), [false, true], "{kind}");
+    }
+}
+
 #[test]
 fn resubmission_after_a_restore_watches_the_reads_again() {
     for is_write_first in [false, true] {

@@ -20,13 +20,23 @@ const DISAGREEMENTS_RECORD: &str = "settings_disagreements";
 const GENERATIONS_RECORD: &str = "node_generations";
 /// Only in the copy that a node stores in its WAL.
 const HEARD_GENERATIONS_RECORD: &str = "heard_generations";
+/// Only in that copy too.
+const FORGOTTEN_SHARDS_RECORD: &str = "forgotten_shard_count";
 const GROUP_COUNTERS_RECORD: &str = "group_counters";
 
 /// 0 stands for the default settings, with which a cluster starts.
 pub type SettingsDigest = u128;
 
-/// Each node with the id of one of its boots that began before the shard existed, or 0 if none is known.
-pub(crate) type InitialVoters = Vec<(NodeId, u64)>;
+pub(crate) type InitialVoters = Vec<(NodeId, VoterBoot)>;
+
+/// A boot of a node that began before an added shard existed.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct VoterBoot {
+    /// 0 if none is known.
+    pub id: u64,
+    /// Without a committed map, the node's disk may be empty although it has lost nothing.
+    pub has_map: bool,
+}
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Agreement {
@@ -56,12 +66,20 @@ impl ClusterMap {
     }
 
     /// Records the shards from `first_shard` on, which no committed map may have.
-    pub(crate) fn record_added_shards(&mut self, first_shard: ShardId, get_boot_id: impl Fn(NodeId) -> u64) {
+    pub(crate) fn record_added_shards(&mut self, first_shard: ShardId, get_boot: impl Fn(NodeId) -> VoterBoot) {
         let mut added_shards = self.list_added_shards();
         for (shard, voters) in self.new_shards.range(first_shard..self.shard_count) {
-            added_shards.insert(*shard, voters.iter().map(|node| (*node, get_boot_id(*node))).collect());
+            added_shards.insert(*shard, voters.iter().map(|node| (*node, get_boot(*node))).collect());
         }
         self.write_record(ADDED_SHARDS_RECORD, &added_shards);
+    }
+
+    /// Returns a number above each added shard for which another boot of `node` than `boot_id` had a map, or 0.
+    pub(crate) fn count_shards_before_boot(&self, node: NodeId, boot_id: u64) -> u32 {
+        let is_other_boot =
+            |(voter, other): &(NodeId, VoterBoot)| *voter == node && other.has_map && other.id != boot_id;
+        let last = self.list_added_shards().into_iter().rfind(|(_, voters)| voters.iter().any(is_other_boot));
+        last.map_or(0, |(shard, _)| shard + 1)
     }
 
     pub(crate) fn remove_added_shards(&mut self, shards: &[ShardId]) {
@@ -106,10 +124,19 @@ impl ClusterMap {
         self.read_record(HEARD_GENERATIONS_RECORD)
     }
 
-    pub(crate) fn copy_with_heard_generations(&self, generations: &BTreeMap<NodeId, u64>) -> Self {
+    pub(crate) fn copy_with_local_records(
+        &self,
+        generations: &BTreeMap<NodeId, u64>,
+        forgotten_shard_count: u32,
+    ) -> Self {
         let mut map = self.clone();
         map.write_record(HEARD_GENERATIONS_RECORD, generations);
+        map.write_record(FORGOTTEN_SHARDS_RECORD, &forgotten_shard_count);
         map
+    }
+
+    pub(crate) fn get_forgotten_shard_count(&self) -> u32 {
+        self.read_record(FORGOTTEN_SHARDS_RECORD)
     }
 
     /// The highest term and the highest membership version that any group has reported.

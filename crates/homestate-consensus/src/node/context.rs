@@ -99,6 +99,9 @@ pub(super) struct Context {
     pub placement: Placement,
     pub peers: Peers,
     pub filter: PeerFilter,
+    pub has_booted_empty: bool,
+    /// A lost disk of this node may have had the initial replica of an added shard below this.
+    pub forgotten_shard_count: u32,
     pub foreign_peers: BTreeMap<NodeId, ForeignPeer>,
     pub wal: WalQueue,
     pub bulk: BulkBudget,
@@ -168,7 +171,11 @@ impl Context {
 
     /// Returns the sequence number of the write, which also stores the generations that `map` lacks.
     pub fn store_map(&mut self, map: &ClusterMap) -> u64 {
-        let stored = map.copy_with_heard_generations(&self.filter.list_uncommitted_generations(map));
+        if self.has_booted_empty {
+            self.forgotten_shard_count = map.count_shards_before_boot(self.node, self.boot_id);
+        }
+        let generations = self.filter.list_uncommitted_generations(map);
+        let stored = map.copy_with_local_records(&generations, self.forgotten_shard_count);
         self.wal.push_operation(WalOperation::SetMap(Arc::new(stored)))
     }
 

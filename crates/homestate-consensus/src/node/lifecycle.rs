@@ -10,7 +10,8 @@
 //! A shard that is added to a running cluster needs only a quorum. The map names a boot of each initial voter that began
 //! before the shard existed. A node in that boot has forgotten no promise, so it creates its replica and skips recovery.
 //! A node in another boot may have missed the start. It creates its replica once the group has left term 0, and recovers
-//! as an old disk does.
+//! as an old disk does. A node whose disk has been empty since does not, because two of those would form a quorum with an
+//! outdated replica.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -29,6 +30,8 @@ enum Origin {
     AddedEarlier {
         has_started: bool,
     },
+    /// The node has lost its disk since the addition. Another voter agrees only by having a replica in term 0.
+    AddedBeforeDiskLoss,
 }
 
 pub(super) struct Bootstrap {
@@ -49,8 +52,9 @@ impl Node {
         let mut groups: BTreeMap<_, _> =
             map.new_shards.iter().map(|(shard, voters)| (*shard, (voters.clone(), Origin::Unrecorded))).collect();
         for (shard, voters) in map.list_added_shards() {
-            let origin = match voters.contains(&(node, self.context.boot_id)) {
+            let origin = match voters.iter().any(|(voter, boot)| (*voter, boot.id) == (node, self.context.boot_id)) {
                 true => Origin::AddedInThisBoot,
+                false if shard < self.context.forgotten_shard_count => Origin::AddedBeforeDiskLoss,
                 false => Origin::AddedEarlier { has_started: false },
             };
             groups.insert(shard, (voters.into_iter().map(|(voter, _)| voter).collect(), origin));
@@ -166,7 +170,7 @@ impl Node {
         if let Origin::AddedEarlier { has_started } = &mut bootstrap.origin {
             *has_started = true;
         }
-        bootstrap.origin != Origin::Unrecorded
+        matches!(bootstrap.origin, Origin::AddedInThisBoot | Origin::AddedEarlier { .. })
     }
 
     /// After this report, an initial voter without a replica has lost its disk.
@@ -296,7 +300,7 @@ impl Node {
                 if let Some(member) = state.membership.find_member(self.context.node) {
                     self.join_added_shard(shard, member);
                 }
-            } else if is_new {
+            } else if is_new && (state.is_some() || bootstrap.origin != Origin::AddedBeforeDiskLoss) {
                 bootstrap.unanswered.remove(&from);
                 self.complete_bootstrap(shard);
             }

@@ -10,7 +10,10 @@ use std::{
 };
 
 use super::{Message, Node, Output, Reply, RequestId, durable::encode_payload, peers::EXPIRY_TIMEOUT_COUNT};
-use crate::{ClusterChange, ClusterMap, DiskIdentity, Error, METADATA_SHARD, NodeId, NodeState, Priority, Result};
+use crate::{
+    ClusterChange, ClusterMap, DiskIdentity, Error, METADATA_SHARD, NodeId, NodeState, Priority, Result,
+    map_records::VoterBoot,
+};
 
 const CHANGE_TIMEOUT_MS: u64 = 10_000;
 const MAX_QUEUED_CHANGE_COUNT: usize = 4_096;
@@ -230,7 +233,11 @@ impl Node {
         }
         map.update_layout(&context.map);
         map.record_added_shards(context.map.shard_count, |node| {
-            if node == context.node { context.boot_id } else { context.peers.get_header(node).boot_id }
+            let header = context.peers.get_header(node);
+            match node == context.node {
+                true => VoterBoot { id: context.boot_id, has_map: context.map.version > 0 },
+                false => VoterBoot { id: header.boot_id, has_map: header.map_version > 0 },
+            }
         });
         // An unchanged map is proposed too: its commit proves that this node still leads.
         map.version += u64::from(map != *context.map);

@@ -106,8 +106,9 @@ impl Node {
     /// Only the non-blocking getters of `state_machine` are called, here and in [`tick`](Self::tick).
     pub fn new(config: NodeConfig, stored: StoredState, state_machine: &dyn StateMachine, time: Time) -> Result<Self> {
         let mut random = SmallRng::seed_from_u64(config.seed);
+        let has_booted_empty = stored.map.is_none() && stored.replicas.is_empty() && stored.tombstones.is_empty();
         let stored_map = stored.map.unwrap_or(config.initial_map);
-        let map = Arc::new(stored_map.copy_with_heard_generations(&BTreeMap::new()));
+        let map = Arc::new(stored_map.copy_with_local_records(&BTreeMap::new(), 0));
         let context = Context {
             clock: ClusterClock::new(stored.time_ms, time.monotonic_ms),
             node: config.node,
@@ -118,6 +119,8 @@ impl Node {
             placement: Default::default(),
             peers: Peers::new(config.options.peer_timeout_ms),
             filter: PeerFilter::new(config.generation, &stored_map),
+            has_booted_empty,
+            forgotten_shard_count: stored_map.get_forgotten_shard_count(),
             foreign_peers: BTreeMap::new(),
             options: config.options,
             wal: Default::default(),

@@ -69,3 +69,32 @@ fn added_shard_that_has_lost_every_copy_is_not_created_again() {
     world.run_for(20_000);
     assert_eq!(world.list_leaders(shard), []);
 }
+
+#[test]
+fn empty_disks_form_no_quorum_with_a_voter_that_stopped_during_the_addition() {
+    for (has_started, restarts_empty_nodes) in [(true, false), (true, true), (false, false)] {
+        let mut world = World::start(1, 3, 1, Options::default());
+        let survivor = world.get_leader(METADATA_SHARD).node;
+        let others = [survivor % 3 + 1, (survivor + 1) % 3 + 1];
+        let change = ClusterChange::InsertRecord { key: "archive".to_owned(), value: Vec::new() };
+        world.call(survivor, Request::ChangeCluster(change)).unwrap();
+        world.run_for(1_000);
+        world.call(survivor, Request::ChangeCluster(ClusterChange::SetShardCount(2))).unwrap();
+        match has_started {
+            true => _ = world.commit_entry(1, 8),
+            false => world.run_for(20),
+        }
+        world.cut_power(survivor);
+        world.run_for(5_000);
+        world.commit_entry(1, 8);
+        others.into_iter().for_each(|node| world.restart_with_disk(node, &Disk::default()));
+        world.start_node(survivor);
+        world.run_for(20_000);
+        if restarts_empty_nodes {
+            others.into_iter().for_each(|node| world.cut_power(node));
+            others.into_iter().for_each(|node| world.start_node(node));
+            world.run_for(20_000);
+        }
+        assert_eq!(world.list_leaders(1), [], "has_started={has_started}, restarts={restarts_empty_nodes}");
+    }
+}

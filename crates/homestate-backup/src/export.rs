@@ -9,28 +9,40 @@ use homestate_core::{
     restore::{RESTORE_KEY, has_missing_report},
     system::is_system_key,
 };
-use homestate_storage::RestoreStep;
+use homestate_storage::{ArchiveSession, RestoreStep};
 
 use crate::{
     BackupError, ExportedItems, ReplayOptions, Repository, Result, UNKNOWN_TIME_MS,
     error::{Gaps, ignore_damage},
-    history::Base,
+    history::{Base, build_session_key},
     image::HouseholdImage,
     layout::{Manifest, build_read_times_name, locate_manifests},
     replay::{ReplayScope, ReplayedHousehold},
 };
 
+/// What one session shows of the reports that a restore awaits.
+enum Reports {
+    /// A user's write may have come from the lost log.
+    Changed,
+    Missing,
+    Complete {
+        is_last_in_segment: bool,
+    },
+}
+
 impl Repository {
     /// Returns the user items, in key order, as they were at Unix time `time_ms`, or fails if the location cannot show
-    /// that. `current_head` is that of the household's log in the cluster, if it has one.
-    pub async fn export_household(
+    /// that. `current_head` is that of the household's log in the cluster, if it has one. `open_location` opens a
+    /// location to which the archive has moved.
+    pub async fn export_household<F: Future<Output = Option<Self>>>(
         &self,
         household: HouseholdId,
         time_ms: u64,
         current_head: Option<Position>,
         spool_directory: &Path,
+        open_location: impl Fn(String) -> F,
     ) -> Result<ExportedItems> {
-        let image = match self.replay_exactly(household, time_ms, current_head, spool_directory).await {
+        let image = match self.replay_exactly(household, time_ms, current_head, spool_directory, open_location).await {
             Err(
                 error @ (BackupError::InexactTime { .. }
                 | BackupError::TooEarly { .. }
@@ -64,12 +76,13 @@ impl Repository {
         Ok(manifest.households.into_iter().find(|backup| is_exact && backup.id == household).map(Into::into))
     }
 
-    async fn replay_exactly(
+    async fn replay_exactly<F: Future<Output = Option<Self>>>(
         &self,
         household: HouseholdId,
         time_ms: u64,
         current_head: Option<Position>,
         spool_directory: &Path,
+        open_location: impl Fn(String) -> F,
     ) -> Result<HouseholdImage> {
         let ReplayedHousehold { image, coverage, session, is_session_open, next_manifest, base_time_ms, .. } =
             self.replay_household(household, ReplayOptions::default(), Some(time_ms), spool_directory).await?;
@@ -87,7 +100,9 @@ impl Repository {
             (None, Some(next)) if coverage.is_deleted => next.deleted_households.contains(&household),
             (None, Some(next)) => {
                 session.is_some_and(|session| session.generation < next.generation)
-                    && self.is_restored_unchanged(household, image.head.position, next, spool_directory).await?
+                    && self
+                        .is_restored_unchanged(household, image.head.position, next, spool_directory, open_location)
+                        .await?
             }
         };
         is_exact.then_some(image).ok_or(BackupError::InexactTime { household, time_ms, base_time_ms })
@@ -95,19 +110,76 @@ impl Repository {
 
     /// Reports whether the restore that wrote `manifest` found no user's write after `head`, on a replica or in a
     /// store's report, and has every report.
-    async fn is_restored_unchanged(
+    async fn is_restored_unchanged<F: Future<Output = Option<Self>>>(
+        &self,
+        household: HouseholdId,
+        head: Position,
+        mut manifest: Manifest,
+        spool_directory: &Path,
+        open_location: impl Fn(String) -> F,
+    ) -> Result<bool> {
+        let (mut repository, first_session) = (self.clone(), manifest.session);
+        loop {
+            let session = manifest.session;
+            match repository.read_reports(household, head, manifest, spool_directory).await? {
+                Reports::Changed => return Ok(false),
+                // A later manifest may have been compacted since the last report.
+                Reports::Complete { is_last_in_segment } => return Ok(is_last_in_segment || session == first_session),
+                Reports::Missing => {}
+            }
+            let Some(session) = session else { return Ok(false) };
+            let next = repository.find_next_session(household.shard, session, &open_location).await?;
+            let Some(next) = next else { return Ok(false) };
+            (repository, manifest) = next;
+        }
+    }
+
+    /// Returns the location and the first manifest of the session that followed `session`.
+    async fn find_next_session<F: Future<Output = Option<Self>>>(
+        &self,
+        shard: u32,
+        session: ArchiveSession,
+        open_location: impl Fn(String) -> F,
+    ) -> Result<Option<(Self, Manifest)>> {
+        let local = self.find_manifest_after(shard, session).await?;
+        let local_id = local.as_ref().and_then(|manifest| manifest.session).map(|next| next.archive_id);
+        if local_id != Some(session.archive_id)
+            && let Some(location) = self.read_successor(session.archive_id).await?
+            && let Some(successor) = open_location(location).await
+            && let Some(manifest) = successor.find_manifest_after(shard, session).await?
+        {
+            return Ok(Some((successor, manifest)));
+        }
+        Ok(local.map(|manifest| (self.clone(), manifest)))
+    }
+
+    async fn find_manifest_after(&self, shard: u32, session: ArchiveSession) -> Result<Option<Manifest>> {
+        let ids = self.list_numbers(&locate_manifests(shard)).await?;
+        for id in ids.into_iter().filter(|[generation, _]| *generation >= session.generation.0) {
+            if let Some(manifest) = ignore_damage(self.read_manifest(shard, id).await)?
+                && manifest.session.map(build_session_key) > Some(build_session_key(session))
+            {
+                return Ok(Some(manifest));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Replays the session of `manifest`, in which `head` ends what the archive had before the restore.
+    async fn read_reports(
         &self,
         household: HouseholdId,
         head: Position,
         manifest: Manifest,
         spool_directory: &Path,
-    ) -> Result<bool> {
-        let Some(backup) = manifest.households.iter().find(|backup| backup.id == household) else { return Ok(false) };
-        let (mut restore_end, mut first_user_write) = (backup.head.position, Position::MAX);
+    ) -> Result<Reports> {
+        let backup = manifest.households.iter().find(|backup| backup.id == household);
+        let Some(base_head) = backup.map(|backup| backup.head.position) else { return Ok(Reports::Changed) };
+        let (mut restore_end, mut first_user_write) = (base_head, Position::MAX);
         let base = Base { manifest, gaps: Gaps::new(false), is_session_open: false };
         let scope = ReplayScope { household: Some(household), ..ReplayScope::default() };
         let image = self.replay_shard(household.shard, base, scope, None, spool_directory).await?;
-        let Some(image) = image.households.get(&household) else { return Ok(false) };
+        let Some(image) = image.households.get(&household) else { return Ok(Reports::Changed) };
         let mut restore_versions = Vec::new();
         let visit_record = |record: &Record| {
             record.apply_to_item(RESTORE_KEY, &mut restore_versions, &Default::default())?;
@@ -122,7 +194,13 @@ impl Repository {
             })?)
         };
         self.visit_records(household, image, visit_record).await?;
-        Ok(first_user_write > restore_end && !has_missing_report(&Item::new(RESTORE_KEY, restore_versions))?)
+        Ok(match has_missing_report(&Item::new(RESTORE_KEY, restore_versions))? {
+            true if first_user_write == Position::MAX => Reports::Missing,
+            false if first_user_write > restore_end => {
+                Reports::Complete { is_last_in_segment: restore_end > base_head }
+            }
+            _ => Reports::Changed,
+        })
     }
 
     async fn visit_records(

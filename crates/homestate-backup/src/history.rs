@@ -13,7 +13,7 @@ use crate::{BackupError, BackupSummary, ReplayOptions, Repository, Result, error
 /// The generation and then the archive's id, which is 0 for the generation alone. A later session is greater.
 type SessionKey = [u64; 2];
 
-fn build_session_key(session: ArchiveSession) -> SessionKey {
+pub(crate) fn build_session_key(session: ArchiveSession) -> SessionKey {
     [session.generation.0, session.archive_id]
 }
 

@@ -84,10 +84,7 @@ impl Repository {
             Lineage { owner, owners, archives, stopped_archives, last_summary_id, is_second_location, successor: None };
         if let Some(id) = lineage.get_last_archive(None).filter(|id| lineage.stopped_archives.contains(id)) {
             lineage.is_second_location = manifest.is_some_and(|manifest| manifest.session.is_none());
-            let name = locate_successors().build_name([id]);
-            if self.has_object(&name).await? {
-                lineage.successor = ignore_damage(self.read_object(&name).await)?;
-            }
+            lineage.successor = self.read_successor(id).await?;
         }
         Ok(Some(lineage))
     }
@@ -113,6 +110,11 @@ impl Repository {
     /// Records that the archive after `archive_id` is at `location`.
     pub async fn write_successor(&self, archive_id: u64, location: &str) -> Result<()> {
         self.write_object(locate_successors().build_name([archive_id]), &location).await.map(drop)
+    }
+
+    pub(crate) async fn read_successor(&self, archive_id: u64) -> Result<Option<String>> {
+        let name = locate_successors().build_name([archive_id]);
+        if self.has_object(&name).await? { ignore_damage(self.read_object(&name).await) } else { Ok(None) }
     }
 
     async fn read_intact_objects<T: DeserializeOwned>(&self, directory: Directory<1>) -> Result<Vec<T>> {

@@ -23,7 +23,10 @@ impl Node {
     pub async fn export_items(&self, time_ms: u64) -> Result<Vec<Item>> {
         let head = self.storage.get_household(HOUSEHOLD).map(|household| household.get_head().position);
         let head = head.or(self.storage.is_deletion_unarchived(HOUSEHOLD).then_some(u64::MAX));
-        self.repository.export_household(HOUSEHOLD, time_ms, head, self.get_spool_directory()).await?.collect()
+        self.repository
+            .export_household(HOUSEHOLD, time_ms, head, self.get_spool_directory(), |_| async { None })
+            .await?
+            .collect()
     }
 }
 
@@ -188,7 +191,8 @@ async fn replay_without_disk_space_reads_the_segments_again() {
         node.archive_logs().await;
     }
     let spool_directory = directory.path().join("missing");
-    let items = node.repository.export_household(HOUSEHOLD, read_clock_ms(), None, &spool_directory).await;
+    let items =
+        node.repository.export_household(HOUSEHOLD, read_clock_ms(), None, &spool_directory, |_| async { None }).await;
     assert_eq!(items.unwrap().collect::<Result<Vec<_>>>().unwrap(), node.list_user_items());
 }
 

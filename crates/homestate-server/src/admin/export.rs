@@ -46,8 +46,10 @@ pub async fn export_household(
         let current_head = if has_deleted_log { Some(u64::MAX) } else { Some(head).filter(|head| *head > 0) };
         let _ = tokio::time::timeout(EXPORT_FLUSH_TIMEOUT, node.wait_until_archived(household, head)).await;
         let repository = open_repository(&location).await?;
-        let items =
-            repository.export_household(household, body.time_ms, current_head, &node.config.data_directory).await?;
+        let open_location = |location: String| async move { open_repository(&location).await.ok() };
+        let items = repository
+            .export_household(household, body.time_ms, current_head, &node.config.data_directory, open_location)
+            .await?;
         let has_later_keys = body.with_deletions && head > 0;
         let later_keys = if has_later_keys { list_later_keys(node, household, &items).await? } else { Vec::new() };
         Ok(Arc::new(Mutex::new(Some(encode_export(items, later_keys)))))

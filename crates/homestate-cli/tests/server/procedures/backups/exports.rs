@@ -98,6 +98,42 @@ async fn export_of_the_time_before_a_restore_needs_every_report() {
     assert_eq!(expect_success(&arguments, cluster.get_path()).await["value"], "archived");
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn export_finds_the_report_that_follows_a_second_restore_and_a_move() {
+    for has_lost_write in [false, true] {
+        let (mut cluster, root) = (start_single_shard().await, TempDir::new().unwrap());
+        let (household, [former, current]) = (cluster.create_household().await, [(); 2].map(|()| Location::create()));
+        former.back_up(&cluster).await;
+        let device = join_device(&cluster.admin, household, root.path()).await;
+        device.sync().await.unwrap();
+        put_rule(&cluster, 1, household, "archived").await;
+        former.unmount();
+        if has_lost_write {
+            device.save_transaction(&[homestate::Write::put("lost", "confirmed")]).unwrap();
+            device.sync().await.unwrap();
+        }
+        // Cluster time may differ from this clock by the time of a message.
+        let time = tokio::time::sleep(Duration::from_millis(400)).map(|()| jiff::Timestamp::now()).await;
+        for is_first_restore in [true, false] {
+            erase_cluster(&mut cluster).await;
+            if is_first_restore {
+                former.mount();
+            }
+            expect_success(&format!("cluster restore {}", former.option), cluster.get_path()).await;
+        }
+        expect_success(&format!("cluster move-archive {}", current.option), cluster.get_path()).await;
+        let arguments = format!("household export --household {household} --at {time} {}", former.option);
+        expect_refusal(&arguments, cluster.get_path(), "no exact state").await;
+        wait_until("the device has synchronized", async || device.sync().await.is_ok()).await;
+        if has_lost_write {
+            expect_refusal(&arguments, cluster.get_path(), "no exact state").await;
+        } else {
+            wait_for_success(&cluster, &arguments).await;
+            assert_eq!(expect_success(&arguments, cluster.get_path()).await["value"], "archived");
+        }
+    }
+}
+
 #[cfg(target_os = "linux")]
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn export_takes_less_memory_than_its_values() {

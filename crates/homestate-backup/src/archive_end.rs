@@ -12,11 +12,11 @@ use homestate_core::{
 use homestate_storage::{Storage, StreamLengths};
 
 use crate::{
-    BackupError, BackupId, ReplayOptions, Repository, Result,
+    BackupError, BackupId, ClusterId, ReplayOptions, Repository, Result,
     catalog::REQUEST_CONCURRENCY,
     error::ignore_damage,
     layout::{locate_archive_summaries, locate_registrations, locate_stream_lengths},
-    replay::ReplayScope,
+    replay::{ReplayScope, ReplayedHousehold},
 };
 
 #[derive(Debug)]
@@ -41,7 +41,12 @@ impl ArchiveEnd {
 pub struct ShardEnd {
     generation: Option<Generation>,
     /// The id of the last archive or, at a second location, of the last backup. Both are Unix times.
-    source_id: u64,
+    /// For a single household, that of the last archive which has it, or 0.
+    pub source_id: u64,
+    /// The writer of the shard's last manifest.
+    pub cluster: Option<ClusterId>,
+    /// That manifest was written while an archive ran at another location, which may have gone on since.
+    is_copy: bool,
     heads: BTreeMap<HouseholdId, Cursor>,
     /// Those of a single household. Its log can fork without a change of the shard's generation or of the owner.
     epochs: Option<EpochHistory>,
@@ -62,7 +67,7 @@ impl ShardEnd {
         };
         self.generation >= other.generation
             && other.heads.iter().all(includes_head)
-            && other.deleted_households.difference(&self.deleted_households).all(is_later)
+            && other.deleted_households.difference(&self.deleted_households).all(|id| !self.is_copy && is_later(id))
     }
 
     /// Reports whether the replica in `storage` has every write and deletion, or has deleted or brought back the household.
@@ -90,12 +95,13 @@ impl Repository {
     ) -> Result<ShardEnd> {
         let options = ReplayOptions { backup: None, allows_gaps: true };
         if let Some(household) = household {
-            let image = match self.replay_household(household, options, None, spool_directory).await {
-                Err(BackupError::UnknownHousehold(_) | BackupError::DamagedHousehold(_)) => {
-                    return Ok(ShardEnd::default());
-                }
-                result => result?.image,
-            };
+            let ReplayedHousehold { image, session, .. } =
+                match self.replay_household(household, options, None, spool_directory).await {
+                    Err(BackupError::UnknownHousehold(_) | BackupError::DamagedHousehold(_)) => {
+                        return Ok(ShardEnd::default());
+                    }
+                    result => result?,
+                };
             let mut epochs = match image.state {
                 Some((_, source)) => ignore_damage(source.load_state(self).await)?.map(|state| state.epochs),
                 None => Some(EpochHistory::default()),
@@ -103,15 +109,19 @@ impl Repository {
             if let Some(epochs) = &mut epochs {
                 image.epochs.into_iter().for_each(|epoch| epochs.push(epoch));
             }
-            return Ok(ShardEnd { heads: [(household, image.head)].into(), epochs, ..ShardEnd::default() });
+            let source_id = session.map_or(0, |session| session.archive_id);
+            return Ok(ShardEnd { source_id, heads: [(household, image.head)].into(), epochs, ..ShardEnd::default() });
         }
         let base = self.read_base(shard, options, None).await?;
         let source_id = base.manifest.session.map_or(base.manifest.backup, |session| session.archive_id);
+        let (cluster, is_copy) = (base.manifest.cluster, base.is_copy());
         let image = self.replay_shard(shard, base, ReplayScope::default(), None, spool_directory).await?;
         let heads = image.households.iter().map(|(household, image)| (*household, image.head)).collect();
         Ok(ShardEnd {
             generation: Some(image.generation),
             source_id,
+            cluster,
+            is_copy,
             heads,
             epochs: None,
             deleted_households: image.deleted_households,

@@ -1,5 +1,6 @@
 //! Compares the location of a restore with the cluster's known archives, of which it may be an outdated copy. An
 //! archive whose location no longer exists shows nothing, and one whose location fails or is silent is a gap.
+//! A second location exists for the loss of the archive, so it is compared only with one that opens.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -79,8 +80,14 @@ pub(super) async fn find_copy_gap(
     recorded: Option<ArchiveRecord>,
 ) -> NodeResult<Option<CopyGap>> {
     let repository = open_repository(location).await?;
-    let lineage = repository.read_lineage().await?;
-    let Some(lineage) = lineage.filter(|lineage| !lineage.is_second_location) else { return Ok(None) };
+    let Some(lineage) = repository.read_lineage().await? else { return Ok(None) };
+    // A cluster that still serves is always ahead of its second location.
+    if lineage.is_second_location
+        && matches!(scope, CopyScope::Verification | CopyScope::Metadata)
+        && lineage.owner == node.get_cluster_id().await?
+    {
+        return Ok(None);
+    }
     let own = node.get_archive_setting().map(|setting| ArchiveRecord::new(setting.id, setting.location));
     // Each has whether it may be later than the copy. A move records its target before the archive there has an id.
     let build_successor = |location, may_be_later| (may_be_later, ArchiveRecord::new(0, location));
@@ -91,6 +98,9 @@ pub(super) async fn find_copy_gap(
         .map(|known| (!lineage.has_archive_after(known.id), known))
         .collect();
     known_archives.extend(lineage.successor.clone().map(|location| build_successor(location, true)));
+    if matches!(scope, CopyScope::Household(_)) {
+        known_archives.extend(node.list_backup_locations().into_iter().map(|other| build_successor(other, false)));
+    }
     known_archives.make_contiguous().sort_by_key(|(may_be_later, known)| std::cmp::Reverse((*may_be_later, known.id)));
     let (copy, mut visited) = (ComparedCopy { repository, lineage, scope }, BTreeSet::from([location.to_owned()]));
     while let Some((may_be_later, known)) = known_archives.pop_front() {
@@ -103,17 +113,18 @@ pub(super) async fn find_copy_gap(
                     let known_id = if original.remove_idle_restores(&mut lineage).await? { 0 } else { known.id };
                     let may_be_later = !copy.lineage.is_successor_of(&lineage, known_id);
                     known_archives.extend(lineage.successor.clone().map(|next| build_successor(next, may_be_later)));
+                    let may_be_later = may_be_later || copy.has_earlier_household(node, &original).await?;
                     Ok(may_be_later && copy.is_behind(node, &original, &lineage, known.id).await?)
                 };
                 watch_location(Some(known.location.clone()), comparison).await
             }
-            Err(error) if may_be_later => Err(error),
+            Err(error) if may_be_later && !copy.lineage.is_second_location => Err(error),
             _ => continue,
         };
         let (description, remedy) = match is_behind {
             Ok(false) => continue,
             Ok(true) => {
-                let is_stopped = copy.lineage.get_running_archive().is_none();
+                let is_stopped = copy.lineage.get_running_archive().is_none() && !copy.lineage.is_second_location;
                 let remedy = if is_stopped {
                     "its archive was stopped or moved, so restore from there"
                 } else {
@@ -195,6 +206,15 @@ impl ComparedCopy {
         }
         match self.scope {
             CopyScope::Household(id) => self.lacks_changes(node, original, id.shard, Some(id)).await,
+            CopyScope::Cluster if self.lineage.is_second_location => {
+                let build_timeout = |_| NodeError::from_storage(format!("its replay took over {LINEAGE_TIMEOUT:?}"));
+                timeout(LINEAGE_TIMEOUT, self.lacks_changes_in_any_shard(node, original))
+                    .await
+                    .map_err(build_timeout)?
+            }
+            CopyScope::Metadata | CopyScope::Verification if self.lineage.is_second_location => {
+                self.lacks_changes_in_any_shard(node, original).await
+            }
             // The cluster has whatever it has archived itself, in a restore that failed.
             CopyScope::Cluster if lineage.owner == node.get_cluster_id().await? => {
                 self.lacks_segments(original, Some(known_id)).await
@@ -203,6 +223,31 @@ impl ComparedCopy {
             CopyScope::Shard(shard) => self.lacks_changes(node, original, shard, None).await,
             _ => self.lacks_segments(original, None).await,
         }
+    }
+
+    /// Reports whether the scope is a household that `original` has from a later archive. The archive may have returned
+    /// to the copy's location after that household's deletion.
+    async fn has_earlier_household(&self, node: &Node, original: &Repository) -> NodeResult<bool> {
+        let CopyScope::Household(id) = self.scope else { return Ok(false) };
+        let spool_directory = &node.config.data_directory;
+        let original_id = original.read_shard_end(id.shard, Some(id), spool_directory).await?.source_id;
+        Ok(original_id > 0
+            && original_id > self.repository.read_shard_end(id.shard, Some(id), spool_directory).await?.source_id)
+    }
+
+    /// For a second location, which has no segments to compare.
+    async fn lacks_changes_in_any_shard(&self, node: &Node, original: &Repository) -> NodeResult<bool> {
+        let (cluster, spool_directory) = (node.get_cluster_id().await?, &node.config.data_directory);
+        for shard in 0..original.count_shards().await? {
+            let original_end = original.read_shard_end(shard, None, spool_directory).await?;
+            let is_restored = self.scope == CopyScope::Cluster && original_end.cluster == Some(cluster);
+            if !is_restored
+                && !self.repository.read_shard_end(shard, None, spool_directory).await?.includes(&original_end)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     async fn lacks_segments(&self, original: &Repository, excluded_archive: Option<u64>) -> NodeResult<bool> {

@@ -128,6 +128,8 @@ async fn restore_refuses_a_stopped_archive_that_has_a_successor_and_accepts_a_se
     remove_archive_record(&cluster);
     expect_gap(&cluster, &former, "outdated copy").await;
     reset_record();
+    expect_gap(&cluster, &second, "outdated copy").await;
+    current.unmount();
     expect_restorable(&cluster, &second, 1).await;
 }
 
@@ -187,7 +189,9 @@ async fn failed_restore_from_a_second_location_neither_outdates_nor_hides_the_ar
         put_rule(&cluster, 1, household, "later").await;
         erase_cluster(&mut cluster).await;
         damage_objects(&second, "shards/0/data");
+        archive.unmount();
         expect_refusal(&format!("cluster restore {}", second.option), cluster.get_path(), "damaged").await;
+        archive.mount();
         if erases_disks {
             erase_cluster(&mut cluster).await;
         }
@@ -204,7 +208,9 @@ async fn household_that_an_earlier_restore_left_behind_the_archive_is_a_gap() {
     second.back_up(&cluster).await;
     put_rule(&cluster, 1, household, "later").await;
     erase_cluster(&mut cluster).await;
+    archive.unmount();
     run_at(&cluster, "restore", &second).await;
+    archive.mount();
     expect_refusal(&format!("cluster restore {}", archive.option), cluster.get_path(), "empty every disk").await;
     let restore = run_at(&cluster, "restore --allow-gaps", &archive).await;
     let expected = format!("household {household} was restored earlier, without some of this location's writes");
@@ -222,5 +228,67 @@ async fn prune_deletes_the_archive_that_has_left_a_second_location() {
         run_at(&cluster, "backup --keep 2", &former).await;
         assert_eq!(list_files(&former.path.join("homestate-v2/streams")).is_empty(), !is_first_backup_kept);
         assert_eq!(run_at(&cluster, "verify-backup", &former).await["snapshot_count"], 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restores_refuse_a_second_location_that_is_behind_a_readable_archive() {
+    let (mut cluster, [archive, second]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+    let household = cluster.create_household().await;
+    archive.back_up(&cluster).await;
+    second.back_up(&cluster).await;
+    put_rule(&cluster, 1, household, "later").await;
+    assert_eq!(run_at(&cluster, "verify-backup", &second).await["gaps"], json!([]));
+    expect_success(&format!("household delete --household {household} --yes"), cluster.get_path()).await;
+    let arguments = format!("cluster restore {}", second.option);
+    expect_refusal(&format!("{arguments} --household {household}"), cluster.get_path(), "outdated copy").await;
+    erase_disks(&mut cluster, &[1, 2]);
+    expect_refusal(&format!("{arguments} --stalled-shards"), cluster.get_path(), "outdated copy").await;
+    erase_cluster(&mut cluster).await;
+    expect_gap(&cluster, &second, "outdated copy").await;
+    let restore = run_at(&cluster, "restore --allow-gaps", &second).await;
+    assert!(restore["gaps"].to_string().contains("outdated copy"), "{restore}");
+    assert_eq!(restore["snapshot_count"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn second_location_is_outdated_by_a_deletion_and_not_by_an_idle_archive() {
+    for deletes_household in [true, false] {
+        let (mut cluster, [archive, second]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+        let household = cluster.create_household().await;
+        archive.back_up(&cluster).await;
+        put_rule(&cluster, 1, household, "kept").await;
+        second.back_up(&cluster).await;
+        if deletes_household {
+            expect_success(&format!("household delete --household {household} --yes"), cluster.get_path()).await;
+        }
+        archive.back_up(&cluster).await;
+        erase_cluster(&mut cluster).await;
+        match deletes_household {
+            true => expect_gap(&cluster, &second, "outdated copy").await,
+            false => expect_restorable(&cluster, &second, 1).await,
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn household_restore_refuses_a_log_that_continued_while_the_archive_was_elsewhere() {
+    let (cluster, [current, interim]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+    let household = cluster.create_household().await;
+    let deletion = format!("household delete --household {household} --yes");
+    let restore = format!("cluster restore --household {household}");
+    current.back_up(&cluster).await;
+    expect_success(&deletion, cluster.get_path()).await;
+    run_at(&cluster, "move-archive", &interim).await;
+    expect_success(&format!("{restore} {}", current.option), cluster.get_path()).await;
+    put_rule(&cluster, 1, household, "later").await;
+    expect_success(&deletion, cluster.get_path()).await;
+    run_at(&cluster, "move-archive", &current).await;
+    expect_refusal(&restore, cluster.get_path(), &format!("outdated copy of {}", interim.path.display())).await;
+    for option in [interim.option.as_str(), current.option.as_str()] {
+        expect_success(&format!("{restore} {option}"), cluster.get_path()).await;
+        let leader = cluster.inspect_household(household).await.leader;
+        assert_eq!(cluster.list_keys(leader, household).await.unwrap(), ["rule"]);
+        expect_success(&deletion, cluster.get_path()).await;
     }
 }

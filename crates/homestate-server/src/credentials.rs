@@ -16,6 +16,8 @@ pub(crate) const DEVICE_ISSUER_FILE: &str = "device-issuer.json";
 const NODE_FILE: &str = "node.json";
 /// Absent until the node's credentials are reissued.
 const GENERATION_FILE: &str = "generation.json";
+/// Only in a cluster from `cluster init --from`, where its random number tells two successors with the same node ids apart.
+const SUCCESSOR_ID_FILE: &str = "successor-id.json";
 pub const ADMIN_TOKEN_FILE: &str = "admin.token";
 pub const SERVICE_TOKEN_FILE: &str = "service.token";
 /// The root certificate for HTTPS clients. It is not secret.
@@ -144,10 +146,20 @@ pub(crate) fn save_generation(directory: &Path, generation: u64) -> Result<()> {
     files::write_private_file(&directory.join(GENERATION_FILE), generation.to_string())
 }
 
+pub(crate) fn read_successor_id(directory: &Path) -> Result<Option<u64>> {
+    let path = directory.join(SUCCESSOR_ID_FILE);
+    if path.try_exists()? { read_json(&path) } else { Ok(None) }
+}
+
+pub(crate) fn save_successor_id(directory: &Path, id: u64) -> Result<()> {
+    files::write_private_file(&directory.join(SUCCESSOR_ID_FILE), id.to_string())
+}
+
 /// The content of a node's `credentials_directory`.
 pub(crate) struct NodeSecrets {
     pub credentials: Credentials,
     pub device_issuer: DeviceIssuer,
+    pub successor_id: Option<u64>,
     admin_tokens: Vec<TokenHash>,
     service_tokens: Vec<TokenHash>,
 }
@@ -160,6 +172,7 @@ impl NodeSecrets {
         Ok(Self {
             credentials,
             device_issuer: read_json(&directory.join(DEVICE_ISSUER_FILE))?,
+            successor_id: read_successor_id(directory)?,
             admin_tokens: load_token_hashes(directory, Api::Admin)?,
             service_tokens: load_token_hashes(directory, Api::Service)?,
         })

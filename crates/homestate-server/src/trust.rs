@@ -68,6 +68,10 @@ impl Trust {
         let devices = Mutex::new(Arc::new(DeviceTrust { issuer, acceptor, issuer_number: 0, record: None }));
         Ok(Self { secrets, clock, devices })
     }
+
+    pub fn get_successor_id(&self) -> Option<u64> {
+        self.secrets.successor_id
+    }
 }
 
 fn build_acceptor(

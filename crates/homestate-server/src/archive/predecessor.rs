@@ -16,6 +16,7 @@ struct Deployment {
     node_issuer_key: Vec<u8>,
     /// A successor from `cluster init --from` has the same issuer and other initial nodes.
     initial_nodes: BTreeSet<NodeId>,
+    successor_id: Option<u64>,
     members: BTreeSet<NodeId>,
     revoked_nodes: BTreeSet<NodeId>,
     has_webhook_targets: bool,
@@ -29,6 +30,7 @@ impl Node {
         Deployment {
             node_issuer_key: self.get_device_trust().issuer.trust_root().get_node_issuer_key().to_vec(),
             initial_nodes: self.config.cluster.initial_nodes.iter().map(|node| node.id).collect(),
+            successor_id: self.trust.get_successor_id(),
             members: map.nodes.keys().copied().filter(|node| !revoked_nodes.contains(node)).collect(),
             revoked_nodes,
             has_webhook_targets: map.get_settings_digest() != 0,
@@ -48,8 +50,10 @@ impl Node {
         if previous.node_issuer_key != own.node_issuer_key {
             return Ok(());
         }
+        let is_successor = previous.initial_nodes != own.initial_nodes
+            || previous.successor_id.zip(own.successor_id).is_some_and(|(previous, own)| previous != own);
         let mut used_ids = previous.revoked_nodes;
-        used_ids.extend(previous.members.iter().filter(|_| previous.initial_nodes != own.initial_nodes));
+        used_ids.extend(previous.members.iter().filter(|_| is_successor));
         // Before the refusal, so that the nodes which replace the refused ones get higher ids.
         let unrevoked = used_ids.iter().filter(|id| !own.members.contains(id) && !own.revoked_nodes.contains(id));
         futures::future::try_join_all(

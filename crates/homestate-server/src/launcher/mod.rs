@@ -175,6 +175,9 @@ impl ClusterDirectory {
         }
         directory.build_config(&directory.get_nodes()[0]).validate()?;
         secrets.save(path)?;
+        if !directory.manifest.bootstrap.revoked_nodes.is_empty() {
+            credentials::save_successor_id(path, rand::random())?;
+        }
         for node in directory.get_nodes() {
             directory.write_node(secrets, &Config { webhooks: webhooks.clone(), ..directory.build_config(node) })?;
         }
@@ -282,6 +285,9 @@ impl ClusterDirectory {
     fn write_node(&self, secrets: &ClusterSecrets, config: &Config) -> Result<()> {
         let (id, host) = (config.node.id, get_host(&config.node.http_address).to_owned());
         secrets.issue_node(id, &[host], &self.get_credentials_directory(id))?;
+        if let Some(successor_id) = credentials::read_successor_id(&self.path)? {
+            credentials::save_successor_id(&self.get_credentials_directory(id), successor_id)?;
+        }
         config.save(&self.get_config_path(id))
     }
 

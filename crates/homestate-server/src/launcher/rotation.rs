@@ -113,7 +113,8 @@ impl ClusterDirectory {
         let authority =
             operation.get_or_generate_successor(&current, || Ok(current.clone().replace_device_issuer()?))?;
         self.drop_revoked_nodes().await?;
-        let confirmation = self.send_device_issuer(&authority).await?;
+        let client = self.build_admin_client()?.begin_command().await?;
+        let confirmation = self.send_device_issuer(&client, &authority).await?;
         for node in self.list_credentials_directories() {
             files::write_private_file(&node.join(DEVICE_ISSUER_FILE), serde_json::to_vec(authority.device_issuer())?)?;
         }
@@ -121,9 +122,12 @@ impl ClusterDirectory {
         confirmation.and(operation.finish())
     }
 
-    pub(super) async fn send_device_issuer(&self, authority: &CertificateAuthority) -> Result<Confirmation> {
+    pub(super) async fn send_device_issuer(
+        &self,
+        client: &AdminClient,
+        authority: &CertificateAuthority,
+    ) -> Result<Confirmation> {
         let body = NewDeviceIssuer { issuer: authority.device_issuer().clone() };
-        let client = self.build_admin_client()?.begin_command().await?;
         let result = client.call(Method::PUT, "/v1/admin/cluster/device-issuer", &body).await;
         self.check_committed(result, |configuration| configuration.trust_root == *authority.trust_root()).await
     }
@@ -171,9 +175,10 @@ impl ClusterDirectory {
                 )
                 .await??;
             }
-            if let Some(authority) = self.read_authority()? {
-                self.send_device_issuer(&authority).await??;
-            }
+        }
+        // An outdated copy of this directory may also write its issuer into the files of a later node.
+        if is_whole_cluster && let Some(authority) = self.read_authority()? {
+            self.send_device_issuer(&client.with_command(&configuration), &authority).await??;
         }
         for node in self.manifest.revoked_nodes.iter().filter(|node| !configuration.revoked_nodes.contains(node)) {
             let is_member = configuration.nodes.iter().any(|member| member.id == *node);

@@ -44,7 +44,7 @@ impl ClusterDirectory {
             let _ = self.set_accepted_tokens(&client.begin_command().await?, api, &[hash]).await?;
         }
         if let Some(authority) = self.read_authority()? {
-            let _ = self.send_device_issuer(&authority).await?;
+            let _ = self.send_device_issuer(&self.build_admin_client()?.begin_command().await?, &authority).await?;
         }
         Ok(())
     }

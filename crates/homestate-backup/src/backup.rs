@@ -162,6 +162,7 @@ impl Repository {
             {
                 match self.copy_archived_household(target, &household, sequence, &mut uploaded_bytes).await {
                     Ok(copy) => result = Ok(copy),
+                    Err(error @ (BackupError::ObjectStore(_) | BackupError::Spool(_))) => return Err(error),
                     Err(error) => {
                         tracing::warn!(household = %id, %error, "the archive cannot replace a damaged household")
                     }
@@ -177,9 +178,7 @@ impl Repository {
                 }
                 Err(_) if storage.is_deleted(id) => {}
                 Err(BackupError::Storage(_) | BackupError::Core(_))
-                    if storage.list_damaged_households().contains(&id)
-                        && !is_archived(storage, manifest, id)
-                        && !target.wait_for_repair(id).await? =>
+                    if storage.list_damaged_households().contains(&id) && !target.wait_for_repair(id).await? =>
                 {
                     tracing::error!(household = %id, "the backup lacks a damaged household");
                     manifest.households.push(HouseholdBackup::build_placeholder(id));

@@ -20,6 +20,11 @@ pub enum BackupError {
          backup or at an earlier location, and --allow-gaps restores the others"
     )]
     DamagedHousehold(HouseholdId),
+    #[error(
+        "household {0} is damaged on the shard's only replica, and has no intact backup; name one with --location or \
+         --backup, or discard the household with --allow-gaps"
+    )]
+    DamagedReplica(HouseholdId),
     #[error("the backup location has no backup of shard {shard} that was finished by Unix time {time_ms} ms")]
     TooEarly { shard: u32, time_ms: u64 },
     #[error(
@@ -110,6 +115,9 @@ impl Gaps {
             }
             BackupError::DamagedHousehold(household) if self.is_allowed => {
                 format!("household {household} was damaged when it was backed up")
+            }
+            BackupError::DamagedReplica(household) if self.is_allowed => {
+                format!("household {household} was damaged on the shard's only replica")
             }
             BackupError::OutdatedHousehold(household) if self.is_allowed => {
                 format!("household {household} was restored earlier, without some of this location's writes")

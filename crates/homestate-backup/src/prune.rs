@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use futures::{StreamExt, TryStreamExt};
+use homestate_core::HouseholdId;
 
 use crate::{
     BackupError, BackupId, BackupSummary, ClusterId, Repository, Result, catalog::REQUEST_CONCURRENCY,
@@ -30,11 +31,20 @@ impl Repository {
         let mut ids = self.list_backup_ids().await?;
         ids.retain(|id| *id <= last_id);
         let Some(&first_kept_id) = ids.get(ids.len().saturating_sub(keep_count.max(1))) else { return Ok(0) };
+        // Any earlier backup may have the household's last intact copy, and `--backup` needs its summary.
+        if let Some(household) = self.list_unrestored_households().await?.first() {
+            tracing::warn!(%household, "not pruning until a household that a restore has skipped is restored or deleted");
+            return Ok(0);
+        }
         let (removed_ids, kept_ids): (Vec<_>, Vec<_>) =
             self.list_summary_ids().await?.into_iter().partition(|id| *id < first_kept_id);
         let mut kept = Vec::new();
         for id in kept_ids {
-            kept.push(self.read_summary(Some(id)).await?);
+            let Some(summary) = ignore_damage(self.read_summary(Some(id)).await)? else {
+                tracing::warn!(backup = id, "not pruning, because the summary of a kept backup is damaged");
+                return Ok(0);
+            };
+            kept.push(summary);
         }
         // Summaries go first, so that an interrupted prune leaves no complete backup damaged.
         let summary_names = removed_ids.into_iter().map(|id| locate_summaries().build_name([id])).collect();
@@ -69,6 +79,15 @@ impl Repository {
             deleted_count += stream_use.deleted_count + self.delete_objects(stream_use.unused_registrations).await?;
         }
         Ok(deleted_count)
+    }
+
+    /// Returns the households that a restore had skipped at the time of each shard's newest manifest.
+    pub async fn list_unrestored_households(&self) -> Result<Vec<HouseholdId>> {
+        let reads = futures::stream::iter(0..self.count_shards().await?).map(|shard| async move {
+            let Some(manifest) = self.read_newest_manifest(shard).await? else { return Ok(Vec::new()) };
+            self.read_unrestored_households(shard, &manifest).await
+        });
+        reads.buffered(REQUEST_CONCURRENCY).try_concat().await
     }
 
     /// Deletes the manifests before those that `kept` names, and the data objects that no other manifest uses.

@@ -285,7 +285,10 @@ impl Tail {
 fn chain_increments(image: &mut HouseholdImage, mut increments: Vec<Increment>) -> Result<(), String> {
     increments.sort_by_key(|increment| increment.parts[0].after);
     // The archive has the household from its start once a replica has repaired it.
-    if image.is_placeholder && increments.first().is_some_and(|increment| increment.parts[0].after == 0) {
+    if image.is_placeholder {
+        if increments.first().is_none_or(|increment| increment.parts[0].after > 0) {
+            return Ok(());
+        }
         *image = HouseholdImage::default();
     }
     for Increment { parts, head, epochs, state, .. } in increments {

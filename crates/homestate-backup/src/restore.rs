@@ -3,7 +3,7 @@
 //! The shard serves nothing from `BeginRestore` to `FinishRestore`. Between them it gets its households, each begins
 //! the new generation, and the caller backs it up, which starts the generation's archive. Every step may be repeated.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use homestate_core::{
     EpochId, HouseholdId,
@@ -17,10 +17,10 @@ use homestate_storage::{HouseholdHandle, RestoreEntry, RestoreStep, ShardChange,
 
 use crate::{
     BackupError, LedShard, ReplayOptions, Repository, Result, ShardEntry,
-    error::ignore_damage,
+    error::{Gaps, ignore_damage},
     history::Base,
     image::HouseholdImage,
-    layout::build_unrestored_name,
+    layout::{Manifest, build_unrestored_name},
     replay::{ReplayScope, ReplayedHousehold, ShardImage},
     repository::run_blocking,
     segment::IncrementReader,
@@ -76,11 +76,7 @@ impl Repository {
         target.commit_entry(ShardEntry::Change(ShardChange::BeginRestore(generation))).await?;
         let scope = ReplayScope { adds_fences: true, ..ReplayScope::default() };
         let base = self.read_restore_base(target, options, is_rolled_back).await?;
-        let unrestored_name = build_unrestored_name(shard, &base.manifest);
-        let unrestored: Option<Vec<HouseholdId>> = match self.has_object(&unrestored_name).await? {
-            true => ignore_damage(self.read_object(&unrestored_name).await)?,
-            false => None,
-        };
+        let unrestored = self.read_unrestored_households(shard, &base.manifest).await?;
         let mut image = self.replay_shard(shard, base, scope, Some(storage), target.get_spool_directory()).await?;
         if is_rolled_back {
             merge_deletions(&mut image, storage, shard, replica_index);
@@ -88,15 +84,24 @@ impl Repository {
             image.households.retain(|id, _| !storage.is_deleted(*id));
             image.deleted_households.retain(|id| storage.get_household(*id).is_none());
         }
-        let report = self.apply_image(target, image, generation).await?;
+        let mut report = self.apply_image(target, image, generation).await?;
         // The hidden, empty log keeps a repeated creation from taking the id.
-        for id in [unrestored.unwrap_or_default(), report.skipped_households.clone()].concat() {
+        for id in BTreeSet::from_iter(unrestored.into_iter().chain(report.skipped_households.drain(..))) {
             if storage.get_household(id).is_none() && !storage.is_deleted(id) {
                 let entry = RestoreEntry { attempt: rand::random(), step: RestoreStep::Begin };
                 target.commit_entry(ShardEntry::Restore(id, entry)).await?;
+                report.skipped_households.push(id);
             }
         }
         self.record_losses(cluster, None, &report).await.map(|()| report)
+    }
+
+    /// Returns the households that a restore had skipped at the time of `manifest`.
+    pub(crate) async fn read_unrestored_households(&self, shard: u32, manifest: &Manifest) -> Result<Vec<HouseholdId>> {
+        let name = build_unrestored_name(shard, manifest);
+        let households =
+            if self.has_object(&name).await? { ignore_damage(self.read_object(&name).await)? } else { None };
+        Ok(households.unwrap_or_default())
     }
 
     /// As [`Self::read_base`]. For a shard that was rolled back, it is also a gap if the archive that runs here never
@@ -157,10 +162,9 @@ impl Repository {
                 Err(error) => Err(error),
             };
             // A damaged copy is replaced, as one that is behind is.
-            if result.is_ok() || !households.contains_key(&id) || !storage.list_damaged_households().contains(&id) {
-                result?;
+            if !is_replica_damage(&result, storage, id) || !households.contains_key(&id) {
                 households.remove(&id);
-                report.count_restored(id, source);
+                keep_or_discard_replica(target, id, result.map(|()| source), &mut gaps, &mut report).await?;
             }
         }
         for (id, image) in households {
@@ -171,8 +175,9 @@ impl Repository {
                 self.rebuild_household(target, id, &image, RestoreStep::Replace, (generation, source)).await?;
                 report.count_restored(id, source);
             } else if let Some(household) = replica {
-                begin_in_place(target, household, generation, RestoreSource::Snapshot).await?;
-                report.count_restored(id, RestoreSource::Snapshot);
+                let result = begin_in_place(target, household, generation, RestoreSource::Snapshot).await;
+                keep_or_discard_replica(target, id, result.map(|()| RestoreSource::Snapshot), &mut gaps, &mut report)
+                    .await?;
             } else if !is_directory(id) {
                 tracing::error!(household = %id, "skipping a household whose backup is damaged");
                 report.skipped_households.push(id);
@@ -245,19 +250,51 @@ impl Repository {
 }
 
 /// Restores a shard that was rolled back, in a cluster without an archive. The caller then calls [`finish_restore`].
-pub async fn restore_from_replica(target: &impl LedShard) -> Result<RestoreReport> {
+pub async fn restore_from_replica(target: &impl LedShard, allows_gaps: bool) -> Result<RestoreReport> {
     let (shard, storage, mut report) = (target.get_shard(), target.get_storage(), RestoreReport::default());
-    let status = storage.get_shard_status(shard);
+    let (status, mut gaps) = (storage.get_shard_status(shard), Gaps::new(allows_gaps));
+    // An interrupted restore may have discarded them.
+    report.skipped_households = storage.list_unrestored_households(shard);
     let generation = match status.phase {
         ShardPhase::RolledBack => Generation(find_highest_generation(target).await?.0 + 1),
         _ => status.generation,
     };
     target.commit_entry(ShardEntry::Change(ShardChange::BeginRestore(generation))).await?;
     for household in storage.list_households(shard).into_iter().filter_map(|id| storage.get_household(id)) {
-        report.count_restored(household.get_id(), RestoreSource::Snapshot);
-        begin_in_place(target, household, generation, RestoreSource::Snapshot).await?;
+        let (id, source) = (household.get_id(), RestoreSource::Snapshot);
+        let result = begin_in_place(target, household, generation, source).await;
+        keep_or_discard_replica(target, id, result.map(|()| source), &mut gaps, &mut report).await?;
     }
-    Ok(report)
+    Ok(RestoreReport { gaps: gaps.descriptions, ..report })
+}
+
+fn is_replica_damage<T>(result: &Result<T>, storage: &Storage, id: HouseholdId) -> bool {
+    matches!(result, Err(BackupError::Storage(_) | BackupError::Core(_)))
+        && storage.list_damaged_households().contains(&id)
+}
+
+/// Adds household `id`, which has no other copy than the replica's, to `report`. `result` is that of [`begin_in_place`].
+/// A damaged copy has no hold, so it must not serve even if it becomes readable.
+async fn keep_or_discard_replica(
+    target: &impl LedShard,
+    id: HouseholdId,
+    result: Result<RestoreSource>,
+    gaps: &mut Gaps,
+    report: &mut RestoreReport,
+) -> Result<()> {
+    if !is_replica_damage(&result, target.get_storage(), id) {
+        return result.map(|source| report.count_restored(id, source));
+    }
+    let attempt = rand::random();
+    let commit_step = |step| target.commit_entry(ShardEntry::Restore(id, RestoreEntry { attempt, step }));
+    if is_directory(id) {
+        // The restore's last step registers every external id again.
+        commit_step(RestoreStep::Replace).await?;
+        return commit_step(RestoreStep::Publish { after: 0, append: None }).await;
+    }
+    gaps.tolerate_error(BackupError::DamagedReplica(id))?;
+    report.skipped_households.push(id);
+    commit_step(RestoreStep::Replace).await
 }
 
 /// Lets the shard serve its households again.
@@ -355,7 +392,8 @@ async fn prepare_beginning(
     source: RestoreSource,
 ) -> Result<Option<Append>> {
     if is_directory(household.get_id()) {
-        return Ok(None);
+        // The read reveals damage.
+        return read_generation(household).await.map(|_| None);
     }
     let (epoch, now_ms) = (EpochId(rand::random_range(1..=u64::MAX)), target.get_time_ms()?);
     run_blocking(move || Ok(begin_generation(&mut household.lock()?, generation, source, epoch, now_ms)?)).await

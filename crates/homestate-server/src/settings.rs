@@ -50,6 +50,16 @@ impl Node {
         self.change_cluster(ClusterChange::Command(condition, change.into())).await
     }
 
+    /// Sets a pause in a backup's `records` as a command, so that a shard restore can order it with a later resumption.
+    pub(crate) async fn restore_outbox_pause(&self, records: &BTreeMap<String, Vec<u8>>) -> NodeResult<()> {
+        let is_paused = records.get(OUTBOX_PAUSED_RECORD).map(|value| system::decode_value(value)).transpose()?;
+        let map = self.read_cluster_map().await?;
+        if is_paused != Some(true) || map.records.contains_key(OUTBOX_PAUSED_RECORD) {
+            return Ok(());
+        }
+        self.set_setting_unless_changed(map.version, OUTBOX_PAUSED_RECORD, &true).await
+    }
+
     /// Also true while this node's webhook targets are not the cluster's, so that it neither sends nor ends an effect.
     pub fn is_outbox_paused(&self) -> bool {
         self.is_outbox_paused_by_operator() || self.has_different_settings()

@@ -167,7 +167,7 @@ pub async fn complete_backup(
         let (cluster, (version, state)) = (node.get_cluster_id().await?, node.encode_cluster_state()?);
         repository.write_cluster_state(cluster, version, state.clone()).await?;
         let summary = repository.complete_backup(cluster, plan.backup, plan.shard_count, state).await?;
-        let BackupSummary { household_count, missed_shards, damaged_households: skipped_households, .. } = summary;
+        let BackupSummary { household_count, missed_shards, damaged_households: mut skipped_households, .. } = summary;
         tracing::info!(backup = plan.backup, household_count, ?missed_shards, "completed a backup");
         node.record_backup_location(&plan.location).await;
         let setting = require_archive(&node, &plan).await?;
@@ -177,6 +177,8 @@ pub async fn complete_backup(
         if let Some(keep_count) = keep_count {
             // The backups of later commands are not this one's to delete.
             repository.prune_backups(cluster, keep_count, plan.backup).await?;
+            // They suspend pruning, which the operator must notice.
+            skipped_households.extend(repository.list_unrestored_households().await?);
         }
         Ok(BackupProgress { household_count, missed_shards, skipped_households, ..BackupProgress::default() })
     };

@@ -59,17 +59,20 @@ pub async fn start_restore(
     let previous_id = setting.as_ref().map(|setting| setting.id);
     let setting = setting.filter(|setting| setting.phase != ArchivePhase::Stopped);
     let ownership @ (_, owner) = repository.read_owner().await?;
+    let mut copy_gap = None;
     if let Some(owner) = owner.filter(|owner| *owner != cluster && household.is_none()) {
         let (replaceability, gap) = tokio::join!(
             check_replaceable(&repository, cluster, owner, take_over),
             find_copy_gap(&node, &location, CopyScope::Cluster, known_archive.clone())
         );
-        if let Some(gap) = replaceability.and(gap)? {
-            gap.accept_loss(&node, allow_gaps).await?;
-        }
+        copy_gap = replaceability.and(gap)?;
     }
-    if household.is_none() && owner != Some(cluster) {
+    // Every refusal precedes the stop mark of an accepted gap.
+    if household.is_none() && owner != Some(cluster) && (copy_gap.is_none() || allow_gaps) {
         node.succeed_cluster(&records).await?;
+    }
+    if let Some(gap) = copy_gap {
+        gap.accept_loss(&node, allow_gaps).await?;
     }
     let archive = match setting {
         _ if household.is_some() => None,
@@ -101,6 +104,7 @@ pub async fn start_restore(
         repository.take_ownership(cluster, ownership).await?;
         tokio::time::sleep(LEASE_DURATION).await;
         node.raise_directive_generation(&records).await?;
+        node.restore_outbox_pause(&records).await?;
         for (key, value) in records.into_iter().filter(|(key, _)| BACKED_UP_RECORDS.contains(&key.as_str())) {
             node.consensus.change_cluster(ClusterChange::InsertRecord { key, value }).await?;
         }
@@ -389,7 +393,7 @@ async fn recover_households(
         } else if let Some(gap) = find_replica_gap(node, shard).await? {
             gaps.push(tolerate_gap(gap, "name that with --location", options.allows_gaps)?);
         }
-        restore_from_replica(target).await?
+        restore_from_replica(target, options.allows_gaps).await?
     };
     report.gaps.append(&mut gaps);
     set_backup_required(node, shard, false).await.map(|()| report)

@@ -288,3 +288,46 @@ async fn restore_refuses_a_successor_without_the_webhook_targets_unless_its_outb
     expect_success(&format!("cluster restore {location}"), root.path()).await;
     assert!(successor.build_admin_client().unwrap().get_cluster_status().await.unwrap().outbox_paused);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_refuses_a_second_successor_with_the_same_node_ids_and_leaves_no_stop_mark() {
+    let (mut cluster, [root, backups]) = (Cluster::start().await, [(); 2].map(|()| tempfile::tempdir().unwrap()));
+    let location = format!("--location {}", backups.path().display());
+    expect_success(&format!("cluster backup {location}"), cluster.get_path()).await;
+    (1..=3).for_each(|node| cluster.processes.kill_node(node).unwrap());
+    let [first, second, mount_point] = ["first", "second", "unmounted"].map(|name| root.path().join(name));
+    let _first_cluster = start_successor(cluster.get_path(), &first).await;
+    for command in ["restore", "backup"] {
+        expect_success(&format!("cluster {command} {location}"), &first).await;
+    }
+    let _second_cluster = start_successor(cluster.get_path(), &second).await;
+    // The empty directory is a gap.
+    std::fs::create_dir(&mount_point).unwrap();
+    let record = serde_json::json!({"id": u64::MAX, "location": mount_point});
+    std::fs::write(second.join("archive.json"), record.to_string()).unwrap();
+    let arguments = format!("cluster restore {location} --take-over --allow-gaps");
+    for _ in 0..2 {
+        expect_refusal(&arguments, &second, "node ids [4, 5, 6]").await;
+    }
+    assert!(!backups.path().join("homestate-v2/stopped").exists());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_that_is_added_after_a_restore_ignores_a_replaced_issuer_in_its_files() {
+    let (mut cluster, location) = (Cluster::start().await, super::backups::Location::create());
+    let (directory, path) = (cluster.get_path().to_owned(), cluster.get_path().join("authority.json"));
+    let outdated_authority = std::fs::read(&path).unwrap();
+    expect_success("cluster replace-device-issuer", &directory).await;
+    location.back_up(&cluster).await;
+    super::backups::erase_cluster(&mut cluster).await;
+    expect_success(&format!("cluster restore {}", location.option), &directory).await;
+    let expected = cluster.admin.get_configuration().await.unwrap().trust_root;
+
+    std::fs::write(&path, outdated_authority).unwrap();
+    expect_success("cluster add-node", &directory).await;
+    cluster.processes.start_node(4).unwrap();
+    let address = ClusterDirectory::open(&directory).unwrap().get_nodes()[3].http_address.clone();
+    let client = cluster.admin.with_nodes(vec![(4, address)]);
+    wait_until("node 4 answers", async || client.get_configuration().await.is_ok()).await;
+    assert_eq!(client.get_configuration().await.unwrap().trust_root, expected);
+}

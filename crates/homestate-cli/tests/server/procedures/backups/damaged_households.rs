@@ -138,3 +138,57 @@ async fn full_backup_takes_a_damaged_household_from_the_archive() {
         ["rule"]
     );
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backup_skips_a_damaged_household_with_unarchived_writes_and_keeps_its_archived_part() {
+    let (mut cluster, location) = (start_single_shard().await, Location::create());
+    let [damaged, _] = [cluster.create_household().await, cluster.create_household().await];
+    location.back_up(&cluster).await;
+    put_rule(&cluster, 1, damaged, "archived").await;
+    location.unmount();
+    let value: String = (0..1024).map(|_| format!("{:016x}", rand::random::<u64>())).collect();
+    let (path, body) = (format!("/v1/households/{damaged}/put"), json!({"key": "photo", "value": value}));
+    let service = build_service_client(&cluster, 1);
+    wait_until("the put is confirmed", async || service.call::<Value>(Method::POST, &path, &body).await.is_ok()).await;
+    cluster.processes.wait_until_healthy().await.unwrap();
+    flip_log_bit(&mut cluster, damaged).await;
+    location.mount();
+    expect_skipped(&cluster, &format!("cluster backup {} --full --keep 1", location.option), damaged).await;
+
+    erase_cluster(&mut cluster).await;
+    expect_refusal(&format!("cluster restore {}", location.option), cluster.get_path(), &damaged.to_string()).await;
+    let restore = expect_success("cluster restore --allow-gaps", cluster.get_path()).await;
+    assert_eq!((&restore["skipped_households"], &restore["snapshot_count"]), (&json!([damaged]), &json!(0)));
+    expect_success(&format!("cluster restore --household {damaged}"), cluster.get_path()).await;
+    assert_eq!(cluster.list_keys(cluster.inspect_household(damaged).await.leader, damaged).await.unwrap(), ["rule"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn shard_restore_skips_a_household_without_an_intact_copy_only_if_gaps_are_allowed() {
+    for has_archive in [false, true] {
+        let (mut cluster, location) = (start_single_shard().await, Location::create());
+        let [damaged, intact] = [create_customer(&cluster, "damaged").await, create_customer(&cluster, "intact").await];
+        for household in [damaged, intact] {
+            put_rule(&cluster, 1, household, "kept").await;
+        }
+        if has_archive {
+            location.back_up(&cluster).await;
+            super::location_faults::damage_objects(&location, "shards/0/data");
+        }
+        cluster.processes.wait_until_healthy().await.unwrap();
+        stop_node(&mut cluster, 3).await;
+        flip_replica_bit(&cluster, 3, damaged);
+        flip_replica_bit(&cluster, 3, HouseholdId { shard: 0, suffix: 0 });
+        [1, 2].into_iter().for_each(|node| cluster.processes.kill_node(node).unwrap());
+        cluster.processes.start_node(3).unwrap();
+        erase_disks(&mut cluster, &[1, 2]);
+
+        let expected =
+            if has_archive { "missing or damaged".to_owned() } else { format!("household {damaged} is damaged") };
+        expect_refusal("cluster restore --stalled-shards", cluster.get_path(), &expected).await;
+        let restore = expect_success("cluster restore --stalled-shards --allow-gaps", cluster.get_path()).await;
+        assert_eq!((&restore["skipped_households"], &restore["restored_count"]), (&json!([damaged]), &json!(1)));
+        assert_eq!(cluster.list_keys(cluster.inspect_household(intact).await.leader, intact).await.unwrap(), ["rule"]);
+        assert_eq!(create_customer(&cluster, "intact").await, intact);
+    }
+}

@@ -180,3 +180,17 @@ async fn deletion_during_an_outage_ends_with_a_move_or_a_stop_of_the_archive() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn damaged_summary_of_a_kept_backup_fails_no_backup_and_suspends_pruning() {
+    let (cluster, location) = (start_single_shard().await, Location::create());
+    cluster.create_household().await;
+    location.back_up(&cluster).await;
+    damage_objects(&location, "backups");
+    let paths = list_files(&location.path.join("homestate-v2/shards/0/manifests"));
+    for is_kept in [true, false] {
+        expect_success(&format!("cluster backup {} --full --keep 2", location.option), cluster.get_path()).await;
+        assert_eq!(paths.iter().any(|path| path.exists()), is_kept);
+        expect_success(&format!("cluster verify-backup {}", location.option), cluster.get_path()).await;
+    }
+}

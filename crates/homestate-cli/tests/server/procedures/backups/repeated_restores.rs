@@ -103,7 +103,9 @@ async fn creation_does_not_replace_a_skipped_household() {
     // The second restore starts from a backup that lacks both households.
     for _ in 0..2 {
         erase_cluster(&mut cluster).await;
-        expect_success(&format!("cluster restore {} --allow-gaps", location.option), cluster.get_path()).await;
+        let arguments = format!("cluster restore {} --allow-gaps", location.option);
+        let restore = expect_success(&arguments, cluster.get_path()).await;
+        assert!(restore["skipped_households"].as_array().unwrap().contains(&json!(kept)), "{restore}");
         expect_refusal("household create --name home --external-id kept", cluster.get_path(), "has skipped").await;
     }
 
@@ -137,7 +139,7 @@ async fn confirmed_pause_is_archived_beside_the_settings_of_an_unfinished_restor
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn shard_restore_keeps_the_later_of_a_pause_and_a_resumption() {
-    for is_pause_later in [false, true] {
+    for (is_pause_later, is_pause_restored) in [(false, false), (true, false), (false, true)] {
         let (mut cluster, location) = (start_single_shard().await, Location::create());
         location.back_up(&cluster).await;
         if is_pause_later {
@@ -145,6 +147,10 @@ async fn shard_restore_keeps_the_later_of_a_pause_and_a_resumption() {
             location.unmount();
         }
         expect_success("cluster pause-outbox", cluster.get_path()).await;
+        if is_pause_restored {
+            erase_cluster(&mut cluster).await;
+            expect_success(&format!("cluster restore {}", location.option), cluster.get_path()).await;
+        }
         cluster.processes.kill_node(3).unwrap();
         if !is_pause_later {
             wait_for_success(&cluster, "cluster resume-outbox").await;
@@ -183,4 +189,30 @@ async fn confirmed_external_id_is_in_the_archive_of_its_directory() {
     }
     cluster.admin.call::<Value>(Method::POST, "/v1/admin/restores/complete", &plan).await.unwrap();
     assert_eq!(create_customer(&cluster, &index.to_string()).await, household);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn prune_keeps_the_last_backup_of_a_household_that_a_restore_skipped() {
+    let (mut cluster, location) = (start_single_shard().await, Location::create());
+    let household = cluster.create_household().await;
+    put_rule(&cluster, 1, household, "kept").await;
+    location.back_up(&cluster).await;
+    let list_objects = || list_files(&location.path.join("homestate-v2/shards/0/data"));
+    let (intact_paths, backup) = (list_objects(), format!("cluster backup {} --full", location.option));
+    expect_success(&backup, cluster.get_path()).await;
+    for path in list_objects().into_iter().filter(|path| !intact_paths.contains(path)) {
+        fs::write(path, "damaged").unwrap();
+    }
+    erase_cluster(&mut cluster).await;
+    expect_success(&format!("cluster restore {} --allow-gaps", location.option), cluster.get_path()).await;
+    let list_backups = format!("cluster list-backups {}", location.option);
+    let intact_backup = expect_success(&list_backups, cluster.get_path()).await["backups"][0].clone();
+    let (exit_code, report) = cluster.run_command(&format!("{backup} --keep 1")).await;
+    assert_eq!((exit_code, &report["skipped_households"]), (1, &json!([household])));
+    expect_success(&format!("cluster restore --household {household} --backup {intact_backup}"), cluster.get_path())
+        .await;
+    let leader = cluster.inspect_household(household).await.leader;
+    assert_eq!(cluster.list_keys(leader, household).await.unwrap(), ["rule"]);
+    expect_success(&format!("{backup} --keep 1"), cluster.get_path()).await;
+    assert!(intact_paths.iter().all(|path| !path.exists()));
 }

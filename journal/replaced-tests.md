@@ -169,3 +169,12 @@ These verdicts come from the diff alone. Changes that only add tests, pass a new
 | `list_unrecovered` | A repair with an incomplete report may also lack a destroyed write that a restore had lost, if another store brought it back and this one has yet to download it | Awaiting a second check |
 | `check_pending_effects` | It reads the log that the household's last restore kept, not that of a later restore of another shard | Awaiting a second check |
 | `check_protected_writes` | It checks accepted writes also in the seeds that change a policy during a hold | Accepted: it restores the check that b4c29d54 had skipped in those seeds. The other seeds still change no policy in a hold |
+
+## Second locations
+
+These tests restored from a second location beside a readable, later archive, which [was a bug](bugs/restore-from-second-location-has-no-gap.md).
+
+| Test | Change | Verdict |
+|---|---|---|
+| `restore_refuses_a_stopped_archive_that_has_a_successor_and_accepts_a_second_location` | It requires the gap, and then the same restore with the archive unmounted | Awaiting a second check |
+| `failed_restore_from_a_second_location_neither_outdates_nor_hides_the_archive`, `household_that_an_earlier_restore_left_behind_the_archive_is_a_gap` | The archive is unmounted during that restore. Same assertions | Awaiting a second check |

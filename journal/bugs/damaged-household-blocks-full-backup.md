@@ -7,5 +7,3 @@
   objects.
 - **Test:** `full_backup_takes_a_damaged_household_from_the_archive`.
 - **Cost:** One replay of the shard's segments for each such household.
-- **Limits:** The shard is still missed if that household has unarchived writes, or is held and has changed since its last
-  backup.

@@ -10,5 +10,3 @@
   `restore_refuses_a_stopped_archive_that_has_a_successor_and_accepts_a_second_location`.
 - **Cost:** One new object for each move, which fd4c218 ignores. While the new location exists, a cluster restore from the old one
   needs `--allow-gaps`, even without a later write. A new archive waits up to 4 s for a stopped one's silent location.
-- **Limits:** A second location is not compared, because its backups are documented as snapshots. An old location becomes one
-  with its next backup.

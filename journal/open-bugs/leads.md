@@ -31,6 +31,8 @@ known issues, and `../bugs/` the limits of each fix.
 - `restore --shard 4294967295` beside a survivor that missed the first backup fails with "another cluster" if a node with an empty disk serves it (seen once in a Rust test).
 - A household that is held at the archive's end is restored with its overwritten writes, which can fill a disk. `--keep` cannot free a full location.
 - An interrupted shard restore from a replica alone does not list its gap again. A repeated restore counts only its own `snapshot_count`.
+- A node that learns of a leader before it has the map with a new archive may confirm a write without waiting for that. One run with a cut Raft port did not show it.
+- A restore with `--allow-gaps` that is interrupted between its stop mark and its take-over can be repeated only once the replaced cluster has stopped.
 - A dropped step's thread can finish one write to a directory that resumes.
 - Backups of earlier releases have no read times, so an export at their end time can lack writes. An fd4c218 prune may delete the read-times object.
 - A leader that dies between `StartArchive` and the first manifest leaves a session that an fd4c218 successor never completes. One run of five lacked a new shard's backup after 8 s.

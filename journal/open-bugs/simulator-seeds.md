@@ -22,7 +22,7 @@ the gate applies that write again. From the trace, the checker knows only the se
 ## A repair restarts three times for one restore
 
 **Found by** seeds 133357 and 134777 with `--kinds device-damage restore-cycle`, both traced on 74af8de8. The simulator allows two
-restarts. Nothing is lost, and by the code one `sync` continues through any number of them.
+restarts. Nothing is lost, and by the code one `sync` continues through any number of them. The script uses seed 4903, which was not traced.
 
 | Seed | Why a second reupload follows the second download |
 |---|---|

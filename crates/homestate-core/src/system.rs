@@ -17,6 +17,8 @@ use crate::{
 pub const PREFIX: char = '\0';
 /// Holds the highest position of a purged tombstone.
 pub const PURGE_HORIZON_KEY: &str = "\0purge";
+/// Written by a repair whose reupload may lack the markers of a forbidden write. Only its position matters.
+pub const DAMAGED_REPORT_KEY: &str = "\0damaged-report";
 /// Holds the position of the last reupload's end. A receiver behind it gets a staged catch-up,
 /// because it may hold superseded writes that the log counts as seen but never got back.
 pub(crate) const REPAIR_HORIZON_KEY: &str = "\0repair";

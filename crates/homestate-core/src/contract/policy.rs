@@ -193,7 +193,7 @@ impl Policy {
     }
 
     /// As [`Self::is_restricted`], also for a delegated write.
-    pub(crate) fn may_forbid_write(&self, key: &str) -> bool {
+    pub fn may_forbid_write(&self, key: &str) -> bool {
         self.is_restricted(key) || self.is_grant(key)
     }
 

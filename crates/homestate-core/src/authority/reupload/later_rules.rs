@@ -7,8 +7,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::needless_markers;
 use crate::{
-    DeviceId, Position, Result, Version, authority::overlay::Overlay, contract::POLICY_KEY, knowledge::VersionVector,
-    membership, view::ItemView,
+    Position, Result, Version, authority::overlay::Overlay, contract::POLICY_KEY, knowledge::VersionVector, membership,
+    view::ItemView,
 };
 
 /// Reports whether the log has a policy or a removal after `fork`.
@@ -22,7 +22,6 @@ pub(super) type ReturnedPuts = FxHashMap<Version, Vec<Version>>;
 
 #[derive(Debug, Default)]
 pub(super) struct LaterRules {
-    removal_positions: Vec<(DeviceId, Position)>,
     /// The writes that had a position according to any report.
     accepted_versions: VersionVector,
     /// The log's head before the upload.
@@ -36,15 +35,9 @@ pub(super) struct LaterRules {
 }
 
 impl LaterRules {
-    pub fn load(overlay: &mut Overlay<'_>, fork: Position, upload_position: Position) -> Result<Self> {
-        let mut removal_positions = Vec::new();
-        for device in membership::list_devices_removed_after(overlay, fork)? {
-            let versions = membership::get_device_item(overlay, device)?.versions;
-            let position = versions.iter().filter_map(|live| live.position).max();
-            removal_positions.extend(position.map(|position| (device, position)));
-        }
+    pub fn load(overlay: &mut Overlay<'_>, upload_position: Position) -> Result<Self> {
         let accepted_versions = needless_markers::collect_positioned_versions(overlay)?;
-        Ok(Self { removal_positions, accepted_versions, upload_position, ..Self::default() })
+        Ok(Self { accepted_versions, upload_position, ..Self::default() })
     }
 
     pub fn into_returned_puts(mut self) -> ReturnedPuts {
@@ -52,12 +45,6 @@ impl LaterRules {
         self.overwrites.retain(|_, puts| puts.iter().all(|put| originals.contains(put)));
         self.overwrites.extend(self.copies.into_iter().map(|(copy, original)| (copy, vec![original])));
         self.overwrites
-    }
-
-    pub fn is_removed_before(&self, device: DeviceId, position: Position) -> bool {
-        self.removal_positions
-            .iter()
-            .any(|(removed, removal_position)| *removed == device && *removal_position < position)
     }
 
     /// Records that a rule forbids the write `version` at `position`, and returns whether no report shows it as accepted.

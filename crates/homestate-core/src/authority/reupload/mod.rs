@@ -14,6 +14,7 @@ mod accepted;
 mod duplicates;
 mod later_rules;
 mod later_settings;
+mod lost_markers;
 mod needless_markers;
 mod recheck;
 mod removed_reports;

@@ -15,6 +15,7 @@ use super::{
     Repair, Reupload,
     accepted::AcceptedWrites,
     later_rules::{LaterRules, ReturnedPuts, has_rule_after},
+    lost_markers,
     removed_reports::RemovedReports,
     repair::STEP_BYTES,
     upload,
@@ -73,6 +74,10 @@ pub(super) struct Recheck {
     reports: RemovedReports,
     /// If present, the rules are those after the fork, each from its position on.
     later_rules: Option<LaterRules>,
+    /// The removals that forbid only the writes after their positions.
+    removal_positions: FxHashMap<DeviceId, Position>,
+    /// Present for a damaged report: those of `keys` whose items have only forbidden versions.
+    unflagged_keys: Option<BTreeSet<String>>,
 }
 
 impl Recheck {
@@ -105,10 +110,29 @@ impl Recheck {
             return Ok(None);
         }
         Ok(Some(Self {
-            policy: Some(StoredPolicy { set_at_ms: i64::MIN, policy: Policy::default() }),
+            policy: Some(build_empty_policy()),
+            removal_positions: list_removal_positions(overlay, |position, _| position > reupload.fork)?,
             scanned_position: reupload.fork,
-            later_rules: Some(LaterRules::load(overlay, reupload.fork, reupload.start_position)?),
+            later_rules: Some(LaterRules::load(overlay, reupload.start_position)?),
             ..Self::create(overlay, reupload, restore, true)?
+        }))
+    }
+
+    /// Starts the recheck of a damaged report's writes against the rules from before the restore that precede them.
+    pub fn start_for_lost_markers(
+        overlay: &mut Overlay<'_>,
+        reupload: &Reupload,
+        restore: &RestoreState,
+    ) -> Result<Option<Self>> {
+        if !lost_markers::is_report_damaged(overlay, reupload.start_position)? {
+            return Ok(None);
+        }
+        let policy = lost_markers::find_initial_policy(overlay, reupload.start_position, restore.start_time_ms)?;
+        Ok(Some(Self {
+            policy: Some(policy.unwrap_or_else(build_empty_policy)),
+            removal_positions: list_removal_positions(overlay, |_, time_ms| time_ms <= restore.start_time_ms)?,
+            unflagged_keys: Some(BTreeSet::new()),
+            ..Self::create(overlay, reupload, restore, false)?
         }))
     }
 
@@ -140,6 +164,8 @@ impl Recheck {
             excluded_versions: FxHashSet::default(),
             reports: RemovedReports::default(),
             later_rules: None,
+            removal_positions: FxHashMap::default(),
+            unflagged_keys: None,
         })
     }
 
@@ -255,9 +281,20 @@ impl Recheck {
                 }
             } else if repair.was_live(position) {
                 self.keys.insert(header.key.to_owned());
-                self.replaced_versions.extend(replaced.iter().filter(|_| self.is_reported));
+                self.replaced_versions
+                    .extend(replaced.iter().filter(|_| self.is_reported || self.unflagged_keys.is_some()));
             }
             self.forbidden_writes.insert(header.version, replaced);
+            if let Some(keys) = self.unflagged_keys.as_mut().filter(|_| repair.was_live(position))
+                && overlay
+                    .log
+                    .get_item(header.key)?
+                    .versions
+                    .iter()
+                    .all(|live| self.forbidden_writes.contains_key(&live.version))
+            {
+                keys.insert(header.key.to_owned());
+            }
         }
         Ok(())
     }
@@ -283,7 +320,7 @@ impl Recheck {
             });
         if header.device != DeviceId::CLOUD {
             let is_removed = self.removed_devices.contains(&header.device)
-                || self.later_rules.as_ref().is_some_and(|rules| rules.is_removed_before(header.device, position));
+                || self.removal_positions.get(&header.device).is_some_and(|removal| *removal < position);
             return Ok(is_violation || is_removed);
         }
         // Unlike a marker, a write of the cloud service has the epoch of its position as its actor.
@@ -300,7 +337,9 @@ impl Recheck {
             if (header.device, header.operation) != (DeviceId::CLOUD, Operation::Retire) {
                 self.excluded_versions.extend(header.supersedes);
             } else if !self.is_reported && position > self.reupload.start_position {
-                self.replaced_versions.extend(header.supersedes);
+                if self.unflagged_keys.as_ref().is_none_or(|keys| keys.contains(header.key)) {
+                    self.replaced_versions.extend(header.supersedes);
+                }
             } else {
                 header.supersedes.iter().for_each(|version| _ = self.replaced_versions.remove(version));
             }
@@ -369,6 +408,28 @@ impl Recheck {
     fn is_allowed(&self, live: &LiveVersion) -> bool {
         !self.forbidden_writes.contains_key(&live.version)
     }
+}
+
+/// It forbids nothing, and every other policy replaces it.
+fn build_empty_policy() -> StoredPolicy {
+    StoredPolicy { set_at_ms: i64::MIN, policy: Policy::default() }
+}
+
+/// `is_selected` gets the position and the time of each removal.
+fn list_removal_positions(
+    overlay: &mut Overlay<'_>,
+    is_selected: impl Fn(Position, i64) -> bool,
+) -> Result<FxHashMap<DeviceId, Position>> {
+    let mut positions = FxHashMap::default();
+    for record in membership::list_devices(overlay)? {
+        let Some(time_ms) = record.removed_at_ms else { continue };
+        let versions = membership::get_device_item(overlay, record.device)?.versions;
+        let position = versions.iter().filter_map(|live| live.position).max();
+        positions.extend(
+            position.filter(|position| is_selected(*position, time_ms)).map(|position| (record.device, position)),
+        );
+    }
+    Ok(positions)
 }
 
 fn read_policies(records: &[Record]) -> Result<BTreeMap<Position, StoredPolicy>> {

@@ -113,8 +113,11 @@ impl Repair {
             overlay.append_batch(batch);
         }
         let now_ms = overlay.now_ms;
-        let rechecks =
-            [Recheck::start_for_later_rules(overlay, reupload, restore)?, Recheck::start(overlay, reupload, restore)?];
+        let rechecks = [
+            Recheck::start_for_lost_markers(overlay, reupload, restore)?,
+            Recheck::start_for_later_rules(overlay, reupload, restore)?,
+            Recheck::start(overlay, reupload, restore)?,
+        ];
         Ok(Self {
             actors,
             fork,

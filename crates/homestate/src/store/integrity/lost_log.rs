@@ -16,11 +16,12 @@ use bytes::Bytes;
 use homestate_core::{
     ActorId, DeviceId, Position, Version,
     batch::{Operation, WriteHeader},
+    contract::{self, POLICY_KEY},
     knowledge::VersionVector,
     log::{ActorEntry, LogSource, Replica},
     membership,
     restore::{self, Reuploads, SkippedWrites, get_copy_version, may_be_copy_version},
-    system::{self, PURGE_HORIZON_KEY, is_system_key},
+    system::{self, DAMAGED_REPORT_KEY, PURGE_HORIZON_KEY, is_system_key},
     view::ItemView,
     wire::encode_positions,
 };
@@ -68,6 +69,8 @@ pub(super) struct LostLog {
     superseded_versions: FxHashSet<Version>,
     /// That of the former log, if the restored log may lack it and its write is destroyed.
     purge_horizon: Option<Position>,
+    /// A destroyed write may be the marker of an intact one that a policy or a removal forbids.
+    may_lack_marker: bool,
     /// What the reupload adds to the log's sequences.
     sequences: VersionVector,
     /// See [`FormerLog::uncertain_sequences`].
@@ -366,10 +369,19 @@ impl StoreTransaction<'_> {
             let horizon: Option<Position> = self.read_document(former_log::PURGE_HORIZON_DOCUMENT)?;
             lost.purge_horizon = horizon.filter(|horizon| *horizon > fork.min(self.state.purge_horizon));
         }
+        lost.may_lack_marker = lost.has_damage() && self.may_have_rule_for(&uploaded_keys)?;
         let sequences = lost.find_sequences(&liveness);
         lost.set_sequences(&liveness, &sequences, &self.read_sequences(sequences.iter())?);
         lost.sequences.extend(lost.copied_writes.iter().copied().map(get_copy_version));
         Ok(lost)
+    }
+
+    /// Reports whether a policy or a removal may forbid a write of `uploaded_keys`.
+    fn may_have_rule_for(&mut self, uploaded_keys: &BTreeSet<&str>) -> Result<bool> {
+        let policy = contract::get_policy(self)?;
+        Ok(uploaded_keys.iter().any(|key| *key == POLICY_KEY || policy.may_forbid_write(key))
+            || !membership::list_removed_devices(self)?.is_empty()
+            || self.read_revocations()?.is_some_and(|revocations| !revocations.removed_devices.is_empty()))
     }
 
     /// Returns the devices that may have a damaged write of `lost`: its author, and those that have yet to report.
@@ -468,6 +480,9 @@ impl StoreTransaction<'_> {
         // The authority flags the puts that may hide a purged delete only if the reupload has this item.
         if let Some(horizon) = lost.purge_horizon.map(|horizon| horizon.max(self.state.purge_horizon)) {
             system::write_value(self, PURGE_HORIZON_KEY, &horizon)?;
+        }
+        if lost.may_lack_marker {
+            system::write_value(self, DAMAGED_REPORT_KEY, &true)?;
         }
         Ok(lost.skipped_writes.save(self)?)
     }

@@ -1,5 +1,6 @@
 //! What a store still knows and reports after damage.
 
+mod lost_markers;
 mod rewound_stores;
 
 use homestate::Exchange;

@@ -168,6 +168,7 @@ These verdicts come from the diff alone. Changes that only add tests, pass a new
 | `resubmit_destroyed_actions` | After the faults the application resubmits a held action [whose status asks for it](bugs/held-action-names-ended-hold.md) | Awaiting a second check |
 | `list_unrecovered` | A repair with an incomplete report may also lack a destroyed write that a restore had lost, if another store brought it back and this one has yet to download it | Awaiting a second check |
 | `check_pending_effects` | It reads the log that the household's last restore kept, not that of a later restore of another shard | Awaiting a second check |
+| `History::check` | A repair's report of a write's [earlier version](bugs/checker-misses-loss-of-reapplied-write.md) counts for the reapplied one, if the final log has that | Awaiting a second check |
 | `check_protected_writes` | It checks accepted writes also in the seeds that change a policy during a hold | Accepted: it restores the check that b4c29d54 had skipped in those seeds. The other seeds still change no policy in a hold |
 
 ## Second locations

@@ -39,7 +39,7 @@ known issues, and `../bugs/` the limits of each fix.
 - Seen, not traced: some `restore --household` calls returned 404. One export under S3 faults omitted a delete, and [two causes that fit](../bugs/export-trusts-deposed-leader.md) are fixed.
 
 ## Restore hold
-- If the lost log had a put only from a peer, and its author uploads it together with a delete that a rule of the hold forbids, the put does not return beside the delete. Seen in a library test.
+- A put that arrived together with its forbidden delete [does not return](../bugs/removed-device-erases-accepted-write.md) if the report of its position follows an override.
 - Large cloud actions may skip the content recheck after a hold.
 - If a later report shows that the overwrite of a skipped write was forbidden, the skipped value does not return beside it.
 - A budget's definition merges by time, so one that is set after an override, under a clock that is behind, may lose to a lost one.

@@ -12,12 +12,11 @@ Seven failed.
 | 980006063 | A repair [dropped a confirmed put](../bugs/reupload-drops-put-before-lost-overwrite.md) | Fixed |
 | 980007044 | Two copies [rewrote their records for ever](../bugs/copies-rewrite-records-after-clock-step.md) | Fixed |
 | 980004061 | An error of the simulator. An action committed after the hold, and another shard was restored before the check of pending effects, which took that restore for the household's | The check now uses the household's own restore. The seed had shifted before, so no test shows that |
-| 980085487 | A damaged peer relayed the record of a removed device's escrow spend, and had lost its counters. So `spent` lacks it | The seed passes now, which may be a shift |
+| 980085487 | Damage destroyed a peer's copy of an escrow spend of 111 with its counters, and the spender was removed. A later repair copied the intact outcome report, which holds the whole record. So the action shows `charged`, and `spent` lacks it. By the code the share stays reserved until its write-off, so nothing is overspent | Traced, not fixed. The seed passes now, which may be a shift |
 | 980001446 | Beside a dead voter, `safe_to_stop` was true for a learner that had just installed its snapshot, and its stop stalled the shard. From reading, the leader was promoting it | Open. The seed has shifted |
 | 980078423, 980096674 | A repair restarts three times. Not traced | Open |
 
-With `--kinds device-damage restore-cycle`, seed 201885 fails on later commits. A repair lists the first version of a commit's write, and
-the gate applies that write again. From the trace, the checker knows only the second version, and so misses the waiver.
+Seed 201885 with `--kinds device-damage restore-cycle` was [an error of the simulator](../bugs/checker-misses-loss-of-reapplied-write.md).
 
 ## A repair restarts three times for one restore
 

@@ -123,53 +123,62 @@ These verdicts come from the diff alone. Changes that only add tests, pass a new
 | `put_that_the_service_repeats_during_the_hold_is_stored_once`, `refusal_of_the_device_survives_a_restore_of_its_store` | More assertions | Stricter |
 | `shard_restore_continues_at_the_location_whose_move_the_survivor_missed` | It expects a new refusal, and then removes the directory's record | Stricter: every old assertion follows |
 | `an_interrupted_restore_serves_nothing_and_can_be_repeated` | Both counts rose by one, for the entry `ReserveGeneration` | Accepted: still exact. The empty shard serves until the second entry, and no longer until the first |
-| `each_seeded_bug_overspends` | It asserts a flag that the property sets, because `stateright` panics when it replays the discovery | Accepted: same seed, limits and condition. It no longer replays or prints the trace. Restored, awaiting a second check: the model records the trace, and the test prints and replays it. It must overspend with the bug, and not without it |
+| `each_seeded_bug_overspends` | It asserts a flag that the property sets, because `stateright` panics when it replays the discovery | Accepted: same seed, limits and condition. It no longer replays or prints the trace. Restored, and stricter: the model records the trace, and the test prints and replays it. It must overspend with the bug, and not without it |
 | `a_write_that_supersedes_a_lost_relayed_one_leaves_all_replicas_equal` | The setup enrolls its devices, which the repair now awaits | Accepted: same assertions, and real devices are enrolled |
 | `write_of_a_held_action_conflicts_everywhere_with_one_that_its_submitter_lost` | It relied on a fixed bug. The phone, rolled back beside its guard, now ends the repair's wait | Accepted: same assertions |
 | `a_sync_of_the_awaited_device_ends_the_wait_although_its_application_writes_nothing`, `damage_text`, and the test of the lost relayed write again | A restored or damaged store keeps its guard, because a copy [must not end the wait](bugs/peer-copy-ends-repair-wait.md). The last also syncs the damaged store first | Same assertions, but not as strict: the old setups required the wait to end if the guard is lost too, or if the author syncs first. It no longer does, which is that fix's cost |
 | `an_export_before_a_restore_fails_only_if_a_reupload_returned_a_user_write` | Undeclared. Added and removed with a fix that was [undone](open-bugs/hold-write-refuses-earlier-export.md) | Accepted: an expected failure has the case |
 | `a_deletion_leaves_no_gap_in_an_increment_that_spans_segments` | Undeclared. This new test's 12 writes of 1 MiB became 120 of 100 kB, because they exceeded the harness's segment limit | The first workload failed with the fix too. Its author saw the second fail with "positions 5 to 108 are missing" when the mark was decided per section again |
-| The script `device_read_error_is_never_repaired` | `a_sync_repairs_an_unreadable_page_and_uploads_the_unsent_write` replaces it | Stricter on the result: exact values, one sync and no loss. Not as strict in scope: a test hook fails the read, so no passing test runs the commands on a device's real `EIO`. Restored, awaiting a second check: the script is back and must pass, with exact values after one sync. It fails on fd4c218 |
+| The script `device_read_error_is_never_repaired` | `a_sync_repairs_an_unreadable_page_and_uploads_the_unsent_write` replaces it | Stricter on the result: exact values, one sync and no loss. Not as strict in scope: a test hook fails the read, so no passing test runs the commands on a device's real `EIO`. Restored, and stricter: the script is back and must pass, with exact values after one sync. It fails on fd4c218 |
 | The script `wrong-clocks-at-restart-reset-the-budget` | Its setup failed, because `cluster status` exits 1 while the gate waits for the clocks. It reads `healthy` whatever the exit code | As strict on the promise: same faults and check, and the full health check precedes the second payment. A run on fd4c218 shows the bug |
-| `interrupted_backups_and_archive_commands_leave_a_restorable_location_beside_a_dead_node` | It expected `verify-backup` to accept the location [before a move](bugs/restore-accepts-location-before-move.md). It expects the same counts, with exit 1 and that gap | Awaiting a second check |
+| `interrupted_backups_and_archive_commands_leave_a_restorable_location_beside_a_dead_node` | It expected `verify-backup` to accept the location [before a move](bugs/restore-accepts-location-before-move.md). It expects the same counts, with exit 1 and that gap | Stricter: the counts and the gap are exact |
 | The script `restore-from-old-copy-repeats-webhook` | It deletes the original location, to show what its fix left | Accepted: still an expected failure, and a Rust test has the fixed case |
 | The other removed scripts | Their bugs are fixed, and each file in `bugs/` names a Rust test | Not compared assertion by assertion. The rebuild that fixed `snapshot-fills-disk` is now tested only in the consensus simulation |
 | The scripts in `simulator/` | New expected failures, one seed each | They have no control, and a shifted random stream makes one pass without a fix |
 
 | Check | Change and reason | Verdict |
 |---|---|---|
-| `add_earlier_actions` | An action's blind write may supersede that of an earlier action of its device, which is the new rule | Not as strict as fd4c218, and wider than the rule: it admits any caller and any copy of the store, and never requires the supersession. A test rejects another device and the reverse order. Restored, awaiting a second check: the earlier action must be in the store, and must not have the later version. If it has the earlier version, the supersession is required for the last 16 actions, which found [a bug](bugs/reapplied-writes-ignore-predecessors.md). The waiver also no longer covers other devices' earlier commits. `held_action_supersedes_exactly_the_earlier_actions_in_its_store_that_commit_first` and `held_actions_keep_another_devices_commit_that_precedes_both` fail with the old check. A history has one caller for each store, and does not order the versions of two actors |
+| `add_earlier_actions` | An action's blind write may supersede that of an earlier action of its device, which is the new rule | Not as strict as fd4c218, and wider than the rule: it admits any caller and any copy of the store, and never requires the supersession. A test rejects another device and the reverse order. Restored, and stricter than 74af8de8: the earlier action must be in the store, and must not have the later version. If it has the earlier version, the supersession is required for the last 16 actions, which found [a bug](bugs/reapplied-writes-ignore-predecessors.md). The waiver also no longer covers other devices' earlier commits. `held_action_supersedes_exactly_the_earlier_actions_in_its_store_that_commit_first` and `held_actions_keep_another_devices_commit_that_precedes_both` fail with the old check. A history has one caller for each store, and does not order the versions of two actors |
 | `build_commit` | The search for a serial order skips a write that a repair reported as lost | Not as strict as fd4c218. Accepted: it is the rule of the other checks, and has a test |
-| `check_surviving_writes` | It accepts the new version that the repaired store showed, because an upload omits an overwritten value | Not as strict: that version need only be in the log. The check requires neither its value nor an overwrite, and only a seed tests it. Restored, awaiting a second check: the log must have its value or an overwrite, as `new_version_of_a_surviving_write_needs_its_value_or_an_overwrite` shows |
+| `check_surviving_writes` | It accepts the new version that the repaired store showed, because an upload omits an overwritten value | Not as strict: that version need only be in the log. The check requires neither its value nor an overwrite, and only a seed tests it. Restored, and stricter than 74af8de8: the log must have its value or an overwrite, as `new_version_of_a_surviving_write_needs_its_value_or_an_overwrite` shows |
 | `Losses::build` | It runs again after the versions are resolved | Accepted: it waives more writes, but only those that a repair listed |
 | `WritesReapplied` | It replaces `DecisionWaived` for a commit whose writes the gate applied again | Stricter for such a commit, and seed 1469049 now fails. It applies to more commits, because it reads every later log |
-| `record_copies` | A copy gets its original's version, also a relayed one or one with the same key, author, value and timestamp | Stricter than the waiver, and not as strict as fd4c218, which had no copies. It maps a copy whether or not a repair needed one, and the reading found no check that rejects a copy beside its original. Restored, awaiting a second check: a log must list the original as skipped, or it was pending in a damaged store, and no item may show both. `copy_needs_a_cause_and_never_appears_beside_its_original` shows that. It does not require that such a pending write lacked a predecessor |
+| `record_copies` | A copy gets its original's version, also a relayed one or one with the same key, author, value and timestamp | Stricter than the waiver, and not as strict as fd4c218, which had no copies. It maps a copy whether or not a repair needed one, and the reading found no check that rejects a copy beside its original. Partly restored, and stricter than 74af8de8: a log must list the original as skipped, or it was pending in a damaged store, and no item may show both. `copy_needs_a_cause_and_never_appears_beside_its_original` shows that. It does not require that such a pending write lacked a predecessor |
 | `record_final_state` | Undeclared. It omits keys under `protected/` | Accepted: only the new kind `policy` writes them, and has its own check |
 | Budgets and idempotency keys | A waived commit counts in its own cluster | Stricter: the last period is the old check |
 | The ledger's total | It is compared in every seed | Stricter: still exact where it was compared, and a range elsewhere |
 | Activations, grants, pending effects, lost actions | New or narrower checks | Stricter |
 | `failed-seeds.txt` | It gains the seeds that failed | Not judged: four of them pass without a [confirmed cause](bugs/simulator-seeds-of-restores-and-damage.md) |
 
-## Awaiting a second check
+## Tests since 74af8de8
 
-| Test | Change and reason |
-|---|---|
-| `effect_whose_permit_expires_after_its_start_record_runs_only_with_a_new_one` | It expected `not_run`. The permit is now [renewed](bugs/slow-guard-sync-drops-effects.md), so it expects `succeeded`, and still fails if the handler runs under the expired permit |
-| `simultaneous_actions_that_must_not_be_held_each_wait_for_capacity` | It asserted that a refusal takes 3 s. It runs the library on a paused clock, in place of the daemon, and requires that five actions wait and all six succeed. `an_action_without_capacity_is_refused_if_it_must_not_be_held_and_is_otherwise_unsent` has the refusal |
-| `write_supersedes_its_callers_commit_that_is_not_downloaded` | Removed with [its fix](bugs/peer-shows-superseded-action-write.md). The expected failure `gate/report-conflicts-with-own-action-write` shows the bug |
-| `new_shards_whose_initial_voter_died_are_started_by_a_shard_restore` | It asserted the stall. As `new_shards_start_although_an_initial_voter_died` it requires leaders without a restore, and keeps its other steps |
-| `former_members_that_return_with_their_disks_rejoin_the_recreated_group` | The restarted sole voter gets `ConfirmDisk`, because leading without it [was a bug](bugs/old-disk-of-sole-voter.md). Same assertions |
+The verdicts from here on come from the diff up to 3b441cee, without a run. Changes that only add tests or cases, pass a new argument
+or move support code are omitted.
+
+| Test | Change and reason | Verdict |
+|---|---|---|
+| `effect_whose_permit_expires_after_its_start_record_runs_only_with_a_new_one` | It expected `not_run`. The permit is now [renewed](bugs/slow-guard-sync-drops-effects.md), so it expects `succeeded`, and still fails if the handler runs under the expired permit | As strict: the outcome is exact, and a run under the first permit panics |
+| `simultaneous_actions_that_must_not_be_held_each_wait_for_capacity` | It asserted that a refusal takes 3 s. It runs the library on a paused clock, in place of the daemon, and requires that five actions wait and all six succeed. `an_action_without_capacity_is_refused_if_it_must_not_be_held_and_is_otherwise_unsent` has the refusal | Stricter on the result. **Weaker in scope:** it bypasses the daemon, and neither test requires that a refusal waits until its deadline |
+| `write_supersedes_its_callers_commit_that_is_not_downloaded` | Removed with [its fix](bugs/peer-shows-superseded-action-write.md). The expected failure `gate/report-conflicts-with-own-action-write` shows the bug | **Weaker:** a passing test became an expected failure. 74af8de8 had neither the test nor the fix |
+| `new_shards_whose_initial_voter_died_are_started_by_a_shard_restore` | It asserted the stall. As `new_shards_start_although_an_initial_voter_died` it requires leaders without a restore, and keeps its other steps | Stricter. It no longer restores a shard that never started |
+| `former_members_that_return_with_their_disks_rejoin_the_recreated_group` | The restarted sole voter gets `ConfirmDisk`, because leading without it [was a bug](bugs/old-disk-of-sole-voter.md). Same assertions | Same assertions, but **weaker on availability:** the voter no longer has to lead by itself, which is that fix's cost |
+| `create_killed_store` | Undeclared. It clears [the previous case's read fault](bugs/read-fault-test-hits-reused-inode.md) | As strict: same faults and assertions |
+| `MemoryStateMachine::open_snapshot` | Undeclared. The test double sends the parts that the leader declares damaged | Accepted: it follows the product, and refuses any other damage |
+| The script `repair-reuploads-twice` | Undeclared. Its seed 133357 became 134777, and then 4903 | As strict: same violation, and the limit is still 2. Seed 4903 was not traced |
+| The scripts `restored-store-leaves-effect-unclaimed`, `restored-store-forgets-watch`, `relay-after-large-backlog-refuses` | Undeclared. Replaced by scripts for what their fixes left | Accepted: still expected failures, and Rust tests have the fixed cases |
+| Four scripts in `simulator/` | Undeclared. Seeds 132655, 134963, 133533 and 1469049 must now pass in the Rust suite | Stricter for the first two. The last two depend on the weaker checks below |
+| The other removed scripts | Their bugs are fixed, and each has a file in `bugs/` that names a Rust test | Not compared assertion by assertion |
 
 ## Simulator and checker since 74af8de8
 
 | Check | Change and reason | Verdict |
 |---|---|---|
-| `is_write_waived` | The search for a serial order lets a commit miss a [reapplied write that an override waived](bugs/checker-orders-waived-write.md) | Awaiting a second check |
-| `resubmit_destroyed_actions` | After the faults the application resubmits a held action [whose status asks for it](bugs/held-action-names-ended-hold.md) | Awaiting a second check |
-| `list_unrecovered` | A repair with an incomplete report may also lack a destroyed write that a restore had lost, if another store brought it back and this one has yet to download it | Awaiting a second check |
-| `check_pending_effects` | It reads the log that the household's last restore kept, not that of a later restore of another shard | Awaiting a second check |
-| `History::check` | A repair's report of a write's [earlier version](bugs/checker-misses-loss-of-reapplied-write.md) counts for the reapplied one, if the final log has that | Awaiting a second check |
-| `check_protected_writes` | It checks accepted writes also in the seeds that change a policy during a hold | Accepted: it restores the check that b4c29d54 had skipped in those seeds. The other seeds still change no policy in a hold |
+| `is_write_waived` | The search for a serial order lets a commit miss a [reapplied write that an override waived](bugs/checker-orders-waived-write.md) | **Weaker:** a new exemption, which makes seed 1469049 pass with no change of the product. Accepted: the guarantees already waived that case, and a test requires the finding in three similar histories |
+| `resubmit_destroyed_actions` | After the faults the application resubmits a held action [whose status asks for it](bugs/held-action-names-ended-hold.md) | **Weaker:** the workload changed, and such an action need no longer be decided without a resubmission. It applies only to an action that the store has forgotten, and trusts the status that the gate lacks the content too |
+| `list_unrecovered` | A repair with an incomplete report may also lack a destroyed write that a restore had lost, if another store brought it back and this one has yet to download it | **Weaker:** it waives writes that the current log has, and so seed 133403 passes. Undeclared: it also does so for the writes of an action that a complete report names. No test bounds it |
+| `check_pending_effects` | It reads the log that the household's last restore kept, not that of a later restore of another shard | As strict: it differs only after another shard's restore, where it read the wrong log. No test shows the difference |
+| `History::check` | A repair's report of a write's [earlier version](bugs/checker-misses-loss-of-reapplied-write.md) counts for the reapplied one, if the final log has that | **Weaker:** the waiver now covers a version that the log has and that no repair listed. Only seed 201885 tests it, and no test bounds it |
+| `check_protected_writes` | It checks accepted writes also in the seeds that change a policy during a hold | Stricter: it restores the check that b4c29d54 had skipped in those seeds. The other seeds still change no policy in a hold |
 
 ## Second locations
 
@@ -177,5 +186,5 @@ These tests restored from a second location beside a readable, later archive, wh
 
 | Test | Change | Verdict |
 |---|---|---|
-| `restore_refuses_a_stopped_archive_that_has_a_successor_and_accepts_a_second_location` | It requires the gap, and then the same restore with the archive unmounted | Awaiting a second check |
-| `failed_restore_from_a_second_location_neither_outdates_nor_hides_the_archive`, `household_that_an_earlier_restore_left_behind_the_archive_is_a_gap` | The archive is unmounted during that restore. Same assertions | Awaiting a second check |
+| `restore_refuses_a_stopped_archive_that_has_a_successor_and_accepts_a_second_location` | It requires the gap, and then the same restore with the archive unmounted | Stricter: one more refusal, and the old assertion follows |
+| `failed_restore_from_a_second_location_neither_outdates_nor_hides_the_archive`, `household_that_an_earlier_restore_left_behind_the_archive_is_a_gap` | The archive is unmounted during that restore. Same assertions | As strict: `restores_refuse_a_second_location_that_is_behind_a_readable_archive` has the mounted case |

@@ -4,7 +4,7 @@ Suspected bugs with no script, model-labelled. Each comes from reading the code 
 known issues, and `../bugs/` the limits of each fix.
 
 ## Sync and device store
-- A peer with 12 MiB of unsent writes may still refuse a catch-up in [three rarer orders](../bugs/relay-after-large-backlog-refuses.md).
+- A repair's put [may be flagged needlessly](../bugs/repair-hides-delete-purged-in-another-log.md) if a later restore loses both it and a purge.
 - All confirmed records on a damaged page count as lost. So does a pending transaction that fd4c218 left partly positioned.
 - A page that fd4c218 or a rebuild wrote last has no hash, so a lost write of it is found only if it contradicts another page.
 - A peer with a longer log of another lineage starts a rebuild that only the cloud can end.
@@ -14,17 +14,28 @@ known issues, and `../bugs/` the limits of each fix.
 - A daemon whose disk is full downloads again after each `max_backoff`. `File::try_lock` is unsupported on Android. mDNS drops the IPv6 scope id.
 
 ## Copied and restored stores
+- An upgraded original [can repeat a local effect](../bugs/old-backup-repeats-effect-of-fd4c218-copy.md) of a deleted fd4c218 copy that was also moved.
 - A debit that the guard lacks is still uploaded by a repair, and after a crash between the two writes if the next process cannot open the guard.
 - A guard with 10,000 entries omits the cancellation of a sent action.
 - A store that is copied between the gate's reply and the commit's download may take the other store's later write for concurrent, and set `contested`.
 - A replaced store that submits another device's read tokens in its first sync may not await its copy.
 
 ## Cluster and nodes
+- An emptied voter that had no committed map when a shard was added, or was not heard then, [may still help to revive that shard](../bugs/added-shard-skips-restore.md) from an outdated replica.
+- A dead voter [still stalls](../bugs/node-death-stalls-new-shard.md) the shards of a new cluster, and those that an fd4c218 leader adds.
+- A snapshot with a damaged household [can replace a copy](../bugs/snapshot-replaces-repaired-copy.md) that was repaired seconds earlier. A follower with the only intact copy does not catch up from behind the truncated log.
+- A node that was safe to stop [may be a voter](../bugs/stopped-learner-is-promoted.md) by the time of a late stop.
 - `cluster status` exited 1 right after a successful `restore` (seen once in a Rust test, not traced).
 - Once a cluster stayed unhealthy for 60 s after a node's pause during `move-archive` (four reruns passed).
 - Delivery to 600 change streams took 2.5 s against 0.76 s on fd4c218 (one run, different build profiles).
 
 ## Backup and restore
+- A cluster that is down during a restore from a second location [is not fenced](../bugs/take-over-at-second-location-does-not-fence.md) when it starts.
+- A restore [counts the writes of a drill](../bugs/restore-accepts-drill-copy.md) that began from a current copy or moved its archive.
+- A household's restore [reports no gap](../bugs/household-restore-after-archive-returns.md) for an earlier location that does not open.
+- A location that only fd4c218 has written shows neither [reused node ids](../bugs/successor-reuses-removed-node-ids.md) nor [missing webhook targets](../bugs/successor-drops-webhook-targets.md).
+- A shard restore [can bring back a pause](../bugs/shard-restore-undoes-resume-outbox.md) that fd4c218 set.
+- An export [ignores a report](../bugs/export-refused-after-all-reports.md) that only a later manifest has, and [keeps all keys in memory](../bugs/export-exceeds-node-memory.md).
 - An empty shard that an API client recreates before the metadata group is not marked as needing a backup until its restore reaches a location.
 - A recreated group's only voter that is paused before it claims its generation may fence the group of a repeated restore. A paused `recreate-group` request is not checked again.
 - A missed move is not detected if neither the old location nor the cluster directory recorded it.
@@ -39,6 +50,7 @@ known issues, and `../bugs/` the limits of each fix.
 - Seen, not traced: some `restore --household` calls returned 404. One export under S3 faults omitted a delete, and [two causes that fit](../bugs/export-trusts-deposed-leader.md) are fixed.
 
 ## Restore hold
+- A damaged store's report [flags nothing](../bugs/damaged-report-unflags-forbidden-write.md) for a rule that no store or log has. After two restores it may flag an accepted write.
 - A put that arrived together with its forbidden delete [does not return](../bugs/removed-device-erases-accepted-write.md) if the report of its position follows an override.
 - Large cloud actions may skip the content recheck after a hold.
 - If a later report shows that the overwrite of a skipped write was forbidden, the skipped value does not return beside it.
@@ -53,7 +65,9 @@ known issues, and `../bugs/` the limits of each fix.
 - A late `Settle` can cancel or revert a write-off. The share stays reserved, so nothing is overspent.
 - A transfer that reaches a written-off holder returns to the free pool. A lost transfer that fd4c218 spent counts twice in the period of its donor's write-off.
 - If a removed owner reports a running effect as `succeeded` on its submitter's store, the revert drops the executor's outcome too, and the effect stays pending until that store restarts.
-- A commit that arrived from a peer is still contested by a later write of a device that has had a copy, or of a gated action.
+- A copy that first synchronized under fd4c218 [can contest a commit that it had](../bugs/new-copy-misses-contested.md).
+- `spent` can lack a removed device's escrow spend whose counters damage destroyed ([seed 980085487](simulator-seeds.md)).
+- A store that is lost [leaves its lists of predecessors](../bugs/refused-predecessors-hide-commit.md) in the log.
 - A write with an outdated token, or by a named caller that has not read a delete, may contest a commit that its device had received.
 - During a rolling upgrade: an agreeing report that fd4c218 applied can be overturned, `Session.features` survives a change to an old leader, and an old relay may drop a value that a model replaced.
 - From 0.1.0: a retried put with `replaces` got 400 (seen once).

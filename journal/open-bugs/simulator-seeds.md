@@ -13,7 +13,7 @@ Seven failed.
 | 980007044 | Two copies [rewrote their records for ever](../bugs/copies-rewrite-records-after-clock-step.md) | Fixed |
 | 980004061 | An error of the simulator. An action committed after the hold, and another shard was restored before the check of pending effects, which took that restore for the household's | The check now uses the household's own restore. The seed had shifted before, so no test shows that |
 | 980085487 | Damage destroyed a peer's copy of an escrow spend of 111 with its counters, and the spender was removed. A later repair copied the intact outcome report, which holds the whole record. So the action shows `charged`, and `spent` lacks it. By the code the share stays reserved until its write-off, so nothing is overspent | Traced, not fixed. The seed passes now, which may be a shift |
-| 980001446 | Beside a dead voter, `safe_to_stop` was true for a learner that had just installed its snapshot, and its stop stalled the shard. From reading, the leader was promoting it | Open. The seed has shifted |
+| 980001446 | Beside a dead voter, `safe_to_stop` was true for a learner that had just installed its snapshot, and its stop stalled the shard. From reading, the leader was promoting it | [Fixed](../bugs/stopped-learner-is-promoted.md) |
 | 980078423, 980096674 | A repair restarts three times. Not traced | Open |
 
 Seed 201885 with `--kinds device-damage restore-cycle` was [an error of the simulator](../bugs/checker-misses-loss-of-reapplied-write.md).

@@ -30,3 +30,9 @@ restarts. Nothing is lost, and by the code one `sync` continues through any numb
 
 **No fix was built.** In 134777 the store cannot know sooner, and only a reupload retires a version. Without the second one, a superseded
 value would stay as a conflict. A fix needs a request that retires versions, which is a change of the protocol.
+
+## Repairs keep a superseded put
+
+**Found by** seed 3534 with `--kinds device-damage restore-cycle`, one of 5,100 seeds on d7f38842. Every store is damaged, and the cloud is
+restored twice. The cause was not found, and an error of the checker is not ruled out. The seed passes without the `\0reads/` items, which
+also shift its random stream, so that neither shows nor excludes them as the cause.

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
+use homestate::{Clock, SystemClock};
 use homestate_core::{
     contract::{self, ActionState, Consistency, Executor, JsonText, OnUnavailable, Outcome, Spend},
     escrow::BudgetStatus,
@@ -170,6 +171,10 @@ pub struct Effect {
     pub spend: Option<Spend>,
     pub idempotency_key: Option<String>,
     pub payload_json: Option<String>,
+    /// The expiry of a gated action's permit, by `CLOCK_BOOTTIME`, or `CLOCK_MONOTONIC` on Apple platforms. A handler
+    /// that its runtime has delayed until then returns `NotRun`.
+    #[uniffi(default = None)]
+    pub deadline_uptime_ms: Option<u64>,
 }
 
 #[derive(uniffi::Record)]
@@ -207,13 +212,13 @@ async fn retry_spawn<T>(timeout: Duration, mut spawn: impl FnMut() -> std::io::R
 
 pub(crate) struct ForeignHandler {
     handler: Arc<dyn EffectHandler>,
-    /// The request ids of the accepted effects of local commits, which have no permit that could expire.
-    local_ids: parking_lot::Mutex<std::collections::HashSet<String>>,
+    /// The [`Effect::deadline_uptime_ms`] of the accepted effects, by request id. A local commit has none.
+    deadlines: parking_lot::Mutex<std::collections::HashMap<String, u64>>,
 }
 
 impl ForeignHandler {
     pub fn new(handler: Arc<dyn EffectHandler>) -> Self {
-        Self { handler, local_ids: Default::default() }
+        Self { handler, deadlines: Default::default() }
     }
 }
 
@@ -229,15 +234,18 @@ impl homestate::action::EffectHandler for ForeignHandler {
     }
 
     fn accept_effect(&self, effect: &contract::Effect, permit_expiry: Option<homestate::BootTime>) {
-        self.local_ids.lock().extend(permit_expiry.is_none().then(|| effect.request_id.clone()));
+        self.deadlines.lock().extend(permit_expiry.map(|expiry| (effect.request_id.clone(), expiry.uptime_ms)));
     }
 
     fn run_effect(&self, effect: contract::Effect) -> BoxFuture<'_, contract::EffectResult> {
         let contract::Effect { request_id, kind, spend, idempotency_key, payload, .. } = effect;
         let payload_json = payload.map(|payload| payload.as_str().to_owned());
-        let spawn_timeout = if self.local_ids.lock().remove(&request_id) { SPAWN_TIMEOUT } else { Duration::ZERO };
-        let (handler, effect) =
-            (self.handler.clone(), Effect { request_id, kind, spend, idempotency_key, payload_json });
+        let deadline_uptime_ms = self.deadlines.lock().remove(&request_id);
+        let spawn_timeout = if deadline_uptime_ms.is_none() { SPAWN_TIMEOUT } else { Duration::ZERO };
+        let (handler, effect) = (
+            self.handler.clone(),
+            Effect { request_id, kind, spend, idempotency_key, payload_json, deadline_uptime_ms },
+        );
         Box::pin(async move {
             // The blocking pool is bounded, and the handler's calls of the device need it.
             let spawn_thread = move || {
@@ -246,7 +254,11 @@ impl homestate::action::EffectHandler for ForeignHandler {
                 let run_handler = move || {
                     // `Device::close` recognizes a handler's thread by this context.
                     let _context = runtime.enter();
-                    let result = handler.run_effect(effect);
+                    let uptime_ms = SystemClock.get_boot_time().uptime_ms;
+                    let result = match effect.deadline_uptime_ms.is_some_and(|deadline_ms| deadline_ms <= uptime_ms) {
+                        true => EffectResult { outcome: Outcome::NotRun, charged: None, result_json: None },
+                        false => handler.run_effect(effect),
+                    };
                     // The last reference calls the foreign runtime, which may exit once the result is sent.
                     drop(handler);
                     drop(sender.send(result));
@@ -296,6 +308,32 @@ mod tests {
             let mut failures = 0..failure_count;
             let spawn = || failures.next().map_or(Ok(()), |_| Err(std::io::ErrorKind::WouldBlock.into()));
             assert_eq!(retry_spawn(timeout, spawn).await.is_ok(), expected);
+        }
+    }
+
+    /// Returns the effect's deadline as its charge.
+    struct DeadlineHandler;
+
+    impl EffectHandler for DeadlineHandler {
+        fn run_effect(&self, effect: Effect) -> EffectResult {
+            EffectResult { outcome: Outcome::Succeeded, charged: effect.deadline_uptime_ms, result_json: None }
+        }
+    }
+
+    #[tokio::test]
+    async fn foreign_handler_gets_its_deadline_and_is_not_called_after_it() {
+        let handler = ForeignHandler::new(Arc::new(DeadlineHandler));
+        let now = SystemClock.get_boot_time();
+        for (permit_expiry, expected) in [
+            (Some(homestate::BootTime { uptime_ms: u64::MAX, ..now }), (Outcome::Succeeded, Some(u64::MAX))),
+            (Some(now), (Outcome::NotRun, None)),
+            (None, (Outcome::Succeeded, None)),
+        ] {
+            let effect = r#"{"request_id": "call-1", "device": "0000000000000001", "kind": "call"}"#;
+            let effect = serde_json::from_str(effect).unwrap();
+            handler.accept_effect(&effect, permit_expiry);
+            let result = handler.run_effect(effect).await;
+            assert_eq!((result.outcome, result.charged), expected);
         }
     }
 

@@ -3,6 +3,7 @@
 import asyncio
 import inspect
 import logging
+import time
 from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextvars import ContextVar, copy_context
@@ -17,6 +18,8 @@ from ._types import Spend
 _logger = logging.getLogger("homestate")
 # Has the key of the device of the handler that this context descends from, until that handler returns.
 _handled_devices: ContextVar[Sequence[object]] = ContextVar("handled_devices", default=())
+# The clock of `ffi.Effect.deadline_uptime_ms`.
+_UPTIME_CLOCK = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
 
 
 def is_in_handler(device_key: object) -> bool:
@@ -89,22 +92,41 @@ def _build_result(outcome: ffi.Outcome, result: Any, charged: int | None = None)
     return ffi.EffectResult(outcome=outcome, charged=charged, result_json=result_json)
 
 
+class _PermitExpiredError(Exception):
+    """The handler was not called."""
+
+
 class EffectHandler(ffi.EffectHandler):
     def __init__(self, handler: Callable[[Effect], Any], device_key: object) -> None:
         if not callable(handler) or inspect.isgeneratorfunction(handler) or inspect.isasyncgenfunction(handler):
             raise TypeError(f"handler must be a function or a coroutine function without `yield`, not {handler!r}")
         self._handler = handler
+        self._is_async = inspect.iscoroutinefunction(handler) or inspect.iscoroutinefunction(type(handler).__call__)
         self._device_key = device_key
+
+    def _call_handler(self, effect: ffi.Effect) -> Any:
+        """A wait for the GIL has no limit, so nothing after the check of the deadline releases the GIL."""
+        argument, deadline_ms = _convert_effect(effect), effect.deadline_uptime_ms
+        if deadline_ms is not None and deadline_ms <= time.clock_gettime(_UPTIME_CLOCK) * 1000:
+            raise _PermitExpiredError
+        return self._handler(argument)
+
+    async def _call_async_handler(self, effect: ffi.Effect) -> Any:
+        """Checks the deadline after the creation of the event loop, which releases the GIL."""
+        return await self._call_handler(effect)
 
     def run_effect(self, effect: ffi.Effect) -> ffi.EffectResult:
         device_keys = [self._device_key]
         _handled_devices.set(device_keys)
         try:
-            result = self._handler(_convert_effect(effect))
+            result: Any = self._call_async_handler(effect) if self._is_async else self._call_handler(effect)
             while inspect.isawaitable(result):
                 result = asyncio.run(_await_result(result))
             if inspect.isgenerator(result) or inspect.isasyncgen(result):
                 raise TypeError("the handler returned a generator, whose body has not run")
+        except _PermitExpiredError:
+            _logger.warning("effect %r is not run, because its permit has expired", effect.request_id)
+            return ffi.EffectResult(outcome=ffi.Outcome.NOT_RUN)
         except EffectFailed as error:
             return _build_result(ffi.Outcome.FAILED, str(error))
         except BaseException:

@@ -19,6 +19,7 @@ from homestate import Action, Device, Effect, EffectResult, Executor, JsonText, 
 
 # Only ends a test that would otherwise hang.
 TIMEOUT_S = 120
+PERMIT_LIFETIME_S = 10
 ACTION = Action("1", "buy", executor=Executor.DEVICE)
 
 
@@ -44,6 +45,26 @@ def test_coroutine_handler_runs_and_reports_the_charge(laptop: Device) -> None:
     assert (status.outcome, status.result_json) == (Outcome.SUCCEEDED, '{"booked": "1"}')
     laptop.sync()
     assert laptop.get_action_status("1").overcharged and laptop.get_budget("weekly").spent == 900
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_handler_does_not_start_after_its_permit(
+    laptop: Device, monkeypatch: pytest.MonkeyPatch, is_async: bool
+) -> None:
+    effects: list[Effect] = []
+
+    async def run_effect(effect: Effect) -> None:
+        effects.append(effect)
+
+    # The last step before the handler stalls, as in a wait for the GIL.
+    module, name = (asyncio, "run") if is_async else (homestate._effects, "_convert_effect")
+    function = getattr(module, name)
+    monkeypatch.setattr(module, name, lambda argument: time.sleep(PERMIT_LIFETIME_S + 1) or function(argument))
+    laptop.set_effect_handler(run_effect if is_async else effects.append)
+    status = laptop.submit_action(
+        Action("1", "buy", executor=Executor.DEVICE, consistency=homestate.Consistency.GATED), timeout_s=TIMEOUT_S
+    )
+    assert (status.outcome, effects) == (Outcome.NOT_RUN, [])
 
 
 def test_generator_handler_is_never_succeeded(laptop: Device) -> None:

@@ -365,3 +365,26 @@ fn console_shows_where_binary_values_differ_and_lists_an_offline_refusal_first()
     let first_row = browser.evaluate("document.querySelector('#actions article').innerText");
     assert!(first_row.as_str().unwrap().contains("by-device"), "{first_row}");
 }
+
+#[test]
+#[ignore = "needs Chromium and chromedriver"]
+fn console_says_that_a_contested_action_ran_only_if_it_succeeded() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    let _daemon = laptop.start_daemon(&["--offline"]);
+    let browser = Browser::open_console(&laptop);
+    browser.wait_for_text("actions", "Nothing is held");
+    for (outcome, expected) in [
+        (Some("succeeded"), "It ran"),
+        (Some("not_run"), "It never started"),
+        (Some("failed"), "It did not take effect"),
+        (None, "It was committed"),
+    ] {
+        let action = json!({ "state": "committed", "contested": true, "outcome": outcome });
+        let text = browser.evaluate(&format!(
+            "import(new URL('format.js', document.querySelector('script[src]').src))
+                .then((module) => module.describeAction({action}).text)"
+        ));
+        assert!(text.as_str().unwrap().starts_with(expected), "{outcome:?}: {text}");
+    }
+}

@@ -27,6 +27,8 @@ const REASONS = {
   cancelling: "It waits for the cloud to confirm its cancellation.",
 };
 
+const OUTCOMES = { succeeded: "It ran", failed: "It did not take effect", not_run: "It never started" };
+
 /** Returns the badge and the explanation of an action, or null if it needs no attention. */
 export function describeAction(action) {
   const reason = REASONS[action.reason] ?? action.detail ?? action.reason;
@@ -40,7 +42,8 @@ export function describeAction(action) {
     return { rank: 0, label: "Not cancelled", tone: "bad", text };
   }
   if (action.contested) {
-    const text = "It ran, but a change made at the same time on another device arrived later. Check that it is still right.";
+    const outcome = OUTCOMES[action.outcome] ?? "It was committed";
+    const text = `${outcome}. A change made at the same time on another device arrived later. Check that it is still right.`;
     return { rank: 1, label: "Contested", tone: "warning", text };
   }
   if (action.state === "held") return { rank: 2, label: "Held", tone: "warning", text: reason };

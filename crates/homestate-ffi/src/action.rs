@@ -213,7 +213,7 @@ async fn retry_spawn<T>(timeout: Duration, mut spawn: impl FnMut() -> std::io::R
 pub(crate) struct ForeignHandler {
     handler: Arc<dyn EffectHandler>,
     /// The [`Effect::deadline_uptime_ms`] of the accepted effects, by request id. A local commit has none.
-    deadlines: parking_lot::Mutex<std::collections::HashMap<String, u64>>,
+    deadlines: parking_lot::Mutex<std::collections::HashMap<String, Option<u64>>>,
 }
 
 impl ForeignHandler {
@@ -234,13 +234,13 @@ impl homestate::action::EffectHandler for ForeignHandler {
     }
 
     fn accept_effect(&self, effect: &contract::Effect, permit_expiry: Option<homestate::BootTime>) {
-        self.deadlines.lock().extend(permit_expiry.map(|expiry| (effect.request_id.clone(), expiry.uptime_ms)));
+        self.deadlines.lock().insert(effect.request_id.clone(), permit_expiry.map(|expiry| expiry.uptime_ms));
     }
 
     fn run_effect(&self, effect: contract::Effect) -> BoxFuture<'_, contract::EffectResult> {
         let contract::Effect { request_id, kind, spend, idempotency_key, payload, .. } = effect;
         let payload_json = payload.map(|payload| payload.as_str().to_owned());
-        let deadline_uptime_ms = self.deadlines.lock().remove(&request_id);
+        let deadline_uptime_ms = self.deadlines.lock().remove(&request_id).flatten();
         let spawn_timeout = if deadline_uptime_ms.is_none() { SPAWN_TIMEOUT } else { Duration::ZERO };
         let (handler, effect) = (
             self.handler.clone(),
@@ -331,6 +331,8 @@ mod tests {
         ] {
             let effect = r#"{"request_id": "call-1", "device": "0000000000000001", "kind": "call"}"#;
             let effect = serde_json::from_str(effect).unwrap();
+            // A postponed effect is accepted and not run.
+            handler.accept_effect(&effect, Some(now));
             handler.accept_effect(&effect, permit_expiry);
             let result = handler.run_effect(effect).await;
             assert_eq!((result.outcome, result.charged), expected);

@@ -10,4 +10,4 @@
 
 **Test.** `action_that_must_not_be_held_is_refused_behind_one_large_batch`, which failed without the fix.
 
-**Cost.** On a fast link too, such an action waits for that acknowledgement, or is refused if its call may not wait.
+**Cost.** On a fast link too, unless it has [just carried as much](steady-upload-refuses-actions.md), such an action waits for that acknowledgement, or is refused if its call may not wait.

@@ -294,10 +294,8 @@ impl Session {
 
     /// Reports whether the last poll has left writes that wait for the link, and so would a new request.
     pub fn has_unsent_writes(&self, replica: &mut (impl Replica + ?Sized)) -> Result<bool> {
-        /// About what a socket takes at once. Only its acknowledgement shows that a larger upload has left.
-        const MAX_BUFFERED_BYTES: usize = 128 << 10;
         let Some(Exchange { uploader, is_upload_exhausted, .. }) = &self.exchange else { return Ok(false) };
-        Ok(uploader.count_unacknowledged_bytes() > MAX_BUFFERED_BYTES
+        Ok(uploader.is_congested(self.now_ms)
             || (!is_upload_exhausted && !uploader.get_delivered().contains_all(&replica.get_knowledge()?.unpositioned)))
     }
 

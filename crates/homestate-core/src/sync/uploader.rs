@@ -28,6 +28,10 @@ const MAX_BATCH_RAW_BYTES: usize = 384 << 10;
 /// The last transaction of every upload starts before this many raw bytes, even in the longest [`Run`].
 const MAX_REBUILT_RAW_BYTES: usize = 16 * MAX_BATCH_RAW_BYTES;
 const EXCLUSIVE_WINDOW_BYTES: usize = 1 << 20;
+/// About what a socket takes at once.
+const MAX_BUFFERED_BYTES: usize = 128 << 10;
+/// The time after its sending for which an acknowledged batch counts as a measure of the link's throughput.
+const THROUGHPUT_INTERVAL_MS: u64 = 3000;
 
 #[derive(Debug)]
 enum Pacing {
@@ -35,11 +39,17 @@ enum Pacing {
     Adaptive(Window),
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct SentBatch {
     last_versions: VersionVector,
     byte_count: usize,
     sent_at_ms: u64,
+}
+
+impl SentBatch {
+    fn is_recent(&self, now_ms: u64) -> bool {
+        now_ms.saturating_sub(self.sent_at_ms) <= THROUGHPUT_INTERVAL_MS
+    }
 }
 
 #[derive(Debug)]
@@ -53,6 +63,7 @@ pub(super) struct Uploader {
     delivered: VersionVector,
     acknowledged: VersionVector,
     in_flight: VecDeque<SentBatch>,
+    recently_acknowledged: VecDeque<SentBatch>,
 }
 
 pub(super) enum Upload {
@@ -89,6 +100,7 @@ impl Uploader {
             delivered: VersionVector::default(),
             acknowledged: VersionVector::default(),
             in_flight: VecDeque::new(),
+            recently_acknowledged: VecDeque::new(),
         }
     }
 
@@ -102,6 +114,14 @@ impl Uploader {
 
     pub fn count_unacknowledged_bytes(&self) -> usize {
         self.in_flight.iter().map(|batch| batch.byte_count).sum()
+    }
+
+    /// Reports whether the unacknowledged bytes exceed a socket's buffer plus what the link has delivered within
+    /// [`THROUGHPUT_INTERVAL_MS`].
+    pub fn is_congested(&self, now_ms: u64) -> bool {
+        let excess_bytes = self.count_unacknowledged_bytes().saturating_sub(MAX_BUFFERED_BYTES);
+        let recent_batches = self.recently_acknowledged.iter().filter(|batch| batch.is_recent(now_ms));
+        excess_bytes > 0 && excess_bytes > recent_batches.map(|batch| batch.byte_count).sum::<usize>()
     }
 
     pub fn is_welcomed(&self) -> bool {
@@ -134,8 +154,12 @@ impl Uploader {
                     window.record_acknowledgement(batch.byte_count, if window.is_reduced() { 0 } else { latency_ms });
                 }
             }
+            self.recently_acknowledged.extend(is_acknowledged.then(|| batch.clone()));
             !is_acknowledged
         });
+        while self.recently_acknowledged.front().is_some_and(|batch| !batch.is_recent(now_ms)) {
+            self.recently_acknowledged.pop_front();
+        }
         if let (Pacing::Adaptive(window), true) = (&mut self.pacing, is_overtaken) {
             window.collapse();
         }

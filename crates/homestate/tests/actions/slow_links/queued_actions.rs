@@ -114,6 +114,33 @@ fn action_that_must_not_be_held_is_refused_behind_one_large_batch() {
     assert_committed(&world.submit(PHONE, build_action("late")));
 }
 
+#[test]
+fn action_that_must_not_be_held_follows_an_upload_that_recent_throughput_covers() {
+    for (latency_ms, byte_count, is_accepted) in
+        [(400, 300_000, true), (400, 900_000, false), (UPLOAD_DURATION_MS, 300_000, false)]
+    {
+        let (mut world, mut random) = (World::create(), StdRng::seed_from_u64(0));
+        let mut send_value = |world: &mut World, byte_count| {
+            let mut value = vec![0; byte_count];
+            random.fill_bytes(&mut value);
+            world.get_store(PHONE).put("frame", &value).unwrap();
+            world.step_device(PHONE, Vec::new());
+        };
+        world.connect(PHONE);
+        send_value(&mut world, 300_000);
+        world.advance_time(latency_ms);
+        world.deliver_messages();
+        send_value(&mut world, byte_count);
+        let action = Action { on_unavailable: OnUnavailable::Refuse, ..Action::new("door", "book") };
+        let status = world.submit(PHONE, action);
+        if is_accepted {
+            assert_committed(&status);
+        } else {
+            assert_refused(&status, Reason::Unavailable);
+        }
+    }
+}
+
 fn submit_large_effect(world: &World, request_id: &str) {
     let writes = vec![ActionWrite { key: format!("sent/{request_id}"), value: Some("x".repeat(100_000).into()) }];
     let action = Action { executor: Executor::Device, writes, ..Action::new(request_id, "send") };

@@ -16,6 +16,8 @@ use crate::{
 
 /// The requests of one operation that are in flight at once.
 pub(crate) const REQUEST_CONCURRENCY: usize = 16;
+/// The answer to a ping takes a poll that just misses it, the next poll and a deletion. One more is a margin.
+const PING_REQUEST_COUNT: u32 = 4;
 
 /// The number of the last owner record, or 0, and the owner.
 type Ownership = (u64, Option<ClusterId>);
@@ -69,10 +71,12 @@ impl Repository {
         Ok(None)
     }
 
-    /// Reports whether `cluster` calls [`Self::answer_ping`] on this location within `timeout`.
+    /// Reports whether `cluster` calls [`Self::answer_ping`] on this location within `timeout`, plus the time of
+    /// `PING_REQUEST_COUNT` requests.
     pub async fn ping_cluster(&self, cluster: ClusterId, timeout: Duration) -> Result<bool> {
+        let started_at = tokio::time::Instant::now();
         let ping = self.write_object(locate_pings().build_name([cluster]), &()).await?;
-        tokio::time::sleep(timeout).await;
+        tokio::time::sleep(timeout + PING_REQUEST_COUNT * started_at.elapsed()).await;
         let is_answered = !self.has_object(&ping.name).await?;
         self.delete_objects(vec![ping.name]).await.map(|_| is_answered)
     }
@@ -131,13 +135,16 @@ impl Repository {
         ignore_damage(self.read_object(&locate_owners().build_name([number])).await)
     }
 
-    /// Reports whether `other` is this location under another name. It is not if it is silent for `timeout`.
+    /// Reports whether `other` is this location under another name. It is not if it takes `timeout` longer to answer
+    /// than this one.
     pub async fn is_same_location(&self, other: &Self, timeout: Duration) -> Result<bool> {
         let has_name = self.has_name(&other.location, timeout).await;
         if has_name || self.check_mounted().await.is_err() {
             return Ok(has_name);
         }
+        let started_at = tokio::time::Instant::now();
         let probe = self.write_object(locate_probes().build_name([rand::random()]), &()).await?;
+        let timeout = timeout + started_at.elapsed();
         let is_visible = matches!(tokio::time::timeout(timeout, other.read_bytes(&probe.name)).await, Ok(Ok(_)));
         self.delete_objects(vec![probe.name]).await.map(|_| is_visible)
     }

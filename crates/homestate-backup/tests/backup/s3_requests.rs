@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex},
+    time::Duration,
 };
 
 use axum::{
@@ -25,6 +26,8 @@ struct Store {
     delayed_requests: Vec<Request>,
     /// The answer to every request with `If-Match`.
     if_match_status: Option<StatusCode>,
+    /// The time that each `PUT` takes.
+    write_delay: Duration,
 }
 
 fn compute_tag(bytes: &Bytes) -> String {
@@ -33,6 +36,12 @@ fn compute_tag(bytes: &Bytes) -> String {
 
 impl Store {
     fn apply_request(&mut self, (method, uri, headers, body): Request) -> Response {
+        if method == Method::POST {
+            let body = String::from_utf8_lossy(&body);
+            let key = body.split_once("<Key>").unwrap().1.split_once("</Key>").unwrap().0;
+            self.objects.remove(&format!("/bucket/{key}"));
+            return format!("<DeleteResult><Deleted><Key>{key}</Key></Deleted></DeleteResult>").into_response();
+        }
         if uri.query().is_some() {
             return "<ListBucketResult></ListBucketResult>".into_response();
         }
@@ -61,7 +70,11 @@ impl Store {
 
 async fn start_store(store: Store) -> (Arc<Mutex<Store>>, Repository) {
     let handle_request = async |State(store): State<Arc<Mutex<Store>>>, method, uri, headers, body| {
-        let (mut store, request): (_, Request) = (store.lock().unwrap(), (method, uri, headers, body));
+        let (write_delay, request): (_, Request) = (store.lock().unwrap().write_delay, (method, uri, headers, body));
+        if request.0 == Method::PUT && !write_delay.is_zero() {
+            tokio::time::sleep(write_delay).await;
+        }
+        let mut store = store.lock().unwrap();
         if request.0 != Method::PUT || store.fault_count == 0 {
             return store.apply_request(request);
         }
@@ -133,5 +146,23 @@ async fn a_length_is_written_after_its_loss_and_to_a_store_without_if_match() {
             lengths.push(length);
             write_segment(&mut writer).await.unwrap();
         }
+    }
+}
+
+#[tokio::test]
+async fn a_ping_waits_longer_at_a_slow_store() {
+    let write_delay = Duration::from_secs(2);
+    let (store, repository) = start_store(Store { write_delay, ..Store::default() }).await;
+    let answer = async {
+        while store.lock().unwrap().objects.is_empty() {
+            tokio::time::sleep(write_delay / 100).await;
+        }
+        tokio::time::sleep(write_delay).await;
+        repository.answer_ping(7).await.unwrap();
+        std::future::pending::<()>().await
+    };
+    tokio::select! {
+        is_answered = repository.ping_cluster(7, Duration::ZERO) => assert!(is_answered.unwrap()),
+        () = answer => unreachable!(),
     }
 }

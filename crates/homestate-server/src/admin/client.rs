@@ -72,6 +72,7 @@ pub struct AdminClient {
     /// The node that answered last. Requests for the whole cluster start there.
     preferred_index: Arc<AtomicUsize>,
     retry_timeout: Duration,
+    has_adaptive_timeout: bool,
     /// The value of [`COMMAND_HEADER`].
     command: Option<String>,
 }
@@ -94,6 +95,7 @@ impl AdminClient {
             authorization: format!("Bearer {admin_token}").into(),
             authority: None,
             retry_timeout: Duration::from_secs(20),
+            has_adaptive_timeout: false,
             command: None,
         })
     }
@@ -101,6 +103,12 @@ impl AdminClient {
     /// Sets how long a request for the whole cluster is retried while it is unavailable.
     pub fn with_retry_timeout(self, retry_timeout: Duration) -> Self {
         Self { retry_timeout, ..self }
+    }
+
+    /// Returns a client for requests whose duration depends on a backup location. If an attempt times out at a node that
+    /// still answers, the next one has twice the timeout, and `retry_timeout` starts again.
+    pub fn with_adaptive_timeout(&self) -> Self {
+        Self { has_adaptive_timeout: true, ..self.clone() }
     }
 
     pub(crate) fn with_authority(self, authority: Option<CertificateAuthority>) -> Self {
@@ -257,13 +265,22 @@ impl AdminClient {
     pub async fn call<T: DeserializeOwned>(&self, method: Method, path: &str, body: &impl Serialize) -> Result<T> {
         let (body, mut deadline) = (encode_json(body)?, Instant::now() + self.retry_timeout);
         let (mut unreachable_count, mut unauthenticated_count) = (0, 0);
-        let mut untried_count = self.nodes.len();
+        let (mut untried_count, mut attempt_timeout) = (self.nodes.len(), ATTEMPT_TIMEOUT);
         loop {
             let attempt_start = Instant::now();
-            let error = match self.send_to_preferred(method.clone(), path, body.clone(), ATTEMPT_TIMEOUT).await {
+            let error = match self.send_to_preferred(method.clone(), path, body.clone(), attempt_timeout).await {
                 Ok(response) => return decode_json(&response),
                 Err(error) => error,
             };
+            if let AdminError::Unreachable { address, .. } = &error
+                && self.has_adaptive_timeout
+                && attempt_start.elapsed() >= attempt_timeout
+                && self.is_responsive(address).await
+            {
+                (attempt_timeout, deadline) = (2 * attempt_timeout, Instant::now() + self.retry_timeout);
+                untried_count = self.nodes.len();
+                continue;
+            }
             unreachable_count = if matches!(error, AdminError::Unreachable { .. }) { unreachable_count + 1 } else { 0 };
             untried_count = untried_count.saturating_sub(1);
             // Unresponsive nodes must not use up `retry_timeout` before every node has been tried.
@@ -278,6 +295,14 @@ impl AdminClient {
             }
             sleep(RETRY_INTERVAL).await;
         }
+    }
+
+    /// A node answers the path `/` with status 404, without a quorum or any I/O.
+    async fn is_responsive(&self, address: &str) -> bool {
+        !self
+            .send(address, Method::GET, "/", Bytes::new(), STATUS_TIMEOUT)
+            .await
+            .is_err_and(|error| error.is_transient())
     }
 
     /// Sends a request to one node, once.
@@ -387,6 +412,24 @@ mod tests {
         client.preferred_index.store(0, Ordering::Relaxed);
         let response = client.with_retry_timeout(ATTEMPT_TIMEOUT).call::<u32>(Method::GET, "/", &()).await;
         assert_eq!(response.unwrap(), 7);
+    }
+
+    #[tokio::test]
+    async fn adaptive_timeout_grows_only_for_a_responsive_node() {
+        let unresponsive = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let responsive = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let addresses = [&unresponsive, &responsive].map(|listener| listener.local_addr().unwrap().to_string());
+        let respond_slowly = async || {
+            sleep(ATTEMPT_TIMEOUT + Duration::from_secs(2)).await;
+            Json(7)
+        };
+        tokio::spawn(axum::serve(responsive, Router::new().route("/start", get(respond_slowly))).into_future());
+        let calls = addresses.map(async |address| {
+            let client = AdminClient::new(vec![(1, address)], "token", None).unwrap();
+            let client = client.with_retry_timeout(Duration::ZERO).with_adaptive_timeout();
+            client.call::<u32>(Method::GET, "/start", &()).await.ok()
+        });
+        assert_eq!(futures::future::join_all(calls).await, [None, Some(7)]);
     }
 
     #[tokio::test]

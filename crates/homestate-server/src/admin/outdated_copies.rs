@@ -10,7 +10,7 @@ use std::{
 use homestate_backup::{Lineage, Repository, RestoreReport};
 use homestate_consensus::ShardId;
 use homestate_core::HouseholdId;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::{
     backup::LOCATION_COMPARISON_TIMEOUT,
@@ -22,8 +22,10 @@ use crate::{
     archive::{open_repository, watch_location},
 };
 
-/// With the lease that a restore then awaits, this stays within a client's timeout.
+/// A compared location counts as silent if its first request takes longer. The read of its lineage has this much, plus
+/// [`LINEAGE_REQUEST_COUNT`] times the duration of that request.
 const LINEAGE_TIMEOUT: Duration = Duration::from_secs(5);
+const LINEAGE_REQUEST_COUNT: u32 = 8;
 
 /// The part of the cluster that a restore replaces.
 #[derive(Clone, Copy, PartialEq)]
@@ -176,10 +178,17 @@ async fn open_original(location: &str) -> NodeResult<Option<(Repository, Lineage
             result => result?,
         };
         original.check_mounted().await?;
-        Ok(original.read_lineage().await?.map(|lineage| (original, lineage)))
+        // Opening an S3 location sends no request.
+        let started_at = Instant::now();
+        original.is_archive_stopped(0).await?;
+        NodeResult::Ok(Some((original, started_at.elapsed())))
     };
-    let build_timeout = |_| NodeError::from_storage(format!("it did not answer in {LINEAGE_TIMEOUT:?}"));
-    timeout(LINEAGE_TIMEOUT, opening).await.map_err(build_timeout)?
+    let build_timeout = |limit: Duration| NodeError::from_storage(format!("it did not answer in {limit:?}"));
+    let opened = timeout(LINEAGE_TIMEOUT, opening).await.map_err(|_| build_timeout(LINEAGE_TIMEOUT))?;
+    let Some((original, latency)) = opened? else { return Ok(None) };
+    let limit = LINEAGE_TIMEOUT + LINEAGE_REQUEST_COUNT * latency;
+    let lineage = timeout(limit, original.read_lineage()).await.map_err(|_| build_timeout(limit))?;
+    Ok(lineage?.map(|lineage| (original, lineage)))
 }
 
 struct ComparedCopy {
@@ -206,13 +215,7 @@ impl ComparedCopy {
         }
         match self.scope {
             CopyScope::Household(id) => self.lacks_changes(node, original, id.shard, Some(id)).await,
-            CopyScope::Cluster if self.lineage.is_second_location => {
-                let build_timeout = |_| NodeError::from_storage(format!("its replay took over {LINEAGE_TIMEOUT:?}"));
-                timeout(LINEAGE_TIMEOUT, self.lacks_changes_in_any_shard(node, original))
-                    .await
-                    .map_err(build_timeout)?
-            }
-            CopyScope::Metadata | CopyScope::Verification if self.lineage.is_second_location => {
+            CopyScope::Cluster | CopyScope::Metadata | CopyScope::Verification if self.lineage.is_second_location => {
                 self.lacks_changes_in_any_shard(node, original).await
             }
             // The cluster has whatever it has archived itself, in a restore that failed.

@@ -71,7 +71,8 @@ pub async fn back_up_cluster(args: BackupArgs, move_archive: bool) -> Result<Out
     check_shared_location(&client, status, &args.target.location).await?;
     let request = StartBackup { location: args.target.location, full: args.full, move_archive };
     let start_client = if move_archive { client.begin_command().await? } else { client.with_command_at(map_version) };
-    let plan: BackupPlan = start_client.call(Method::POST, "/v1/admin/backups/start", &request).await?;
+    let plan: BackupPlan =
+        start_client.with_adaptive_timeout().call(Method::POST, "/v1/admin/backups/start", &request).await?;
     record_archive(&directory, &plan, Vec::new());
     // A shard that is already stalled gets one attempt.
     let stalled_shards = client.get_cluster_status().await?.stalled_shards;
@@ -155,7 +156,8 @@ pub async fn list_backups(args: LocationArgs) -> Result<Output> {
 }
 
 async fn request_list(client: &AdminClient, location: &str) -> Result<BackupList> {
-    Ok(client.call(Method::POST, "/v1/admin/backups/list", &BackupLocation { location: location.to_owned() }).await?)
+    let request = BackupLocation { location: location.to_owned() };
+    Ok(client.with_adaptive_timeout().call(Method::POST, "/v1/admin/backups/list", &request).await?)
 }
 
 pub async fn verify_backup(args: VerifyArgs) -> Result<Output> {

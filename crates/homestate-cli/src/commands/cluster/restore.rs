@@ -74,7 +74,7 @@ pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
     let location = location.context("the cluster has no archive; name the backups with --location")?;
     directory.prepare_restore(args.household.is_none()).await?;
     let RestoreArgs { backup, household, allow_gaps, take_over, .. } = args;
-    let start_client = client.begin_command().await?;
+    let start_client = client.begin_command().await?.with_adaptive_timeout();
     let start = async |known_archive| {
         let request =
             StartRestore { location: location.clone(), backup, household, allow_gaps, take_over, known_archive };
@@ -103,6 +103,7 @@ pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
 
 /// Adds what interrupted runs have skipped to `total`. The location keeps that until it has been printed.
 async fn collect_losses(client: &AdminClient, scope: RestoreScope, total: &mut BackupProgress) -> Result<()> {
+    let client = &client.with_adaptive_timeout();
     let stored = run_optional_step(client, "/v1/admin/restores/losses/list", &scope).await?;
     let is_stored = !stored.gaps.is_empty() || !stored.skipped_households.is_empty();
     merge_distinct(&mut total.gaps, stored.gaps);
@@ -235,6 +236,7 @@ async fn restore_stalled_shards(client: &AdminClient, args: &RestoreArgs, archiv
         let request = build_request(known_archive.clone());
         total.gaps.extend(run_optional_step(client, "/v1/admin/restores/metadata", &request).await?.gaps);
     } else if let Some(location) = args.location.clone().filter(|_| stalled_shards.is_empty()) {
+        let client = &client.with_adaptive_timeout();
         run_optional_step(client, "/v1/admin/restores/owner", &BackupLocation { location }).await?;
     }
     // A restored directory may have lost external ids. The restore of the last stalled shard registers them again.

@@ -8,4 +8,4 @@
   `verify-backup` compares only from another cluster.
 - **Test:** `restores_refuse_a_second_location_that_is_behind_a_readable_archive` and
   `second_location_is_outdated_by_a_deletion_and_not_by_an_idle_archive`.
-- **Cost:** Such a restore needs `--allow-gaps`. So does a cluster restore whose comparison takes over 5 s.
+- **Cost:** Such a restore needs `--allow-gaps`.

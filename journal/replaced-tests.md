@@ -165,7 +165,7 @@ or move support code are omitted.
 | `create_killed_store` | Undeclared. It clears [the previous case's read fault](bugs/read-fault-test-hits-reused-inode.md) | As strict: same faults and assertions |
 | `MemoryStateMachine::open_snapshot` | Undeclared. The test double sends the parts that the leader declares damaged | Accepted: it follows the product, and refuses any other damage |
 | The script `repair-reuploads-twice` | Undeclared. Its seed 133357 became 134777, and then 4903 | As strict: same violation, and the limit is still 2. Seed 4903 was not traced |
-| The scripts `restored-store-leaves-effect-unclaimed`, `restored-store-forgets-watch`, `relay-after-large-backlog-refuses` | Undeclared. Replaced by scripts for what their fixes left | Accepted: still expected failures, and Rust tests have the fixed cases |
+| The scripts `restored-store-leaves-effect-unclaimed`, `relay-after-large-backlog-refuses` | Undeclared. Replaced by scripts for what their fixes left | Accepted: still expected failures, and Rust tests have the fixed cases |
 | Four scripts in `simulator/` | Undeclared. Seeds 132655, 134963, 133533 and 1469049 must now pass in the Rust suite | Stricter for the first two. The last two depend on the weaker checks below |
 | The other removed scripts | Their bugs are fixed, and each has a file in `bugs/` that names a Rust test | Not compared assertion by assertion |
 

@@ -262,8 +262,6 @@ fn apply_commit(
     }
     if id.device == DeviceId::CLOUD {
         add_watch(context, &id.request_id, &submission.reads, position)?;
-    } else {
-        super::CommittedReads::insert_item(context.transaction, id, &submission.reads, context.now_ms)?;
     }
     let mut writes = resolve_listed_writes(context.transaction, submission)?;
     Predecessors::extend_bases(context.transaction, id, &mut writes)?;

@@ -28,8 +28,6 @@ pub struct LocalContext<'a> {
     pub staleness_ms: Option<u64>,
     /// An upper bound of the authority's clock that a monotonic clock proves.
     pub latest_cloud_ms: Option<i64>,
-    /// The time of a commit if `latest_cloud_ms` is unknown.
-    pub wall_ms: i64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -138,11 +136,6 @@ pub fn commit_locally(
             escrow::spend_share(transaction, context.process, spend, context.latest_cloud_ms, context.is_connected)?;
         commit.charge = Some(Charge::new(spend.clone(), funding));
     }
-    let (id, now_ms) = (
-        ActionId::new(&submission.request_id, context.principal.device),
-        context.latest_cloud_ms.unwrap_or(context.wall_ms),
-    );
-    super::CommittedReads::insert_item(transaction, &id, &submission.reads, now_ms)?;
     if let Some(delegation) = Delegation::from_reads(submission.reads.iter()) {
         delegation.declare_for_writes(transaction, submission.writes.len())?;
     }

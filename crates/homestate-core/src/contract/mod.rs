@@ -16,7 +16,6 @@
 //! | `\0settlement` | authority | that later rounds continue the outcomes and credits which follow a restore |
 //! | `\0receipt/<hash>` | authority or device | the versions of a transaction that has a [`WriteId`], or of a report |
 //! | `\0summaries...` | authority | what remains of old records, idempotency keys and receipts |
-//! | `\0reads/...` | authority or device | the reads of a device's commit |
 //! | `\0watch...` | authority | the reads of the cloud service's recent commits |
 //! | `\0barriers` | authority | the waits for devices to synchronize |
 //! | `\0outbox`, `\0effect/...`, `\0effect-retry/...` | authority | the cloud's pending effects |
@@ -26,7 +25,6 @@
 
 mod action;
 mod checks;
-mod committed_reads;
 mod content_hash;
 mod copies;
 mod dispatcher;
@@ -78,7 +76,6 @@ pub(crate) use self::{
 pub use self::{
     action::{Action, Consistency, ContentHash, Executor, MAX_RESULT_BYTES, OnUnavailable, Spend, Submission},
     checks::find_refusal,
-    committed_reads::CommittedReads,
     content_hash::is_same_content,
     copies::{
         announce_store, answer_sync_waits, has_had_copies, has_pending_store_record, have_stores_coexisted,

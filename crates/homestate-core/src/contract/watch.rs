@@ -168,10 +168,13 @@ pub(super) fn add_watch(
     reads: &ReadSet,
     position: Position,
 ) -> Result<()> {
-    if reads.iter().next().is_none() {
-        return Ok(());
-    }
-    let reads = find_covering_read(reads).map_or_else(|| reads.iter().cloned().collect(), |read| vec![read]);
+    let Some(first) = reads.iter().next() else { return Ok(()) };
+    let reads = if reads.iter().map(|read| read.get_name().len()).sum::<usize>() > MAX_WATCHED_NAME_BYTES {
+        let prefix = reads.iter().map(Read::get_name).fold(first.get_name(), find_common_prefix);
+        vec![Read::for_prefix(prefix, false)]
+    } else {
+        reads.iter().cloned().collect()
+    };
     let watch = Watch { request_id: request_id.to_owned(), reads, position, committed_at_ms: context.now_ms };
     let sequence = get_watch_count(context.transaction)?;
     if sequence >= MAX_WATCHED_ACTIONS as u64 {
@@ -179,14 +182,6 @@ pub(super) fn add_watch(
     }
     system::write_value(context.transaction, &build_slot_key(sequence), &watch)?;
     system::write_value(context.transaction, WATCH_COUNT_KEY, &(sequence + 1))
-}
-
-/// Returns a read of the common prefix of `reads`, if their names exceed [`MAX_WATCHED_NAME_BYTES`].
-pub(super) fn find_covering_read(reads: &ReadSet) -> Option<Read> {
-    if reads.iter().map(|read| read.get_name().len()).sum::<usize>() <= MAX_WATCHED_NAME_BYTES {
-        return None;
-    }
-    reads.iter().map(Read::get_name).reduce(find_common_prefix).map(|prefix| Read::for_prefix(prefix, false))
 }
 
 fn find_common_prefix<'a>(left: &'a str, right: &'a str) -> &'a str {

@@ -216,7 +216,6 @@ impl World {
             has_handler: true,
             staleness_ms: None,
             latest_cloud_ms: clock_lead_days.map(|day_count| (self.day as i64 + day_count) * DAY_MS),
-            wall_ms: 0,
         };
         let replica = &mut device.store.replica;
         let submission = action.prepare(replica, principal.device)?;

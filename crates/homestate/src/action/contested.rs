@@ -4,7 +4,6 @@
 //! omit those, so a write also contests if it supersedes a version that this replica never received.
 
 mod acknowledgements;
-mod recovery;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,12 +20,11 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use self::acknowledgements::{Acknowledgements, Acknowledger};
-pub(super) use self::recovery::recover_watches;
 use super::{
     entry::LocalTime,
     own_actors::{delete_own_actors, is_write_of_copy},
     watch_index::{
-        SelectorId, Watch, WatchIndex, find_watch, list_watches, read_watch, set_watch_position, visit_unseen_watches,
+        SelectorId, Watch, WatchIndex, has_watch, list_watches, read_watch, set_watch_position, visit_unseen_watches,
     },
 };
 use crate::{Result, StoreTransaction, store::Rewind};
@@ -115,31 +113,25 @@ impl Watches {
             return Ok(());
         }
         self.index.remove_expired(transaction, now)?;
+        let is_first = self.index.is_empty();
         let watch = Watch {
             request_id: submission.request_id.clone(),
             reads: submission.reads.clone(),
             position: record.position,
             is_gated: record.decided_at_ms.is_some(),
             committed_at: now,
-            is_from_log: false,
         };
-        self.insert_watch(transaction, &watch)?;
+        self.index.insert_watch(transaction, &watch)?;
+        if is_first {
+            delete_own_actors(transaction)?;
+        }
+        transaction.get_local_actor().map_or(Ok(()), |actor| transaction.record_own_actor(actor))?;
+        self.checked_position = self.checked_position.min(record.position);
         // The reader of a local commit has seen whatever was checked, or the commit would have been refused.
         if watch.is_gated {
             self.checked_unpositioned = VersionVector::default();
             self.new_gated_watches.push(watch);
         }
-        Ok(())
-    }
-
-    fn insert_watch(&mut self, transaction: &StoreTransaction<'_>, watch: &Watch) -> Result<()> {
-        let is_first = self.index.is_empty();
-        self.index.insert_watch(transaction, watch)?;
-        if is_first {
-            delete_own_actors(transaction)?;
-        }
-        transaction.get_local_actor().map_or(Ok(()), |actor| transaction.record_own_actor(actor))?;
-        self.checked_position = self.checked_position.min(watch.position);
         self.save_position(transaction, is_first)
     }
 
@@ -152,24 +144,19 @@ impl Watches {
         now: LocalTime,
     ) -> Result<bool> {
         let Some(read) = submission.reads.iter().next() else { return Ok(false) };
-        // The position of a record from before a restore may be in a lost log.
-        if record.get_commit().is_none_or(|commit| commit.is_contested) || record.precedes_restore(transaction)? {
-            return Ok(false);
+        let is_lost = record.get_commit().is_some_and(|commit| !commit.is_contested)
+            // The position of such a record may be in a lost log.
+            && !record.precedes_restore(transaction)?
+            && !has_watch(transaction, &submission.request_id, read)?;
+        if is_lost {
+            // The device's own writes are compared only when the decision arrives.
+            let new_watch_count = self.new_gated_watches.len();
+            self.add_action(transaction, submission, record, now)?;
+            self.new_gated_watches.truncate(new_watch_count);
+            self.checked_unpositioned = VersionVector::default();
+            self.save_position(transaction, true)?;
         }
-        match find_watch(transaction, &submission.request_id, read)? {
-            Some((id, watch)) if watch.is_from_log => self.index.remove_watch(transaction, id, &watch)?,
-            Some(_) => return Ok(false),
-            None => {}
-        }
-        // The device's own writes are compared only when the decision arrives.
-        let new_watch_count = self.new_gated_watches.len();
-        self.add_action(transaction, submission, record, now)?;
-        self.new_gated_watches.truncate(new_watch_count);
-        if record.decided_at_ms.is_none() {
-            self.index.sort_local_watches(transaction)?;
-        }
-        self.checked_unpositioned = VersionVector::default();
-        self.save_position(transaction, true).map(|()| true)
+        Ok(is_lost)
     }
 
     /// Returns the request ids of the newly contested actions, and stops watching them.
@@ -480,11 +467,7 @@ fn is_contested<'a>(
     let is_contested_by = |change: &Change, commit_position| {
         change.contests(device, watch, moved.translate_position(watch, commit_position, change))
     };
-    let mut changes = Vec::from_iter(changes.filter(|change| change.get_sort_position() > watch.position));
-    // The writes of the store that this one has replaced are the submitter's own.
-    if watch.is_from_log && !have_stores_coexisted(transaction, device, watch.position)? {
-        changes.retain(|change| !change.is_from_copy);
-    }
+    let changes = Vec::from_iter(changes.filter(|change| change.get_sort_position() > watch.position));
     let mut commit_position = watch.get_commit().find_position(transaction)?;
     if watch.is_gated {
         return Ok(changes.iter().any(|change| is_contested_by(change, commit_position)));

@@ -354,7 +354,6 @@ impl<'a> Step<'a, '_> {
             has_handler: self.can_execute(submission),
             staleness_ms: self.holder.get_staleness_ms(self.now.boot_time),
             latest_cloud_ms: self.holder.get_latest_cloud_ms(self.now.boot_time),
-            wall_ms: self.now.wall_ms,
         }
     }
 

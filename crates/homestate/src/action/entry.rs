@@ -35,15 +35,6 @@ impl LocalTime {
         Self { boot_time: clock.get_boot_time(), wall_ms: clock.get_wall_time_ms() }
     }
 
-    /// Returns the moment `age_ms` before this one, which may be in an earlier boot.
-    pub fn subtract_age(self, age_ms: u64) -> Self {
-        let boot_time = match self.boot_time.uptime_ms.checked_sub(age_ms) {
-            Some(uptime_ms) => BootTime { uptime_ms, ..self.boot_time },
-            None => BootTime { boot_id: !self.boot_time.boot_id, uptime_ms: 0 },
-        };
-        Self { boot_time, wall_ms: self.wall_ms.saturating_sub_unsigned(age_ms) }
-    }
-
     /// Returns the time since `earlier` that the monotonic clock proves.
     pub fn get_minimum_age_ms(self, earlier: Self) -> i64 {
         let age_ms = self.boot_time.get_minimum_elapsed_ms(earlier.boot_time);

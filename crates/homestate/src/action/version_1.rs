@@ -82,8 +82,7 @@ pub(crate) fn migrate_actions(
     while let Some(row) = rows.next()? {
         let (request_id, reads, position, is_gated, committed_at): (String, ReadSet, Position, bool, LocalTime) =
             postcard::from_bytes(&row.get::<_, Vec<u8>>(1)?)?;
-        Watch { request_id, reads, position, is_gated, committed_at, is_from_log: false }
-            .write_documents(row.get(0)?, &write_document)?;
+        Watch { request_id, reads, position, is_gated, committed_at }.write_documents(row.get(0)?, &write_document)?;
     }
     drop(rows);
     Ok(connection.execute_batch("DROP TABLE actions; DROP TABLE watched_actions")?)

@@ -19,8 +19,6 @@ use super::entry::{LocalTime, build_document_name, parse_document_id};
 use crate::{Result, StoreTransaction};
 
 const WATCH_PREFIX: &str = "action/watch/";
-/// Followed by the id of a watch that has [`Watch::is_from_log`].
-const FROM_LOG_PREFIX: &str = "watch-from-log/";
 /// Followed by the selector, the commit order and the watch's id.
 const INDEX_PREFIX: &str = "action/watched/";
 const FILTER_WORD_COUNT: usize = 512;
@@ -37,9 +35,6 @@ pub(super) struct Watch {
     pub position: Position,
     pub is_gated: bool,
     pub committed_at: LocalTime,
-    /// It was rebuilt from the log, which does not show which of the device's writes are the submitter's.
-    #[serde(skip)]
-    pub is_from_log: bool,
 }
 
 /// The value of an index document.
@@ -194,9 +189,6 @@ impl WatchIndex {
 
     pub fn insert_watch(&mut self, transaction: &StoreTransaction<'_>, watch: &Watch) -> Result<()> {
         watch.write_documents(self.next_id, |name, bytes| transaction.write_document_bytes(name, bytes))?;
-        if watch.is_from_log {
-            transaction.write_document(&build_document_name(FROM_LOG_PREFIX, self.next_id), &watch.request_id)?;
-        }
         if let Some(filter) = &mut self.filter {
             watch.reads.iter().for_each(|read| filter.insert(SelectorId::for_read(read)));
         }
@@ -208,45 +200,12 @@ impl WatchIndex {
     pub fn remove_watch(&mut self, transaction: &StoreTransaction<'_>, id: u64, watch: &Watch) -> Result<()> {
         watch.iter_index_names(id).try_for_each(|name| transaction.delete_document(&name))?;
         transaction.delete_document(&build_document_name(WATCH_PREFIX, id))?;
-        if watch.is_from_log {
-            transaction.delete_document(&build_document_name(FROM_LOG_PREFIX, id))?;
-        }
         self.filter.take_if(|filter| {
             filter.deletions_until_rebuild = filter.deletions_until_rebuild.saturating_sub(watch.reads.iter().count());
             filter.deletions_until_rebuild == 0
         });
         if self.oldest.is_some_and(|(oldest_id, _)| oldest_id == id) {
             self.oldest = find_oldest_watch(transaction)?;
-        }
-        Ok(())
-    }
-
-    /// Removes the watched commits from `request_ids`. It reads the newest watches first.
-    pub fn remove_watched_ids(
-        &self,
-        transaction: &StoreTransaction<'_>,
-        request_ids: &mut BTreeSet<String>,
-    ) -> Result<()> {
-        let mut ids = self.oldest.map_or(self.next_id, |(id, _)| id)..self.next_id;
-        while let Some(id) = ids.next_back().filter(|_| !request_ids.is_empty()) {
-            if let Some(watch) = read_watch(transaction, id)? {
-                request_ids.remove(&watch.request_id);
-            }
-        }
-        Ok(())
-    }
-
-    /// Call it after adding the watch of an older commit. [`visit_unseen_watches`] needs local ones in the log's order.
-    pub fn sort_local_watches(&mut self, transaction: &mut StoreTransaction<'_>) -> Result<()> {
-        let mut watches = Vec::new();
-        for (id, watch) in list_watches(transaction)?.into_iter().filter(|(_, watch)| !watch.is_gated) {
-            watches.push((watch.get_commit().find_position(transaction)?, id, watch));
-        }
-        watches.sort_by_key(|&(position, id, _)| (position, id));
-        let sorted_count = 1 + watches.windows(2).take_while(|pair| pair[0].1 < pair[1].1).count();
-        for (_, id, watch) in watches.iter().skip(sorted_count) {
-            self.remove_watch(transaction, *id, watch)?;
-            self.insert_watch(transaction, watch)?;
         }
         Ok(())
     }
@@ -264,38 +223,26 @@ impl WatchIndex {
 
 /// Returns `None` for an id whose document was lost to damage.
 pub(super) fn read_watch(transaction: &StoreTransaction<'_>, id: u64) -> Result<Option<Watch>> {
-    let watch = transaction.read_document(&build_document_name(WATCH_PREFIX, id))?;
-    watch.map(|watch| load_origin(transaction, id, watch)).transpose()
-}
-
-/// Sets [`Watch::is_from_log`]. Its document has the request id, because ids are reused.
-fn load_origin(transaction: &StoreTransaction<'_>, id: u64, watch: Watch) -> Result<Watch> {
-    let request_id: Option<String> = transaction.read_document(&build_document_name(FROM_LOG_PREFIX, id))?;
-    Ok(Watch { is_from_log: request_id.as_ref() == Some(&watch.request_id), ..watch })
+    transaction.read_document(&build_document_name(WATCH_PREFIX, id))
 }
 
 pub(super) fn has_watches(transaction: &StoreTransaction<'_>) -> Result<bool> {
     Ok(transaction.find_first_document::<()>(WATCH_PREFIX)?.is_some())
 }
 
-/// Returns the watch of the commit `request_id`, if it has `read`.
-pub(super) fn find_watch(
-    transaction: &mut StoreTransaction<'_>,
-    request_id: &str,
-    read: &Read,
-) -> Result<Option<(u64, Watch)>> {
-    let mut found = None;
+/// Reports whether the commit `request_id`, whose first read is `read`, is watched.
+pub(super) fn has_watch(transaction: &mut StoreTransaction<'_>, request_id: &str, read: &Read) -> Result<bool> {
+    let mut is_found = false;
     visit_unseen_watches(transaction, SelectorId::for_read(read), 0, Position::MAX, |transaction, id| {
-        found = read_watch(transaction, id)?.filter(|watch| watch.request_id == request_id).map(|watch| (id, watch));
-        Ok(found.is_none())
+        is_found = read_watch(transaction, id)?.is_some_and(|watch| watch.request_id == request_id);
+        Ok(!is_found)
     })?;
-    Ok(found)
+    Ok(is_found)
 }
 
 pub(super) fn list_watches(transaction: &StoreTransaction<'_>) -> Result<Vec<(u64, Watch)>> {
     let documents = transaction.list_documents::<Watch>(WATCH_PREFIX)?;
-    let watches = documents.into_iter().filter_map(|(name, watch)| Some((parse_document_id(&name)?, watch)));
-    watches.map(|(id, watch)| Ok((id, load_origin(transaction, id, watch)?))).collect()
+    Ok(documents.into_iter().filter_map(|(name, watch)| Some((parse_document_id(&name)?, watch))).collect())
 }
 
 pub(super) fn set_watch_position(

@@ -284,17 +284,3 @@ fn record_of_format_version_1_is_summarized_with_its_refunds() {
     assert!(world.get_store(LAPTOP).submit_action(build_booking("old", 101)).is_err());
     assert_eq!(refund(&mut world, "old", "bag", 40), Some(Some(60)));
 }
-
-#[test]
-fn summary_pass_retires_the_reads_of_commits() {
-    let mut world = World::create();
-    for kind in ["book", "timer"] {
-        let reads = vec![world.get_store(LAPTOP).get("rule").unwrap().token];
-        assert_committed(&world.submit_and_sync(LAPTOP, Action { reads, ..Action::new(kind, kind) }));
-    }
-    assert_eq!(count_items(&world, "\0reads/"), 2);
-    summarize_records(&mut world);
-    assert_eq!(count_items(&world, "\0reads/"), 0);
-    world.sync_all();
-    assert!(!world.get_status(LAPTOP, "book").contested);
-}

@@ -7,10 +7,7 @@ use super::{
 };
 use crate::{
     DeviceId, Error, Position, Result,
-    contract::{
-        ACTION_PREFIX, ActionId, committed_reads::READS_PREFIX, idempotency::IDEMPOTENCY_PREFIX, record::decode_entry,
-        write::RECEIPT_PREFIX,
-    },
+    contract::{ACTION_PREFIX, ActionId, idempotency::IDEMPOTENCY_PREFIX, record::decode_entry, write::RECEIPT_PREFIX},
     item::Item,
     system,
     view::{ItemView, Transaction},
@@ -23,11 +20,10 @@ const STEP_ITEM_COUNT: usize = 256;
 type Summarize = fn(&mut dyn ItemView, &Item) -> Result<Option<Vec<Entry>>>;
 
 /// An idempotency key follows the actions that it names.
-const PHASES: [(&str, Summarize); 4] = [
+const PHASES: [(&str, Summarize); 3] = [
     (ACTION_PREFIX, summarize_action),
     (IDEMPOTENCY_PREFIX, summarize_idempotency_key),
     (RECEIPT_PREFIX, summarize_receipt),
-    (READS_PREFIX, |_, _| Ok(Some(Vec::new()))),
 ];
 
 #[derive(Debug)]

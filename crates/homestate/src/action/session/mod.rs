@@ -298,7 +298,6 @@ impl ActionSession {
     fn store_replies(&mut self, step: &mut Step<'_, '_>, entries: &mut [Entry]) -> Result<()> {
         let has_clock_update = self.confirmed_at.is_some() || !self.replies.is_empty();
         if let Some(time) = self.confirmed_at.take() {
-            super::contested::recover_watches(step, entries)?;
             step.output.needs_session |= abandon_forgotten_effects(step, entries)? || step.holder.is_restored;
             if step.holder.is_restored {
                 super::lost_cancellations::recover_cancellations(step)?;

@@ -204,9 +204,10 @@ impl Repository {
         let (id, read_at, head) = (household.get_id(), Instant::now(), household.get_head());
         let image =
             self.replay_household(id, ReplayOptions::default(), None, target.get_spool_directory()).await?.image;
-        let Some(image) = image.compact_log(self, id).await?.filter(|image| image.head == head) else {
-            return Err(target.build_interruption(format!("household {id} has unarchived writes, or is held")));
-        };
+        let image = image.compact_log(self, id).await?;
+        if image.head != head {
+            return Err(target.build_interruption(format!("household {id} has unarchived writes")));
+        }
         let build_name = || locate_data(id.shard).build_name([sequence, rand::random()]);
         let chunks = Mutex::new(Vec::new());
         let upload_step = |step| async {

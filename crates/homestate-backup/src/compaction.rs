@@ -12,11 +12,11 @@ use homestate_core::{
     knowledge::EpochHistory,
     log::ActorEntry,
     record::Record,
-    restore::RESTORE_KEY,
-    retention::list_retained_writes,
+    restore::{RESTORE_KEY, is_hold_item},
     wire::encode_positions,
 };
 use homestate_storage::RestoreStep;
+use roaring::RoaringTreemap;
 
 use crate::{Repository, Result, image::HouseholdImage, layout::HouseholdState, spool::Source};
 
@@ -29,6 +29,8 @@ struct StateBuilder {
     epochs: EpochHistory,
     actors: BTreeMap<ActorId, ActorEntry>,
     items: HashMap<String, Vec<LiveVersion>>,
+    /// Of every write, live or not.
+    positions: RoaringTreemap,
     /// With their values.
     restore_versions: Vec<LiveVersion>,
 }
@@ -51,6 +53,7 @@ impl StateBuilder {
 
     fn apply_record(&mut self, record: &Record) -> Result<()> {
         for (position, entry) in record.iter_entries() {
+            self.positions.insert(position);
             let (Version { actor, sequence }, device) = (entry.header.version, entry.header.device);
             if self.actors.get(&actor).is_none_or(|known| known.sequence < sequence) {
                 self.actors.insert(actor, ActorEntry { actor, device, sequence, position });
@@ -61,35 +64,45 @@ impl StateBuilder {
         Ok(record.apply_to_item(RESTORE_KEY, &mut self.restore_versions, &Default::default())?)
     }
 
-    /// Returns `None` during a hold, whose reports may bring overwritten writes back.
-    fn build_state(self) -> Option<HouseholdState> {
-        let positions = self.items.values().flatten().filter_map(|live| live.position).collect();
-        // It reads records only for a held log.
-        list_retained_writes(&Item::new(RESTORE_KEY, self.restore_versions), &positions, |_, _| Err(())).ok()?;
+    fn is_held(&self) -> bool {
+        is_hold_item(&Item::new(RESTORE_KEY, self.restore_versions.clone()))
+    }
+
+    /// Keeps every write during a hold, whose reports may bring overwritten ones back.
+    fn build_image(self, image: &HouseholdImage) -> HouseholdImage {
+        let positions = match self.is_held() {
+            true => self.positions,
+            false => self.items.values().flatten().filter_map(|live| live.position).collect(),
+        };
         let (epochs, actors) = (self.epochs, self.actors.into_values().collect());
-        Some(HouseholdState { epochs, actors, live_positions: encode_positions(&positions) })
+        let state = HouseholdState { epochs, actors, live_positions: encode_positions(&positions) };
+        HouseholdImage { state: Some((image.head.position, Source::State(Arc::new(state)))), ..image.clone() }
     }
 }
 
 impl HouseholdImage {
-    /// Returns the image with a state at its head, if its tail is long.
+    /// Returns the image with a state at its head, if its tail is long and the household is not held.
     pub async fn compact_tail(&self, repository: &Repository, household: HouseholdId) -> Result<Option<Self>> {
         let state_position = self.state.as_ref().map_or(0, |(position, _)| *position);
         let tail = self.parts.iter().filter(|part| part.after >= state_position);
         if tail.map(|part| part.archived_bytes).sum::<usize>() < MIN_TAIL_BYTES {
             return Ok(None);
         }
-        self.compact_log(repository, household).await
+        let builder = self.replay_state(repository, household).await?;
+        Ok((!builder.is_held()).then(|| builder.build_image(self)))
     }
 
-    /// Returns the image with a state at its head, unless it has a tail and the household is held.
-    pub async fn compact_log(&self, repository: &Repository, household: HouseholdId) -> Result<Option<Self>> {
+    /// Returns the image with a state at its head.
+    pub async fn compact_log(&self, repository: &Repository, household: HouseholdId) -> Result<Self> {
         if self.state.as_ref().is_some_and(|(position, _)| *position == self.head.position) {
-            return Ok(Some(self.clone()));
+            return Ok(self.clone());
         }
+        Ok(self.replay_state(repository, household).await?.build_image(self))
+    }
+
+    async fn replay_state(&self, repository: &Repository, household: HouseholdId) -> Result<StateBuilder> {
         let mut builder = StateBuilder::default();
         self.emit_steps(repository, household, |step| std::future::ready(builder.apply_step(step))).await?;
-        let state = builder.build_state().map(|state| (self.head.position, Source::State(Arc::new(state))));
-        Ok(state.map(|state| Self { state: Some(state), ..self.clone() }))
+        Ok(builder)
     }
 }

@@ -6,7 +6,7 @@ use homestate_core::{
     Error, HouseholdId, Position,
     item::Item,
     record::Record,
-    restore::{RESTORE_KEY, has_missing_report},
+    restore::{RESTORE_KEY, has_missing_report, is_unreported_removal},
     system::is_system_key,
 };
 use homestate_storage::{ArchiveSession, RestoreStep};
@@ -22,7 +22,7 @@ use crate::{
 
 /// What one session shows of the reports that a restore awaits.
 enum Reports {
-    /// A user's write may have come from the lost log.
+    /// A user's write may have come from the lost log, or may be on a device that was removed before its report.
     Changed,
     Missing,
     Complete {
@@ -180,21 +180,25 @@ impl Repository {
         let scope = ReplayScope { household: Some(household), ..ReplayScope::default() };
         let image = self.replay_shard(household.shard, base, scope, None, spool_directory).await?;
         let Some(image) = image.households.get(&household) else { return Ok(Reports::Changed) };
-        let mut restore_versions = Vec::new();
+        let (mut restore_versions, mut has_lost_report) = (Vec::new(), false);
         let visit_record = |record: &Record| {
+            let previous_item = Item::new(RESTORE_KEY, restore_versions.clone());
             record.apply_to_item(RESTORE_KEY, &mut restore_versions, &Default::default())?;
-            Ok(record.visit_writes(|position, entry, _| {
+            Ok(record.visit_writes(|position, entry, value| {
                 // Each report follows its store's upload, and changes this item.
                 if entry.header.key == RESTORE_KEY {
                     restore_end = restore_end.max(position);
                 } else if position > head && !is_system_key(entry.header.key) {
                     first_user_write = first_user_write.min(position);
+                } else if position > head {
+                    has_lost_report |= is_unreported_removal(&previous_item, entry.header.key, value)?;
                 }
                 Ok::<_, Error>(())
             })?)
         };
         self.visit_records(household, image, visit_record).await?;
         Ok(match has_missing_report(&Item::new(RESTORE_KEY, restore_versions))? {
+            _ if has_lost_report => Reports::Changed,
             true if first_user_write == Position::MAX => Reports::Missing,
             false if first_user_write > restore_end => {
                 Reports::Complete { is_last_in_segment: restore_end > base_head }

@@ -112,6 +112,11 @@ impl Repository {
         self.write_object(locate_successors().build_name([archive_id]), &location).await.map(drop)
     }
 
+    /// Returns every location to which an archive has moved from here.
+    pub async fn list_successors(&self) -> Result<Vec<String>> {
+        self.read_intact_objects(locate_successors()).await
+    }
+
     pub(crate) async fn read_successor(&self, archive_id: u64) -> Result<Option<String>> {
         let name = locate_successors().build_name([archive_id]);
         if self.has_object(&name).await? { ignore_damage(self.read_object(&name).await) } else { Ok(None) }

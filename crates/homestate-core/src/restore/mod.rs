@@ -97,6 +97,16 @@ pub fn has_missing_report(item: &Item) -> Result<bool> {
     Ok(system::decode_item(item, RestoreState::merge)?.is_some_and(|state| state.has_missing_report()))
 }
 
+/// Reports whether a put of `value` at `key` removes a device whose report `restore_item` shows as missing.
+pub fn is_unreported_removal(restore_item: &Item, key: &str, value: &[u8]) -> Result<bool> {
+    if !key.starts_with(membership::DeviceRecord::KEY_PREFIX) || value.is_empty() {
+        return Ok(false);
+    }
+    let record: membership::DeviceRecord = system::decode_value(value)?;
+    let state = system::decode_item(restore_item, RestoreState::merge)?;
+    Ok(record.is_removed() && state.is_some_and(|state| state.lacks_device_report(record.device)))
+}
+
 /// As [`get_awaited_devices`], also for a hold of format version 1 that no authority has converted yet.
 pub fn inspect_hold(view: &mut dyn ItemView) -> Result<Option<Vec<DeviceId>>> {
     if get_restore_id(view)? != RestoreId::default() {

@@ -173,6 +173,10 @@ impl RestoreState {
         self.missing_reports.get(&store) == Some(&MissingReport::Overridden)
     }
 
+    pub fn lacks_device_report(&self, device: DeviceId) -> bool {
+        self.missing_reports.keys().any(|store| store.device == device)
+    }
+
     pub fn lacks_report(&self, device: DeviceId, holder: HolderId) -> bool {
         self.missing_reports.keys().any(|store| store.is_reported_by(device, holder))
     }

@@ -101,7 +101,9 @@ pub(super) async fn find_copy_gap(
         .collect();
     known_archives.extend(lineage.successor.clone().map(|location| build_successor(location, true)));
     if matches!(scope, CopyScope::Household(_)) {
-        known_archives.extend(node.list_backup_locations().into_iter().map(|other| build_successor(other, false)));
+        // The cluster's own list starts again at each restore.
+        let others = node.list_backup_locations().into_iter().chain(repository.list_successors().await?);
+        known_archives.extend(others.map(|other| build_successor(other, false)));
     }
     known_archives.make_contiguous().sort_by_key(|(may_be_later, known)| std::cmp::Reverse((*may_be_later, known.id)));
     let (copy, mut visited) = (ComparedCopy { repository, lineage, scope }, BTreeSet::from([location.to_owned()]));
@@ -115,6 +117,10 @@ pub(super) async fn find_copy_gap(
                     let known_id = if original.remove_idle_restores(&mut lineage).await? { 0 } else { known.id };
                     let may_be_later = !copy.lineage.is_successor_of(&lineage, known_id);
                     known_archives.extend(lineage.successor.clone().map(|next| build_successor(next, may_be_later)));
+                    if matches!(scope, CopyScope::Household(_)) {
+                        let others = original.list_successors().await?;
+                        known_archives.extend(others.into_iter().map(|other| build_successor(other, false)));
+                    }
                     let may_be_later = may_be_later || copy.has_earlier_household(node, &original).await?;
                     Ok(may_be_later && copy.is_behind(node, &original, &lineage, known.id).await?)
                 };

@@ -192,3 +192,30 @@ async fn shard_restore_skips_a_household_without_an_intact_copy_only_if_gaps_are
         assert_eq!(create_customer(&cluster, "intact").await, intact);
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backup_takes_a_damaged_held_household_from_the_archive() {
+    let (mut cluster, location, root) = (start_single_shard().await, Location::create(), TempDir::new().unwrap());
+    let (household, restore) = (cluster.create_household().await, format!("cluster restore {}", location.option));
+    location.back_up(&cluster).await;
+    let device = join_device(&cluster.admin, household, root.path()).await;
+    device.sync().await.unwrap();
+    put_rule(&cluster, 1, household, "superseded").await;
+    erase_cluster(&mut cluster).await;
+    expect_success(&restore, cluster.get_path()).await;
+    let (path, body) = (format!("/v1/households/{household}/put"), json!({"key": "rule", "value": "archived"}));
+    let service = build_service_client(&cluster, 1);
+    wait_until("the put is confirmed", async || service.call::<Value>(Method::POST, &path, &body).await.is_ok()).await;
+    cluster.processes.wait_until_healthy().await.unwrap();
+    flip_log_bit(&mut cluster, household).await;
+    expect_success(&format!("cluster backup {} --full --keep 1", location.option), cluster.get_path()).await;
+
+    erase_cluster(&mut cluster).await;
+    assert_eq!(expect_success(&restore, cluster.get_path()).await["restored_count"], 1);
+    wait_until("the device has synchronized", async || device.sync().await.is_ok()).await;
+    let arguments = format!("household export --household {household} --at {}", jiff::Timestamp::now());
+    wait_for_success(&cluster, &arguments).await;
+    let export = expect_success(&arguments, cluster.get_path()).await;
+    assert_eq!(export["value"], "archived");
+    assert!(!export.to_string().contains("superseded"), "{export}");
+}

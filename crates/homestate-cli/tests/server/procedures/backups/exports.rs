@@ -167,3 +167,37 @@ async fn export_takes_less_memory_than_its_values() {
         assert!(added_bytes < VALUE_COUNT * VALUE_BYTES, "node {node} took {added_bytes} more bytes");
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn export_does_not_count_a_removal_as_a_report() {
+    for has_reported in [false, true] {
+        let (mut cluster, location) = (start_single_shard().await, Location::create());
+        let (household, roots) = (cluster.create_household().await, [(); 2].map(|()| TempDir::new().unwrap()));
+        location.back_up(&cluster).await;
+        let removed = join_device(&cluster.admin, household, roots[0].path()).await;
+        let kept = join_device(&cluster.admin, household, roots[1].path()).await;
+        for device in [&removed, &kept] {
+            device.sync().await.unwrap();
+        }
+        put_rule(&cluster, 1, household, "archived").await;
+        location.unmount();
+        // Cluster time may differ from this clock by the time of a message.
+        let time = tokio::time::sleep(Duration::from_millis(400)).map(|()| jiff::Timestamp::now()).await;
+        erase_cluster(&mut cluster).await;
+        location.mount();
+        expect_success(&format!("cluster restore {}", location.option), cluster.get_path()).await;
+        if has_reported {
+            wait_until("the device has synchronized", async || removed.sync().await.is_ok()).await;
+        }
+        let removal = format!("household remove-device {} --household {household}", removed.get_device_id());
+        expect_success(&removal, cluster.get_path()).await;
+        wait_until("the device has synchronized", async || kept.sync().await.is_ok()).await;
+        // This put is confirmed once the end of the hold is archived.
+        put_rule(&cluster, 1, household, "later").await;
+        let arguments = format!("household export --household {household} --at {time}");
+        match has_reported {
+            true => assert_eq!(expect_success(&arguments, cluster.get_path()).await["value"], "archived"),
+            false => expect_refusal(&arguments, cluster.get_path(), "no exact state").await,
+        }
+    }
+}

@@ -292,3 +292,27 @@ async fn household_restore_refuses_a_log_that_continued_while_the_archive_was_el
         expect_success(&deletion, cluster.get_path()).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restored_cluster_compares_a_household_with_every_interim_location() {
+    let (mut cluster, [current, first, second]) = (start_single_shard().await, [(); 3].map(|()| Location::create()));
+    let [household, unchanged] = [cluster.create_household().await, cluster.create_household().await];
+    current.back_up(&cluster).await;
+    expect_success(&format!("household delete --household {unchanged} --yes"), cluster.get_path()).await;
+    for location in [&first, &second] {
+        run_at(&cluster, "move-archive", location).await;
+    }
+    put_rule(&cluster, 1, household, "later").await;
+    expect_success(&format!("household delete --household {household} --yes"), cluster.get_path()).await;
+    for location in [&first, &current] {
+        run_at(&cluster, "move-archive", location).await;
+    }
+    erase_cluster(&mut cluster).await;
+    run_at(&cluster, "restore", &current).await;
+    let restore = format!("cluster restore --household {household}");
+    expect_refusal(&restore, cluster.get_path(), &format!("outdated copy of {}", second.path.display())).await;
+    expect_success(&format!("{restore} {}", second.option), cluster.get_path()).await;
+    let leader = cluster.inspect_household(household).await.leader;
+    assert_eq!(cluster.list_keys(leader, household).await.unwrap(), ["rule"]);
+    expect_success(&format!("cluster restore --household {unchanged}"), cluster.get_path()).await;
+}

@@ -8,7 +8,6 @@ known issues, and `../bugs/` the limits of each fix.
 - All confirmed records on a damaged page count as lost. So does a pending transaction that fd4c218 left partly positioned.
 - A page that fd4c218 or a rebuild wrote last has no hash, so a lost write of it is found only if it contradicts another page.
 - A peer with a longer log of another lineage starts a rebuild that only the cloud can end.
-- A file may be created in a store's directory after `Device::close` returns: one of two runs of `workloads/short-sessions.toml` failed with "Directory not empty".
 - `record_store_sync` may write a wrong wall-clock time in a peer sync after a reboot.
 - The library's `export` holds its snapshot while the caller's writer blocks, and so does a daemon's with less than 64 MiB free. `compact`, `verify` and a repair then wait.
 - A daemon whose disk is full downloads again after each `max_backoff`. `File::try_lock` is unsupported on Android. mDNS drops the IPv6 scope id.

@@ -208,6 +208,11 @@ impl FleetDevice {
     pub async fn cut_power(&self) -> Result<()> {
         let handle = self.handle.send_replace(None);
         self.tracked_directory.lock().as_ref().context("the device's writes are not tracked")?.cut_power()?;
+        self.close_store(handle).await;
+        Ok(())
+    }
+
+    async fn close_store(&self, handle: Option<Device>) {
         if let Some(handle) = handle {
             handle.close().await;
         }
@@ -215,7 +220,6 @@ impl FleetDevice {
         while is_store_open(&self.directory) {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
-        Ok(())
     }
 
     /// Discards the unsynced writes, opens the store again, and returns the bytes discarded.
@@ -235,9 +239,7 @@ impl FleetDevice {
     pub async fn destroy(&self) -> Result<()> {
         self.is_retired.store(true, Ordering::SeqCst);
         self.link.set_state(LinkState::Down);
-        if let Some(handle) = self.handle.send_replace(None) {
-            handle.close().await;
-        }
+        self.close_store(self.handle.send_replace(None)).await;
         self.tracked_directory.lock().take();
         Ok(std::fs::remove_dir_all(&self.directory)?)
     }

@@ -60,6 +60,8 @@ known issues, and `../bugs/` the limits of each fix.
 - After two restores, `contested` counts a write as concurrent if its author's log and the submitter's left the restored one at different forks.
 
 ## Gate and escrow
+- With a round trip of over 1.5 s, a steady upload [can still refuse](../bugs/steady-upload-refuses-actions.md) each action with `on_unavailable: refuse`.
+- A Kotlin or Swift handler, or a coroutine that a plain Python function returns, [can start after its permit](../bugs/python-handler-starts-after-permit.md) if its runtime stalls.
 - A new leader records `unknown` after 4 s if the former one is paused or cut off. A repeated permit claim recomputes the expiry.
 - A late `Settle` can cancel or revert a write-off. The share stays reserved, so nothing is overspent.
 - A transfer that reaches a written-off holder returns to the free pool. A lost transfer that fd4c218 spent counts twice in the period of its donor's write-off.

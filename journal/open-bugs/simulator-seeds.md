@@ -21,7 +21,7 @@ Seed 201885 with `--kinds device-damage restore-cycle` was [an error of the simu
 ## A repair restarts three times for one restore
 
 **Found by** seeds 133357 and 134777 with `--kinds device-damage restore-cycle`, both traced on 74af8de8. The simulator allows two
-restarts. Nothing is lost, and by the code one `sync` continues through any number of them. The script uses seed 4903, which was not traced.
+restarts. Nothing is lost, and by the code one `sync` continues through any number of them. The script uses seed 134777.
 
 | Seed | Why a second reupload follows the second download |
 |---|---|
@@ -34,5 +34,10 @@ value would stay as a conflict. A fix needs a request that retires versions, whi
 ## Repairs keep a superseded put
 
 **Found by** seed 3534 with `--kinds device-damage restore-cycle`, one of 5,100 seeds on d7f38842. Every store is damaged, and the cloud is
-restored twice. The cause was not found, and an error of the checker is not ruled out. The seed passes without the `\0reads/` items, which
-also shift its random stream, so that neither shows nor excludes them as the cause.
+restored twice. A restore loses a put and the commit that superseded it. The author's repair saves the put again under a new version.
+When the hold ends, the gate reapplies the commit's write, which supersedes only the put's first version. Both values stay, as a conflict.
+
+**No fix was tried.** The gate would have to know which version a repair's rewritten put replaces.
+
+That seed has shifted. On f948aa08, seeds 7791, 8515 and 8538 end with a superseded put of an action, and in 3105 a read shows a superseded
+put. None was traced, so their causes may differ, or be errors of the checker. The script uses 7791.

@@ -2,4 +2,4 @@
 
 from common import check_seed
 
-check_seed(4903, "restarted 3 times", "--kinds", "device-damage", "restore-cycle")
+check_seed(134777, "restarted 3 times", "--kinds", "device-damage", "restore-cycle")

@@ -1,5 +1,5 @@
-"""Repairs of several stores beside repeated cloud restores leave a superseded put in the final state"""
+"""Damaged stores beside cloud restores can leave a superseded put in the final state"""
 
 from common import check_seed
 
-check_seed(3534, "shows the superseded put", "--kinds", "device-damage", "restore-cycle")
+check_seed(7791, "shows the superseded put", "--kinds", "device-damage", "restore-cycle")

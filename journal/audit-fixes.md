@@ -8,6 +8,9 @@
 | Two rolling upgrades from fd4c218 under load and faults, with its devices, by a model tester | 10c1ced | No violation in 14,308 writes and 9,266 submissions. Restores were excluded |
 | Speed against fd4c218 | 79523b4 | By the medians, a reconnect costs 4% more server CPU, within the runs' spread, and the gate commits 5% less per CPU second |
 | [The same](../docs/performance.md#against-fd4c218) | 74af8de | A reconnect is within the runs' spread. The gate commits 13% less per CPU second and 9% less per second. Device writes were not timed |
+| The 153 original scripts | 381044c, with the backup fixes and the recovery of watches that followed it | 151 pass. `peer-sends-deleted-value` is a known issue, and the setup of `wrong-clocks-at-restart-reset-the-budget` was [replaced](replaced-tests.md) |
+| `short-sessions.toml` and `weeks-offline.toml` at scale 0.1 | The same | Both pass the checker. `storm.toml` met [a race of the runner](bugs/fleet-runner-deletes-open-store.md) |
+| `storm.toml` at scale 0.1 | 72a7d44 | Passes the checker |
 
 The storm had the runner's own faults at the times of [`real-machine-faults.md`](real-machine-faults.md): power losses of one,
 two and all servers, a pause, partitions, a slow disk and a replaced server. The partitions were not one-way, and no clock stepped.

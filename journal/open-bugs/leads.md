@@ -31,7 +31,8 @@ known issues, and `../bugs/` the limits of each fix.
 ## Backup and restore
 - A cluster that is down during a restore from a second location [is not fenced](../bugs/take-over-at-second-location-does-not-fence.md) when it starts.
 - A restore [counts the writes of a drill](../bugs/restore-accepts-drill-copy.md) that began from a current copy or moved its archive.
-- A household's restore [reports no gap](../bugs/household-restore-after-archive-returns.md) for an earlier location that does not open.
+- With a silent S3 server, `backup` and `restore` took about 130 s to fail, against 40 s on 74af8de.
+- One of 240 random histories on the real programs left a value twice in a conflict after a restore had lost a policy. It was not traced.
 - A location that only fd4c218 has written shows neither [reused node ids](../bugs/successor-reuses-removed-node-ids.md) nor [missing webhook targets](../bugs/successor-drops-webhook-targets.md).
 - A shard restore [can bring back a pause](../bugs/shard-restore-undoes-resume-outbox.md) that fd4c218 set.
 - An export [ignores a report](../bugs/export-refused-after-all-reports.md) that only a later manifest has, and [keeps all keys in memory](../bugs/export-exceeds-node-memory.md).

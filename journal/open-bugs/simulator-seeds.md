@@ -41,3 +41,15 @@ When the hold ends, the gate reapplies the commit's write, which supersedes only
 
 That seed has shifted. On f948aa08, seeds 7791, 8515 and 8538 end with a superseded put of an action, and in 3105 a read shows a superseded
 put. None was traced, so their causes may differ, or be errors of the checker. The script uses 7791.
+
+## 100,000 seeds from 990000000 on 72a7d44
+
+21 fail, and none is traced. That is more than on 74af8de, whose checker did not require the supersession of an earlier action's write, so
+regressions are neither shown nor excluded. Only 990021643 also fails on 74af8de, but random streams differ between the commits.
+
+| Violation | Seeds |
+|---|---|
+| A read or a final state lacks a put | 990021643, 990022232, 990026763, 990044985 |
+| A read or a final state shows an action's superseded put | 990011928, 990022929, 990024291, 990034917, 990038495, 990039254, 990044683, 990048489, 990062755, 990069852, 990072770, 990091506 |
+| A shard has no leader after restarts | 990058052 |
+| A repair restarts three times | 990009293, 990091935, 990092334 |

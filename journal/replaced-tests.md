@@ -190,3 +190,9 @@ These tests restored from a second location beside a readable, later archive, wh
 |---|---|---|
 | `restore_refuses_a_stopped_archive_that_has_a_successor_and_accepts_a_second_location` | It requires the gap, and then the same restore with the archive unmounted | Stricter: one more refusal, and the old assertion follows |
 | `failed_restore_from_a_second_location_neither_outdates_nor_hides_the_archive`, `household_that_an_earlier_restore_left_behind_the_archive_is_a_gap` | The archive is unmounted during that restore. Same assertions | As strict: `restores_refuse_a_second_location_that_is_behind_a_readable_archive` has the mounted case |
+
+## Tests since 52c745d8
+
+| Test | Change and reason | Verdict |
+|---|---|---|
+| `reads_are_repeated_at_the_next_leader_when_their_replica_moves` | Its FIFO [no longer blocks a snapshot](bugs/replica-move-test-blocks-snapshot.md), and it waits until a read is blocked | Awaits a second check |

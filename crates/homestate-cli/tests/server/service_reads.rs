@@ -57,8 +57,8 @@ impl<'a> Service<'a> {
         serde_json::from_str(&response.1).unwrap()
     }
 
-    /// Creates a household in the same shard, whose next read blocks until a writer opens the returned FIFO.
-    async fn create_blocked_household(self) -> (Self, PathBuf) {
+    /// Creates a household in the same shard, whose next read blocks until a writer opens the FIFO.
+    async fn create_blocked_household(self) -> (Self, BlockedLog) {
         let household = self.cluster.create_household().await;
         self.cluster.connect(self.node, household, 1).await.put("key", "stored value").await.unwrap();
         let data_directory = self.cluster.processes.get_directory().get_data_directory(self.node);
@@ -76,9 +76,27 @@ impl<'a> Service<'a> {
         let (path, fifo_path) = (find_log().unwrap(), data_directory.join("fifo"));
         assert!(std::process::Command::new("mkfifo").arg(&fifo_path).status().unwrap().success());
         fs::hard_link(&fifo_path, fifo_path.with_extension("link")).unwrap();
-        fs::rename(fifo_path.with_extension("link"), path).unwrap();
-        (Self { household, ..self }, fifo_path)
+        let original_path = data_directory.join("original");
+        fs::hard_link(&path, &original_path).unwrap();
+        fs::rename(fifo_path.with_extension("link"), &path).unwrap();
+        (Self { household, ..self }, BlockedLog { path, fifo_path, original_path })
     }
+
+    /// Returns whether a thread that serves requests is blocked in the `open` of a file.
+    fn has_blocked_read(&self) -> bool {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.cluster.get_pid(self.node))).unwrap();
+        threads.flatten().any(|thread| {
+            let read_entry = |name| fs::read_to_string(thread.path().join(name)).unwrap_or_default();
+            read_entry("comm") == "worker\n" && read_entry("syscall").starts_with(&format!("{} ", libc::SYS_openat))
+        })
+    }
+}
+
+/// A household's log at `path`, which a link to `fifo_path` has replaced.
+struct BlockedLog {
+    path: PathBuf,
+    fifo_path: PathBuf,
+    original_path: PathBuf,
 }
 
 /// Returns the status code and the body.
@@ -160,13 +178,16 @@ async fn reads_are_repeated_at_the_next_leader_when_their_replica_moves() {
     })
     .await;
     let other = Service::create(&cluster).await;
-    let (blocked, fifo_path) = other.create_blocked_household().await;
+    let (blocked, log) = other.create_blocked_household().await;
     let move_replica = async {
+        // Only the reads may block: the replica's removal waits for a snapshot that reads the same file.
+        wait_until("a read is blocked", async || blocked.has_blocked_read()).await;
+        fs::rename(log.original_path, log.path).unwrap();
         let (code, output) = cluster.run_command(&format!("cluster drain-node --node {}", blocked.node)).await;
         assert_eq!(code, 0, "{output}");
         let has_moved = async || cluster.list_keys(other.node, other.household).await.is_none();
         wait_until("the replica has moved", has_moved).await;
-        fs::File::options().read(true).write(true).open(fifo_path).unwrap()
+        fs::File::options().read(true).write(true).open(log.fifo_path).unwrap()
     };
     let (pages, _fifo) = tokio::join!(join_all((0..4).map(|_| blocked.call("list", json!({})))), move_replica);
     assert!(pages.iter().all(|page| page["items"][0]["key"] == "key"), "{pages:?}");

@@ -7,4 +7,3 @@
 - **Fix:** A household restore also follows every successor record of each location that it opens.
 - **Test:** `restored_cluster_compares_a_household_with_every_interim_location` failed before the fix. The script passes.
 - **Cost:** One listing for each location.
-- **Limits:** An interim location that does not open is no gap.

@@ -7,4 +7,4 @@
   Fencing at every location would let a drill from an old one stop the cluster.
 - **Test:** `take_over_is_refused_at_a_second_location_until_its_cluster_has_stopped`.
 - **Cost:** Such a restore always waits 3 s for the ping.
-- **Limits:** A cluster that is down during the ping and starts later is not fenced.
+- **Limits:** A cluster that is down during the ping and starts later needed [another fix](cluster-down-during-restore-is-not-fenced.md).

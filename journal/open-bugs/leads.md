@@ -29,7 +29,6 @@ known issues, and `../bugs/` the limits of each fix.
 - Delivery to 600 change streams took 2.5 s against 0.76 s on fd4c218 (one run, different build profiles).
 
 ## Backup and restore
-- A cluster that is down during a restore from a second location [is not fenced](../bugs/take-over-at-second-location-does-not-fence.md) when it starts.
 - A restore [counts the writes of a drill](../bugs/restore-accepts-drill-copy.md) that began from a current copy or moved its archive.
 - With a silent S3 server, `backup` and `restore` took about 130 s to fail, against 40 s on 74af8de.
 - One of 240 random histories on the real programs left a value twice in a conflict after a restore had lost a policy. It was not traced.

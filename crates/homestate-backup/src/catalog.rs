@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use homestate_core::{HouseholdId, membership::directory::is_directory, restore::Generation};
 use homestate_storage::{ShardChange, Storage};
+use object_store::PutMode;
 
 use crate::{
     BackupError, BackupId, BackupSummary, ClusterId, LedShard, ReplayOptions, Repository, Result, ShardEntry,
@@ -88,6 +89,22 @@ impl Repository {
             self.delete_objects(vec![name]).await?;
         }
         Ok(())
+    }
+
+    /// Records that `successor` is restored from here in place of `cluster`.
+    pub async fn write_replacement(&self, cluster: ClusterId, successor: ClusterId) -> Result<()> {
+        // `write_object` needs an owner record, which a lifecycle rule may have deleted.
+        let name = locate_replacements().build_name([cluster]);
+        Ok(self.put_bytes(&name, encode_object(&successor), PutMode::Overwrite).await.map(drop)?)
+    }
+
+    /// Returns the `successor` of [`Self::write_replacement`], or 0 if the record is damaged.
+    pub async fn read_replacement(&self, cluster: ClusterId) -> Result<Option<ClusterId>> {
+        let name = locate_replacements().build_name([cluster]);
+        if !self.has_object(&name).await? {
+            return Ok(None);
+        }
+        Ok(ignore_damage(self.read_object(&name).await)?.or(Some(0)))
     }
 
     /// Makes `cluster` the owner, so that the previous one can neither back up nor prune here. It replaces no

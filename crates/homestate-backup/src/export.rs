@@ -24,10 +24,10 @@ use crate::{
 enum Reports {
     /// A user's write may have come from the lost log, or may be on a device that was removed before its report.
     Changed,
-    Missing,
-    Complete {
-        is_last_in_segment: bool,
-    },
+    /// With the last state of [`RESTORE_KEY`].
+    Missing(Item),
+    /// With the position of the last report, and whether compaction may have removed a write before that.
+    Complete { last_position: Position, is_compacted: bool },
 }
 
 impl Repository {
@@ -118,14 +118,28 @@ impl Repository {
         spool_directory: &Path,
         open_location: impl Fn(String) -> F,
     ) -> Result<bool> {
-        let (mut repository, first_session) = (self.clone(), manifest.session);
+        let backup = manifest.households.iter().find(|backup| backup.id == household);
+        let Some(restored) = backup.cloned().map(HouseholdImage::from) else { return Ok(false) };
+        let mut restore_item = Item::new(RESTORE_KEY, Vec::new());
+        match self.read_reports(household, head, &restored, &restore_item).await? {
+            Reports::Changed => return Ok(false),
+            Reports::Missing(item) => restore_item = item,
+            Reports::Complete { .. } => {}
+        }
+        let mut repository = self.clone();
         loop {
             let session = manifest.session;
-            match repository.read_reports(household, head, manifest, spool_directory).await? {
+            let base = Base { manifest, gaps: Gaps::new(false), is_session_open: false };
+            let scope = ReplayScope { household: Some(household), ..ReplayScope::default() };
+            let has_backup = base.manifest.households.iter().any(|backup| backup.id == household);
+            let image = repository.replay_shard(household.shard, base, scope, None, spool_directory).await?;
+            let Some(image) = image.households.get(&household).filter(|_| has_backup) else { return Ok(false) };
+            match repository.read_reports(household, head, image, &restore_item).await? {
                 Reports::Changed => return Ok(false),
-                // A later manifest may have been compacted since the last report.
-                Reports::Complete { is_last_in_segment } => return Ok(is_last_in_segment || session == first_session),
-                Reports::Missing => {}
+                Reports::Complete { last_position, is_compacted } => {
+                    return Ok(!is_compacted || last_position <= restored.head.position);
+                }
+                Reports::Missing(item) => restore_item = item,
             }
             let Some(session) = session else { return Ok(false) };
             let next = repository.find_next_session(household.shard, session, &open_location).await?;
@@ -165,21 +179,17 @@ impl Repository {
         Ok(None)
     }
 
-    /// Replays the session of `manifest`, in which `head` ends what the archive had before the restore.
+    /// Reads `image`, in which `head` ends what the archive had before the restore. `earlier_item` is a state of
+    /// [`RESTORE_KEY`] that precedes the end of its compacted part, which may lack the states between them.
     async fn read_reports(
         &self,
         household: HouseholdId,
         head: Position,
-        manifest: Manifest,
-        spool_directory: &Path,
+        image: &HouseholdImage,
+        earlier_item: &Item,
     ) -> Result<Reports> {
-        let backup = manifest.households.iter().find(|backup| backup.id == household);
-        let Some(base_head) = backup.map(|backup| backup.head.position) else { return Ok(Reports::Changed) };
-        let (mut restore_end, mut first_user_write) = (base_head, Position::MAX);
-        let base = Base { manifest, gaps: Gaps::new(false), is_session_open: false };
-        let scope = ReplayScope { household: Some(household), ..ReplayScope::default() };
-        let image = self.replay_shard(household.shard, base, scope, None, spool_directory).await?;
-        let Some(image) = image.households.get(&household) else { return Ok(Reports::Changed) };
+        let compacted_end = image.state.as_ref().map_or(0, |(position, _)| *position);
+        let (mut restore_end, mut first_user_write) = (0, Position::MAX);
         let (mut restore_versions, mut has_lost_report) = (Vec::new(), false);
         let visit_record = |record: &Record| {
             let previous_item = Item::new(RESTORE_KEY, restore_versions.clone());
@@ -191,17 +201,19 @@ impl Repository {
                 } else if position > head && !is_system_key(entry.header.key) {
                     first_user_write = first_user_write.min(position);
                 } else if position > head {
-                    has_lost_report |= is_unreported_removal(&previous_item, entry.header.key, value)?;
+                    let item = if position <= compacted_end { earlier_item } else { &previous_item };
+                    has_lost_report |= is_unreported_removal(item, entry.header.key, value)?;
                 }
                 Ok::<_, Error>(())
             })?)
         };
         self.visit_records(household, image, visit_record).await?;
-        Ok(match has_missing_report(&Item::new(RESTORE_KEY, restore_versions))? {
+        let item = Item::new(RESTORE_KEY, restore_versions);
+        Ok(match has_missing_report(&item)? {
             _ if has_lost_report => Reports::Changed,
-            true if first_user_write == Position::MAX => Reports::Missing,
+            true if first_user_write == Position::MAX => Reports::Missing(item),
             false if first_user_write > restore_end => {
-                Reports::Complete { is_last_in_segment: restore_end > base_head }
+                Reports::Complete { last_position: restore_end, is_compacted: restore_end <= compacted_end }
             }
             _ => Reports::Changed,
         })

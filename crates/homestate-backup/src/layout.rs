@@ -46,6 +46,10 @@ pub(crate) fn locate_pings() -> Directory<1> {
     Directory(format!("{ROOT}/pings"))
 }
 
+pub(crate) fn locate_replacements() -> Directory<1> {
+    Directory(format!("{ROOT}/replacements"))
+}
+
 pub(crate) fn locate_stream_lengths() -> Directory<1> {
     Directory(format!("{ROOT}/stream-lengths"))
 }

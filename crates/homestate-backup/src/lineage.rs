@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt};
+use homestate_storage::ArchiveSession;
 use serde::de::DeserializeOwned;
 
 use crate::{
@@ -64,7 +65,7 @@ impl Repository {
     /// Returns `None` if the location has no owner. It writes nothing.
     pub async fn read_lineage(&self) -> Result<Option<Lineage>> {
         let stopped_directory = locate_stopped_archives();
-        let ((_, owner), mut owners, summaries, manifest, stopped_ids) = tokio::try_join!(
+        let ((_, owner), owners, summaries, manifest, stopped_ids) = tokio::try_join!(
             self.read_owner(),
             self.read_intact_objects::<ClusterId>(locate_owners()),
             self.read_intact_objects::<BackupSummary>(locate_archive_summaries()),
@@ -72,9 +73,9 @@ impl Repository {
             self.list_numbers(&stopped_directory),
         )?;
         let Some(owner) = owner else { return Ok(None) };
-        owners.push(owner);
+        let owners = owners.into_values().chain([owner]).collect();
         let mut archives: BTreeMap<_, _> =
-            summaries.into_iter().filter_map(|summary| Some((summary.id, summary.cluster?))).collect();
+            summaries.into_values().filter_map(|summary| Some((summary.id, summary.cluster?))).collect();
         let last_summary_id = archives.last_key_value().map_or(0, |(id, _)| *id);
         // The archive of a restore, or of an earlier release, has no summary until its next backup.
         archives.extend(manifest.as_ref().and_then(|last| Some((last.session?.archive_id, last.cluster?))));
@@ -112,9 +113,16 @@ impl Repository {
         self.write_object(locate_successors().build_name([archive_id]), &location).await.map(drop)
     }
 
-    /// Returns every location to which an archive has moved from here.
-    pub async fn list_successors(&self) -> Result<Vec<String>> {
+    /// Returns the id of every archive that has moved from here, with its next location.
+    pub async fn list_successors(&self) -> Result<BTreeMap<u64, String>> {
         self.read_intact_objects(locate_successors()).await
+    }
+
+    /// Reports whether the archive of `session`, or a later one, has moved from here to another location.
+    pub(crate) async fn has_moved_since(&self, session: Option<ArchiveSession>) -> Result<bool> {
+        let successors = self.list_successors().await?;
+        let mut later = successors.range(session.map_or(0, |session| session.archive_id)..);
+        Ok(later.any(|(_, location)| location.trim_end_matches('/') != self.location.trim_end_matches('/')))
     }
 
     pub(crate) async fn read_successor(&self, archive_id: u64) -> Result<Option<String>> {
@@ -122,10 +130,12 @@ impl Repository {
         if self.has_object(&name).await? { ignore_damage(self.read_object(&name).await) } else { Ok(None) }
     }
 
-    async fn read_intact_objects<T: DeserializeOwned>(&self, directory: Directory<1>) -> Result<Vec<T>> {
-        let objects = futures::stream::iter(self.list_objects(&directory, None).await?.into_values());
-        let reads = objects.map(|object| async move { ignore_damage(self.read_object(&object.name).await) });
-        let values: Vec<Option<T>> = reads.buffered(REQUEST_CONCURRENCY).try_collect().await?;
+    async fn read_intact_objects<T: DeserializeOwned>(&self, directory: Directory<1>) -> Result<BTreeMap<u64, T>> {
+        let reads =
+            futures::stream::iter(self.list_objects(&directory, None).await?).map(|([number], object)| async move {
+                ignore_damage(self.read_object(&object.name).await.map(|value| (number, value)))
+            });
+        let values: Vec<Option<(u64, T)>> = reads.buffered(REQUEST_CONCURRENCY).try_collect().await?;
         Ok(values.into_iter().flatten().collect())
     }
 }

@@ -118,7 +118,9 @@ impl Repository {
         let has_manifest = base.manifest.finished_at_ms > 0;
         if is_rolled_back
             && has_manifest
-            && (base.is_copy() || target.has_multiple_locations())
+            && (base.is_copy()
+                || target.has_multiple_locations()
+                || self.has_moved_since(base.manifest.session).await?)
             && self.find_running_archive(target.get_cluster_id()).await?
                 > base.manifest.session.map(|session| session.archive_id)
         {
@@ -200,9 +202,19 @@ impl Repository {
         if storage.get_household(household).is_some() {
             report.existing_count = 1;
         } else {
-            let ReplayedHousehold { image, mut gaps, is_copy, is_deletion_disconnected, has_later_placeholder, .. } =
-                self.replay_household(household, options, None, target.get_spool_directory()).await?;
-            if has_later_placeholder || is_deletion_disconnected && (is_copy || target.has_multiple_locations()) {
+            let ReplayedHousehold {
+                image,
+                mut gaps,
+                session,
+                is_copy,
+                is_deletion_disconnected,
+                has_later_placeholder,
+                ..
+            } = self.replay_household(household, options, None, target.get_spool_directory()).await?;
+            if has_later_placeholder
+                || is_deletion_disconnected
+                    && (is_copy || target.has_multiple_locations() || self.has_moved_since(session).await?)
+            {
                 let description = format!("the location's backup of household {household} ends before its deletion");
                 if !options.allows_gaps {
                     return Err(BackupError::OutdatedBackup(description));

@@ -37,6 +37,8 @@ pub async fn start_backup(
 ) -> NodeResult<Json<BackupPlan>> {
     if move_archive {
         begin_archive_command(&node, &headers).await?;
+    } else {
+        node.check_cluster_not_replaced().await?;
     }
     let (repository, setting) = (open_repository(&location).await?, node.read_archive_setting().await);
     let previous_id = setting.as_ref().map(|setting| setting.id);
@@ -56,6 +58,9 @@ pub async fn start_backup(
     match is_archive {
         true => _ = repository.renew_ownership(cluster).await?,
         false => repository.acquire_ownership(cluster).await?,
+    }
+    if move_archive {
+        node.dismiss_replacements().await?;
     }
     let backup = repository.allocate_backup_id(SystemClock.get_wall_time_ms()).await?;
     // The previous name of the location may be about to disappear.
@@ -255,5 +260,6 @@ pub async fn stop_archive(State(node): State<Arc<Node>>, headers: HeaderMap) -> 
         return Ok(Json(ArchiveStopped::default()));
     };
     check_not_restoring(Some(&setting))?;
+    node.dismiss_replacements().await?;
     Ok(Json(ArchiveStopped { location: Some(setting.location.clone()), marked: node.stop_archive(setting).await? }))
 }

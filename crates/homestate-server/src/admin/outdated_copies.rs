@@ -3,7 +3,7 @@
 //! A second location exists for the loss of the archive, so it is compared only with one that opens.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -47,6 +47,11 @@ pub(super) struct CopyGap {
 }
 
 impl CopyGap {
+    fn from_error(copy: ComparedCopy, location: &str, error: &NodeError) -> Self {
+        let description = format!("the location cannot be compared with the archive at {location} ({error})");
+        Self { description, remedy: "make that readable", copy }
+    }
+
     /// Fails unless `allows_gaps`. Unless the scope is a household, the archive at the location then counts as stopped.
     pub async fn accept_loss(self, node: &Node, allows_gaps: bool) -> NodeResult<()> {
         let gap = tolerate_gap(self.description, self.remedy, allows_gaps)?;
@@ -100,9 +105,12 @@ pub(super) async fn find_copy_gap(
         .map(|known| (!lineage.has_archive_after(known.id), known))
         .collect();
     known_archives.extend(lineage.successor.clone().map(|location| build_successor(location, true)));
+    // For a household: the id of each archive that has moved, with its next location, and the locations that fail.
+    let (mut moves, mut errors) = (BTreeMap::new(), BTreeMap::new());
     if matches!(scope, CopyScope::Household(_)) {
         // The cluster's own list starts again at each restore.
-        let others = node.list_backup_locations().into_iter().chain(repository.list_successors().await?);
+        moves = repository.list_successors().await?;
+        let others = node.list_backup_locations().into_iter().chain(moves.values().cloned());
         known_archives.extend(others.map(|other| build_successor(other, false)));
     }
     known_archives.make_contiguous().sort_by_key(|(may_be_later, known)| std::cmp::Reverse((*may_be_later, known.id)));
@@ -119,15 +127,21 @@ pub(super) async fn find_copy_gap(
                     known_archives.extend(lineage.successor.clone().map(|next| build_successor(next, may_be_later)));
                     if matches!(scope, CopyScope::Household(_)) {
                         let others = original.list_successors().await?;
-                        known_archives.extend(others.into_iter().map(|other| build_successor(other, false)));
+                        known_archives.extend(others.values().map(|other| build_successor(other.clone(), false)));
+                        moves.extend(others);
                     }
                     let may_be_later = may_be_later || copy.has_earlier_household(node, &original).await?;
                     Ok(may_be_later && copy.is_behind(node, &original, &lineage, known.id).await?)
                 };
                 watch_location(Some(known.location.clone()), comparison).await
             }
-            Err(error) if may_be_later && !copy.lineage.is_second_location => Err(error),
-            _ => continue,
+            Ok(None) => continue,
+            Err(_) if copy.lineage.is_second_location => continue,
+            Err(error) if may_be_later => Err(error),
+            Err(error) => {
+                errors.insert(known.location, error);
+                continue;
+            }
         };
         let (description, remedy) = match is_behind {
             Ok(false) => continue,
@@ -140,14 +154,15 @@ pub(super) async fn find_copy_gap(
                 };
                 (format!("the location is an outdated copy of {}", known.location), remedy)
             }
-            Err(error) => (
-                format!("the location cannot be compared with the archive at {} ({error})", known.location),
-                "make that readable",
-            ),
+            Err(error) => return Ok(Some(CopyGap::from_error(copy, &known.location, &error))),
         };
         return Ok(Some(CopyGap { description, remedy, copy }));
     }
-    Ok(None)
+    let (CopyScope::Household(id), false) = (scope, errors.is_empty()) else { return Ok(None) };
+    // Every archive after the household's last one here may have continued its log, or have brought it back.
+    let source_id = copy.repository.read_shard_end(id.shard, Some(id), &node.config.data_directory).await?.source_id;
+    let failure = moves.range(source_id..).find_map(|(_, location)| errors.get_key_value(location));
+    Ok(failure.map(|(location, error)| CopyGap::from_error(copy, location, error)))
 }
 
 /// Describes what this node's replica of `shard` may lack of a stopped archive, or of a backup at a second location.

@@ -101,6 +101,9 @@ pub async fn start_restore(
         node.consensus.change_cluster(ClusterChange::SetShardCount(shard_count)).await?;
     }
     if archive.is_some() {
+        if let Some(owner) = owner.filter(|owner| *owner != cluster) {
+            repository.write_replacement(owner, cluster).await?;
+        }
         repository.take_ownership(cluster, ownership).await?;
         tokio::time::sleep(LEASE_DURATION).await;
         node.raise_directive_generation(&records).await?;

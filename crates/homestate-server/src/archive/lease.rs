@@ -35,8 +35,12 @@ const RENEWAL_CONCURRENCY: usize = 16;
 pub struct LeaseExpiry(Instant, SystemTime);
 
 impl LeaseExpiry {
-    fn compute_from_now(duration: Duration) -> Self {
+    pub(super) fn compute_from_now(duration: Duration) -> Self {
         Self(Instant::now() + duration, SystemTime::now() + duration)
+    }
+
+    pub(super) fn select_earlier(self, other: Self) -> Self {
+        Self(self.0.min(other.0), self.1.min(other.1))
     }
 
     pub(crate) fn has_passed(self) -> bool {
@@ -53,8 +57,11 @@ pub(super) struct Leases {
 }
 
 impl Node {
-    /// Reports whether the shard of `household` has no archive, or has a lease for the time of the call.
+    /// Reports whether the shard of `household` needs no lease, or has one for the time of the call.
     pub(crate) async fn acquire_archive_lease(&self, household: HouseholdId) -> bool {
+        if self.check_cluster_not_replaced().await.is_err() {
+            return false;
+        }
         let (leases, shard, requested_at) = (&self.archive.leases, household.shard, Instant::now());
         let Some(session) = self.storage.get_shard_status(shard).session else {
             return self.get_archive_progress(household) == ArchiveProgress::Disabled;
@@ -73,8 +80,13 @@ impl Node {
         matches!(timeout(RENEWAL_TIMEOUT, renewal).await, Ok(Ok(_)))
     }
 
-    /// Returns `None` if the shard of `household` has no archive, and the present if it has no lease.
+    /// Returns `None` if the shard of `household` needs no lease, and the present if it has none.
     pub(crate) fn get_lease_expiry(&self, household: HouseholdId) -> Option<LeaseExpiry> {
+        let expiries = [self.get_renewal_expiry(household), self.get_replacement_expiry()];
+        expiries.into_iter().flatten().reduce(LeaseExpiry::select_earlier)
+    }
+
+    fn get_renewal_expiry(&self, household: HouseholdId) -> Option<LeaseExpiry> {
         if self.get_archive_progress(household) == ArchiveProgress::Disabled {
             return None;
         }

@@ -10,6 +10,7 @@ mod lease;
 mod led_shard;
 mod location;
 mod predecessor;
+mod replacement;
 mod setting;
 mod supervisor;
 mod writer;
@@ -45,6 +46,8 @@ use crate::{Node, NodeError, NodeResult};
 
 /// Bounds the delay of a segment by one shard. A leader without a quorum steps down sooner.
 const LEADERSHIP_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
+const REPLACEMENT_REMEDY: &str =
+    "use the restored cluster, or continue with this one by `cluster move-archive` or `cluster stop-archive`";
 
 #[derive(Default)]
 pub(crate) struct Archive {
@@ -62,6 +65,7 @@ pub(crate) struct Archive {
     commit_times: Mutex<Option<FxHashMap<HouseholdId, commit_times::CommitTimes>>>,
     leases: lease::Leases,
     outage: answers::Outage,
+    replacements: replacement::Replacements,
     shard_locks: Mutex<FxHashMap<ShardId, Arc<tokio::sync::Mutex<()>>>>,
 }
 
@@ -84,7 +88,7 @@ impl Node {
     pub(crate) fn get_archive_progress(&self, household: HouseholdId) -> ArchiveProgress {
         let is_running = || self.get_archive_setting().is_some_and(|setting| setting.phase == ArchivePhase::Running);
         match self.storage.get_archive_progress(household) {
-            ArchiveProgress::Disabled if is_running() => ArchiveProgress::Through(0),
+            ArchiveProgress::Disabled if is_running() || self.may_be_replaced() => ArchiveProgress::Through(0),
             progress => progress,
         }
     }
@@ -128,14 +132,14 @@ impl Node {
         }
     }
 
-    /// Fails once the archive has shown that a restore has replaced `shard`. No device would upload the write again.
-    pub(crate) fn check_not_replaced(&self, shard: ShardId) -> NodeResult<()> {
+    /// Fails once a location has shown that a restore has replaced `shard`. No device would upload the write again.
+    pub(crate) async fn check_not_replaced(&self, shard: ShardId) -> NodeResult<()> {
+        self.check_cluster_not_replaced().await.map_err(NodeError::from_unavailable)?;
         if !self.archive.fenced_shards.lock().contains(&shard) {
             return Ok(());
         }
         Err(NodeError::Unavailable(format!(
-            "a restore has replaced shard {shard} of this cluster; use the restored cluster, or continue with this one \
-             by `cluster move-archive` or `cluster stop-archive`"
+            "a restore has replaced shard {shard} of this cluster; {REPLACEMENT_REMEDY}"
         )))
     }
 
@@ -145,6 +149,8 @@ impl Node {
         let statuses: Vec<_> = led_shards.iter().map(|shard| self.storage.get_shard_status(*shard)).collect();
         let restoring_count = statuses.iter().filter(|status| status.phase != ShardPhase::Serving).count() as u64;
         let unarchived_count = led_shards.iter().filter(|shard| !self.is_shard_archived(**shard)).count() as u64;
+        let is_replaced = !self.list_replacements().is_empty();
+        let fenced_count = if is_replaced { led_shards.len() } else { self.archive.fenced_shards.lock().len() };
         let is_enabled = self.has_active_archive();
         let lag = self.archive.current_at.lock().map_or(Duration::ZERO, |time| time.elapsed());
         [
@@ -154,11 +160,7 @@ impl Node {
                 "The archive may lack what was committed this recently",
                 lag.as_millis() as u64,
             ),
-            (
-                "archive_fenced_shards",
-                "Led shards that were restored elsewhere",
-                self.archive.fenced_shards.lock().len() as u64,
-            ),
+            ("archive_fenced_shards", "Led shards that were restored elsewhere", fenced_count as u64),
             ("unarchived_shards", "Led shards that have no archive", unarchived_count),
             ("restoring_shards", "Led shards that serve nothing until their restore ends", restoring_count),
         ]

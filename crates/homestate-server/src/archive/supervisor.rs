@@ -13,7 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     ArchivePhase, ArchiveSetting, NodeShard, deactivation::deactivate_idle_stores, lease::renew_leases,
-    open_repository, writer::run_writer,
+    open_repository, replacement::poll_replacement_marker, writer::run_writer,
 };
 use crate::{Node, NodeResult, state_machine::Entry};
 
@@ -33,6 +33,7 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
     let (mut writer_id, mut writer, mut starter) = (None, JoinSet::new(), JoinSet::new());
     let (mut markers, mut ping_responders, mut writer_setting) = (HashMap::new(), HashMap::new(), None);
     let (mut backup_active_at, mut term_starts) = (Instant::now(), HashMap::new());
+    let (mut replacement_polls, mut was_replaced) = (HashMap::new(), false);
     loop {
         let setting = node.get_archive_setting();
         let active = setting.clone().filter(|setting| setting.phase != ArchivePhase::Stopped);
@@ -56,6 +57,11 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
         let mut locations = node.list_backup_locations();
         locations.extend(setting.as_ref().map(|setting| setting.location.clone()));
         update_tasks(&mut ping_responders, locations, |location| answer_pings(node.clone(), location));
+        let poll_marker = |location| poll_replacement_marker(node.clone(), location);
+        update_tasks(&mut replacement_polls, node.list_unfenced_locations(), poll_marker);
+        if std::mem::replace(&mut was_replaced, !node.list_replacements().is_empty()) {
+            node.archive.progress.send_replace(());
+        }
         if node.backup_tasks.has_running_task() {
             backup_active_at = Instant::now();
         }

@@ -112,6 +112,7 @@ impl Writer {
         if let (Some(stream), None) = (&mut self.stream, pending.outcome)
             && !pending.flush.bytes.is_empty()
         {
+            self.node.check_cluster_not_replaced().await?;
             pending.outcome = Some(stream.write_segment(&mut pending.flush).await?);
         }
         self.finish_confirmation().await?;

@@ -201,3 +201,37 @@ async fn export_does_not_count_a_removal_as_a_report() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn export_finds_an_unreported_removal_from_while_the_archive_was_stopped() {
+    let (mut cluster, location) = (start_single_shard().await, Location::create());
+    let (household, roots) = (cluster.create_household().await, [(); 2].map(|()| TempDir::new().unwrap()));
+    location.back_up(&cluster).await;
+    let removed = join_device(&cluster.admin, household, roots[0].path()).await;
+    let kept = join_device(&cluster.admin, household, roots[1].path()).await;
+    for device in [&removed, &kept] {
+        device.sync().await.unwrap();
+    }
+    put_rule(&cluster, 1, household, "archived").await;
+    location.unmount();
+    removed.save_transaction(&[homestate::Write::put("lost", "confirmed")]).unwrap();
+    removed.sync().await.unwrap();
+    // Cluster time may differ from this clock by the time of a message.
+    let time = tokio::time::sleep(Duration::from_millis(400)).map(|()| jiff::Timestamp::now()).await;
+    erase_cluster(&mut cluster).await;
+    location.mount();
+    for arguments in [
+        format!("cluster restore {}", location.option),
+        format!("household override-restore-hold --household {household}"),
+        "cluster stop-archive".to_owned(),
+        format!("household remove-device {} --household {household}", removed.get_device_id()),
+        format!("cluster backup {}", location.option),
+    ] {
+        expect_success(&arguments, cluster.get_path()).await;
+    }
+    wait_until("the device has synchronized", async || kept.sync().await.is_ok()).await;
+    // This put is confirmed once the report is archived.
+    put_rule(&cluster, 1, household, "later").await;
+    let arguments = format!("household export --household {household} --at {time}");
+    expect_refusal(&arguments, cluster.get_path(), "no exact state").await;
+}

@@ -316,3 +316,26 @@ async fn restored_cluster_compares_a_household_with_every_interim_location() {
     assert_eq!(cluster.list_keys(leader, household).await.unwrap(), ["rule"]);
     expect_success(&format!("cluster restore --household {unchanged}"), cluster.get_path()).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn interim_location_that_is_unmounted_or_gone_is_a_gap_of_the_households_that_it_may_have() {
+    let (mut cluster, [current, interim]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+    let [before, during, after] = [(); 3].map(|()| cluster.create_household());
+    let (before, during, after) = tokio::join!(before, during, after);
+    for (household, location) in [(before, &current), (during, &interim), (after, &current)] {
+        run_at(&cluster, "move-archive", location).await;
+        expect_success(&format!("household delete --household {household} --yes"), cluster.get_path()).await;
+    }
+    erase_cluster(&mut cluster).await;
+    run_at(&cluster, "restore", &current).await;
+    let format_restore = |household| format!("cluster restore --household {household}");
+    interim.unmount();
+    for household in [before, during] {
+        expect_refusal(&format_restore(household), cluster.get_path(), "cannot be compared").await;
+    }
+    expect_success(&format_restore(after), cluster.get_path()).await;
+    fs::remove_dir(&interim.path).unwrap();
+    expect_refusal(&format_restore(during), cluster.get_path(), "ends before its deletion").await;
+    let report = expect_success(&format!("{} --allow-gaps", format_restore(during)), cluster.get_path()).await;
+    assert!(report["gaps"].to_string().contains("ends before its deletion"), "{report}");
+}

@@ -82,3 +82,50 @@ async fn take_over_fences_the_cluster_after_a_failed_restore_from_a_copy() {
     let has_noticed = async || sum_metric(&replaced, &[1, 2, 3], "archive_fenced_shards").await == 1;
     wait_until("the replaced cluster notices the restore", has_noticed).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cluster_that_was_down_during_a_restore_from_a_location_without_its_archive_is_fenced() {
+    for is_archive_stopped in [false, true] {
+        let (mut replaced, successor) = tokio::join!(start_single_shard(), start_single_shard());
+        let ([archive, second], root) = ([(); 2].map(|()| Location::create()), TempDir::new().unwrap());
+        let (mut requests, household) = (start_receiver(&mut replaced).await, replaced.create_household().await);
+        archive.back_up(&replaced).await;
+        let device = join_device(&replaced.admin, household, root.path()).await;
+        device.sync().await.unwrap();
+        let (source, preparation, remedy) = match is_archive_stopped {
+            true => (&archive, "stop-archive".to_owned(), "stop-archive".to_owned()),
+            false => (&second, format!("backup {}", second.option), format!("move-archive {}", archive.option)),
+        };
+        expect_success(&format!("cluster {preparation}"), replaced.get_path()).await;
+        (1..=3).for_each(|node| replaced.processes.kill_node(node).unwrap());
+        expect_success(&format!("cluster restore {} --allow-gaps", source.option), successor.get_path()).await;
+        let action = json!({"request_id": "once", "kind": "book", "executor": "cloud"}).to_string();
+        device.submit_action(serde_json::from_str(&action).unwrap()).unwrap();
+        device.start_background_sync();
+
+        // The second start finds only the cluster's own record of the restore.
+        for is_first_start in [true, false] {
+            (1..=3).for_each(|node| replaced.processes.start_node(node).unwrap());
+            let (service, path) = (build_service_client(&replaced, 1), format!("/v1/households/{household}/put"));
+            wait_until("the put is refused", async || {
+                let result = service.call::<Value>(Method::POST, &path, &json!({"key": "rule", "value": "lost"})).await;
+                result.unwrap_err().to_string().contains("a restore has replaced")
+            })
+            .await;
+            expect_refusal(&format!("cluster backup {}", archive.option), replaced.get_path(), "has replaced").await;
+            let is_counted = async || sum_metric(&replaced, &[1, 2, 3], "archive_fenced_shards").await == 1;
+            wait_until("the shard counts as fenced", is_counted).await;
+            if is_first_start {
+                let is_recorded = |node| read_log(&replaced, node).contains("recorded that a restore has replaced");
+                wait_until("the cluster map has the restore", async || (1..=3).any(is_recorded)).await;
+                (1..=3).for_each(|node| replaced.processes.kill_node(node).unwrap());
+                source.unmount();
+            }
+        }
+        assert!(requests.try_recv().is_err(), "the replaced cluster sent the webhook");
+        source.mount();
+        expect_success(&format!("cluster {remedy}"), replaced.get_path()).await;
+        assert_eq!(requests.recv().await.unwrap(), "once");
+        put_rule(&replaced, 1, household, "kept").await;
+    }
+}

@@ -1,0 +1,166 @@
+//! Stops a cluster that a restore has replaced from a location other than its archive, where no fence reaches it.
+//!
+//! The restore leaves a marker there, and waits for [`LEASE_DURATION`]. Each node polls for it, and what waits for the
+//! archive also waits for a recent poll. A location that fails or stays silent blocks nothing, because the cluster does
+//! not depend on it.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use homestate_backup::{ClusterId, Repository};
+use homestate_consensus::ClusterChange;
+use homestate_core::system::{self, SystemValue};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::{OnceCell, watch},
+    time::{Instant, sleep_until, timeout},
+};
+
+use super::{ArchivePhase, LEASE_DURATION, LeaseExpiry, REPLACEMENT_REMEDY, open_repository};
+use crate::{Node, NodeError, NodeResult};
+
+/// Followed by the id of the restored cluster.
+const REPLACEMENT_RECORD_PREFIX: &str = "replacement/";
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A location is silent after this many intervals without a prompt answer. A pause of the node counts as one.
+const MAX_LATE_INTERVAL_COUNT: u32 = 3;
+const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
+/// `stop-archive` is the remedy for a silent archive, so it must fit in one attempt of the client.
+const DISMISSAL_READ_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Serialize, Deserialize)]
+struct ReplacementRecord {
+    location: String,
+    /// The operator has chosen to continue with this cluster.
+    is_dismissed: bool,
+}
+
+impl SystemValue for ReplacementRecord {}
+
+#[derive(Default)]
+pub(super) struct Replacements {
+    /// For each polled location, until when no restore from there can serve unnoticed. `None` if it is silent.
+    expiries: watch::Sender<BTreeMap<String, Option<LeaseExpiry>>>,
+    /// By record key, the location of each marker that this node has read. The metadata group may have no leader.
+    markers: Mutex<BTreeMap<String, String>>,
+}
+
+fn format_record_key(successor: ClusterId) -> String {
+    format!("{REPLACEMENT_RECORD_PREFIX}{successor}")
+}
+
+impl Node {
+    /// Returns the cluster's locations, without that of a running archive.
+    pub(super) fn list_unfenced_locations(&self) -> Vec<String> {
+        let Some(setting) = self.get_archive_setting() else { return Vec::new() };
+        let mut locations = self.list_backup_locations();
+        locations.retain(|location| *location != setting.location);
+        locations.extend((setting.phase == ArchivePhase::Stopped).then_some(setting.location));
+        locations
+    }
+
+    /// Returns the record key and the location of each replacement that the operator has not dismissed.
+    pub(super) fn list_replacements(&self) -> BTreeMap<String, String> {
+        let (mut found, map) = (self.archive.replacements.markers.lock().clone(), self.consensus.get_cluster_map());
+        for key in map.records.keys().filter(|key| key.starts_with(REPLACEMENT_RECORD_PREFIX)) {
+            let Some(ReplacementRecord { location, is_dismissed }) = self.get_setting(key) else { continue };
+            _ = if is_dismissed { found.remove(key) } else { found.insert(key.clone(), location) };
+        }
+        found
+    }
+
+    /// Returns until when the cluster is known not to be replaced from [`Self::list_unfenced_locations`]. `None` is no limit.
+    pub(super) fn get_replacement_expiry(&self) -> Option<LeaseExpiry> {
+        self.get_archive_setting()?;
+        let (locations, expired) =
+            (self.list_unfenced_locations(), Some(LeaseExpiry::compute_from_now(Duration::ZERO)));
+        let get_expiry = |location| self.archive.replacements.expiries.borrow().get(location).copied();
+        let expiries = locations.iter().filter_map(|location| get_expiry(location).unwrap_or(expired));
+        let expiry = expiries.reduce(LeaseExpiry::select_earlier);
+        // A poll stores its marker before its expiry.
+        if self.list_replacements().is_empty() { expiry } else { expired }
+    }
+
+    pub(super) fn may_be_replaced(&self) -> bool {
+        self.get_replacement_expiry().is_some_and(LeaseExpiry::has_passed)
+    }
+
+    /// Waits for a recent poll of each location, and fails if a restore has replaced the cluster.
+    pub(crate) async fn check_cluster_not_replaced(&self) -> NodeResult<()> {
+        let mut polls = self.archive.replacements.expiries.subscribe();
+        while self.may_be_replaced() {
+            if let Some((_, location)) = self.list_replacements().pop_first() {
+                return Err(NodeError::Conflict(format!(
+                    "a restore has replaced this cluster from {location}; {REPLACEMENT_REMEDY}"
+                )));
+            }
+            let build_timeout =
+                |_| NodeError::from_unavailable("cannot confirm that no restore has replaced this cluster");
+            let _ = timeout(CHECK_TIMEOUT, polls.changed()).await.map_err(build_timeout)?;
+        }
+        Ok(())
+    }
+
+    /// Lets the cluster continue after every restore that has replaced it so far.
+    pub(crate) async fn dismiss_replacements(&self) -> NodeResult<()> {
+        let mut replacements = self.list_replacements();
+        // The nodes poll the archive's location once the archive has left it.
+        if let Some(location) = self.get_archive_setting().map(|setting| setting.location)
+            && let Ok(Ok(Some(key))) =
+                timeout(DISMISSAL_READ_TIMEOUT, self.read_marker(&location, &OnceCell::new())).await
+        {
+            replacements.insert(key, location);
+        }
+        for (key, location) in replacements {
+            self.set_setting(&key, &ReplacementRecord { location, is_dismissed: true }).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the record key for this cluster's marker at `location`, if that has one.
+    async fn read_marker(&self, location: &str, repository: &OnceCell<Repository>) -> NodeResult<Option<String>> {
+        let repository = repository.get_or_try_init(|| open_repository(location)).await?;
+        Ok(repository.read_replacement(self.get_cluster_id().await?).await?.map(format_record_key))
+    }
+}
+
+pub(super) async fn poll_replacement_marker(node: Arc<Node>, location: String) {
+    let (replacements, repository, mut late_count) = (&node.archive.replacements, OnceCell::new(), 0);
+    let publish_expiry = |expiry| {
+        replacements.expiries.send_modify(|expiries| _ = expiries.insert(location.clone(), expiry));
+        node.archive.progress.send_replace(());
+    };
+    loop {
+        let (next_poll_at, expiry) = (Instant::now() + POLL_INTERVAL, LeaseExpiry::compute_from_now(LEASE_DURATION));
+        // It is never dropped, so a directory that hangs blocks one thread.
+        let mut read = std::pin::pin!(node.read_marker(&location, &repository));
+        let result = loop {
+            match timeout(POLL_INTERVAL, &mut read).await {
+                Ok(result) => break result,
+                Err(_) => late_count = MAX_LATE_INTERVAL_COUNT.min(late_count + 1),
+            }
+            if late_count == MAX_LATE_INTERVAL_COUNT {
+                publish_expiry(None);
+            }
+        };
+        if let Ok(Some(key)) = result {
+            replacements.markers.lock().insert(key.clone(), location.clone());
+            if !node.consensus.get_cluster_map().records.contains_key(&key) {
+                // The next poll repeats it.
+                let _ = timeout(CHECK_TIMEOUT, insert_record(&node, key, &location)).await;
+            }
+        }
+        if Instant::now() < next_poll_at {
+            late_count = 0;
+        }
+        publish_expiry(Some(expiry).filter(|_| late_count < MAX_LATE_INTERVAL_COUNT));
+        sleep_until(next_poll_at).await;
+    }
+}
+
+async fn insert_record(node: &Node, key: String, location: &str) -> NodeResult<()> {
+    let value = system::encode_value(&ReplacementRecord { location: location.to_owned(), is_dismissed: false })?.into();
+    node.change_cluster(ClusterChange::InsertRecord { key, value }).await?;
+    tracing::error!(location, "recorded that a restore has replaced this cluster; its webhooks and grants wait");
+    Ok(())
+}

@@ -1,14 +1,25 @@
 //! Accepts the connections of the daemon's HTTP API, and ends them before the runtime shuts down.
 
-use std::{io, pin::pin, time::Duration};
+use std::{io, pin::pin, sync::Arc, time::Duration};
 
-use axum::{Router, body::Body, extract::State, http::header, middleware, response::Response};
-use futures::{StreamExt, future::ready, stream};
-use homestate_api::http::serve_connection_until;
+use axum::{
+    Router,
+    body::Body,
+    extract::{Request, State},
+    http::header,
+    middleware::{self, Next},
+    response::{IntoResponse, Response},
+};
+use futures::{FutureExt, StreamExt, future::ready, stream};
+use homestate_api::{
+    Error, ErrorCode, Operation, SubmitAction, Synchronize,
+    http::{CHANGE_STREAM_PATH, serve_connection_until},
+};
 use tokio::{
     net::{TcpListener, TcpStream},
+    sync::Semaphore,
     task::JoinSet,
-    time::timeout,
+    time::{Instant, sleep_until, timeout},
 };
 use tokio_util::sync::CancellationToken;
 
@@ -16,6 +27,12 @@ use tokio_util::sync::CancellationToken;
 const FIRST_BYTE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the requests in progress may delay the stop.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+/// If every connection is occupied and none has ended for this long, they may wait for a client that is not accepted yet.
+const STALL_TIMEOUT: Duration = Duration::from_secs(8);
+/// During a stall this many further connections serve one request each, from the reserved descriptors.
+const MAX_OVERFLOW_CONNECTIONS: usize = 4;
+/// The operations that may wait for an effect, or have no end.
+const WAITING_OPERATIONS: [&str; 4] = [SubmitAction::NAME, Synchronize::NAME, CHANGE_STREAM_PATH, "effect/stream"];
 
 /// Serves up to `max_connections` at a time until `stop` completes, and drains them. Beyond [`DRAIN_TIMEOUT`] it waits
 /// for the requests that are in a blocking call, because their tasks would panic if they resumed without a runtime.
@@ -28,13 +45,25 @@ pub async fn serve_clients(
     let (mut connections, mut stop) = (JoinSet::new(), pin!(stop));
     let drain = CancellationToken::new();
     let routes = routes.layer(middleware::map_response_with_state(drain.clone(), limit_event_stream));
+    let overflow_routes = routes.clone().layer(middleware::from_fn(serve_overflow_request));
+    let [slots, overflow_slots] = [max_connections, MAX_OVERFLOW_CONNECTIONS]
+        .map(|count| Arc::new(Semaphore::new(count.min(Semaphore::MAX_PERMITS))));
+    let (mut is_full, mut changed_at, mut is_stalled) = (false, Instant::now(), false);
     loop {
+        if is_full != (slots.available_permits() == 0) {
+            (is_full, changed_at) = (!is_full, Instant::now());
+        }
+        let (slots, routes) =
+            if is_full && is_stalled { (&overflow_slots, &overflow_routes) } else { (&slots, &routes) };
+        let slot = if is_full && !is_stalled { None } else { slots.clone().try_acquire_owned().ok() };
         tokio::select! {
             () = &mut stop => break,
             Some(_) = connections.join_next() => {}
+            // A stall outlasts a free slot, which a submitter's retry would take ahead of the next handler.
+            () = sleep_until(changed_at + STALL_TIMEOUT), if is_stalled != is_full => is_stalled = is_full,
             // This retries after an error, such as the descriptor limit.
-            (stream, _) = axum::serve::Listener::accept(&mut listener), if connections.len() < max_connections => {
-                connections.spawn(serve_client(routes.clone(), stream, drain.clone()));
+            (stream, _) = axum::serve::Listener::accept(&mut listener), if slot.is_some() => {
+                connections.spawn(serve_client(routes.clone(), stream, drain.clone()).map(|_| slot));
             }
         }
     }
@@ -42,6 +71,18 @@ pub async fn serve_clients(
     drain.cancel();
     let _ = timeout(DRAIN_TIMEOUT, async { while connections.join_next().await.is_some() {} }).await;
     connections.shutdown().await;
+}
+
+/// Frees the connection for the next one in the kernel's queue, which may be that of an effect's handler.
+async fn serve_overflow_request(request: Request, next: Next) -> impl IntoResponse {
+    let response = match request.uri().path().strip_prefix("/v1/") {
+        Some(operation) if WAITING_OPERATIONS.contains(&operation) => {
+            let message = "waiting clients occupy every connection of the daemon; the request has not run";
+            Error::new(ErrorCode::Unavailable, message).into_response()
+        }
+        _ => next.run(request).await,
+    };
+    ([(header::CONNECTION, "close")], response)
 }
 
 /// Makes an event stream fail when `drain` starts, because it has no end to wait for.
@@ -66,13 +107,12 @@ async fn serve_client(routes: Router, stream: TcpStream, drain: CancellationToke
 
 #[cfg(test)]
 mod tests {
-    use std::sync::{Arc, Barrier};
+    use std::sync::Barrier;
 
     use axum::{
         response::sse::{Event, Sse},
         routing::get,
     };
-    use futures::FutureExt;
     use tokio::{
         io::{AsyncReadExt, AsyncWriteExt},
         sync::Notify,
@@ -120,6 +160,39 @@ mod tests {
             assert!(response.ends_with("succeeded"), "{response:?}");
         };
         tokio::join!(serve_clients(listener, routes, 4, stop.notified()), run_clients);
+    }
+
+    #[tokio::test]
+    async fn a_handler_is_served_behind_submitters_that_occupy_every_connection() {
+        const MAX_CONNECTIONS: usize = 3;
+        let effect_end = CancellationToken::new();
+        let finish_effect = {
+            let effect_end = effect_end.clone();
+            move || async move { effect_end.cancel() }
+        };
+        let routes = Router::new()
+            .route("/v1/action/submit", get(move || effect_end.cancelled_owned()))
+            .route("/v1/effect/finish", get(finish_effect));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let requests = [("action/submit", 200, MAX_CONNECTIONS), ("action/submit", 503, 10), ("get", 404, 10)];
+        let run_clients = async {
+            let mut clients = Vec::new();
+            for (operation, expected, count) in requests.into_iter().chain([("effect/finish", 200, 1)]) {
+                for _ in 0..count {
+                    let mut client = TcpStream::connect(address).await.unwrap();
+                    let request = format!("GET /v1/{operation} HTTP/1.1\r\nHost: localhost\r\n\r\n");
+                    client.write_all(request.as_bytes()).await.unwrap();
+                    clients.push((client, expected));
+                }
+            }
+            for (client, expected) in &mut clients {
+                let mut status_line = [0; 12];
+                timeout(10 * STALL_TIMEOUT, client.read_exact(&mut status_line)).await.unwrap().unwrap();
+                assert_eq!(String::from_utf8_lossy(&status_line), format!("HTTP/1.1 {expected}"));
+            }
+        };
+        serve_clients(listener, routes, MAX_CONNECTIONS, run_clients).await;
     }
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

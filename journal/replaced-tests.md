@@ -196,3 +196,9 @@ These tests restored from a second location beside a readable, later archive, wh
 | Test | Change and reason | Verdict |
 |---|---|---|
 | `reads_are_repeated_at_the_next_leader_when_their_replica_moves` | Its FIFO [no longer blocks a snapshot](bugs/replica-move-test-blocks-snapshot.md), and it waits until a read is blocked | Awaits a second check |
+
+## Simulator since 72a7d44
+
+| Check | Change | Verdict |
+|---|---|---|
+| `History::check` | A repair's report counts for a write under [any of its versions](bugs/simulator-misreads-versions-of-a-report.md) | Awaiting a second check |

@@ -57,6 +57,7 @@ impl Household {
         {
             self.damaged_pending_writes.insert(identity.clone(), version);
         }
+        self.history.rewritten_puts.add_store(&contents);
         device.damage_ns = Some(self.history.read_clock_ns());
         device.forgotten_actions.extend(device.submitted.iter().map(|(_, description)| description.id));
         device.forgotten_actions.extend(device.held.keys());

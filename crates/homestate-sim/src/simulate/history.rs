@@ -9,7 +9,7 @@ use anyhow::{Result, bail};
 use homestate::Item;
 use homestate_check::history::{ActionId, Event, HistoryWriter, Operation, ReadId, Replica, Selector, Version};
 
-use super::{Counts, outcomes::OutcomeChecker, policies::PROTECTED_PREFIX};
+use super::{Counts, outcomes::OutcomeChecker, policies::PROTECTED_PREFIX, surviving_writes::RewrittenPuts};
 use crate::fleet::household::convert_item;
 
 pub struct History {
@@ -20,6 +20,7 @@ pub struct History {
     pub outcomes: OutcomeChecker,
     /// By the version of a copy in any log, that of its original.
     pub original_versions: BTreeMap<Version, Version>,
+    pub rewritten_puts: RewrittenPuts,
     /// The writes of the final log.
     pub logged_versions: BTreeSet<Version>,
     counts: Counts,
@@ -31,24 +32,39 @@ fn convert_items(items: &[Item]) -> Vec<homestate_check::history::Item> {
     items.iter().filter(|item| !item.is_absent()).map(convert_item).collect()
 }
 
-/// Gives each copy of a write the version of that write, so that the same checks apply to it.
-fn resolve_copies(events: &mut [Event], originals: &BTreeMap<Version, Version>) {
+fn find_original(version: Version, originals: &BTreeMap<Version, Version>) -> Version {
+    originals.get(&version).map_or(version, |original| find_original(*original, originals))
+}
+
+/// Gives each copy of a write the version of that write, so that the same checks apply to it. Returns all shown versions.
+fn resolve_copies(events: &mut [Event], originals: &BTreeMap<Version, Version>) -> BTreeSet<Version> {
+    let mut shown_versions = BTreeSet::new();
     for event in events {
         if let Operation::Read { items, .. } | Operation::FinalState { items: Some(items), .. } = &mut event.operation {
             for (version, _) in items.iter_mut().flat_map(|item| &mut item.versions) {
-                while let Some(original) = originals.get(version) {
-                    *version = *original;
-                }
+                *version = find_original(*version, originals);
+                shown_versions.insert(*version);
             }
         }
     }
+    shown_versions
 }
 
 impl History {
     pub fn new(trace_label: Option<u64>) -> Self {
         let (writer, outcomes) = (HistoryWriter::create_in_memory(), OutcomeChecker::default());
-        let (trace, original_versions, logged_versions, counts) = Default::default();
-        Self { writer, outcomes, time_ns: 0, trace, original_versions, logged_versions, counts, trace_label }
+        let (trace, original_versions, rewritten_puts, logged_versions, counts) = Default::default();
+        Self {
+            writer,
+            outcomes,
+            time_ns: 0,
+            trace,
+            original_versions,
+            rewritten_puts,
+            logged_versions,
+            counts,
+            trace_label,
+        }
     }
 
     pub fn advance_to(&mut self, time_ms: u64) {
@@ -126,17 +142,24 @@ impl History {
         let mut events = self.writer.take_events();
         let reapplied = self.outcomes.iter_reapplied_versions();
         let last_versions = BTreeMap::from_iter(reapplied.filter(|(_, last)| self.logged_versions.contains(last)));
+        let shown_versions = resolve_copies(&mut events, &self.original_versions);
         for event in &mut events {
             if let Operation::Submit(action) = &mut event.operation {
                 self.outcomes.complete_submission(action);
             } else if let Operation::DeviceRepaired { lost, .. } = &mut event.operation {
-                // The checker knows an action's write only by its last version.
-                for version in lost {
-                    *version = *last_versions.get(version).unwrap_or(version);
+                // A report names the version under which its store had the write.
+                for reported in std::mem::take(lost) {
+                    let version = find_original(
+                        find_original(reported, &self.original_versions),
+                        &self.rewritten_puts.original_versions,
+                    );
+                    // The checker knows an action's write by its last version, and by those that a read has shown.
+                    let last_version = *last_versions.get(&version).unwrap_or(&version);
+                    lost.push(last_version);
+                    lost.extend(shown_versions.get(&version).filter(|shown| **shown != last_version));
                 }
             }
         }
-        resolve_copies(&mut events, &self.original_versions);
         self.trace.write(&postcard::to_stdvec(&events)?);
         let report = homestate_check::check_events("household", &events);
         if let Some(finding) = report.findings.first() {

@@ -86,6 +86,31 @@ impl StoreContents {
     }
 }
 
+/// The pending puts of damaged stores that their author's repair had saved again.
+#[derive(Default)]
+pub struct RewrittenPuts {
+    /// The puts that were unsent when their author's store was damaged. The workload repeats no value.
+    unsent_versions: BTreeMap<Content, Version>,
+    /// By the new version.
+    pub original_versions: BTreeMap<history::Version, history::Version>,
+}
+
+impl RewrittenPuts {
+    pub fn add_store(&mut self, contents: &StoreContents) {
+        for ((content @ (key, _, value), _), &version) in &contents.pending_writes {
+            if value.is_none() || is_system_key(key) || may_be_copy_version(version) {
+                continue;
+            }
+            if !contents.shared_versions.contains(&version) {
+                self.unsent_versions.entry(content.clone()).or_insert(version);
+            }
+            let original = self.unsent_versions.get(content).filter(|original| **original != version);
+            self.original_versions
+                .extend(original.map(|original| (convert_version(version), convert_version(*original))));
+        }
+    }
+}
+
 impl DamageRecord {
     /// `salvaged` is the store after the damage.
     pub fn add_damage(&mut self, contents: StoreContents, salvaged: &Store) -> Result<()> {
@@ -269,6 +294,25 @@ mod tests {
         let item = history::Item { key: "note".into(), conflict: versions.len() > 1, versions };
         recorded.record(history::Operation::FinalState { replica, digest: 0, items: Some(vec![item]) });
         recorded.check().err().map(|error| error.to_string())
+    }
+
+    #[test]
+    fn report_of_another_version_excuses_only_its_own_write() {
+        let (other, rewritten) = (Version { sequence: 2, ..ORIGINAL }, Version { actor: ActorId(2), ..ORIGINAL });
+        let is_excused = |reported: Version| {
+            let (mut recorded, replica) = (History::new(None), history::Replica::Device(0));
+            let logged = LoggedWrites { skipped: [ORIGINAL, other].into(), ..Default::default() };
+            recorded.original_versions = logged.find_originals(&BTreeMap::new());
+            recorded.rewritten_puts.original_versions = [[rewritten, ORIGINAL].map(convert_version).into()].into();
+            let version = Some(convert_version(ORIGINAL));
+            let writes = vec![history::Write { key: "note".into(), value: Some(1), version, replaces: None }];
+            recorded.record(history::Operation::Transaction { replica, writes, outcome: history::WriteOutcome::Saved });
+            recorded.record(history::Operation::DeviceRepaired { device: 0, lost: vec![convert_version(reported)] });
+            recorded.record_final_state(replica, &[]);
+            recorded.check().is_ok()
+        };
+        assert_eq!([ORIGINAL, get_copy_version(ORIGINAL), rewritten].map(is_excused), [true; 3]);
+        assert_eq!([other, get_copy_version(other), Version { sequence: 2, ..rewritten }].map(is_excused), [false; 3]);
     }
 
     #[test]

@@ -10,7 +10,7 @@ use roaring::RoaringTreemap;
 use sha2::{Digest, Sha256};
 
 use crate::{
-    ActorId, Result, Version,
+    ActorId, Position, Result, Version,
     batch::{Operation, WriteHeader},
     system::{self, SystemValue},
     view::{ItemView, Transaction},
@@ -33,11 +33,28 @@ impl SkippedWrites {
         let mut skipped = Self::default();
         if view.may_have_items(SKIPPED_PREFIX)? {
             for value in view.list_items(SKIPPED_PREFIX, None, usize::MAX)?.iter().flat_map(|item| item.iter_values()) {
-                let (actor, sequences): (ActorId, Bytes) = system::decode_value(value)?;
-                *skipped.0.entry(actor).or_default() |= decode_positions(&sequences)?;
+                skipped.add_value(value)?;
             }
         }
         Ok(skipped)
+    }
+
+    /// Reports whether the list of `view` has a version after `position`.
+    pub(crate) fn has_changed_after(view: &mut dyn ItemView, position: Position) -> Result<bool> {
+        let items = view.list_items(SKIPPED_PREFIX, None, usize::MAX)?;
+        Ok(items.iter().flat_map(|item| &item.versions).any(|live| live.position > Some(position)))
+    }
+
+    /// Adds what the write `header` of `value` lists, if it is a version of the list.
+    pub(crate) fn add_listed_writes(&mut self, header: &WriteHeader<'_>, value: &[u8]) -> Result<()> {
+        let is_list = header.operation == Operation::Put && header.key.starts_with(SKIPPED_PREFIX);
+        if is_list { self.add_value(value) } else { Ok(()) }
+    }
+
+    fn add_value(&mut self, value: &[u8]) -> Result<()> {
+        let (actor, sequences): (ActorId, Bytes) = system::decode_value(value)?;
+        *self.0.entry(actor).or_default() |= decode_positions(&sequences)?;
+        Ok(())
     }
 
     /// Adds these writes to those that `transaction` lists.

@@ -3,9 +3,10 @@
 use std::{collections::BTreeMap, sync::OnceLock};
 
 use homestate_core::{
-    DeviceId,
+    DeviceId, Version,
     contract::{
-        ActionId, ActionRecord, ActionState, ActionStatus, Submission, get_kind_policy, get_record, is_same_content,
+        ActionId, ActionRecord, ActionState, ActionStatus, Submission, get_kind_policy, get_record,
+        has_reported_writes, is_same_content,
     },
 };
 use serde::{Deserialize, Serialize};
@@ -19,8 +20,6 @@ const HELD_PREFIX: &str = "action/held/";
 const DECIDED_PREFIX: &str = "action/decided/";
 /// Exists if the caller named no executor. It has the action's content hash, because ids are reused.
 const DEFAULT_EXECUTOR_PREFIX: &str = "action/default-executor/";
-/// Exists for [`Entry::is_from_handle`], and has the content hash too.
-const FROM_HANDLE_PREFIX: &str = "from-handle/";
 const MAX_SENDERS: usize = 8;
 
 /// A moment on this device, from which an age can be computed in any later boot.
@@ -62,14 +61,46 @@ pub(super) struct Progress {
     pub senders: Option<Vec<u64>>,
 }
 
+/// A caller that keeps its identity across restarts.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) enum Submitter {
+    /// Any handle of the store, without a [`crate::Caller`].
+    Handle,
+    Named {
+        name_hash: u64,
+    },
+}
+
+impl Submitter {
+    fn from_transaction(transaction: &StoreTransaction<'_>) -> Option<Self> {
+        match transaction.has_caller() {
+            true => transaction.get_caller_name_hash().map(|name_hash| Self::Named { name_hash }),
+            false => Some(Self::Handle),
+        }
+    }
+}
+
+/// The content document. It has the submitter, so that damage cannot separate the two.
+#[derive(Deserialize)]
+struct Content {
+    submission: Submission,
+    #[serde(deserialize_with = "deserialize_submitter")]
+    submitter: Option<Submitter>,
+}
+
+/// The document may end after its submission.
+fn deserialize_submitter<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Option<Submitter>, D::Error> {
+    Ok(Option::deserialize(deserializer).unwrap_or_default())
+}
+
 pub(super) struct Entry {
     /// Grows in order of submission.
     pub id: u64,
     pub submission: Submission,
     /// The caller named no executor.
     pub has_default_executor: bool,
-    /// It has writes and was held without a [`crate::Caller`], so later handles of the store inherit it.
-    pub is_from_handle: bool,
+    /// `None` also for an action without writes.
+    pub submitter: Option<Submitter>,
     pub progress: Progress,
     pub encoded_bytes: usize,
     /// The actions' revision before the submission, or 0 if an earlier process submitted it.
@@ -101,17 +132,16 @@ impl Entry {
             progresses.extend(documents.filter_map(|(name, progress)| Some((parse_document_id(&name)?, progress))));
         }
         let mut entries = Vec::new();
-        for (name, submission) in transaction.list_documents::<Submission>(CONTENT_PREFIX)? {
-            match parse_document_id(&name).and_then(|id| progresses.remove_entry(&id)) {
-                Some((id, progress)) => entries.push(Self::new(id, submission, progress)?),
-                None => entries.extend(Self::recover_progress(transaction, &name, submission)?),
-            }
+        for (name, Content { submission, submitter }) in transaction.list_documents(CONTENT_PREFIX)? {
+            let entry = match parse_document_id(&name).and_then(|id| progresses.remove_entry(&id)) {
+                Some((id, progress)) => Some(Self::new(id, submission, progress)?),
+                None => Self::recover_progress(transaction, &name, submission)?,
+            };
+            entries.extend(entry.map(|entry| Self { submitter, ..entry }));
         }
         for entry in &mut entries {
             let name = build_document_name(DEFAULT_EXECUTOR_PREFIX, entry.id);
             entry.has_default_executor = transaction.read_document(&name)? == Some(entry.submission.content_hash);
-            let name = build_document_name(FROM_HANDLE_PREFIX, entry.id);
-            entry.is_from_handle = transaction.read_document(&name)? == Some(entry.submission.content_hash);
         }
         // Only damage to the store separates the two documents.
         progresses
@@ -156,7 +186,7 @@ impl Entry {
             id,
             submission,
             has_default_executor: false,
-            is_from_handle: false,
+            submitter: None,
             progress,
             encoded_bytes,
             revision: 0,
@@ -182,13 +212,25 @@ impl Entry {
         Ok(Self { has_default_executor, ..Self::new(id, submission, progress)? })
     }
 
-    /// Sets [`Self::is_from_handle`] if it applies. `transaction` is that of the submission.
+    /// `transaction` is that of the submission.
     pub fn record_submitter(&mut self, transaction: &StoreTransaction<'_>) -> Result<()> {
-        if transaction.has_caller() || self.submission.writes.is_empty() {
-            return Ok(());
-        }
-        self.is_from_handle = true;
-        transaction.write_document(&build_document_name(FROM_HANDLE_PREFIX, self.id), &self.submission.content_hash)
+        self.submitter = Submitter::from_transaction(transaction).filter(|_| !self.submission.writes.is_empty());
+        if self.submitter.is_some() { self.save_content(transaction) } else { Ok(()) }
+    }
+
+    /// Reports whether the caller of `transaction` has submitted the action, and has an identity.
+    pub fn is_from_caller(&self, transaction: &StoreTransaction<'_>) -> bool {
+        self.submitter.is_some() && self.submitter == Submitter::from_transaction(transaction)
+    }
+
+    fn save_content(&self, transaction: &StoreTransaction<'_>) -> Result<()> {
+        transaction.write_document(&build_document_name(CONTENT_PREFIX, self.id), &(&self.submission, self.submitter))
+    }
+
+    /// Reports whether the replica shows the decision and any writes. Those that a restore has lost follow after its hold.
+    pub fn is_applied(&self, transaction: &mut StoreTransaction<'_>) -> Result<bool> {
+        let device = transaction.get_store().get_principal().device;
+        Ok(self.progress.phase.is_replicated() && !has_reported_writes(transaction, &self.get_action_id(device))?)
     }
 
     /// Gives a held action whose caller named no executor that of the replica's policy.
@@ -199,7 +241,7 @@ impl Entry {
         let executor = get_kind_policy(transaction, &self.submission.kind)?.and_then(|policy| policy.executor);
         let Some(executor) = executor.filter(|executor| *executor != self.submission.executor) else { return Ok(()) };
         self.submission.executor = executor;
-        transaction.write_document(&build_document_name(CONTENT_PREFIX, self.id), &self.submission)
+        self.save_content(transaction)
     }
 
     /// Applies `event` to the phase, and saves it if it differs.
@@ -238,7 +280,6 @@ impl Entry {
 
     pub fn delete(&self, transaction: &StoreTransaction<'_>) -> Result<()> {
         transaction.delete_document(&build_document_name(DEFAULT_EXECUTOR_PREFIX, self.id))?;
-        transaction.delete_document(&build_document_name(FROM_HANDLE_PREFIX, self.id))?;
         transaction.delete_document(&self.progress.build_document_name(self.id))?;
         transaction.delete_document(&build_document_name(CONTENT_PREFIX, self.id))
     }
@@ -287,4 +328,23 @@ impl Progress {
 
 pub(crate) fn count_held_actions(transaction: &StoreTransaction<'_>) -> Result<u64> {
     transaction.count_documents(HELD_PREFIX)
+}
+
+impl StoreTransaction<'_> {
+    /// Makes each stored action that supersedes a key of `new_versions` supersede its value too. A repair calls it before the
+    /// entries are loaded.
+    pub(crate) fn extend_action_bases(&self, new_versions: &BTreeMap<Version, Version>) -> Result<()> {
+        for (name, Content { mut submission, submitter }) in self.list_documents(CONTENT_PREFIX)? {
+            let mut is_changed = false;
+            for supersedes in submission.writes.iter_mut().map(|write| &mut write.basis.supersedes) {
+                let added = Vec::from_iter(supersedes.iter().filter_map(|version| new_versions.get(version)));
+                is_changed |= !added.is_empty();
+                supersedes.extend(added);
+            }
+            if is_changed {
+                self.write_document(&name, &(submission, submitter))?;
+            }
+        }
+        Ok(())
+    }
 }

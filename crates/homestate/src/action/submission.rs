@@ -136,7 +136,8 @@ impl Store {
                     return resubmit_action(step, entries, &submission, *record);
                 }
                 Evaluation::Untracked(submission, status) => {
-                    return track_submission(step, entries, *submission).map(|()| *status);
+                    let entry = track_submission(step, entries, *submission)?;
+                    return entry.record_submitter(step.transaction).map(|()| *status);
                 }
                 Evaluation::LostRefusal(submission, cause) => {
                     let decision = Decision::Refused(cause);
@@ -394,15 +395,18 @@ fn has_free_slot(step: &mut Step<'_, '_>, entries: &[Entry], submission: &Submis
 /// Returns the caller's earlier actions that write a key of `writes`, and whose writes the replica does not show.
 /// Also returns whether one of them is in the backlog.
 pub(super) fn find_predecessors(
-    step: &Step<'_, '_>,
+    step: &mut Step<'_, '_>,
     entries: &[Entry],
     writes: &[PreparedWrite],
 ) -> Result<(Predecessors, bool)> {
     let mut free_counts = BTreeMap::from_iter(writes.iter().map(|write| (&write.key, MAX_PREDECESSORS)));
     let (mut predecessors, mut is_in_backlog) = (Predecessors::default(), false);
-    for entry in entries.iter().rev().filter(|entry| !entry.progress.phase.is_replicated()) {
+    for entry in entries.iter().rev().filter(|entry| !entry.submission.writes.is_empty()) {
+        if entry.is_applied(step.transaction)? {
+            continue;
+        }
         let (Submission { request_id, content_hash, writes, .. }, mut is_predecessor) = (&entry.submission, false);
-        let is_inherited = entry.is_from_handle && !step.transaction.has_caller();
+        let is_inherited = entry.is_from_caller(step.transaction);
         for write in writes {
             if let Some(free_count @ 1..) = free_counts.get_mut(&write.key)
                 && (is_inherited || step.transaction.is_own_action(&write.key, request_id)?)
@@ -419,17 +423,17 @@ pub(super) fn find_predecessors(
 }
 
 /// Adds the entry of an action that was already sent to the gate.
-pub(super) fn track_submission(
+pub(super) fn track_submission<'a>(
     step: &mut Step<'_, '_>,
-    entries: &mut Vec<Entry>,
+    entries: &'a mut Vec<Entry>,
     submission: Submission,
-) -> Result<()> {
+) -> Result<&'a mut Entry> {
     step.output.needs_session = true;
     let mut phase = Phase::Sent(build_sent_cause());
     if has_requested_cancellation(step, &ActionId::new(&submission.request_id, step.principal.device))? {
         phase = phase.apply(Event::Cancel);
     }
-    insert_entry(step, entries, submission, false, phase, i64::MAX, true).map(drop)
+    insert_entry(step, entries, submission, false, phase, i64::MAX, true)
 }
 
 fn build_sent_cause() -> Cause {

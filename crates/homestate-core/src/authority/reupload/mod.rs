@@ -56,6 +56,13 @@ struct Reupload {
 
 impl system::SystemValue for Reupload {}
 
+impl Reupload {
+    /// Whatever their read positions, the writers saw this log only through the fork.
+    fn get_purge_horizon(&self) -> Position {
+        if self.fork < self.initial_purge_horizon { Position::MAX } else { self.initial_purge_horizon }
+    }
+}
+
 /// Reports whether the log ends within a reupload, so that its items are not causally closed. Any
 /// request to the authority is answered only after the reupload's end.
 pub fn is_reupload_running(view: &mut (impl ItemView + ?Sized)) -> Result<bool> {
@@ -99,6 +106,13 @@ impl Evaluator<'_> {
         if reupload.appended_batch_count < reupload.batch_count {
             return self.append_uploaded_batches(reupload);
         }
+        if repair.is_none()
+            && let Some(copies) = skipped::copy_passed_writes(&mut self.overlay, &reupload)?
+        {
+            let rules =
+                self.load_accepted_writes(&reupload)?.build_rules(&mut self.overlay, reupload.get_purge_horizon())?;
+            return self.append_uploaded_writes(&reupload.principal, &rules, copies).map(drop);
+        }
         let mut current = match repair.take() {
             Some(current) => current,
             None => Box::new(Repair::start(&mut self.overlay, &reupload, &self.household.restore)?),
@@ -140,12 +154,12 @@ impl Evaluator<'_> {
         Ok(())
     }
 
+    fn load_accepted_writes(&mut self, reupload: &Reupload) -> Result<AcceptedWrites> {
+        AcceptedWrites::load(&mut self.overlay, reupload.principal.device, self.household.restore.start_time_ms)
+    }
+
     fn append_uploaded_batches(&mut self, mut reupload: Reupload) -> Result<()> {
-        // Whatever their read positions, the writers saw this log only through the fork.
-        let has_purged_since_fork = reupload.fork < reupload.initial_purge_horizon;
-        let purge_horizon = if has_purged_since_fork { Position::MAX } else { reupload.initial_purge_horizon };
-        let restore_time_ms = self.household.restore.start_time_ms;
-        let accepted = AcceptedWrites::load(&mut self.overlay, reupload.principal.device, restore_time_ms)?;
+        let (accepted, purge_horizon) = (self.load_accepted_writes(&reupload)?, reupload.get_purge_horizon());
         while reupload.appended_batch_count < reupload.batch_count
             && self.upload_bytes < MAX_ROUND_BYTES
             && self.overlay.has_room()

@@ -173,7 +173,7 @@ impl Repair {
         for (position, entry) in entries.filter(|(position, _)| scanned_range.contains(position)) {
             let (header, is_live) = (entry.header, self.live_positions.contains(position));
             let is_retired = is_live && self.is_superseded_on_device(header.version);
-            if header.operation != Operation::Retire && skipped.contains(header.version) {
+            if skipped.lacks_copy(overlay, &header)? {
                 delivered_versions.push(header.version);
             }
             if is_retired {

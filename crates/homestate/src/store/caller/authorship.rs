@@ -41,6 +41,10 @@ impl Caller {
 }
 
 impl StoreTransaction<'_> {
+    pub(crate) fn get_caller_name_hash(&self) -> Option<u64> {
+        self.get_caller().name_hash
+    }
+
     /// Returns the entries oldest first.
     fn read_bucket(&self, key_hash: u64) -> Result<Vec<Entry>> {
         Ok(self.read_document(&build_bucket_name(key_hash))?.unwrap_or_default())

@@ -163,8 +163,10 @@ impl<'a> Liveness<'a> {
         if self.superseded_versions.contains_key(&version) {
             return true;
         }
+        // The index keeps a write that only a pending one supersedes, unless that write is pending too.
+        let may_be_pending = position.or(stored_position).is_none_or(|position| position > REWOUND_POSITION);
         if self.damaged_keys.contains(key)
-            || self.shadowed_versions.contains_key(&version)
+            || (may_be_pending && self.shadowed_versions.contains_key(&version))
             || row.is_some_and(|row| row.entries.iter().any(|live| live.version == version))
         {
             return false;

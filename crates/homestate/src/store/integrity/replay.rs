@@ -197,6 +197,9 @@ impl StoreTransaction<'_> {
             }
             rows.iter().try_for_each(|row| row.delete_salvaged(connection))
         })?;
+        if !new_versions.is_empty() {
+            self.extend_action_bases(&new_versions)?;
+        }
         Ok(replay.dispositions.values().all(|disposition| *disposition != Disposition::Deferred))
     }
 

@@ -1,7 +1,10 @@
 //! What a store still knows and reports after damage.
 
+mod action_predecessors;
 mod lost_markers;
+mod repeated_restores;
 mod rewound_stores;
+mod superseded_values;
 
 use homestate::Exchange;
 use rand::{Rng, SeedableRng, rngs::StdRng};

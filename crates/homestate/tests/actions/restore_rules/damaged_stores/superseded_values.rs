@@ -1,0 +1,28 @@
+//! Which values of the restored log a repair retires.
+
+use super::*;
+
+#[test]
+fn reupload_retires_a_superseded_value_that_an_unsent_write_names_too() {
+    let mut world = ArchivedWorld::create();
+    world.get_store(LAPTOP).put("note", "first").unwrap();
+    world.sync_all();
+    world.advance_archive();
+    let token = world.get_store(PHONE).get("note").unwrap().token;
+    for value in ["second", "third"] {
+        world.get_store(LAPTOP).put("note", build_value(value)).unwrap();
+        world.sync_all();
+    }
+    // No remaining write of the log names the first value.
+    world.get_store(PHONE).compact().unwrap();
+    world.get_store(PHONE).save_write(homestate::Write::put("note", "unsent").with_replaces(token)).unwrap();
+    world.restore();
+    world.damage_device(PHONE, |_| {});
+    assert!(try_sync(&mut world, PHONE).is_err());
+    world.open_link(PHONE);
+    while world.run_round_trip() {
+        let item = world.log.get_item("note").unwrap();
+        assert!(item.iter_values().eq(["first"]) || item.iter_values().all(|value| value != "first"));
+    }
+    assert_eq!(world.log.get_item("note").unwrap().versions.len(), 2);
+}

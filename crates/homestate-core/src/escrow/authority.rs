@@ -390,7 +390,7 @@ pub(crate) fn write_off_share(context: &mut Context<'_>, name: &str, holder: Hol
     })
 }
 
-fn get_directive(view: &mut dyn ItemView) -> Result<Directive> {
+pub(super) fn get_directive(view: &mut dyn ItemView) -> Result<Directive> {
     Ok(system::read_value(view, DIRECTIVE_KEY, Directive::max)?.unwrap_or_default())
 }
 

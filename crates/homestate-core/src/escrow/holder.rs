@@ -4,9 +4,7 @@ use std::{collections::BTreeMap, fmt};
 
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Funding, Ledger, Period, history::Histories, holders::Holders, ledger::get_ledger, list_ledgers, validate_amount,
-};
+use super::{Funding, Period, history::Histories, holders::Holders, ledger::get_ledger, list_ledgers, validate_amount};
 use crate::{
     DeviceId, Error, Result,
     contract::{Charge, Process, Spend, find_charges, find_repeated_charges},
@@ -245,11 +243,12 @@ fn find_recalls(view: &mut dyn ItemView, holder: HolderId) -> Result<Vec<Spend>>
         return Ok(Vec::new());
     }
     let holders = Holders::load_counters(view)?;
-    let find_recall = |ledger: Ledger| {
-        let amount = holders.get_recalled_share(&ledger, holder);
-        (amount > 0).then_some(Spend { budget: ledger.name, amount })
-    };
-    Ok(ledgers.into_iter().filter_map(find_recall).collect())
+    let mut recalls = Vec::new();
+    for ledger in ledgers {
+        let amount = holders.get_recalled_share(view, &ledger, holder)?;
+        recalls.extend((amount > 0).then_some(Spend { budget: ledger.name, amount }));
+    }
+    Ok(recalls)
 }
 
 /// Releases every recalled amount, and returns whether there was any. It precedes each spend and transfer, which would

@@ -1,12 +1,13 @@
 //! The counters of every holder as one replica knows them, and the balances that follow.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     Account, Counters, HOLDER_PREFIX, HolderId, Ledger,
     account::find_account,
     history::Histories,
     holder::{HolderRecord, Transfers},
+    received::get_recall_threshold,
 };
 use crate::{DeviceId, Result, item::Item, system, view::ItemView};
 
@@ -14,6 +15,8 @@ use crate::{DeviceId, Result, item::Item, system, view::ItemView};
 pub(super) struct Holders {
     /// With the device that wrote each.
     records: BTreeMap<HolderId, (DeviceId, HolderRecord)>,
+    /// Those whose counters have a version without a position.
+    pending_holders: BTreeSet<HolderId>,
 }
 
 impl Holders {
@@ -36,6 +39,7 @@ impl Holders {
             let record = decode(view, holder, &item)?;
             let device = item.versions.first().map(|live| live.device);
             holders.records.extend(device.zip(record).map(|entry| (holder, entry)));
+            holders.pending_holders.extend(item.versions.iter().any(|live| live.position.is_none()).then_some(holder));
         }
         Ok(holders)
     }
@@ -87,6 +91,10 @@ impl Holders {
             .filter_map(move |&donor| Some((donor, *self.get(donor, budget)?.transferred.get(&recipient)?)))
     }
 
+    pub fn has_pending_donor(&self, recipient: HolderId, budget: &str) -> bool {
+        self.iter_donors(recipient, budget).any(|(donor, _)| self.pending_holders.contains(&donor))
+    }
+
     /// Returns what the holder was granted or received, minus all that left it. A debt is negative.
     pub fn get_balance(&self, account: &Account, budget: &str) -> i128 {
         let own = self.get(account.holder, budget).into_iter();
@@ -97,12 +105,14 @@ impl Holders {
 
     /// Returns the part of the share of `holder` that the authority has recalled. After a write-off in this period it is
     /// all that the holder ever had left, because only its release proves that it will not spend that.
-    pub fn get_recalled_share(&self, ledger: &Ledger, holder: HolderId) -> u64 {
-        let Some(account) = ledger.get_account(holder) else { return 0 };
+    pub fn get_recalled_share(&self, view: &mut dyn ItemView, ledger: &Ledger, holder: HolderId) -> Result<u64> {
+        let Some(account) = ledger.get_account(holder) else { return Ok(0) };
+        let balance = self.get_balance(account, &ledger.name);
         if account.has_charged_write_off() {
-            return clamp_amount(self.get_balance(account, &ledger.name) + i128::from(account.written_off));
+            return Ok(clamp_amount(balance + i128::from(account.written_off)));
         }
-        account.recall_to.map_or(0, |kept| clamp_amount(self.get_balance(account, &ledger.name)).saturating_sub(kept))
+        let threshold = get_recall_threshold(view, ledger, self, account)?;
+        Ok(threshold.map_or(0, |threshold| clamp_amount(balance).saturating_sub(threshold)))
     }
 
     /// Returns what `holder` may spend. Money from a share that was written off is reserved in no
@@ -117,7 +127,7 @@ impl Holders {
                 balance -= i128::from(clamp_amount(-self.get_balance(&donor, &ledger.name)).min(transferred));
             }
         }
-        Ok(clamp_amount(balance).min(account.recall_to.unwrap_or(u64::MAX)))
+        Ok(clamp_amount(balance).min(get_recall_threshold(view, ledger, self, account)?.unwrap_or(u64::MAX)))
     }
 }
 

@@ -5,10 +5,14 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    HolderId, Ledger,
+    Account, HolderId, Ledger,
+    authority::get_directive,
     holders::{Holders, clamp_amount},
 };
-use crate::{Result, system, view::Transaction};
+use crate::{
+    Result, restore, system,
+    view::{ItemView, Transaction},
+};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Entry {
@@ -41,6 +45,34 @@ impl ReceivedTransfers {
     }
 }
 
+fn build_key(budget: &str) -> String {
+    format!("\0received/{budget}")
+}
+
+/// Returns the share above which the holder of `account` must release, if it has a recall. That spares the transfers which
+/// the authority has not seen, if it would let the holder retain them.
+pub(super) fn get_recall_threshold(
+    view: &mut dyn ItemView,
+    ledger: &Ledger,
+    holders: &Holders,
+    account: &Account,
+) -> Result<Option<u64>> {
+    let Some(recall_to) = account.recall_to else { return Ok(None) };
+    let received = clamp_amount(holders.get_received(account.holder, &ledger.name));
+    if received == 0
+        || ledger.get_active_account(account.device) != Some(account)
+        || ledger.revoked.contains(&account.device)
+        || ledger.get_outstanding() > ledger.get_ceiling(get_directive(view)?.is_escrow_revoked)
+        // Outside a restore hold the ledger covers all positioned counters, although an earlier release lists no transfers.
+        || !(holders.has_pending_donor(account.holder, &ledger.name) || restore::get_awaited_devices(view)?.is_some())
+    {
+        return Ok(Some(recall_to));
+    }
+    let stored = system::read_value(view, &build_key(&ledger.name), ReceivedTransfers::merge)?.unwrap_or_default();
+    let seen = stored.0.get(&account.holder).map_or(0, |entry| entry.received);
+    Ok(Some(recall_to.saturating_add(received.saturating_sub(seen))))
+}
+
 /// Adds the new transfers, calls `rebalance`, and stores the result. With `is_reconfigured` no holder retains anything.
 pub(super) fn update_received_transfers(
     transaction: &mut dyn Transaction,
@@ -49,7 +81,7 @@ pub(super) fn update_received_transfers(
     is_reconfigured: bool,
     rebalance: impl FnOnce(&mut Ledger, &mut ReceivedTransfers),
 ) -> Result<()> {
-    let key = format!("\0received/{}", ledger.name);
+    let key = build_key(&ledger.name);
     let stored = match holders.iter_recipients(&ledger.name).next() {
         Some(_) => system::read_value(transaction, &key, ReceivedTransfers::merge)?.unwrap_or_default(),
         None => ReceivedTransfers::default(),

@@ -28,11 +28,26 @@ pub(super) struct SplitInputs<'a> {
     pub held_amounts: Vec<(DeviceId, u64)>,
 }
 
+impl Ledger {
+    fn get_reserved(&self) -> u64 {
+        self.reservations.iter().fold(0, |sum, reservation| sum.saturating_add(reservation.amount))
+    }
+
+    /// Returns the part of the limit that is neither charged nor reserved for a gated spend.
+    fn get_unspent(&self) -> u64 {
+        self.definition.limit.saturating_sub(self.charged).saturating_sub(self.get_reserved())
+    }
+
+    /// Returns what the shares may total.
+    pub(super) fn get_ceiling(&self, is_revoked_fleet_wide: bool) -> u64 {
+        if is_revoked_fleet_wide { 0 } else { self.get_unspent().min(self.definition.escrow) }
+    }
+}
+
 /// Recalls the shares that exceed their targets, and grants what is safely available to the rest.
 pub(super) fn rebalance_shares(ledger: &mut Ledger, inputs: &SplitInputs<'_>, transfers: &mut ReceivedTransfers) {
-    let reserved = ledger.reservations.iter().fold(0, |sum: u64, reservation| sum.saturating_add(reservation.amount));
-    let unspent = ledger.definition.limit.saturating_sub(ledger.charged).saturating_sub(reserved);
-    let ceiling = if inputs.is_revoked_fleet_wide { 0 } else { unspent.min(ledger.definition.escrow) };
+    let (reserved, unspent) = (ledger.get_reserved(), ledger.get_unspent());
+    let ceiling = ledger.get_ceiling(inputs.is_revoked_fleet_wide);
     let mut requests = compute_requests(ledger, inputs, ceiling.min(unspent - unspent / GATE_RESERVE_DIVISOR));
     requests.iter_mut().for_each(|(device, amount)| *amount = amount.saturating_sub(get_stranded(ledger, *device)));
     let is_active = |index: usize| {

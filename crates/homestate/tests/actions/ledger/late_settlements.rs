@@ -250,3 +250,33 @@ fn second_spend_that_awaits_fresh_from_recalls_its_submitters_share_too() {
     world.sync(PHONE);
     ["flight", "hotel"].into_iter().for_each(|request_id| assert_committed(&world.get_status(PHONE, request_id)));
 }
+
+#[test]
+fn recall_spares_a_transfer_that_the_authority_has_not_seen_unless_it_would_recall_that_too() {
+    type Change = fn(&mut World);
+    let changes: [(Change, u64); 3] = [
+        (|world| world.split_budget([200, 200, 0]), 300),
+        (|world| world.set_budget(1000, 400), 200),
+        (
+            |world| {
+                world.send_request(Request::RevokeShare { name: BUDGET.into(), device: get_device_id(PHONE) }).unwrap();
+            },
+            0,
+        ),
+    ];
+    for (change_budget, expected_share) in changes {
+        let mut world = World::create_with_shares([300, 300, 0]);
+        world.sync(LAPTOP);
+        // The authority sees this transfer, so the recall includes it.
+        world.get_store(LAPTOP).transfer_share(BUDGET, get_device_id(PHONE), 30).unwrap();
+        world.sync(LAPTOP);
+        change_budget(&mut world);
+        world.sync(LAPTOP);
+        let amount = world.get_share(LAPTOP).min(100);
+        world.get_store(LAPTOP).transfer_share(BUDGET, get_device_id(PHONE), amount).unwrap();
+        world.sync_peers(LAPTOP, PHONE);
+        assert_eq!(world.get_share(PHONE), expected_share);
+        world.sync(PHONE);
+        assert_eq!(world.get_share(PHONE), expected_share);
+    }
+}

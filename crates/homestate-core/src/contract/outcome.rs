@@ -13,14 +13,14 @@ use super::{
     action::validate_name,
     apply_transition, check_write_permission, get_record, is_same_content,
     permit::skip_stopped_effect,
-    record::{apply_submitted_writes, find_records, replace_contradicting_versions},
+    record::{apply_submitted_writes, find_records, insert_record, replace_contradicting_versions},
     summary::{ActionHash, find_summarized_commits, store_summary, update_summary},
     version_1::{hash_report, parse_byte_arrays},
     write_basis::prepare_writes,
 };
 use crate::{
     Cursor, DeviceId, Error, Principal, Result, Role, Version, escrow,
-    item::PreparedWrite,
+    item::{LiveVersion, PreparedWrite},
     request::Context,
     system,
     view::{ItemView, Transaction},
@@ -72,9 +72,20 @@ impl From<Outcome> for Report {
 pub fn record_outcome(
     transaction: &mut dyn Transaction,
     id: &ActionId,
-    record: ActionRecord,
+    mut record: ActionRecord,
     result: EffectResult,
 ) -> Result<ActionRecord> {
+    // The authority reverts a relayed report if its author is removed, so the result must be a concurrent version.
+    let is_relayed = |live: &LiveVersion| live.position.is_none() && live.device != id.device;
+    if let Some(commit) = record.get_commit_mut().filter(|commit| commit.report_hash.is_some())
+        && transaction.get_item(&id.build_key(ACTION_PREFIX))?.versions.iter().any(is_relayed)
+    {
+        (commit.outcome, commit.result, commit.report_hash) = (None, None, None);
+        commit.charge.iter_mut().for_each(|charge| charge.reported = None);
+        record.decision.apply(Transition::Finish(result))?;
+        insert_record(transaction, id, &record)?;
+        return Ok(get_record(transaction, id)?.unwrap_or(record));
+    }
     apply_transition(transaction, id, record, Transition::Finish(result))
 }
 

@@ -224,13 +224,14 @@ pub fn abandon_forgotten_effects(
     transaction.scan_changes(position, &selectors, &mut |key, _, _| {
         ids.extend(ActionId::parse_key(key).filter(|id| id.device == device && !is_tracked(&id.request_id)));
     })?;
-    let is_earlier = |process: Process| process.holder == current.holder && process != current;
+    // This includes `current`, because the authority may revert the report that ended one of its effects.
+    let is_own = |process: Process| process.holder == current.holder;
     let replacement_position = super::copies::find_replacement_position(transaction, device, current.holder)?;
     let is_abandoned = |record: &ActionRecord| {
         let is_replaced =
             |process: Process| process.holder != current.holder && Some(record.position) <= replacement_position;
         let pending = record.get_commit().filter(|commit| commit.outcome.is_none());
-        pending.and_then(|commit| commit.process).is_some_and(|process| is_earlier(process) || is_replaced(process))
+        pending.and_then(|commit| commit.process).is_some_and(|process| is_own(process) || is_replaced(process))
     };
     let mut has_abandoned = false;
     for id in ids {

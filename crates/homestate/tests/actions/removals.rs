@@ -2,7 +2,7 @@
 
 use homestate::{
     Exchange,
-    action::{Action, Executor, Outcome, Reason, Report},
+    action::{Action, EffectResult, Executor, Outcome, Reason, Report},
     core::{membership, request::Request, restore},
 };
 
@@ -86,4 +86,56 @@ fn lost_commit_of_a_removed_device_is_charged_when_a_peer_delivers_it() {
     world.send_as_operator(Request::Restore(restore::Request::OverrideHold)).unwrap();
     [WATCH, LAPTOP].into_iter().for_each(|index| world.sync(index));
     assert_eq!((world.get_status(LAPTOP, "trip").charged, world.get_budget().spent), (Some(300), 300));
+}
+
+/// The watch runs an effect and gets the laptop's report of it from a peer. The effect then ends with `result`.
+fn finish_reported_effect(result: EffectResult, is_reporter_removed: bool) -> World {
+    let mut world = World::create_with_shares([0; 3]);
+    world.effect_outcome = None;
+    world.submit_and_sync(WATCH, Action { executor: Executor::Device, ..build_booking("trip", 800) });
+    world.sync_all();
+    if is_reporter_removed {
+        remove_device(&mut world, LAPTOP);
+    }
+    world.get_store(LAPTOP).report_outcome("trip", Outcome::Succeeded.into()).unwrap();
+    world.sync_peers(LAPTOP, WATCH);
+    world.get_store(WATCH).finish_effect("trip", result).unwrap();
+    world
+}
+
+#[test]
+fn outcome_of_the_executor_outlives_the_report_of_a_removed_owner() {
+    for (result, is_reporter_removed, expected) in [
+        (Outcome::Succeeded.into(), true, (Outcome::Succeeded, 800)),
+        (EffectResult { charged: Some(900), ..Outcome::Succeeded.into() }, true, (Outcome::Succeeded, 900)),
+        (EffectResult { charged: Some(900), ..Outcome::Succeeded.into() }, false, (Outcome::Succeeded, 900)),
+        (Outcome::Failed.into(), true, (Outcome::Failed, 0)),
+        (Outcome::Failed.into(), false, (Outcome::Succeeded, 800)),
+    ] {
+        let mut world = finish_reported_effect(result, is_reporter_removed);
+        [WATCH, PHONE].into_iter().for_each(|index| world.sync(index));
+        assert_eq!(world.get_status(PHONE, "trip").outcome.zip(Some(world.get_budget().spent)), Some(expected));
+    }
+}
+
+#[test]
+fn effect_ends_although_a_rewrite_has_merged_its_outcome_with_the_report_of_a_removed_owner() {
+    let mut world = finish_reported_effect(Outcome::Succeeded.into(), true);
+    world.get_store(WATCH).cancel_action("trip").unwrap();
+    [WATCH, PHONE].into_iter().for_each(|index| world.sync(index));
+    assert_eq!(world.get_status(PHONE, "trip").outcome, Some(Outcome::Succeeded));
+}
+
+#[test]
+fn effect_that_a_reverted_report_has_stopped_gets_an_outcome_without_a_restart() {
+    let mut world = World::create_with_shares([0; 3]);
+    world.effect_outcome = None;
+    world.submit_and_sync(WATCH, Action { executor: Executor::Device, ..build_booking("trip", 800) });
+    world.sync(LAPTOP);
+    world.get_store(WATCH).postpone_effect("trip").unwrap();
+    remove_device(&mut world, LAPTOP);
+    world.get_store(LAPTOP).report_outcome("trip", Outcome::Succeeded.into()).unwrap();
+    world.sync_peers(LAPTOP, WATCH);
+    [WATCH, PHONE].into_iter().for_each(|index| world.sync(index));
+    assert_eq!(world.get_status(PHONE, "trip").outcome, Some(Outcome::Unknown));
 }

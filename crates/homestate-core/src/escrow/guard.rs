@@ -26,6 +26,8 @@ pub struct GuardState {
 impl GuardState {
     /// Refusals do not count against [`MAX_GUARDED_COMMITS`].
     pub const MAX_REFUSALS: usize = 5_000;
+    /// Requests to the gate and their cancellations may exceed [`MAX_GUARDED_COMMITS`] by this many entries.
+    pub const RESERVED_REQUEST_COUNT: usize = 4_000;
 
     /// Returns the state that mirrors a store whose own count of guarded changes is `sequence`.
     pub fn read(view: &mut dyn ItemView, holder: HolderId, sequence: u64) -> Result<Self> {

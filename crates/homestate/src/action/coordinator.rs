@@ -262,7 +262,7 @@ impl Coordinator {
             let mut step = self.begin_step(store, transaction, &mut state.holder, &mut state.watches);
             step.rewind_audited_position()?;
             let value = run(&mut step, &mut state.entries)?;
-            step.holder.prepare_guard(store, &*store.actions.guard)?;
+            step.holder.prepare_guard(step.transaction, &*store.actions.guard)?;
             Ok((value, step.output))
         })?;
         if output.has_stored_results {

@@ -187,8 +187,19 @@ impl Holder {
             holder.record_revertible_change(transaction)?;
             holder.has_new_debit = Some(true);
         }
+        holder.mark_new_debit(transaction)?;
         holder.save(transaction)?;
         Ok(holder)
+    }
+
+    /// Records the debit that the next write of the guard has, if any, because the process may end before that write.
+    fn mark_new_debit(&self, transaction: &StoreTransaction<'_>) -> Result<()> {
+        if self.has_new_debit != Some(true) {
+            return Ok(());
+        }
+        let (sequence, counters) = (self.guarded.sequence, self.guarded.counters.clone());
+        let state = GuardState { sequence, counters, commits: self.document.last_commit.into_iter().collect() };
+        transaction.mark_unguarded_debit(self.document.id, state)
     }
 
     pub fn save(&mut self, transaction: &mut StoreTransaction<'_>) -> Result<()> {
@@ -245,7 +256,7 @@ impl Holder {
     /// The guard lists one that could run locally, in case the store loses it while the request is on its way.
     pub fn record_send(&mut self, transaction: &mut StoreTransaction<'_>, submission: &Submission) -> Result<()> {
         let (principal, fingerprint) = (transaction.get_store().get_principal(), Fingerprint::for_request(submission));
-        let is_listed = !self.is_guard_full() && !contract::is_gated(transaction, principal, submission)?;
+        let is_listed = self.has_room_for_request() && !contract::is_gated(transaction, principal, submission)?;
         if is_listed {
             self.add_commit(fingerprint);
             retention::count_entry_without_write(transaction)?;
@@ -254,24 +265,25 @@ impl Holder {
     }
 
     /// Adds the cancellation of an action that the gate may have to the guard, in place of the request for `submission`.
+    /// Returns `false` if the guard has no room.
     pub fn record_cancellation_request(
         &mut self,
         transaction: &mut StoreTransaction<'_>,
         request_id: &str,
         submission: Option<&Submission>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let fingerprint = Fingerprint::for_cancellation_request(request_id);
         if self.guarded.commits.contains(&fingerprint) {
-            return Ok(());
+            return Ok(true);
         }
         let request = submission.map(Fingerprint::for_request);
         self.guarded.commits.retain(|known| Some(*known) != request);
-        if self.is_guard_full() {
-            return Ok(());
+        if !self.has_room_for_request() {
+            return Ok(false);
         }
         self.add_commit(fingerprint);
         retention::count_entry_without_write(transaction)?;
-        self.record_revertible_change(transaction)
+        self.record_revertible_change(transaction).map(|()| true)
     }
 
     /// Call it before a request for a held action. If another store on this machine has committed that action locally, it
@@ -307,8 +319,17 @@ impl Holder {
     }
 
     pub fn is_guard_full(&self) -> bool {
+        self.has_reached_count(MAX_GUARDED_COMMITS)
+    }
+
+    fn has_room_for_request(&self) -> bool {
+        !self.has_reached_count(MAX_GUARDED_COMMITS + GuardState::RESERVED_REQUEST_COUNT)
+    }
+
+    /// Reports whether the guard has at least `limit` entries besides the refusals.
+    fn has_reached_count(&self, limit: usize) -> bool {
         let count = self.guarded.commits.len();
-        count >= MAX_GUARDED_COMMITS && count - self.guarded.count_refusals() >= MAX_GUARDED_COMMITS
+        count >= limit && count - self.guarded.count_refusals() >= limit
     }
 
     /// Fails if the guard has no room for a refusal by the device.
@@ -399,9 +420,10 @@ impl Holder {
     }
 
     /// Call it last in a transaction, which must not commit if a copy of the store has used the guard since the load.
-    pub fn prepare_guard(&mut self, store: &Store, configured: &dyn RollbackGuard) -> Result<()> {
+    pub fn prepare_guard(&mut self, transaction: &StoreTransaction<'_>, configured: &dyn RollbackGuard) -> Result<()> {
         if self.is_guard_due {
-            let (holder, directory) = (self.document.id, store.get_directory());
+            self.mark_new_debit(transaction)?;
+            let (holder, directory) = (self.document.id, transaction.get_store().get_directory());
             let state = self.build_guard_state()?;
             self.prepared_write =
                 self.location.with_guard(configured, |guard| guard.prepare_state(holder, directory, &state))?;

@@ -71,7 +71,7 @@ impl Store {
     /// cancelled it, unless the gate committed it first; its effect then does not start.
     /// A commit that stands has the reason `not_cancelled`. Only the submitter can cancel an action.
     pub fn cancel_action(&self, request_id: &str) -> Result<ActionStatus> {
-        self.actions.lock().run_step(self, |step, entries| {
+        let is_guarded = self.actions.lock().run_step(self, |step, entries| {
             let request_id = strip_own_device(step, entries, request_id)?;
             let id = ActionId::new(request_id, step.principal.device);
             let is_pending = if find_entry(entries, request_id).is_none() && is_lost_commit(step, request_id)? {
@@ -82,10 +82,15 @@ impl Store {
             };
             if is_pending {
                 let submission = find_entry(entries, request_id).map(|index| &entries[index].submission);
-                step.holder.record_cancellation_request(step.transaction, request_id, submission)?;
+                return step.holder.record_cancellation_request(step.transaction, request_id, submission);
             }
-            Ok(())
+            Ok(true)
         })?;
+        if !is_guarded {
+            return Err(Error::from_invalid_input(format!(
+                "the cancellation of action {request_id:?} is saved, but the rollback guard is full; synchronize to confirm it"
+            )));
+        }
         let status = self.get_action_status(request_id)?;
         if status.device != self.get_principal().device {
             let message =

@@ -4,21 +4,22 @@
 
 use std::{io, sync::atomic::Ordering::SeqCst};
 
+use homestate_core::escrow::{GuardState, HolderId};
+
+use super::guard::{Candidates, Search};
 use crate::{Result, Store, StoreTransaction};
 
-/// Informs a later process that cannot read the guard. A load writes the guard again while it exists.
-const DOCUMENT_NAME: &str = "guard/has-unguarded-debit";
+/// Exists from the commit of a debit until the guard has it. It has the holder, and the guard's next state with only its last
+/// entry. A load writes the guard again while it exists.
+const DOCUMENT_NAME: &str = "guard/unguarded-debit";
 
 impl Store {
     /// Call it after a write of the guard that had a debit, or that a load made.
     pub(super) fn set_unguarded_debit(&self, is_unguarded: bool) {
         self.has_unguarded_debit.store(is_unguarded, SeqCst);
-        let result = self.is_debit_marked().and_then(|is_marked| match (is_marked, is_unguarded) {
-            (false, true) => {
-                self.write_without_maintenance(|transaction| transaction.write_document(DOCUMENT_NAME, &()))
-            }
-            (true, false) => self.write_without_maintenance(|transaction| transaction.delete_document(DOCUMENT_NAME)),
-            _ => Ok(()),
+        let result = self.is_debit_marked().and_then(|is_marked| match is_marked && !is_unguarded {
+            true => self.write_without_maintenance(|transaction| transaction.delete_document(DOCUMENT_NAME)),
+            false => Ok(()),
         });
         if let Err(error) = result {
             tracing::warn!(%error, is_unguarded, "the state of the rollback guard was not saved");
@@ -26,19 +27,19 @@ impl Store {
     }
 
     fn is_debit_marked(&self) -> Result<bool> {
-        Ok(self.read(|transaction| transaction.read_document::<()>(DOCUMENT_NAME))?.is_some())
+        Ok(self.read(|transaction| transaction.read_unguarded_debit())?.is_some())
     }
 
-    /// Fails while the guard lacks a debit and cannot be written. A repair must sync before it can write the guard.
+    /// Fails while the guard lacks a debit and cannot be written.
     pub(crate) fn check_debits_guarded(&self) -> Result<()> {
         let mut coordinator = self.actions.lock();
-        if self.is_repairing()
-            || !(self.has_unguarded_debit.load(SeqCst)
-                || (!self.actions.is_guard_compared(self) && self.is_debit_marked().unwrap_or(false)))
+        if !(self.has_unguarded_debit.load(SeqCst)
+            || (!self.actions.is_guard_compared(self) && self.is_debit_marked().unwrap_or(false)))
         {
             return Ok(());
         }
-        coordinator.load_state(self).map_err(|error| match error {
+        let result = if self.is_repairing() { self.guard_salvaged_debit() } else { coordinator.load_state(self) };
+        result.map_err(|error| match error {
             crate::Error::Io(error) => {
                 io::Error::other(format!("sync waits until the rollback guard has the last escrow debit: {error}"))
                     .into()
@@ -46,10 +47,38 @@ impl Store {
             error => error,
         })
     }
+
+    /// Adds the marked debit to the guard. A repair uploads it before the actions can be loaded.
+    fn guard_salvaged_debit(&self) -> Result<()> {
+        let configured = &*self.actions.guard;
+        self.read(|transaction| {
+            if let Some((holder, marked)) = transaction.read_unguarded_debit()?
+                && let Search::Found(location, mut state) =
+                    Candidates::load(transaction, configured)?.find_guard(self, holder, marked.sequence)?
+                && marked.counters.has_debit_beyond(&state.counters)
+            {
+                state.sequence = marked.sequence.max(state.sequence + 1);
+                state.counters = state.counters.merge(marked.counters);
+                state.commits.extend(marked.commits.back().filter(|last| !state.commits.contains(last)));
+                location.with_guard(configured, |guard| guard.store_state(holder, self.get_directory(), &state))?;
+            }
+            Ok(())
+        })?;
+        self.set_unguarded_debit(false);
+        Ok(())
+    }
 }
 
 impl StoreTransaction<'_> {
+    pub(super) fn mark_unguarded_debit(&self, holder: HolderId, state: GuardState) -> Result<()> {
+        self.update_document(DOCUMENT_NAME, &(holder, state))
+    }
+
+    fn read_unguarded_debit(&self) -> Result<Option<(HolderId, GuardState)>> {
+        self.read_document(DOCUMENT_NAME)
+    }
+
     pub(super) fn has_unguarded_debit(&self) -> Result<bool> {
-        Ok(self.get_store().has_unguarded_debit.load(SeqCst) || self.read_document::<()>(DOCUMENT_NAME)?.is_some())
+        Ok(self.get_store().has_unguarded_debit.load(SeqCst) || self.read_unguarded_debit()?.is_some())
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{
     io,
+    panic::{self, AssertUnwindSafe},
     path::Path,
     sync::{
         Arc,
@@ -12,7 +13,7 @@ use std::{
 use homestate::{
     Exchange, Options,
     action::{Action, ActionState, MemoryGuard, OnUnavailable, Reason, RollbackGuard},
-    core::escrow::{GuardState, HolderId},
+    core::escrow::{GuardState, HolderId, MAX_GUARDED_COMMITS},
 };
 
 use crate::world::*;
@@ -186,4 +187,65 @@ fn backup_that_holds_an_action_does_not_commit_it_after_its_refusal() {
     world.reopen_device(WATCH, Some(&newer_backup));
     world.sync(WATCH);
     assert_eq!((world.get_status(WATCH, "trip").state, world.get_budget().spent), (ActionState::Refused, 0));
+}
+
+#[test]
+fn debit_of_a_process_that_ended_before_its_guard_write_is_not_uploaded_without_the_guard() {
+    #[derive(Debug)]
+    struct CrashingGuard(Arc<MemoryGuard>);
+
+    impl RollbackGuard for CrashingGuard {
+        fn load_state(&self, holder: HolderId, directory: Option<&Path>) -> io::Result<Option<GuardState>> {
+            self.0.load_state(holder, directory)
+        }
+
+        fn store_state(&self, _: HolderId, _: Option<&Path>, _: &GuardState) -> io::Result<()> {
+            panic::resume_unwind(Box::new(()))
+        }
+    }
+
+    let mut world = World::create_with_shares([0, 0, 400]);
+    let options = Options { guard: Arc::new(CrashingGuard(world.devices[WATCH].guard.clone())), ..Options::default() };
+    world.devices[WATCH].store = world.take_backup(WATCH).copy_to_memory(&options).unwrap();
+    let transfer = || world.get_store(WATCH).transfer_share(BUDGET, get_device_id(PHONE), 400);
+    panic::catch_unwind(AssertUnwindSafe(transfer)).unwrap_err();
+    let syncs_without_guard = |world: &World| {
+        !Exchange::for_cloud().run_step(&world.take_backup(WATCH), Vec::new(), usize::MAX).messages.is_empty()
+    };
+    assert!(!syncs_without_guard(&world));
+    world.restart_device(WATCH);
+    assert_eq!(world.get_share(WATCH), 0);
+    assert!(syncs_without_guard(&world));
+}
+
+#[test]
+fn repair_writes_a_missing_debit_to_the_guard_before_it_sends_anything() {
+    let mut world = World::create_with_shares([0, 0, 400]);
+    let backup = world.take_backup(WATCH);
+    let guard = Arc::new(ReadOnlyGuard { inner: world.devices[WATCH].guard.clone(), is_writable: false.into() });
+    let options = Options { guard: guard.clone(), ..Options::default() };
+    let store = backup.copy_to_memory(&options).unwrap();
+    store.transfer_share(BUDGET, get_device_id(PHONE), 400).unwrap_err();
+    let store = store.salvage_to_memory(&options, |_| {}).unwrap();
+    assert!(store.is_repairing());
+    for is_writable in [false, true] {
+        guard.is_writable.store(is_writable, Ordering::SeqCst);
+        assert_eq!(Exchange::for_cloud().run_step(&store, Vec::new(), usize::MAX).messages.is_empty(), !is_writable);
+    }
+    world.reopen_device(WATCH, Some(&backup));
+    assert_held(&world.submit(WATCH, build_purchase("milk", 400)), Reason::StoreRestored);
+}
+
+#[test]
+fn cancellation_beside_a_full_guard_survives_a_restore_of_its_store() {
+    let mut world = World::create_with_shares([0; 3]);
+    assert_held(&world.submit(WATCH, build_booking("trip", 10)), Reason::NeedsGate);
+    let backup = world.take_backup(WATCH);
+    for index in 0..MAX_GUARDED_COMMITS {
+        assert_committed(&world.get_store(WATCH).submit_action(Action::new(index.to_string(), "timer")).unwrap());
+    }
+    assert_held(&world.get_store(WATCH).cancel_action("trip").unwrap(), Reason::Cancelling);
+    world.reopen_device(WATCH, Some(&backup));
+    world.sync(WATCH);
+    assert_refused(&world.get_status(WATCH, "trip"), Reason::Cancelled);
 }

@@ -12,3 +12,7 @@ In each case two histories leave the same stored data, and need different answer
   the upgrade is unknown to every replica, so its copy looks like the device's only store. Accepting no answer would need the removal of all other devices.
 - **The amounts of several lost commits of fd4c218.** Its guard has only their sum, and a report has no amount. They stay charged. A resubmission
   has the amount, and is not used.
+- **Whether a guard is that of a copy.** A copy's guard starts at sequence 1, and a move adds a generation. A moved copy's then equals that of another
+  device's first store, whose actions an upgraded store that never replaced its holder must not take for its own.
+- **The donors of a transfer that fd4c218 spent.** Its guard has only the recipient's debt. Subtracting that from a write-off could free money
+  that the written-off holder has spent, if another one was the donor.

@@ -13,9 +13,6 @@ known issues, and `../bugs/` the limits of each fix.
 - A daemon whose disk is full downloads again after each `max_backoff`. `File::try_lock` is unsupported on Android. mDNS drops the IPv6 scope id.
 
 ## Copied and restored stores
-- An upgraded original [can repeat a local effect](../bugs/old-backup-repeats-effect-of-fd4c218-copy.md) of a deleted fd4c218 copy that was also moved.
-- A debit that the guard lacks is still uploaded by a repair, and after a crash between the two writes if the next process cannot open the guard.
-- A guard with 10,000 entries omits the cancellation of a sent action.
 - A store that is copied between the gate's reply and the commit's download may take the other store's later write for concurrent, and set `contested`.
 - A replaced store that submits another device's read tokens in its first sync may not await its copy.
 
@@ -62,10 +59,8 @@ known issues, and `../bugs/` the limits of each fix.
 ## Gate and escrow
 - With a round trip of over 1.5 s, a steady upload [can still refuse](../bugs/steady-upload-refuses-actions.md) each action with `on_unavailable: refuse`.
 - A Kotlin or Swift handler, or a coroutine that a plain Python function returns, [can start after its permit](../bugs/python-handler-starts-after-permit.md) if its runtime stalls.
-- A new leader records `unknown` after 4 s if the former one is paused or cut off. A repeated permit claim recomputes the expiry.
+- A repeated permit claim recomputes the expiry.
 - A late `Settle` can cancel or revert a write-off. The share stays reserved, so nothing is overspent.
-- A transfer that reaches a written-off holder returns to the free pool. A lost transfer that fd4c218 spent counts twice in the period of its donor's write-off.
-- If a removed owner reports a running effect as `succeeded` on its submitter's store, the revert drops the executor's outcome too, and the effect stays pending until that store restarts.
 - A copy that first synchronized under fd4c218 [can contest a commit that it had](../bugs/new-copy-misses-contested.md).
 - `spent` can lack a removed device's escrow spend whose counters damage destroyed ([seed 980085487](simulator-seeds.md)).
 - A store that is lost [leaves its lists of predecessors](../bugs/refused-predecessors-hide-commit.md) in the log.

@@ -15,4 +15,4 @@ its event loop. This check cannot be in Rust, because a call through ctypes rele
 `test_handler_does_not_start_after_its_permit` failed without their checks.
 
 **Cost.** A late effect ends as `not_run`, even if a recheck would have passed. A delay after the handler's call counts as its running
-time, also if a plain function has returned a coroutine. Kotlin and Swift have only the check in Rust, and can read the field.
+time. Kotlin and returned coroutines have [a later fix](kotlin-handler-starts-after-permit.md).

@@ -3,14 +3,16 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
-use homestate::{Clock, SystemClock};
 use homestate_core::{
     contract::{self, ActionState, Consistency, Executor, JsonText, OnUnavailable, Outcome, Spend},
     escrow::BudgetStatus,
 };
 use serde_json::json;
 
-use crate::error::Result;
+use crate::{
+    error::Result,
+    permit::{PermitDeadline, call_handler},
+};
 
 #[uniffi::remote(Enum)]
 pub enum ActionState {
@@ -171,10 +173,10 @@ pub struct Effect {
     pub spend: Option<Spend>,
     pub idempotency_key: Option<String>,
     pub payload_json: Option<String>,
-    /// The expiry of a gated action's permit, by `CLOCK_BOOTTIME`, or `CLOCK_MONOTONIC` on Apple platforms. A handler
-    /// that its runtime has delayed until then returns `NotRun`.
+    /// The expiry of a gated action's permit, by `CLOCK_BOOTTIME`, or `CLOCK_MONOTONIC` on Apple platforms.
+    // The last field, because Kotlin checks it while it decodes the record.
     #[uniffi(default = None)]
-    pub deadline_uptime_ms: Option<u64>,
+    pub deadline_uptime_ms: Option<PermitDeadline>,
 }
 
 #[derive(uniffi::Record)]
@@ -240,7 +242,7 @@ impl homestate::action::EffectHandler for ForeignHandler {
     fn run_effect(&self, effect: contract::Effect) -> BoxFuture<'_, contract::EffectResult> {
         let contract::Effect { request_id, kind, spend, idempotency_key, payload, .. } = effect;
         let payload_json = payload.map(|payload| payload.as_str().to_owned());
-        let deadline_uptime_ms = self.deadlines.lock().remove(&request_id).flatten();
+        let deadline_uptime_ms = self.deadlines.lock().remove(&request_id).flatten().map(PermitDeadline);
         let spawn_timeout = if deadline_uptime_ms.is_none() { SPAWN_TIMEOUT } else { Duration::ZERO };
         let (handler, effect) = (
             self.handler.clone(),
@@ -254,11 +256,7 @@ impl homestate::action::EffectHandler for ForeignHandler {
                 let run_handler = move || {
                     // `Device::close` recognizes a handler's thread by this context.
                     let _context = runtime.enter();
-                    let uptime_ms = SystemClock.get_boot_time().uptime_ms;
-                    let result = match effect.deadline_uptime_ms.is_some_and(|deadline_ms| deadline_ms <= uptime_ms) {
-                        true => EffectResult { outcome: Outcome::NotRun, charged: None, result_json: None },
-                        false => handler.run_effect(effect),
-                    };
+                    let result = call_handler(&*handler, effect);
                     // The last reference calls the foreign runtime, which may exit once the result is sent.
                     drop(handler);
                     drop(sender.send(result));
@@ -266,7 +264,6 @@ impl homestate::action::EffectHandler for ForeignHandler {
                 std::thread::Builder::new().name("homestate-effect".to_owned()).spawn(run_handler).map(|_| result)
             };
             let Ok(result) = retry_spawn(spawn_timeout, spawn_thread).await else { return Outcome::NotRun.into() };
-            // UniFFI turns a foreign exception into a panic, which drops `sender`.
             match result.await {
                 Ok(EffectResult { outcome, charged, result_json }) => {
                     // The effect has ended, so an invalid result does not change the outcome.
@@ -286,7 +283,7 @@ mod tests {
     use std::{pin::pin, sync::mpsc};
 
     use futures::FutureExt;
-    use homestate::action::EffectHandler as _;
+    use homestate::{Clock, SystemClock, action::EffectHandler as _};
     use parking_lot::Mutex;
 
     use super::*;
@@ -316,7 +313,11 @@ mod tests {
 
     impl EffectHandler for DeadlineHandler {
         fn run_effect(&self, effect: Effect) -> EffectResult {
-            EffectResult { outcome: Outcome::Succeeded, charged: effect.deadline_uptime_ms, result_json: None }
+            EffectResult {
+                outcome: Outcome::Succeeded,
+                charged: effect.deadline_uptime_ms.map(|deadline| deadline.0),
+                result_json: None,
+            }
         }
     }
 

@@ -9,9 +9,12 @@ mod error;
 mod handle;
 mod item;
 mod packed;
+mod permit;
 mod process;
 mod verification;
 
-pub use self::{action::*, device::Device, error::HomestateError, item::*, verification::Verification};
+pub use self::{
+    action::*, device::Device, error::HomestateError, item::*, permit::PermitDeadline, verification::Verification,
+};
 
 uniffi::setup_scaffolding!();

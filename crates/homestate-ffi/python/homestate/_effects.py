@@ -4,7 +4,7 @@ import asyncio
 import inspect
 import logging
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextvars import ContextVar, copy_context
 from dataclasses import dataclass
@@ -59,7 +59,12 @@ def _convert_effect(effect: ffi.Effect) -> Effect:
     return Effect(effect.request_id, effect.kind, spend, effect.idempotency_key, payload, effect.payload_json)
 
 
-async def _await_result(awaitable: Awaitable[Any]) -> Any:
+def _has_passed(deadline_ms: int | None) -> bool:
+    return deadline_ms is not None and deadline_ms <= time.clock_gettime(_UPTIME_CLOCK) * 1000
+
+
+async def _await_result(result: Any, deadline_ms: int | None) -> Any:
+    """Starts no coroutine after `deadline_ms`, because the creation of the event loop has released the GIL."""
     loop = asyncio.get_running_loop()
     run_in_executor = loop.run_in_executor
 
@@ -79,7 +84,12 @@ async def _await_result(awaitable: Awaitable[Any]) -> Any:
         return loop.create_task(call_function())
 
     loop.run_in_executor = run_in_executor_or_inline  # type: ignore[method-assign, assignment]
-    return await awaitable
+    if inspect.iscoroutine(result) and _has_passed(deadline_ms):
+        result.close()
+        raise TimeoutError("the handler has run, but its permit expired before the coroutine that it returned started")
+    while inspect.isawaitable(result):
+        result = await result
+    return result
 
 
 def _build_result(outcome: ffi.Outcome, result: Any, charged: int | None = None) -> ffi.EffectResult:
@@ -106,8 +116,8 @@ class EffectHandler(ffi.EffectHandler):
 
     def _call_handler(self, effect: ffi.Effect) -> Any:
         """A wait for the GIL has no limit, so nothing after the check of the deadline releases the GIL."""
-        argument, deadline_ms = _convert_effect(effect), effect.deadline_uptime_ms
-        if deadline_ms is not None and deadline_ms <= time.clock_gettime(_UPTIME_CLOCK) * 1000:
+        argument = _convert_effect(effect)
+        if _has_passed(effect.deadline_uptime_ms):
             raise _PermitExpiredError
         return self._handler(argument)
 
@@ -120,8 +130,10 @@ class EffectHandler(ffi.EffectHandler):
         _handled_devices.set(device_keys)
         try:
             result: Any = self._call_async_handler(effect) if self._is_async else self._call_handler(effect)
-            while inspect.isawaitable(result):
-                result = asyncio.run(_await_result(result))
+            if inspect.isawaitable(result):
+                # A plain function that has itself run beyond the deadline is an effect in progress.
+                needs_check = not (self._is_async or _has_passed(effect.deadline_uptime_ms))
+                result = asyncio.run(_await_result(result, effect.deadline_uptime_ms if needs_check else None))
             if inspect.isgenerator(result) or inspect.isasyncgen(result):
                 raise TypeError("the handler returned a generator, whose body has not run")
         except _PermitExpiredError:

@@ -1,6 +1,7 @@
 // Runs against a real cluster. The arguments are a scratch directory and two owner invites.
 
 import homestate.*
+import java.util.concurrent.ConcurrentHashMap
 import java.util.concurrent.CopyOnWriteArrayList
 
 class RecordingHandler : EffectHandler {
@@ -11,6 +12,20 @@ class RecordingHandler : EffectHandler {
         check(effect.kind != "crash") { "this handler fails on purpose" }
         return EffectResult(Outcome.SUCCEEDED, resultJson = effect.payloadJson)
     }
+}
+
+/** Delays the generated callback beyond the permit of 10 s, as a garbage collection can. */
+fun stallNextHandlerLookup() {
+    val handles = FfiConverterTypeEffectHandler.handleMap
+    val field = handles.javaClass.getDeclaredField("map").apply { isAccessible = true }
+    val original = field.get(handles) as Map<*, *>
+    field.set(handles, object : ConcurrentHashMap<Long, Any>() {
+        override fun get(key: Long): Any? {
+            field.set(handles, original)
+            Thread.sleep(11_000)
+            return original[key]
+        }
+    })
 }
 
 fun planBooking(device: Device, requestId: String) =
@@ -33,6 +48,8 @@ fun main(arguments: Array<String>) {
     val booking = planBooking(laptop, "day")
     repeat(2) { check(laptop.submitAction(booking).outcome == Outcome.SUCCEEDED) }
     check(laptop.submitAction(Action("crash", "crash", executor = Executor.DEVICE)).outcome == Outcome.UNKNOWN)
+    stallNextHandlerLookup()
+    check(laptop.submitAction(planBooking(laptop, "stalled")).outcome == Outcome.NOT_RUN)
     check(handler.requestIds == listOf("day", "crash"))
     check(runCatching { laptop.getItem("") }.exceptionOrNull() is HomestateException.InvalidInput)
 

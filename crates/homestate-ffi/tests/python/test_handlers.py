@@ -67,6 +67,27 @@ def test_handler_does_not_start_after_its_permit(
     assert (status.outcome, effects) == (Outcome.NOT_RUN, [])
 
 
+@pytest.mark.parametrize("is_handler_slow", [False, True])
+def test_returned_coroutine_starts_after_the_permit_only_if_its_handler_ran_that_long(
+    laptop: Device, monkeypatch: pytest.MonkeyPatch, is_handler_slow: bool
+) -> None:
+    request_ids: list[str] = []
+
+    async def finish_effect(effect: Effect) -> None:
+        request_ids.append(effect.request_id)
+
+    def delay_calls(function: Callable[[Any], Any]) -> Callable[[Any], Any]:
+        return lambda argument: time.sleep(PERMIT_LIFETIME_S + 1) or function(argument)
+
+    if not is_handler_slow:
+        monkeypatch.setattr(asyncio, "run", delay_calls(asyncio.run))
+    laptop.set_effect_handler(delay_calls(finish_effect) if is_handler_slow else lambda effect: finish_effect(effect))
+    status = laptop.submit_action(
+        Action("1", "buy", executor=Executor.DEVICE, consistency=homestate.Consistency.GATED), timeout_s=TIMEOUT_S
+    )
+    assert (status.outcome, request_ids) == ((Outcome.SUCCEEDED, ["1"]) if is_handler_slow else (Outcome.UNKNOWN, []))
+
+
 def test_generator_handler_is_never_succeeded(laptop: Device) -> None:
     def run_effect(effect: Effect) -> Iterator[Effect]:
         yield effect

@@ -23,6 +23,7 @@ mod environment;
 mod error;
 pub mod exchange;
 mod join;
+mod lock_file;
 mod network;
 mod options;
 mod partial_messages;

@@ -13,6 +13,7 @@ use super::{
     GuardWrite, RollbackGuard, check_sequence,
     slots::{Contents, Slot, has_download_count, read_contents, read_download_count, write_download_count, write_slot},
 };
+use crate::lock_file::LockFile;
 
 /// One small file per holder. It records its store's path, so that a copy on the same machine is
 /// not mistaken for the original.
@@ -20,15 +21,6 @@ use super::{
 pub struct FileGuard {
     /// `None` selects the directory that the store has recorded, or else one of [`list_default_directories`].
     directory: Option<PathBuf>,
-}
-
-/// Closing a file does not release a lock that a forked child shares.
-struct LockedFile(File);
-
-impl Drop for LockedFile {
-    fn drop(&mut self) {
-        let _ = self.0.unlock();
-    }
 }
 
 impl FileGuard {
@@ -50,7 +42,7 @@ impl FileGuard {
         access: impl FnOnce(&File, Contents) -> io::Result<T>,
     ) -> io::Result<T> {
         let (file, contents) = self.lock_file(holder, may_create)?;
-        access(&file.0, contents).map_err(self.build_error_mapper(holder)?)
+        access(&file, contents).map_err(self.build_error_mapper(holder)?)
     }
 
     fn build_error_mapper(&self, holder: HolderId) -> io::Result<impl FnOnce(io::Error) -> io::Error + use<>> {
@@ -58,7 +50,7 @@ impl FileGuard {
         Ok(move |error: io::Error| io::Error::new(error.kind(), format!("rollback guard {}: {error}", path.display())))
     }
 
-    fn lock_file(&self, holder: HolderId, may_create: bool) -> io::Result<(LockedFile, Contents)> {
+    fn lock_file(&self, holder: HolderId, may_create: bool) -> io::Result<(LockFile, Contents)> {
         let directory = self.get_directory()?;
         let path = directory.join(holder.to_string());
         let run = || {
@@ -66,8 +58,8 @@ impl FileGuard {
             if is_new {
                 fs::DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
             }
-            let file = LockedFile(File::options().read(true).write(true).create(is_new).truncate(false).open(&path)?);
-            file.0.lock()?;
+            let file = LockFile::open(&path, File::options().read(true).write(true).create(is_new).truncate(false))?;
+            file.lock()?;
             if is_new {
                 // The directory and up to two of its parents may be new too.
                 directory
@@ -76,7 +68,7 @@ impl FileGuard {
                     .filter_map(|path| File::open(path).ok())
                     .try_for_each(|parent| parent.sync_all())?;
             }
-            read_contents(&file.0).map(|contents| (file, contents))
+            read_contents(&*file).map(|contents| (file, contents))
         };
         run().map_err(self.build_error_mapper(holder)?)
     }
@@ -165,7 +157,7 @@ impl RollbackGuard for FileGuard {
         check_sequence(slot.as_ref().map(|slot| &slot.state), state)?;
         let (directory, state, map_error) =
             (encode_directory(directory), state.clone(), self.build_error_mapper(holder)?);
-        Ok(Some(Box::new(move || write_state(&file.0, slot.as_ref(), directory?, state).map_err(map_error))))
+        Ok(Some(Box::new(move || write_state(&file, slot.as_ref(), directory?, state).map_err(map_error))))
     }
 
     fn load_download_count(&self, holder: HolderId, _directory: Option<&Path>) -> io::Result<u64> {

@@ -15,7 +15,7 @@ use super::{
     wal_frames::WalFrames,
     witness::{COPY_FILE, CommitRecord, WalStatus, Witness},
 };
-use crate::{Error, Result};
+use crate::{Error, Result, lock_file::LockFile};
 
 pub const LOCK_FILE: &str = "store.lock";
 
@@ -32,7 +32,7 @@ struct Commits {
 }
 
 pub struct Monitor {
-    lock_file: File,
+    lock_file: LockFile,
     copy_path: PathBuf,
     sync_to_disk: AtomicBool,
     commits: Mutex<Commits>,
@@ -48,7 +48,7 @@ impl Monitor {
     /// Takes the store's advisory lock. The kernel releases it when the file closes or the process dies.
     pub fn lock_directory(directory: &Path, sync_to_disk: bool) -> Result<Self> {
         let path = directory.join(LOCK_FILE);
-        let lock_file = File::options().create(true).truncate(false).read(true).write(true).open(path)?;
+        let lock_file = LockFile::open(&path, File::options().create(true).truncate(false).read(true).write(true))?;
         match lock_file.try_lock() {
             Ok(()) => {}
             Err(TryLockError::WouldBlock) => return Err(Error::Locked { directory: directory.to_owned() }),
@@ -253,8 +253,6 @@ impl Drop for Monitor {
         if let Err(error) = self.discard_outdated_file(&mut commits) {
             tracing::warn!(%error, "{LOCK_FILE} may name a failed commit");
         }
-        // Closing is not enough: a child process shares the descriptor between its fork and its exec.
-        let _ = self.lock_file.unlock();
     }
 }
 

@@ -58,7 +58,6 @@ known issues, and `../bugs/` the limits of each fix.
 
 ## Gate and escrow
 - With a round trip of over 1.5 s, a steady upload [can still refuse](../bugs/steady-upload-refuses-actions.md) each action with `on_unavailable: refuse`.
-- A Kotlin or Swift handler, or a coroutine that a plain Python function returns, [can start after its permit](../bugs/python-handler-starts-after-permit.md) if its runtime stalls.
 - A repeated permit claim recomputes the expiry.
 - A late `Settle` can cancel or revert a write-off. The share stays reserved, so nothing is overspent.
 - A copy that first synchronized under fd4c218 [can contest a commit that it had](../bugs/new-copy-misses-contested.md).

@@ -27,7 +27,6 @@ known issues, and `../bugs/` the limits of each fix.
 
 ## Backup and restore
 - A restore [counts the writes of a drill](../bugs/restore-accepts-drill-copy.md) that began from a current copy or moved its archive.
-- With a silent S3 server, `backup` and `restore` took about 130 s to fail, against 40 s on 74af8de.
 - One of 240 random histories on the real programs left a value twice in a conflict after a restore had lost a policy. It was not traced.
 - A location that only fd4c218 has written shows neither [reused node ids](../bugs/successor-reuses-removed-node-ids.md) nor [missing webhook targets](../bugs/successor-drops-webhook-targets.md).
 - A shard restore [can bring back a pause](../bugs/shard-restore-undoes-resume-outbox.md) that fd4c218 set.
@@ -36,7 +35,7 @@ known issues, and `../bugs/` the limits of each fix.
 - A recreated group's only voter that is paused before it claims its generation may fence the group of a repeated restore. A paused `recreate-group` request is not checked again.
 - A missed move is not detected if neither the old location nor the cluster directory recorded it.
 - `restore --shard 4294967295` beside a survivor that missed the first backup fails with "another cluster" if a node with an empty disk serves it (seen once in a Rust test).
-- A household that is held at the archive's end is restored with its overwritten writes, which can fill a disk. `--keep` cannot free a full location.
+- A household that is held at the archive's end is restored with its overwritten writes, which can fill a disk.
 - An interrupted shard restore from a replica alone does not list its gap again. A repeated restore counts only its own `snapshot_count`.
 - A node that learns of a leader before it has the map with a new archive may confirm a write without waiting for that. One run with a cut Raft port did not show it.
 - A restore with `--allow-gaps` that is interrupted between its stop mark and its take-over can be repeated only once the replaced cluster has stopped.

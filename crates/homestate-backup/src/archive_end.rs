@@ -132,7 +132,8 @@ impl Repository {
     /// random, so the two then belong to different clusters.
     pub async fn has_disjoint_households(&self, other: &Self, spool_directory: &Path) -> Result<bool> {
         let mut has_household = false;
-        for shard in 0..self.count_shards().await? {
+        let legacy_count = self.list_legacy_summaries().await?.pop().map_or(0, |summary| summary.shard_count);
+        for shard in 0..self.count_shards().await?.max(legacy_count) {
             let mut ids = self.read_household_ids(shard).await?;
             if ids.is_empty() && !has_household {
                 let heads = self.read_shard_end(shard, None, spool_directory).await?.heads;
@@ -148,7 +149,13 @@ impl Repository {
 
     /// Returns the users' households in the newest manifest of `shard`, the deleted ones included.
     async fn read_household_ids(&self, shard: u32) -> Result<BTreeSet<HouseholdId>> {
-        let manifest = self.read_newest_manifest(shard).await?.unwrap_or_default();
+        let mut manifest = self.read_newest_manifest(shard).await?;
+        if manifest.is_none()
+            && let Some(summary) = self.list_legacy_summaries().await?.pop()
+        {
+            manifest = ignore_damage(self.read_legacy_manifest(&summary, shard).await)?;
+        }
+        let manifest = manifest.unwrap_or_default();
         let ids = manifest.households.iter().map(|backup| backup.id).chain(manifest.deleted_households);
         Ok(ids.filter(|id| !is_directory(*id)).collect())
     }

@@ -248,13 +248,24 @@ impl Repository {
 
     /// Returns the cluster's last stored state with its version, if there is one.
     pub async fn read_cluster_state(&self) -> Result<Option<(u64, Bytes)>> {
+        Ok(self.read_settings_object().await?.map(|([_, version], state)| (version, state)))
+    }
+
+    /// As [`Self::read_cluster_state`], after the cluster that wrote it. Returns `None` for damage, too.
+    pub async fn read_attributed_cluster_state(&self) -> Result<Option<(ClusterId, u64, Bytes)>> {
+        let stored = ignore_damage(self.read_settings_object().await)?.flatten();
+        let Some(([owner_number, version], state)) = stored else { return Ok(None) };
+        Ok(self.read_owner_record(owner_number).await?.map(|cluster| (cluster, version, state)))
+    }
+
+    async fn read_settings_object(&self) -> Result<Option<([u64; 2], Bytes)>> {
         let mut listed = self.list_numbers(&locate_settings()).await?.pop();
         while let Some(numbers) = listed {
             let result = self.read_object(&locate_settings().build_name(numbers)).await;
             // A running cluster deletes the object once it has written a later one.
             listed = self.list_numbers(&locate_settings()).await?.pop();
             if result.is_ok() || listed == Some(numbers) {
-                return result.map(|state| Some((numbers[1], state)));
+                return result.map(|state| Some((numbers, state)));
             }
         }
         Ok(None)

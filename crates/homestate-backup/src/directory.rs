@@ -15,6 +15,9 @@ use homestate_fs::is_medium_error;
 
 use crate::{BackupError, Result, layout::ROOT};
 
+/// In the message of each error that a prune may end.
+pub const FULL_LOCATION_CAUSE: &str = "the backup location is full";
+
 /// The process that wrote an older staging file has ended, even if the clocks of the hosts differ.
 const MAX_STAGING_AGE: Duration = Duration::from_secs(24 * 3600);
 
@@ -45,7 +48,9 @@ pub(crate) fn build_store_error(verb: &str, path: &Path, error: io::Error) -> ob
     if error.kind() == ErrorKind::AlreadyExists {
         return object_store::Error::AlreadyExists { path: path.display().to_string(), source: error.into() };
     }
-    let source = format!("cannot {verb} {}: {error}", path.display()).into();
+    let is_full = matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
+    let cause = if is_full { format!("{FULL_LOCATION_CAUSE}: {error}") } else { error.to_string() };
+    let source = format!("cannot {verb} {}: {cause}", path.display()).into();
     object_store::Error::Generic { store: "LocalFileSystem", source }
 }
 

@@ -44,6 +44,7 @@ mod legacy;
 mod length;
 mod lineage;
 mod losses;
+mod mount_probe;
 mod prune;
 mod replay;
 mod repository;
@@ -58,6 +59,7 @@ mod witness;
 pub use self::{
     archive_end::ArchiveEnd,
     collect::{Collector, Flush},
+    directory::FULL_LOCATION_CAUSE,
     error::{BackupError, Result},
     exported_items::ExportedItems,
     layout::{BackupId, BackupSummary, ClusterId},

@@ -10,8 +10,10 @@ use crate::{
     BackupSummary, ClusterId, Repository, Result, catalog::REQUEST_CONCURRENCY, error::ignore_damage, layout::*,
 };
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Lineage {
+    /// The location has only backups of format version 1, which name no cluster. Its `owner` is 0.
+    pub is_legacy: bool,
     pub owner: ClusterId,
     /// Oldest first, and never empty. Each restore of the cluster adds one.
     owners: Vec<ClusterId>,
@@ -62,7 +64,7 @@ impl Lineage {
 }
 
 impl Repository {
-    /// Returns `None` if the location has no owner. It writes nothing.
+    /// Returns `None` if the location has no owner and no backup. It writes nothing.
     pub async fn read_lineage(&self) -> Result<Option<Lineage>> {
         let stopped_directory = locate_stopped_archives();
         let ((_, owner), owners, summaries, manifest, stopped_ids) = tokio::try_join!(
@@ -72,7 +74,10 @@ impl Repository {
             self.read_newest_manifest(0),
             self.list_numbers(&stopped_directory),
         )?;
-        let Some(owner) = owner else { return Ok(None) };
+        let Some(owner) = owner else {
+            let is_legacy = !self.list_legacy_summaries().await?.is_empty();
+            return Ok(is_legacy.then(|| Lineage { is_legacy, owners: vec![0], ..Lineage::default() }));
+        };
         let owners = owners.into_values().chain([owner]).collect();
         let mut archives: BTreeMap<_, _> =
             summaries.into_values().filter_map(|summary| Some((summary.id, summary.cluster?))).collect();
@@ -81,8 +86,16 @@ impl Repository {
         archives.extend(manifest.as_ref().and_then(|last| Some((last.session?.archive_id, last.cluster?))));
         let stopped_archives = stopped_ids.into_iter().flatten().collect();
         let is_second_location = archives.is_empty();
-        let mut lineage =
-            Lineage { owner, owners, archives, stopped_archives, last_summary_id, is_second_location, successor: None };
+        let mut lineage = Lineage {
+            is_legacy: false,
+            owner,
+            owners,
+            archives,
+            stopped_archives,
+            last_summary_id,
+            is_second_location,
+            successor: None,
+        };
         if let Some(id) = lineage.get_last_archive(None).filter(|id| lineage.stopped_archives.contains(id)) {
             lineage.is_second_location = manifest.is_some_and(|manifest| manifest.session.is_none());
             lineage.successor = self.read_successor(id).await?;

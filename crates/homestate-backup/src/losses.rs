@@ -1,8 +1,11 @@
 //! Keeps what a restore has skipped at the location, because a repeated restore passes over the finished parts.
 
 use homestate_core::HouseholdId;
+use object_store::PutMode;
 
-use crate::{ClusterId, Repository, RestoreReport, Result, error::Gaps, layout::locate_restore_losses};
+use crate::{
+    ClusterId, Repository, RestoreReport, Result, error::Gaps, layout::locate_restore_losses, repository::encode_object,
+};
 
 /// `household` is `None` for the restores of the cluster and of its shards.
 fn build_scope(cluster: ClusterId, household: Option<HouseholdId>) -> [u64; 2] {
@@ -22,7 +25,13 @@ impl Repository {
         }
         let [cluster, suffix] = build_scope(cluster, household);
         let name = locate_restore_losses().build_name([cluster, suffix, rand::random()]);
-        self.write_object(name, &(&report.gaps, &report.skipped_households)).await.map(drop)
+        let record = (&report.gaps, &report.skipped_households);
+        if self.list_legacy_summaries().await?.is_empty() {
+            return self.write_object(name, &record).await.map(drop);
+        }
+        // A location of format version 1 has no owner, which `write_object` takes for an empty mount point.
+        self.create_root().await?;
+        Ok(self.put_bytes(&name, encode_object(&record), PutMode::Overwrite).await.map(drop)?)
     }
 
     /// Returns what [`Self::record_losses`] has stored, with repetitions. A damaged record is a gap itself.

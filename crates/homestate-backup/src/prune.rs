@@ -2,7 +2,10 @@
 //!
 //! Only the location's owner prunes, and only objects whose names this crate builds or a backup lists.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashSet},
+    path::Path,
+};
 
 use futures::{StreamExt, TryStreamExt};
 use homestate_core::HouseholdId;
@@ -79,6 +82,22 @@ impl Repository {
             deleted_count += stream_use.deleted_count + self.delete_objects(stream_use.unused_registrations).await?;
         }
         Ok(deleted_count)
+    }
+
+    /// As [`Self::prune_backups`] without a new backup. It deletes nothing unless the oldest kept one restores.
+    pub async fn prune_verified_backups(
+        &self,
+        cluster: ClusterId,
+        keep_count: usize,
+        spool_directory: &Path,
+    ) -> Result<()> {
+        let ids = self.list_backup_ids().await?;
+        let kept_ids = &ids[ids.len().saturating_sub(keep_count)..];
+        let Some((&first_id, &last_id)) = kept_ids.first().zip(kept_ids.last()) else { return Ok(()) };
+        for shard in 0..self.read_summary(Some(last_id)).await?.shard_count {
+            self.verify_shard(shard, Some(first_id), None, spool_directory).await?;
+        }
+        self.prune_backups(cluster, keep_count, last_id).await.map(drop)
     }
 
     /// Returns the households that a restore had skipped at the time of each shard's newest manifest.

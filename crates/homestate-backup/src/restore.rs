@@ -3,7 +3,10 @@
 //! The shard serves nothing from `BeginRestore` to `FinishRestore`. Between them it gets its households, each begins
 //! the new generation, and the caller backs it up, which starts the generation's archive. Every step may be repeated.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+};
 
 use homestate_core::{
     EpochId, HouseholdId,
@@ -16,7 +19,7 @@ use homestate_core::{
 use homestate_storage::{HouseholdHandle, RestoreEntry, RestoreStep, ShardChange, ShardPhase, Storage};
 
 use crate::{
-    BackupError, LedShard, ReplayOptions, Repository, Result, ShardEntry,
+    BackupError, BackupId, ClusterId, LedShard, ReplayOptions, Repository, Result, ShardEntry,
     error::{Gaps, ignore_damage},
     history::Base,
     image::HouseholdImage,
@@ -94,6 +97,39 @@ impl Repository {
             }
         }
         self.record_losses(cluster, None, &report).await.map(|()| report)
+    }
+
+    /// Fails if [`Self::restore_shard`] would find a gap in `shard`, which is serving in `storage`. It writes nothing.
+    pub async fn check_shard_restore(
+        &self,
+        cluster: ClusterId,
+        shard: u32,
+        backup: Option<BackupId>,
+        storage: &Storage,
+        spool_directory: &Path,
+    ) -> Result<()> {
+        let options = ReplayOptions { backup, allows_gaps: false };
+        // The start of the restore answers an owner and a former one.
+        if self.read_owner().await?.1 == Some(cluster)
+            || self.is_former_owner(cluster).await?
+            || shard >= self.read_restore_summary(options).await?.0.shard_count
+        {
+            return Ok(());
+        }
+        let base = self.read_base(shard, options, None).await?;
+        let image = self.replay_shard(shard, base, ReplayScope::default(), None, spool_directory).await?;
+        for (id, image) in image.households {
+            let Some(household) = storage.get_household(id) else {
+                if !storage.is_deleted(id) {
+                    image.verify_objects(self, id).await?;
+                }
+                continue;
+            };
+            if !is_directory(id) && is_restored_behind(household, &image).await? {
+                return Err(BackupError::OutdatedHousehold(id));
+            }
+        }
+        Ok(())
     }
 
     /// Returns the households that a restore had skipped at the time of `manifest`.

@@ -1,6 +1,7 @@
 //! Drives the real binary against real clusters on loopback.
 
 mod actions;
+mod backup_locations;
 mod bad_input;
 mod callers;
 mod connections;

@@ -1,6 +1,6 @@
 //! Storage quotas, and nodes whose file systems really fill.
 
-use std::{fs, process::Command};
+use std::fs;
 
 use homestate_server::launcher::ClusterOptions;
 use serde_json::{Value, json};
@@ -102,24 +102,14 @@ fn upload_past_twice_the_quota_waits_on_its_device() {
 
 /// Starts a cluster whose nodes each have a `tmpfs` of their own. `None` if user namespaces are unavailable.
 fn start_on_small_disks(disk_mib: u32) -> Option<Fixture> {
-    let probe = Command::new("unshare").args(["-rm", "mount", "-t", "tmpfs", "none", "/tmp"]).output();
-    if !probe.is_ok_and(|output| output.status.success()) {
-        eprintln!("skipped: `unshare -rm` cannot mount a tmpfs");
-        return None;
-    }
-    Some(Fixture::start_program(ClusterOptions::for_loopback(3, None).unwrap(), |directory| {
+    Fixture::start_with_mounts(ClusterOptions::for_loopback(3, None).unwrap(), |directory| {
         let mount_disk = |node| {
             let path = directory.get_data_directory(node);
             fs::create_dir_all(&path).unwrap();
             format!("mount -t tmpfs -o size={disk_mib}m none {}; ", path.display())
         };
-        let (mounts, path) = ((1..=3).map(mount_disk).collect::<String>(), directory.get_path().join("run-node"));
-        let script = format!("#!/bin/sh\nexec unshare -rm sh -ec '{mounts}exec \"$0\" \"$@\"' {PROGRAM} \"$@\"\n");
-        // A subprocess writes it. Another test's fork would inherit a descriptor of this process, and cause `ETXTBSY`.
-        let arguments = ["-ec", r#"printf %s "$0" > "$1"; chmod 700 "$1""#, &script];
-        assert!(Command::new("sh").args(arguments).arg(&path).status().unwrap().success());
-        path
-    }))
+        (1..=3).map(mount_disk).collect()
+    })
 }
 
 #[test]

@@ -67,6 +67,16 @@ impl Drop for Process {
     }
 }
 
+/// Returns the path of a script that runs [`PROGRAM`] as the argument of `command`.
+pub fn write_node_wrapper(directory: &ClusterDirectory, command: &str) -> PathBuf {
+    let (script, path) =
+        (format!("#!/bin/sh\nexec {command} {PROGRAM} \"$@\"\n"), directory.get_path().join("run-node"));
+    // A subprocess writes it. Another test's fork would inherit a descriptor of this process, and cause `ETXTBSY`.
+    let arguments = ["-ec", r#"printf %s "$0" > "$1"; chmod 700 "$1""#, &script];
+    assert!(Command::new("sh").args(arguments).arg(&path).status().unwrap().success());
+    path
+}
+
 pub struct Fixture {
     pub cluster: LocalCluster,
     pub household: String,
@@ -98,6 +108,22 @@ impl Fixture {
         let program = prepare(&cluster_directory);
         let cluster = runtime.block_on(LocalCluster::start(cluster_directory, &program)).unwrap();
         Self { cluster, household: String::new(), runtime, directory }
+    }
+
+    /// As [`Self::start_with`]. Each node first runs the shell commands from `build_mounts` in a mount namespace of its own.
+    /// Returns `None` if user namespaces are unavailable.
+    pub fn start_with_mounts(
+        options: ClusterOptions,
+        build_mounts: impl FnOnce(&ClusterDirectory) -> String,
+    ) -> Option<Self> {
+        let probe = Command::new("unshare").args(["-rm", "mount", "-t", "tmpfs", "none", "/tmp"]).output();
+        if !probe.is_ok_and(|output| output.status.success()) {
+            eprintln!("skipped: `unshare -rm` cannot mount a tmpfs");
+            return None;
+        }
+        Some(Self::start_program(options, |directory| {
+            write_node_wrapper(directory, &format!(r#"unshare -rm sh -ec '{}exec "$0" "$@"'"#, build_mounts(directory)))
+        }))
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {

@@ -21,7 +21,10 @@ use super::{
 };
 use crate::{
     Node, NodeError, NodeResult,
-    archive::{ArchivePhase, ArchiveSetting, NodeShard, open_repository, try_write_stop_mark, watch_location},
+    archive::{
+        ArchivePhase, ArchiveSetting, NodeShard, open_repository, open_responsive_repository, try_write_stop_mark,
+        watch_location,
+    },
     http::JsonBody,
 };
 
@@ -40,9 +43,8 @@ pub async fn start_backup(
     } else {
         node.check_cluster_not_replaced().await?;
     }
-    let (repository, setting) = (open_repository(&location).await?, node.read_archive_setting().await);
-    let previous_id = setting.as_ref().map(|setting| setting.id);
-    let stopped = setting.clone().filter(|setting| setting.phase == ArchivePhase::Stopped);
+    let (repository, setting) = (open_responsive_repository(&location).await?, node.read_archive_setting().await);
+    let previous = setting.clone();
     check_not_restoring(setting.as_ref())?;
     check_legacy_ownership(&node, &repository).await?;
     let (cluster, setting) =
@@ -72,21 +74,36 @@ pub async fn start_backup(
             Some(setting.id)
         }
         Some(_) if !is_archive && !move_archive => None,
-        previous => {
-            let (command, _) = begin_archive_command(&node, &headers).await?;
-            if let Some(previous) = previous {
-                node.prepare_archive_stop(&previous, Some(&location)).await?;
-            } else if let Some(stopped) = stopped.filter(|stopped| !is_same_name(&stopped.location, &location)) {
-                try_write_stop_mark(&stopped, Some(&location)).await;
-            }
-            Some(node.create_archive(command, previous_id, location.clone(), ArchivePhase::Starting).await?)
-        }
+        _ => Some(replace_archive(&node, &headers, previous, &location, ArchivePhase::Starting).await?),
     };
     let shard_count = node.consensus.get_cluster_map().shard_count;
     if let Some(archive_id) = archive {
         repository.write_archive_summary(cluster, archive_id, shard_count, node.encode_cluster_state()?).await?;
     }
     Ok(Json(BackupPlan { location, backup, shard_count, archive, full, ..BackupPlan::default() }))
+}
+
+/// Starts an archive at `location`, which the location of the `previous` one names, and returns its id.
+pub(super) async fn replace_archive(
+    node: &Node,
+    headers: &HeaderMap,
+    previous: Option<ArchiveSetting>,
+    location: &str,
+    phase: ArchivePhase,
+) -> NodeResult<u64> {
+    let (command, _) = begin_archive_command(node, headers).await?;
+    if let Some(previous) = &previous {
+        if previous.phase != ArchivePhase::Stopped {
+            node.prepare_archive_stop(previous, Some(location)).await?;
+        } else if !is_same_name(&previous.location, location) {
+            try_write_stop_mark(previous, Some(location)).await;
+        }
+        // No backup has recorded the location of a restore, or of release fd4c218.
+        if previous.phase != ArchivePhase::Restoring && !is_same_name(&previous.location, location) {
+            node.record_backup_location(&previous.location).await;
+        }
+    }
+    node.create_archive(command, previous.map(|previous| previous.id), location.to_owned(), phase).await
 }
 
 pub(super) fn check_not_restoring(setting: Option<&ArchiveSetting>) -> NodeResult<()> {
@@ -190,8 +207,25 @@ pub async fn complete_backup(
     node.backup_tasks.poll_progress(name, watch_location(watched_location, task)).await
 }
 
+pub async fn prune_backups(
+    State(node): State<Arc<Node>>,
+    JsonBody(body): JsonBody<PruneBackups>,
+) -> NodeResult<Json<BackupProgress>> {
+    if body.keep_count == 0 {
+        return Err(NodeError::from_invalid_input("keep_count must be at least 1"));
+    }
+    let (name, task_node) = (format!("prune {body:?}"), node.clone());
+    let watched_location = Some(body.location.clone());
+    let task = async move {
+        let (repository, cluster) = (open_repository(&body.location).await?, task_node.get_cluster_id().await?);
+        repository.prune_verified_backups(cluster, body.keep_count, &task_node.config.data_directory).await?;
+        Ok(BackupProgress::default())
+    };
+    node.backup_tasks.poll_progress(name, watch_location(watched_location, task)).await
+}
+
 pub async fn list_backups(JsonBody(body): JsonBody<BackupLocation>) -> NodeResult<Json<BackupList>> {
-    let repository = open_repository(&body.location).await?;
+    let repository = open_responsive_repository(&body.location).await?;
     let (backups, mut shard_count) = (repository.list_backup_ids().await?, repository.count_shards().await?);
     if let Ok((summary, _)) = repository.read_restore_summary(ReplayOptions { backup: None, allows_gaps: true }).await {
         shard_count = shard_count.max(summary.shard_count);

@@ -63,6 +63,43 @@ pub struct CompleteBackup {
     pub keep_count: Option<usize>,
 }
 
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PruneBackups {
+    /// As in [`RecoverShard`].
+    pub run_id: u64,
+    pub location: String,
+    pub keep_count: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MountProbe {
+    pub location: String,
+    /// Random, and the same in each operation.
+    pub id: u64,
+    pub operation: ProbeOperation,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ProbeOperation {
+    Write,
+    /// Fails unless the node finds the probe.
+    Read,
+    Delete,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CheckRestore {
+    /// As in [`RecoverShard`].
+    pub run_id: u64,
+    pub location: String,
+    /// As in [`StartRestore`].
+    pub backup: Option<u64>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct StartRestore {

@@ -12,6 +12,7 @@ mod export;
 mod external_ids;
 mod households;
 mod life_cycle;
+mod mount_probe;
 mod nonces;
 mod outdated_copies;
 mod quota;
@@ -23,6 +24,7 @@ mod types;
 use std::sync::Arc;
 
 use axum::Router;
+pub use homestate_backup::FULL_LOCATION_CAUSE;
 use homestate_core::contract::Policy;
 pub use hyper::Method;
 
@@ -123,6 +125,10 @@ fn build_routes() -> Routes {
             "Upload what the shard has gained since the newest complete backup. Repeat until `done`.")
         .add::<CompleteBackup, BackupProgress, _>(Method::POST, "/backups/complete", complete_backup,
             "Make a backup restorable, and optionally delete older ones. Repeat until `done`.")
+        .add::<PruneBackups, BackupProgress, _>(Method::POST, "/backups/prune", prune_backups,
+            "Verify the newest backups, and delete the older ones, to make room at a full location. Repeat until `done`.")
+        .add::<MountProbe, Done, _>(Method::POST, "/backups/probe", mount_probe::probe_mount,
+            "Write, look for or delete an object that shows whether two nodes have the same location.")
         .add::<BackupLocation, BackupList, _>(Method::POST, "/backups/list", list_backups,
             "List the complete backups at a location.")
         .add::<VerifyShard, BackupProgress, _>(Method::POST, "/backups/verify", verify_shard,
@@ -133,6 +139,8 @@ fn build_routes() -> Routes {
             "Report where the cluster archives its log.")
         .add::<(), ArchiveStopped, _>(Method::DELETE, "/archive", stop_archive,
             "Stop the archive until the next backup, and release what waits for it.")
+        .add::<CheckRestore, BackupProgress, _>(Method::POST, "/shards/{shard}/check-restore", check_shard_restore,
+            "Fail if the shard serves households, and a restore would find a gap in it. Repeat until `done`.")
         .add::<StartRestore, BackupPlan, _>(Method::POST, "/restores/start", start_restore,
             "Prepare the cluster for a restore. Then restore each shard, then its external ids, and complete it.")
         .add::<BackupPlan, BackupProgress, _>(Method::POST, "/shards/{shard}/restore", restore_shard,

@@ -9,7 +9,7 @@ use std::{
 
 use homestate_backup::{Lineage, Repository, RestoreReport};
 use homestate_consensus::ShardId;
-use homestate_core::HouseholdId;
+use homestate_core::{HouseholdId, system};
 use tokio::time::{Instant, timeout};
 
 use super::{
@@ -19,7 +19,8 @@ use super::{
 };
 use crate::{
     Node, NodeError, NodeResult,
-    archive::{open_repository, watch_location},
+    archive::{ClusterState, open_repository, watch_location},
+    settings::BACKED_UP_RECORDS,
 };
 
 /// A compared location counts as silent if its first request takes longer. The read of its lineage has this much, plus
@@ -146,7 +147,7 @@ pub(super) async fn find_copy_gap(
         let (description, remedy) = match is_behind {
             Ok(false) => continue,
             Ok(true) => {
-                let is_stopped = copy.lineage.get_running_archive().is_none() && !copy.lineage.is_second_location;
+                let is_stopped = copy.lineage.get_running_archive().is_none() && !copy.has_no_archive();
                 let remedy = if is_stopped {
                     "its archive was stopped or moved, so restore from there"
                 } else {
@@ -234,11 +235,11 @@ impl ComparedCopy {
         {
             return Ok(false);
         }
+        let is_whole = !matches!(self.scope, CopyScope::Household(_) | CopyScope::Shard(_));
         match self.scope {
             CopyScope::Household(id) => self.lacks_changes(node, original, id.shard, Some(id)).await,
-            CopyScope::Cluster | CopyScope::Metadata | CopyScope::Verification if self.lineage.is_second_location => {
-                self.lacks_changes_in_any_shard(node, original).await
-            }
+            _ if is_whole && self.lacks_settings(original).await? => Ok(true),
+            _ if is_whole && self.has_no_archive() => self.lacks_changes_in_any_shard(node, original).await,
             // The cluster has whatever it has archived itself, in a restore that failed.
             CopyScope::Cluster if lineage.owner == node.get_cluster_id().await? => {
                 self.lacks_segments(original, Some(known_id)).await
@@ -247,6 +248,24 @@ impl ComparedCopy {
             CopyScope::Shard(shard) => self.lacks_changes(node, original, shard, None).await,
             _ => self.lacks_segments(original, None).await,
         }
+    }
+
+    fn has_no_archive(&self) -> bool {
+        self.lineage.is_second_location || self.lineage.is_legacy
+    }
+
+    /// Reports whether the cluster that stored the copy's fleet-wide settings has changed them at `original` since.
+    async fn lacks_settings(&self, original: &Repository) -> NodeResult<bool> {
+        // The original is read first, because it may be the same location.
+        let states =
+            (original.read_attributed_cluster_state().await?, self.repository.read_attributed_cluster_state().await?);
+        let (Some((cluster, version, state)), Some((own_cluster, own_version, own_state))) = states else {
+            return Ok(false);
+        };
+        let (state, own_state): (ClusterState, ClusterState) =
+            (system::decode_value(&state)?, system::decode_value(&own_state)?);
+        let is_changed = |key: &str| state.records.get(key) != own_state.records.get(key);
+        Ok(cluster == own_cluster && version > own_version && BACKED_UP_RECORDS.into_iter().any(is_changed))
     }
 
     /// Reports whether the scope is a household that `original` has from a later archive. The archive may have returned

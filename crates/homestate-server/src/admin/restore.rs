@@ -20,9 +20,8 @@ use homestate_storage::{ShardChange, ShardPhase};
 
 use super::{
     Done, METADATA_SHARD,
-    backup::{is_archive_location, require_archive},
+    backup::{is_archive_location, replace_archive, require_archive},
     backup_types::*,
-    command::begin_archive_command,
     external_ids::EXTERNAL_ID_CONCURRENCY,
     outdated_copies::{CopyScope, check_copy_current, find_copy_gap, find_replica_gap},
     restore_losses::{record_gap, tolerate_gap},
@@ -31,7 +30,7 @@ use crate::{
     Node, NodeError, NodeResult,
     archive::{
         ArchivePhase, ArchiveSetting, ClusterState, LEASE_DURATION, NodeShard, PING_TIMEOUT, check_archive_unchanged,
-        open_repository, watch_location,
+        open_repository, open_responsive_repository, watch_location,
     },
     http::JsonBody,
     settings::BACKED_UP_RECORDS,
@@ -45,7 +44,7 @@ pub async fn start_restore(
     JsonBody(request): JsonBody<StartRestore>,
 ) -> NodeResult<Json<BackupPlan>> {
     let StartRestore { location, backup, household, allow_gaps, take_over, known_archive } = request;
-    let repository = open_repository(&location).await?;
+    let repository = open_responsive_repository(&location).await?;
     let (summary, gaps) = repository.read_restore_summary(ReplayOptions { backup, allows_gaps: allow_gaps }).await?;
     let ClusterState { initial_shard_count, records } = system::decode_value(&summary.cluster_state)?;
     if initial_shard_count != node.config.cluster.initial_shard_count {
@@ -56,11 +55,11 @@ pub async fn start_restore(
     }
     let shard_count = summary.shard_count;
     let (cluster, setting) = (node.get_cluster_id().await?, node.read_archive_setting().await);
-    let previous_id = setting.as_ref().map(|setting| setting.id);
+    let (previous, previous_id) = (setting.clone(), setting.as_ref().map(|setting| setting.id));
     let setting = setting.filter(|setting| setting.phase != ArchivePhase::Stopped);
     let ownership @ (_, owner) = repository.read_owner().await?;
     let mut copy_gap = None;
-    if let Some(owner) = owner.filter(|owner| *owner != cluster && household.is_none()) {
+    if owner != Some(cluster) && household.is_none() {
         let (replaceability, gap) = tokio::join!(
             check_replaceable(&repository, cluster, owner, take_over),
             find_copy_gap(&node, &location, CopyScope::Cluster, known_archive.clone())
@@ -88,13 +87,7 @@ pub async fn start_restore(
             check_archive_unchanged(node.get_archive_setting(), previous_id)?;
             None
         }
-        previous => {
-            let (command, _) = begin_archive_command(&node, &headers).await?;
-            if let Some(previous) = previous {
-                node.stop_archive(previous).await?;
-            }
-            Some(node.create_archive(command, previous_id, location.clone(), ArchivePhase::Restoring).await?)
-        }
+        _ => Some(replace_archive(&node, &headers, previous, &location, ArchivePhase::Restoring).await?),
     };
     let map = node.consensus.get_cluster_map();
     if map.shard_count < shard_count {
@@ -134,9 +127,10 @@ pub async fn start_restore(
 async fn check_replaceable(
     repository: &Repository,
     cluster: ClusterId,
-    owner: ClusterId,
+    owner: Option<ClusterId>,
     take_over: bool,
 ) -> NodeResult<()> {
+    let Some(owner) = owner else { return Ok(()) };
     let has_running_archive =
         repository.read_lineage().await?.is_some_and(|lineage| lineage.get_running_archive().is_some());
     let cause = if repository.is_former_owner(cluster).await? {
@@ -154,6 +148,27 @@ async fn check_replaceable(
         return Ok(());
     };
     Err(NodeError::Conflict(cause.to_owned()))
+}
+
+pub async fn check_shard_restore(
+    State(node): State<Arc<Node>>,
+    Path(shard): Path<ShardId>,
+    JsonBody(body): JsonBody<CheckRestore>,
+) -> NodeResult<Json<BackupProgress>> {
+    let (name, task_node) = (format!("check {shard} {body:?}"), node.clone());
+    let watched_location = Some(body.location.clone());
+    let task = async move {
+        let node = &task_node;
+        if node.check_serving(shard).is_ok() && !list_user_households(node, shard).is_empty() {
+            let (repository, cluster) =
+                (open_responsive_repository(&body.location).await?, node.get_cluster_id().await?);
+            repository
+                .check_shard_restore(cluster, shard, body.backup, &node.storage, &node.config.data_directory)
+                .await?;
+        }
+        Ok(BackupProgress::default())
+    };
+    node.backup_tasks.poll_progress(name, watch_location(watched_location, task)).await
 }
 
 pub async fn restore_shard(
@@ -339,7 +354,7 @@ pub async fn check_location_owner(
     State(node): State<Arc<Node>>,
     JsonBody(BackupLocation { location }): JsonBody<BackupLocation>,
 ) -> NodeResult<Json<BackupProgress>> {
-    open_repository(&location).await?.check_ownership(node.get_cluster_id().await?).await?;
+    open_responsive_repository(&location).await?.check_ownership(node.get_cluster_id().await?).await?;
     Ok(Json(BackupProgress { done: true, ..BackupProgress::default() }))
 }
 

@@ -6,13 +6,14 @@ use axum::{Json, extract::State};
 use homestate_backup::{ClusterId, Repository, RestoreReport};
 
 use super::{Done, backup_types::*};
-use crate::{Node, NodeError, NodeResult, archive::open_repository, http::JsonBody};
+use crate::{Node, NodeError, NodeResult, archive::open_responsive_repository, http::JsonBody};
 
 pub async fn list_restore_losses(
     State(node): State<Arc<Node>>,
     JsonBody(RestoreScope { location, household }): JsonBody<RestoreScope>,
 ) -> NodeResult<Json<BackupProgress>> {
-    let report = open_repository(&location).await?.read_losses(node.get_cluster_id().await?, household).await?;
+    let report =
+        open_responsive_repository(&location).await?.read_losses(node.get_cluster_id().await?, household).await?;
     Ok(Json(BackupProgress { done: true, ..report.into() }))
 }
 
@@ -20,7 +21,7 @@ pub async fn delete_restore_losses(
     State(node): State<Arc<Node>>,
     JsonBody(RestoreScope { location, household }): JsonBody<RestoreScope>,
 ) -> NodeResult<Json<Done>> {
-    open_repository(&location).await?.delete_losses(node.get_cluster_id().await?, household).await?;
+    open_responsive_repository(&location).await?.delete_losses(node.get_cluster_id().await?, household).await?;
     Ok(Json(Done {}))
 }
 

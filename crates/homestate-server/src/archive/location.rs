@@ -4,12 +4,14 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use homestate_backup::Repository;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{NodeError, NodeResult};
 
 /// As for a request to S3.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Below the timeout of a client's attempt, which the client would otherwise extend for a store that is only slow.
+const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -24,6 +26,21 @@ pub(crate) async fn open_repository(location: &str) -> NodeResult<Repository> {
         std::env::vars_os().filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
     let (location, environment) = (location.to_owned(), environment.collect::<Vec<_>>());
     Ok(run_exclusively(location.clone(), SILENCE_TIMEOUT, move || Repository::open(&location, environment)).await??)
+}
+
+/// As [`open_repository`], for a client that waits. If S3 is silent, the error is transient, so it tries another node.
+pub(crate) async fn open_responsive_repository(location: &str) -> NodeResult<Repository> {
+    let repository = open_repository(location).await?;
+    if !location.starts_with('/') {
+        check_responsive(&repository, FIRST_REQUEST_TIMEOUT).await?;
+    }
+    Ok(repository)
+}
+
+async fn check_responsive(repository: &Repository, limit: Duration) -> NodeResult<()> {
+    let build_timeout = |_| NodeError::Unavailable(format!("the backup location did not answer in {limit:?}"));
+    // An error is an answer too, which the caller's own request reports.
+    timeout(limit, repository.is_archive_stopped(0)).await.map(drop).map_err(build_timeout)
 }
 
 /// Runs `step`, and drops it once `location` is a directory that hangs. That releases its shard and its permit.

@@ -38,7 +38,7 @@ use tokio::{
 pub(crate) use self::{
     lease::{LEASE_DURATION, LeaseExpiry},
     led_shard::NodeShard,
-    location::{open_repository, watch_location},
+    location::{open_repository, open_responsive_repository, watch_location},
     setting::{ArchivePhase, ArchiveSetting, ClusterState, check_archive_unchanged, try_write_stop_mark},
     supervisor::{PING_TIMEOUT, supervise_archive},
 };

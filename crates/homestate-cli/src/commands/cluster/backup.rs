@@ -2,22 +2,19 @@
 
 use std::{collections::BTreeMap, num::NonZeroUsize, time::Duration};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use homestate_server::{
     admin::{
         AdminClient, AdminError, ArchiveRecord, ArchiveStatus, ArchiveStopped, BackupList, BackupLocation, BackupPlan,
-        BackupProgress, ClusterStatus, CompleteBackup, Method, StartBackup, VerifyShard,
+        BackupProgress, CompleteBackup, FULL_LOCATION_CAUSE, Method, PruneBackups, StartBackup, VerifyShard,
     },
     launcher::ClusterDirectory,
 };
 use serde_json::json;
 
-use super::{ClusterArgs, restore::send_with_archive_record};
+use super::{ClusterArgs, restore::send_with_archive_record, shared_location::check_shared_location};
 use crate::output::Output;
-
-/// A node that lists no backups within this time is left out of the comparison of the nodes' mounts.
-const MOUNT_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct LocationArgs {
@@ -63,13 +60,26 @@ pub struct VerifyArgs {
 }
 
 pub async fn back_up_cluster(args: BackupArgs, move_archive: bool) -> Result<Output> {
+    match (run_backup(&args, move_archive).await, args.keep) {
+        (Err(error), Some(keep)) if format!("{error:#}").contains(FULL_LOCATION_CAUSE) => {
+            let location = args.target.location.clone();
+            let request = PruneBackups { run_id: rand::random(), location, keep_count: keep.get() };
+            let result = run_step(&args.target.cluster.build_client()?, "/v1/admin/backups/prune", &request).await;
+            result.with_context(|| format!("{error:#}; no earlier backup can be deleted"))?;
+            run_backup(&args, move_archive).await
+        }
+        (result, _) => result,
+    }
+}
+
+async fn run_backup(args: &BackupArgs, move_archive: bool) -> Result<Output> {
     let directory = args.target.cluster.open_directory()?;
     let client = directory.build_admin_client()?;
     let status = client.get_cluster_status().await?;
     // A backup needs no metadata group. If no node has answered, version 0 precedes every command.
     let map_version = if status.nodes.iter().any(|node| node.up) { status.map_version } else { Some(0) };
-    check_shared_location(&client, status, &args.target.location).await?;
-    let request = StartBackup { location: args.target.location, full: args.full, move_archive };
+    check_shared_location(&client, status, &args.target.location, move_archive).await?;
+    let request = StartBackup { location: args.target.location.clone(), full: args.full, move_archive };
     let start_client = if move_archive { client.begin_command().await? } else { client.with_command_at(map_version) };
     let plan: BackupPlan =
         start_client.with_adaptive_timeout().call(Method::POST, "/v1/admin/backups/start", &request).await?;
@@ -127,27 +137,6 @@ pub(super) fn record_archive(directory: &ClusterDirectory, plan: &BackupPlan, pr
     {
         eprintln!("warning: a restore will not know of the archive at {}: {error:#}", plan.location);
     }
-}
-
-/// Fails if only some nodes see the backups at `location`. One of the others would start a second repository.
-async fn check_shared_location(client: &AdminClient, status: ClusterStatus, location: &str) -> Result<()> {
-    let request = BackupLocation { location: location.to_owned() };
-    let client = client.with_members(&status);
-    let count_shards = async |node| {
-        let call = client.call_node::<BackupList>(node, Method::POST, "/v1/admin/backups/list", &request);
-        Some((tokio::time::timeout(MOUNT_CHECK_TIMEOUT, call).await.ok()?.ok()?.shard_count, node))
-    };
-    let nodes = status.nodes.into_iter().filter(|node| node.up);
-    let counts = futures::future::join_all(nodes.map(|node| count_shards(node.id))).await.into_iter().flatten();
-    // The second listing rules out a concurrent first backup.
-    if let (Some((0, empty_node)), Some((1.., node))) = (counts.clone().min(), counts.max())
-        && matches!(count_shards(empty_node).await, Some((0, _)) | None)
-    {
-        bail!(
-            "{location} has backups on node {node} and none on node {empty_node}; every node must mount the same directory"
-        );
-    }
-    Ok(())
 }
 
 pub async fn list_backups(args: LocationArgs) -> Result<Output> {

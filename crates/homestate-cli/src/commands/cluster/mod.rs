@@ -4,6 +4,7 @@ mod backup;
 mod maintenance;
 mod nodes;
 mod restore;
+mod shared_location;
 mod status;
 mod up;
 

@@ -12,8 +12,8 @@ use homestate_server::{
     NodeId,
     admin::{
         AdminClient, AdminError, ArchiveRecord, ArchiveStatus, BackupLocation, BackupPlan, BackupProgress,
-        ClusterStatus, Done, METADATA_SHARD, Method, RecoverShard, RecreateGroup, ReplicaRole, ReplicaStatus,
-        RestoreScope, StartRestore,
+        CheckRestore, ClusterStatus, Done, METADATA_SHARD, Method, RecoverShard, RecreateGroup, ReplicaRole,
+        ReplicaStatus, RestoreScope, StartRestore,
     },
 };
 use serde_json::json;
@@ -74,6 +74,9 @@ pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
     let location = location.context("the cluster has no archive; name the backups with --location")?;
     directory.prepare_restore(args.household.is_none()).await?;
     let RestoreArgs { backup, household, allow_gaps, take_over, .. } = args;
+    if household.is_none() && !allow_gaps {
+        check_serving_shards(&client, &args, &location).await?;
+    }
     let start_client = client.begin_command().await?.with_adaptive_timeout();
     let start = async |known_archive| {
         let request =
@@ -101,6 +104,16 @@ pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
     Ok(build_output(total, "backup", json!(plan.backup)))
 }
 
+/// Fails before anything has changed if the restore would fail in a shard that serves households, which would stop it.
+async fn check_serving_shards(client: &AdminClient, args: &RestoreArgs, location: &str) -> Result<()> {
+    let status = client.get_cluster_status().await?;
+    let shards = (0..status.shard_count).filter(|shard| !status.stalled_shards.contains(shard));
+    let request = CheckRestore { run_id: rand::random(), location: location.to_owned(), backup: args.backup };
+    let check =
+        async |shard| run_optional_step(client, &format!("/v1/admin/shards/{shard}/check-restore"), &request).await;
+    run_shard_steps(shards, "check", args.concurrency, check).await.context("nothing was changed").map(drop)
+}
+
 /// Adds what interrupted runs have skipped to `total`. The location keeps that until it has been printed.
 async fn collect_losses(client: &AdminClient, scope: RestoreScope, total: &mut BackupProgress) -> Result<()> {
     let client = &client.with_adaptive_timeout();
@@ -122,10 +135,14 @@ fn merge_distinct<T: Clone + Ord>(values: &mut Vec<T>, others: Vec<T>) {
 }
 
 /// As [`run_step`], for a route that the nodes of release fd4c218 lack.
-async fn run_optional_step(client: &AdminClient, path: &str, body: &impl serde::Serialize) -> Result<BackupProgress> {
+async fn run_optional_step(
+    client: &AdminClient,
+    path: &str,
+    body: &impl serde::Serialize,
+) -> Result<BackupProgress, AdminError> {
     match run_step(client, path, body).await {
         Err(AdminError::Refused { status: 404, .. }) => Ok(BackupProgress::default()),
-        result => Ok(result?),
+        result => result,
     }
 }
 

@@ -339,3 +339,54 @@ async fn interim_location_that_is_unmounted_or_gone_is_a_gap_of_the_households_t
     let report = expect_success(&format!("{} --allow-gaps", format_restore(during)), cluster.get_path()).await;
     assert!(report["gaps"].to_string().contains("ends before its deletion"), "{report}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn location_names_the_one_to_which_a_restore_has_moved_the_archive() {
+    let (mut cluster, [first, second]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+    let household = cluster.create_household().await;
+    first.back_up(&cluster).await;
+    second.back_up(&cluster).await;
+    erase_cluster(&mut cluster).await;
+    run_at(&cluster, "restore", &first).await;
+    let reset_record = save_archive_record(&cluster);
+    run_at(&cluster, "restore", &second).await;
+    put_rule(&cluster, 1, household, "later").await;
+    erase_cluster(&mut cluster).await;
+    reset_record();
+    expect_gap(&cluster, &first, &format!("outdated copy of {}", second.path.display())).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_that_is_refused_for_a_gap_leaves_a_serving_cluster_unchanged() {
+    let (mut cluster, [first, second]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+    let household = cluster.create_household().await;
+    for location in [&first, &second, &first] {
+        location.back_up(&cluster).await;
+    }
+    put_rule(&cluster, 1, household, "lost").await;
+    erase_cluster(&mut cluster).await;
+    first.unmount();
+    run_at(&cluster, "restore", &second).await;
+    first.mount();
+    let archive = expect_success("cluster show-archive", cluster.get_path()).await;
+    expect_refusal(&format!("cluster restore {}", first.option), cluster.get_path(), "empty every disk").await;
+    assert_eq!(expect_success("cluster show-archive", cluster.get_path()).await, archive);
+    put_rule(&cluster, 1, household, "served").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn copy_and_second_location_are_outdated_by_a_fleet_wide_setting() {
+    for command in ["cluster pause-outbox", "cluster revoke-escrow"] {
+        let (mut cluster, [archive, copy, second]) = (start_single_shard().await, [(); 3].map(|()| Location::create()));
+        cluster.create_household().await;
+        archive.back_up(&cluster).await;
+        second.back_up(&cluster).await;
+        copy_location(&archive, &copy).await;
+        expect_success(command, cluster.get_path()).await;
+        erase_cluster(&mut cluster).await;
+        for location in [&copy, &second] {
+            expect_gap(&cluster, location, "outdated copy").await;
+        }
+        expect_restorable(&cluster, &archive, 0).await;
+    }
+}

@@ -10,5 +10,4 @@
 
 **Test.** `action_that_must_not_be_held_follows_an_upload_that_recent_throughput_covers`, which failed without the fix.
 
-**Cost.** It is an estimate: if a fast link has just slowed down, an action is accepted behind up to 3 s of its earlier throughput.
-With a round trip of over 1.5 s, a steady upload can still count as waiting.
+**Cost.** It is an estimate, whose errors needed [another fix](refuse-action-held-after-its-acceptance.md).

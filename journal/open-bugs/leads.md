@@ -56,7 +56,6 @@ known issues, and `../bugs/` the limits of each fix.
 - After two restores, `contested` counts a write as concurrent if its author's log and the submitter's left the restored one at different forks.
 
 ## Gate and escrow
-- With a round trip of over 1.5 s, a steady upload [can still refuse](../bugs/steady-upload-refuses-actions.md) each action with `on_unavailable: refuse`.
 - A repeated permit claim recomputes the expiry.
 - A late `Settle` can cancel or revert a write-off. The share stays reserved, so nothing is overspent.
 - A copy that first synchronized under fd4c218 [can contest a commit that it had](../bugs/new-copy-misses-contested.md).

@@ -13,6 +13,7 @@ pub(crate) mod packing;
 mod pinned_ends;
 mod queued;
 pub mod resumption;
+mod send_deadline;
 mod session;
 mod submission_age;
 mod takeovers;
@@ -22,6 +23,7 @@ mod window;
 pub(crate) use self::log_sender::LogSender;
 pub use self::{
     pinned_ends::PinnedEnds,
+    send_deadline::SendDeadline,
     session::{Event, Progress, Session, SessionKind, Statistics},
     submission_age::SubmissionBound,
     takeovers::Takeovers,

@@ -17,7 +17,7 @@ const MAX_EXTENSION_COUNT: u32 = 8;
 #[derive(Debug)]
 pub(super) struct Queued {
     pub message: Message,
-    /// Taken when the message reaches the front of the queue.
+    /// Taken, at the latest, when the message reaches the front of the queue.
     preceding_writes: Option<VersionVector>,
     /// How often later writes were added to `preceding_writes`.
     extension_count: u32,
@@ -30,6 +30,15 @@ impl Queued {
 
     pub fn get_request_id(&self) -> Option<u64> {
         if let Message::Request { id, .. } = self.message { Some(id) } else { None }
+    }
+
+    /// Sets the writes that must leave first, unless the message has them, before it reaches the front of the queue.
+    pub fn init_preceding_writes(&mut self, pending: &VersionVector) {
+        self.preceding_writes.get_or_insert_with(|| pending.clone());
+    }
+
+    pub fn has_preceding_writes(&self) -> bool {
+        self.preceding_writes.is_some()
     }
 
     /// Returns the writes that must leave first. A submission also follows the later ones that change its reads or its grant.

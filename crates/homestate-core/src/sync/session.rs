@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::{
-    LogSender,
+    LogSender, SendDeadline,
     fragments::FragmentReceiver,
     log_receiver::{LogReceiver, build_divergence_error},
     manifest::{ManifestContext, ManifestSender, PeerManifest},
@@ -15,7 +15,7 @@ use super::{
     queued::Queued,
     resumption::{Part, RemotePartial},
     submission_age::{SubmissionAges, SubmissionBound},
-    uploader::{Upload, Uploader},
+    uploader::{MAX_BUFFERED_BYTES, Upload, Uploader},
 };
 use crate::{
     Cursor, DeviceId, Error, Position, Result, Version,
@@ -89,7 +89,7 @@ struct Exchange {
     backlog: VersionVector,
     uploader: Uploader,
     is_backlog_end_sent: bool,
-    /// The uploader had nothing to send at its last poll.
+    /// The uploader had nothing to send at its last poll, or nothing that precedes a waiting request.
     is_upload_exhausted: bool,
 }
 
@@ -121,6 +121,8 @@ pub struct Session {
     /// Kept for sending again after a rewind, since the authority ignores a diverged session.
     unanswered: BTreeMap<u64, Message>,
     submission_ages: SubmissionAges,
+    /// By the id of each queued submission that has one.
+    send_deadlines: BTreeMap<u64, SendDeadline>,
     events: VecDeque<Event>,
     /// Events that wait for the replica's head to reach a position.
     deferred_events: Vec<(Position, Event)>,
@@ -158,6 +160,7 @@ impl Session {
             queued_requests: VecDeque::new(),
             unanswered: BTreeMap::new(),
             submission_ages: SubmissionAges::default(),
+            send_deadlines: BTreeMap::new(),
             events: VecDeque::new(),
             deferred_events: Vec::new(),
             open_backlog_count: if kind == SessionKind::Peer { 2 } else { 1 },
@@ -242,6 +245,12 @@ impl Session {
         id
     }
 
+    /// Until `deadline`, keeps the queued submission `id` from leaving behind unconfirmed bytes, so that it can still be
+    /// withdrawn. Call it before the next poll.
+    pub fn set_send_deadline(&mut self, id: u64, deadline: SendDeadline) {
+        self.send_deadlines.insert(id, deadline);
+    }
+
     /// Returns the lowest id of a request that has yet to leave. Requests leave in the order of their ids.
     pub fn get_first_queued_id(&self) -> Option<u64> {
         self.queued_requests.iter().find_map(Queued::get_request_id)
@@ -252,6 +261,7 @@ impl Session {
         if let Some(queued) = self.queued_requests.iter_mut().find(|queued| queued.get_request_id() == Some(id)) {
             queued.message = Message::Request { id, request };
             self.unanswered.insert(id, queued.message.clone());
+            self.send_deadlines.remove(&id);
         }
     }
 
@@ -379,6 +389,13 @@ impl Session {
                 return Ok(Some(message));
             }
         }
+        // The queued requests share one wait for the link. During a steady upload each would otherwise need its own.
+        if !self.send_deadlines.is_empty()
+            && self.queued_requests.front().is_some_and(|queued| !queued.has_preceding_writes())
+        {
+            let pending = replica.get_knowledge()?.unpositioned;
+            self.queued_requests.iter_mut().for_each(|queued| queued.init_preceding_writes(&pending));
+        }
         let preceding_writes = match self.queued_requests.front_mut() {
             _ if !exchange.is_backlog_end_sent => Some(&exchange.backlog),
             Some(queued) => Some(queued.update_preceding_writes(replica, exchange.uploader.get_delivered())?),
@@ -419,12 +436,51 @@ impl Session {
         {
             return Ok(None);
         }
+        if !self.apply_send_deadline() {
+            return Ok(None);
+        }
         match self.queued_requests.pop_front() {
             // The answer may lead to the request that the partial message is a prefix of.
             None if self.find_awaited_request().is_some() => Ok(None),
             None => Ok(self.remote_partial.poll_discard()),
             Some(queued) => Ok(Some(self.finalize_request(queued.message))),
         }
+    }
+
+    /// Returns whether the first queued request may leave. A lookup replaces a withdrawn submission, because `Hello` may
+    /// have announced a request.
+    fn apply_send_deadline(&mut self) -> bool {
+        let Some(Queued { message: Message::Request { id, request }, .. }) = self.queued_requests.front() else {
+            return true;
+        };
+        let (Some(deadline), Request::Contract(contract::Request::Submit { submission, .. })) =
+            (self.send_deadlines.get(id), request)
+        else {
+            return true;
+        };
+        if deadline.get_pending_uptime_ms() > Some(self.now_ms)
+            && self.count_unconfirmed_bytes(*id) > MAX_BUFFERED_BYTES
+        {
+            // Later writes wait for this request, and not for the link.
+            self.exchange.iter_mut().for_each(|exchange| exchange.is_upload_exhausted = true);
+            return false;
+        }
+        if deadline.release_submission() {
+            self.send_deadlines.remove(id);
+        } else {
+            let (request_id, content_hash) = (submission.request_id.clone(), submission.content_hash);
+            let lookup = contract::Request::FindSubmission { request_id, content_hash };
+            self.replace_queued_request(*id, Request::Contract(lookup));
+        }
+        true
+    }
+
+    /// Returns the size of the unacknowledged writes and of the unanswered requests below `first_queued_id`.
+    fn count_unconfirmed_bytes(&self, first_queued_id: u64) -> usize {
+        let count_bytes =
+            |(_, message)| postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default());
+        let upload_bytes = self.exchange.iter().map(|exchange| exchange.uploader.count_unacknowledged_bytes());
+        self.unanswered.range(..first_queued_id).flat_map(count_bytes).chain(upload_bytes).sum()
     }
 
     fn finalize_request(&self, message: Message) -> Message {

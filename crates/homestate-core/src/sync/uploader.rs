@@ -29,8 +29,8 @@ const MAX_BATCH_RAW_BYTES: usize = 384 << 10;
 const MAX_REBUILT_RAW_BYTES: usize = 16 * MAX_BATCH_RAW_BYTES;
 const EXCLUSIVE_WINDOW_BYTES: usize = 1 << 20;
 /// About what a socket takes at once.
-const MAX_BUFFERED_BYTES: usize = 128 << 10;
-/// The time after its sending for which an acknowledged batch counts as a measure of the link's throughput.
+pub(super) const MAX_BUFFERED_BYTES: usize = 128 << 10;
+/// For this time and two round trips after its sending, an acknowledged batch counts as a measure of the link's throughput.
 const THROUGHPUT_INTERVAL_MS: u64 = 3000;
 
 #[derive(Debug)]
@@ -47,14 +47,15 @@ struct SentBatch {
 }
 
 impl SentBatch {
-    fn is_recent(&self, now_ms: u64) -> bool {
-        now_ms.saturating_sub(self.sent_at_ms) <= THROUGHPUT_INTERVAL_MS
+    fn is_recent(&self, now_ms: u64, round_trip_ms: u64) -> bool {
+        now_ms.saturating_sub(self.sent_at_ms) <= THROUGHPUT_INTERVAL_MS + 2 * round_trip_ms
     }
 }
 
 #[derive(Debug)]
 pub(super) struct Uploader {
     pacing: Pacing,
+    round_trip_ms: u64,
     elides_values: bool,
     is_welcomed: bool,
     /// The raw size of the batch that may precede `Welcome`, until it is sent.
@@ -92,6 +93,7 @@ impl Uploader {
         let is_ordinary_upload = kind == SessionKind::Cloud && !is_reupload;
         Self {
             pacing,
+            round_trip_ms: hello.round_trip_ms.into(),
             // A peer relays what it gets, perhaps only a part of a run. A reupload has only live writes.
             elides_values: is_ordinary_upload,
             is_welcomed: false,
@@ -120,7 +122,8 @@ impl Uploader {
     /// [`THROUGHPUT_INTERVAL_MS`].
     pub fn is_congested(&self, now_ms: u64) -> bool {
         let excess_bytes = self.count_unacknowledged_bytes().saturating_sub(MAX_BUFFERED_BYTES);
-        let recent_batches = self.recently_acknowledged.iter().filter(|batch| batch.is_recent(now_ms));
+        let recent_batches =
+            self.recently_acknowledged.iter().filter(|batch| batch.is_recent(now_ms, self.round_trip_ms));
         excess_bytes > 0 && excess_bytes > recent_batches.map(|batch| batch.byte_count).sum::<usize>()
     }
 
@@ -157,7 +160,7 @@ impl Uploader {
             self.recently_acknowledged.extend(is_acknowledged.then(|| batch.clone()));
             !is_acknowledged
         });
-        while self.recently_acknowledged.front().is_some_and(|batch| !batch.is_recent(now_ms)) {
+        while self.recently_acknowledged.front().is_some_and(|batch| !batch.is_recent(now_ms, self.round_trip_ms)) {
             self.recently_acknowledged.pop_front();
         }
         if let (Pacing::Adaptive(window), true) = (&mut self.pacing, is_overtaken) {

@@ -8,6 +8,7 @@ use homestate_core::{
         ActionId, ActionRecord, ActionState, ActionStatus, Submission, get_kind_policy, get_record,
         has_reported_writes, is_same_content,
     },
+    sync::SendDeadline,
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -109,8 +110,8 @@ pub(super) struct Entry {
     pub is_live: bool,
     /// `Some(true)` from a wait for the handler's capacity until the gate's answer, and `Some(false)` afterwards.
     pub awaits_capacity: Option<bool>,
-    /// It must not be held unsent, so its next request does not wait for the handler's capacity.
-    pub must_send: bool,
+    /// Present if this process submitted it, and it must not be held unsent.
+    pub send_deadline: Option<SendDeadline>,
     /// Created by the first [`Self::watch_progress`].
     pub progress_changes: OnceLock<watch::Sender<()>>,
 }
@@ -192,7 +193,7 @@ impl Entry {
             revision: 0,
             is_live: false,
             awaits_capacity: None,
-            must_send: false,
+            send_deadline: None,
             progress_changes: OnceLock::new(),
         })
     }
@@ -291,6 +292,12 @@ impl Entry {
 
     pub fn is_held(&self) -> bool {
         self.progress.phase.is_held()
+    }
+
+    /// Returns the uptime at which the device refuses the action, unless its request has left by then.
+    pub fn get_send_deadline_ms(&self) -> Option<u64> {
+        let is_submitting = matches!(self.progress.phase, Phase::Unsent(_) | Phase::Sent(_));
+        self.send_deadline.as_ref().filter(|_| is_submitting)?.get_pending_uptime_ms()
     }
 
     pub fn get_action_id(&self, device: DeviceId) -> ActionId {

@@ -12,8 +12,12 @@ use homestate_core::{
 use tokio::time::{Instant, MissedTickBehavior, timeout, timeout_at};
 
 use super::{
-    EffectHandler, StartedEffect, coordinator::Coordinator, phase::Phase, progress::awaits_permit,
-    submission::PreparedWrites,
+    EffectHandler, StartedEffect,
+    coordinator::Coordinator,
+    operations::find_entry,
+    phase::Phase,
+    progress::{advance_entries, awaits_permit},
+    submission::{PreparedWrites, SEND_TIMEOUT},
 };
 use crate::{
     Caller, ConnectionPhase, Device, Error, Result, Store,
@@ -22,6 +26,9 @@ use crate::{
 
 /// How long [`Device::run_action`] tries to reach the gate before it accepts a local refusal.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// With a shorter time limit, an action with [`OnUnavailable::Refuse`] still has this long to leave.
+const MIN_SEND_TIMEOUT: Duration = Duration::from_secs(1);
+const SEND_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// How long it waits for `fresh_from` devices, which answer at once if they are connected.
 const FRESH_FROM_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long it waits for the rest of the sync once the gate has answered, so that a long download does not delay it.
@@ -99,16 +106,32 @@ impl Device {
         action: &Action,
         prepared: Option<PreparedWrites>,
         deadline: Instant,
+        get_remaining_time: impl Fn() -> Duration,
     ) -> Result<ActionStatus> {
         let mut changes = self.watch_actions();
         loop {
             let may_wait = action.on_unavailable == OnUnavailable::Refuse && Instant::now() < deadline;
             let (device, caller, action, prepared) = (self.clone(), caller.clone(), action.clone(), prepared.clone());
-            match run_blocking(move || device.save_action(caller, &action, prepared, may_wait)).await? {
+            let send_timeout = get_remaining_time().clamp(MIN_SEND_TIMEOUT, SEND_TIMEOUT);
+            match run_blocking(move || device.save_action(caller, &action, prepared, may_wait, send_timeout)).await? {
                 Some(status) => return Ok(status),
                 // The end of an upload is no change of the actions.
                 None => _ = timeout_at(deadline.min(Instant::now() + ANSWER_POLL_INTERVAL), changes.changed()).await,
             }
+        }
+    }
+
+    /// Returns once an action with a send deadline has left or is refused, and whether it has waited.
+    async fn wait_for_send(&self, request_id: &str) -> Result<bool> {
+        let (end_time, mut has_waited) = (Instant::now() + SEND_TIMEOUT + SEND_POLL_INTERVAL, false);
+        loop {
+            let (request_id, is_last_poll) = (request_id.to_owned(), Instant::now() >= end_time);
+            let is_queued = self.context.spawn_blocking(move |context| poll_send_deadline(&context.store, &request_id));
+            if !is_queued.await? || is_last_poll {
+                return Ok(has_waited);
+            }
+            has_waited = true;
+            tokio::time::sleep(SEND_POLL_INTERVAL).await;
         }
     }
 
@@ -189,10 +212,13 @@ impl Device {
             let mut states = self.watch_sync_state();
             let _ = timeout_at(deadline, states.wait_for(|state| state.is_connected())).await;
         }
-        let mut status = self.save_when_sendable(caller, &action, prepared, deadline).await?;
+        let mut status = self.save_when_sendable(caller, &action, prepared, deadline, get_remaining_time).await?;
         if status.state == ActionState::Held && status.reason != Some(Reason::NoHandler) {
             connection.get_or_insert_with(|| self.hold_connection());
             status = self.sync_action(&action, get_remaining_time()).await?;
+            if action.on_unavailable == OnUnavailable::Refuse && self.wait_for_send(&action.request_id).await? {
+                status = self.sync_action(&action, get_remaining_time()).await?;
+            }
             if status.outcome.is_none()
                 && timeout(get_remaining_time(), self.wait_for_capacity(&action.request_id)).await == Ok(true)
             {
@@ -392,9 +418,26 @@ impl Device {
     }
 }
 
+/// Returns whether the action still waits to leave. It applies a deadline that has passed, for which no session may be open.
+fn poll_send_deadline(store: &Store, request_id: &str) -> Result<bool> {
+    let mut coordinator = store.actions.lock();
+    let is_due = coordinator.run_query(store, |step, entries| {
+        let deadline_ms = find_entry(entries, request_id).and_then(|index| entries[index].get_send_deadline_ms());
+        Ok(deadline_ms.map(|deadline_ms| deadline_ms <= step.now.boot_time.uptime_ms))
+    })?;
+    if is_due == Some(true) {
+        coordinator.run_step(store, advance_entries)?;
+    }
+    Ok(is_due == Some(false))
+}
+
 /// Reports whether the cloud has this device's writes, and the gate has decided the action or holds it without a short
 /// deadline. The process then has any permit, and if `requires_writes`, the replica shows any writes of the action.
+/// A refusal at the action's send deadline counts at once.
 fn is_action_answered(store: &Store, request_id: &str, requires_writes: bool) -> Result<bool> {
+    if store.get_action_status(request_id).is_ok_and(|status| status.reason == Some(Reason::Unavailable)) {
+        return Ok(true);
+    }
     let is_answered = store.actions.lock().run_query(store, |step, entries| {
         let Some(entry) = entries.iter().find(|entry| entry.submission.request_id == request_id) else {
             return Ok(true);

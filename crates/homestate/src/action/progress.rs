@@ -89,6 +89,9 @@ pub(super) fn mark_contested_actions(step: &mut Step<'_, '_>, entries: &[Entry])
 
 /// Returns whether the entry is no longer needed.
 fn advance_entry(step: &mut Step<'_, '_>, entry: &mut Entry, is_removed: bool) -> Result<bool> {
+    if enforce_send_deadline(step, entry)? {
+        return Ok(true);
+    }
     // Without a handler the action is not sent, so the gate cannot report a change of the policy.
     if matches!(entry.progress.phase, Phase::Unsent(_)) && !step.can_execute(&entry.submission) {
         entry.update_default_executor(step.transaction)?;
@@ -158,19 +161,35 @@ fn advance_held_entry(step: &mut Step<'_, '_>, entry: &mut Entry, is_removed: bo
     set_hold_cause(step, entry, cause).map(|()| false)
 }
 
-/// Refuses an action that was never sent. Any other waits for the gate, as does one that the guard has no room for.
-pub(super) fn cancel_entry(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>, index: usize) -> Result<()> {
-    step.output.needs_session = true;
+/// Reports whether the device may refuse the action of `entry`, provided that no request for `entry` has left.
+fn can_refuse_locally(step: &mut Step<'_, '_>, entry: &Entry) -> Result<bool> {
     step.holder.drop_confirmed_commits(step.transaction)?;
-    let entry = &mut entries[index];
     // A store that a hold still awaits may have lost an earlier submission, whose commit the restore lost too.
     let may_have_sent = restore::get_awaited_devices(step.transaction)?.is_some()
         && restore::find_due_report(step.transaction, step.principal.device, step.process.holder)?.is_some();
-    if matches!(entry.progress.phase, Phase::Unsent(_))
-        && !may_have_sent
+    Ok(!may_have_sent
         && !step.holder.is_guard_full()
-        && contract::get_record_or_hold(step.transaction, &entry.get_action_id(step.principal.device))?.is_none()
-    {
+        && contract::get_record_or_hold(step.transaction, &entry.get_action_id(step.principal.device))?.is_none())
+}
+
+/// Refuses an action that has not left by its [`Entry::send_deadline`], and returns whether it has done so.
+fn enforce_send_deadline(step: &mut Step<'_, '_>, entry: &Entry) -> Result<bool> {
+    let is_due = entry.get_send_deadline_ms().is_some_and(|deadline_ms| deadline_ms <= step.now.boot_time.uptime_ms);
+    let Some(deadline) = entry.send_deadline.as_ref().filter(|_| is_due) else { return Ok(false) };
+    step.output.needs_session = true;
+    // Another instance of a restored store may have sent the action.
+    if step.holder.is_restored || !can_refuse_locally(step, entry)? || step.holder.check_refusal_capacity().is_err() {
+        deadline.release_submission();
+    }
+    let cause = Cause::new(Reason::Unavailable, "the action could not be sent to the gate in time");
+    Ok(deadline.withdraw_submission() && refuse_unsent_entry(step, entry, cause)?)
+}
+
+/// Refuses an action that was never sent. Any other waits for the gate, as does one that the guard has no room for.
+pub(super) fn cancel_entry(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>, index: usize) -> Result<()> {
+    step.output.needs_session = true;
+    let entry = &mut entries[index];
+    if can_refuse_locally(step, entry)? && matches!(entry.progress.phase, Phase::Unsent(_)) {
         refuse_unsent_entry(step, entry, Cause::new(Reason::Cancelled, ""))?;
         delete_entry(step, &entries.remove(index))?;
         return release_predecessors(step, entries);
@@ -207,10 +226,14 @@ pub(super) fn set_hold_cause(step: &mut Step<'_, '_>, entry: &mut Entry, cause: 
 }
 
 fn refuse_unsent_entry(step: &mut Step<'_, '_>, entry: &Entry, cause: Cause) -> Result<bool> {
+    let fingerprint = match cause.reason {
+        Reason::Unavailable => Fingerprint::for_refusal(&entry.submission, cause.reason),
+        _ => Fingerprint::for_cancellation(&entry.submission),
+    };
     contract::record_locally(step.transaction, step.principal, &entry.submission, Decision::Refused(cause))?;
     step.holder.drop_confirmed_commits(step.transaction)?;
     // A backup may still hold the entry, and would send it.
-    step.holder.add_commit(Fingerprint::for_cancellation(&entry.submission));
+    step.holder.add_commit(fingerprint);
     step.holder.record_revertible_change(step.transaction)?;
     step.publish_status(entry).map(|_| true)
 }

@@ -1,6 +1,6 @@
 //! Submitting an action: the duplicate lookup, the decision on the local copy, and the entry of one that must wait.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use homestate_core::{
     Cursor,
@@ -10,6 +10,7 @@ use homestate_core::{
     },
     escrow,
     item::PreparedWrite,
+    sync::SendDeadline,
     view::ItemView,
 };
 
@@ -27,6 +28,8 @@ const MAX_UNFINISHED_ACTIONS: usize = 10_000;
 const MAX_UNFINISHED_BYTES: usize = 64 << 20;
 /// Per key. After more refusals in a row, a write conflicts with the last committed one.
 const MAX_PREDECESSORS: usize = 16;
+/// A saved action with [`OnUnavailable::Refuse`] is refused unless its request leaves within this time.
+pub(super) const SEND_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What a submission would do.
 enum Evaluation {
@@ -98,7 +101,7 @@ impl Store {
     /// As [`Self::submit_action`]. A write of a key that the action does not declare supersedes what `caller` last
     /// read, or what this handle did if it is `None`.
     pub fn submit_action_as(&self, caller: Option<Arc<Caller>>, action: Action) -> Result<ActionStatus> {
-        Ok(self.save_action(caller, &action, None, false)?.expect("it does not wait"))
+        Ok(self.save_action(caller, &action, None, false, SEND_TIMEOUT)?.expect("it does not wait"))
     }
 
     /// Fixes what the writes of `action` supersede, ahead of a download that `caller` does not see.
@@ -119,6 +122,7 @@ impl Store {
         action: &Action,
         prepared: Option<PreparedWrites>,
         may_wait: bool,
+        send_timeout: Duration,
     ) -> Result<Option<ActionStatus>> {
         let mut coordinator = self.actions.lock();
         if may_wait && coordinator.run_query(self, |step, entries| lacks_capacity(step, entries, action))? {
@@ -185,7 +189,8 @@ impl Store {
                         may_precede_backlog,
                     )?;
                     entry.record_submitter(step.transaction)?;
-                    entry.must_send = action.on_unavailable == OnUnavailable::Refuse;
+                    entry.send_deadline = (action.on_unavailable == OnUnavailable::Refuse)
+                        .then(|| SendDeadline::new(step.now.boot_time.uptime_ms + send_timeout.as_millis() as u64));
                     return step.publish_status(entry);
                 }
                 // A refusal would tell the caller that no effect ran.

@@ -16,7 +16,7 @@ use homestate_core::{
     contract::{self, Cause, Decision, GateReply, Permit, Reason, Response},
     escrow::HolderId,
     request,
-    sync::{Event, Session},
+    sync::{Event, SendDeadline, Session},
     view::ItemView,
     wire::CloseReason,
 };
@@ -67,6 +67,8 @@ struct SentRequest {
     grant_time_ms: Option<i64>,
     /// [`Entry::encoded_bytes`].
     byte_count: usize,
+    /// [`Entry::send_deadline`].
+    send_deadline: Option<SendDeadline>,
 }
 
 impl SentRequest {
@@ -84,6 +86,7 @@ impl SentRequest {
             sent_at,
             grant_time_ms: None,
             byte_count: 0,
+            send_deadline: None,
         }
     }
 }
@@ -119,6 +122,8 @@ pub(crate) struct ActionSession {
     /// Present while writes wait for the link.
     upload_token: Option<Arc<()>>,
     in_flight: BTreeMap<u64, SentRequest>,
+    /// The first [`Entry::get_send_deadline_ms`] at the last poll.
+    send_deadline_ms: Option<u64>,
     backlog_window: BacklogWindow,
     late_permits: LatePermits,
     replies: Vec<(SentRequest, core::Result<request::Response>)>,
@@ -187,6 +192,7 @@ impl ActionSession {
             connection_token: is_welcomed.then(|| store.actions.connection_token.clone()),
             upload_token: None,
             in_flight: BTreeMap::new(),
+            send_deadline_ms: None,
             backlog_window: BacklogWindow::default(),
             late_permits: LatePermits::default(),
             replies: Vec::new(),
@@ -252,7 +258,12 @@ impl ActionSession {
             Wait::Retry { deadline_ms } => Some(*deadline_ms),
             _ => None,
         };
-        self.waiting.values().filter_map(get_deadline_ms).chain(self.get_sync_deadline_ms()).min()
+        self.waiting
+            .values()
+            .filter_map(get_deadline_ms)
+            .chain(self.get_sync_deadline_ms())
+            .chain(self.send_deadline_ms)
+            .min()
     }
 
     /// Returns the first end of a wait that keeps a sync from completing.
@@ -267,6 +278,7 @@ impl ActionSession {
     /// Stores the replies, advances the actions and queues the next requests unless the session has ended.
     pub fn poll(&mut self, store: &Store, mut session: Option<&mut Session>) -> Result<()> {
         let mut coordinator = store.actions.lock();
+        self.send_deadline_ms = None;
         // Sync does not depend on the guard. Each operation on an action reports the error.
         if let Err(error) = coordinator.load_state(store) {
             tracing::warn!(%error, "actions are suspended");
@@ -276,6 +288,9 @@ impl ActionSession {
         let requests = coordinator.run_step(store, |step, entries| {
             self.store_replies(step, entries)?;
             advance_actions(step, entries)?;
+            let deadlines_ms = entries.iter().filter_map(Entry::get_send_deadline_ms);
+            self.send_deadline_ms =
+                deadlines_ms.filter(|deadline_ms| *deadline_ms > step.now.boot_time.uptime_ms).min();
             let Some(session) = &mut session else { return Ok(Vec::new()) };
             self.update_queued_requests(step, entries, session);
             self.collect_requests(step, entries)
@@ -286,7 +301,9 @@ impl ActionSession {
         coordinator.revision += requests.len() as u64;
         for (request, sent) in requests {
             let id = if matches!(request, request::Request::Contract(contract::Request::Submit { .. })) {
-                session.send_submission(request, sent.sent_at.uptime_ms, sent.clock_reader, sent.time_bound)
+                let id = session.send_submission(request, sent.sent_at.uptime_ms, sent.clock_reader, sent.time_bound);
+                sent.send_deadline.iter().for_each(|deadline| session.set_send_deadline(id, deadline.clone()));
+                id
             } else {
                 session.send_request(request)
             };

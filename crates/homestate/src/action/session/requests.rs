@@ -170,7 +170,7 @@ impl ActionSession {
                     entry.apply(step.transaction, Event::Cancel)?;
                 }
                 let request_id = entry.submission.request_id.as_str();
-                let must_send = std::mem::take(&mut entry.must_send);
+                let must_send = entry.get_send_deadline_ms().is_some();
                 if claims_permit(step, entry) && !take_slot(request_id, &entry.submission.kind) && !must_send {
                     entry.awaits_capacity = Some(true);
                     continue;
@@ -180,7 +180,8 @@ impl ActionSession {
                 }
                 let is_lookup = entry.encoded_bytes >= MIN_LOOKUP_BYTES
                     && self.large_action_ids.insert(request_id.to_owned())
-                    && matches!(entry.progress.phase, Phase::Sent(_));
+                    && matches!(entry.progress.phase, Phase::Sent(_))
+                    && !must_send;
                 let request_bytes = if is_lookup { 0 } else { entry.encoded_bytes };
                 let (request_id, is_cancellation) = (Some(request_id.to_owned()), entry.progress.phase.is_cancelling());
                 let lacks_handler = !is_cancellation && !step.can_execute(&entry.submission);
@@ -217,6 +218,7 @@ impl ActionSession {
                     sent_at,
                     grant_time_ms: None,
                     byte_count: request_bytes,
+                    send_deadline: entry.send_deadline.clone(),
                 };
                 is_renewing |= had_late_permit;
                 requests.push((request::Request::Contract(build_request(step, entry, is_lookup)), sent));

@@ -141,6 +141,123 @@ fn action_that_must_not_be_held_follows_an_upload_that_recent_throughput_covers(
     }
 }
 
+fn generate_value(seed: u64, byte_count: usize) -> Vec<u8> {
+    let mut value = vec![0; byte_count];
+    StdRng::seed_from_u64(seed).fill_bytes(&mut value);
+    value
+}
+
+/// Saves a value on the phone and sends it, without receiving the acknowledgement.
+fn send_frame(world: &mut World, index: u64, byte_count: usize) {
+    world.get_store(PHONE).put(&format!("frame/{index}"), generate_value(index, byte_count)).unwrap();
+    world.step_device(PHONE, Vec::new());
+}
+
+fn build_immediate_action(request_id: &str) -> Action {
+    Action { on_unavailable: OnUnavailable::Refuse, executor: Executor::Device, ..Action::new(request_id, "book") }
+}
+
+/// Each occupies the phone's link in a way that a submission cannot foresee.
+const LINK_LOADS: [fn(&mut World); 3] = [
+    |world| {
+        send_frame(world, 0, 300_000);
+        world.deliver_messages();
+        send_frame(world, 1, 300_000);
+    },
+    |world| {
+        let writes = vec![ActionWrite { key: "album".to_owned(), value: Some(generate_value(0, 300_000).into()) }];
+        world.get_store(PHONE).submit_action(Action { writes, ..Action::new("album", "save") }).unwrap();
+        world.step_device(PHONE, Vec::new());
+        run_round_trips(world, PHONE, 1);
+    },
+    |world| save_backlog(world),
+];
+
+fn submit_behind_load(load_link: fn(&mut World)) -> World {
+    let mut world = World::create();
+    world.connect(PHONE);
+    load_link(&mut world);
+    assert_held(&world.get_store(PHONE).submit_action(build_immediate_action("door")).unwrap(), Reason::NeedsGate);
+    world.step_device(PHONE, Vec::new());
+    world
+}
+
+#[test]
+fn action_that_must_not_be_held_is_refused_unless_it_leaves_in_time() {
+    for (load_link, delay_ms) in LINK_LOADS.into_iter().flat_map(|load_link| [(load_link, 4900), (load_link, 5000)]) {
+        let mut world = submit_behind_load(load_link);
+        world.get_store(PHONE).submit_action(Action::new("later", "book")).unwrap();
+        world.advance_time(delay_ms);
+        world.step_device(PHONE, Vec::new());
+        let is_refused = delay_ms == 5000;
+        assert_eq!(world.get_status(PHONE, "door").reason == Some(Reason::Unavailable), is_refused);
+        world.deliver_messages();
+        [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+        for index in [PHONE, LAPTOP] {
+            assert_eq!(world.get_status(index, "door").reason, is_refused.then_some(Reason::Unavailable));
+            assert_committed(&world.get_status(index, "later"));
+        }
+        assert_eq!(world.effects.is_empty(), is_refused);
+    }
+}
+
+#[test]
+fn action_that_must_not_be_held_is_refused_after_a_disconnect_only_if_it_has_not_left() {
+    for (load_link, expected) in [(LINK_LOADS[0], Some(Reason::Unavailable)), (|_| {}, None)] {
+        let mut world = submit_behind_load(load_link);
+        world.run_rounds();
+        world.disconnect(PHONE);
+        world.advance_time(UPLOAD_DURATION_MS);
+        [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+        assert_eq!([PHONE, LAPTOP].map(|index| world.get_status(index, "door").reason), [expected; 2]);
+    }
+}
+
+#[test]
+fn sync_completes_after_the_refusal_of_an_action_that_its_hello_announced() {
+    let mut world = submit_behind_load(LINK_LOADS[2]);
+    world.put_from_cloud("note", "new");
+    world.open_link(PHONE);
+    run_round_trips(&mut world, PHONE, 1);
+    world.advance_time(5000);
+    world.deliver_messages();
+    assert_refused(&world.get_status(PHONE, "door"), Reason::Unavailable);
+    assert_eq!(world.get_store(PHONE).list("note").unwrap().items.len(), 1);
+}
+
+#[test]
+fn backup_does_not_send_an_action_that_was_refused_in_the_queue() {
+    let mut world = submit_behind_load(LINK_LOADS[0]);
+    let backup = world.take_backup(PHONE);
+    world.advance_time(5000);
+    world.step_device(PHONE, Vec::new());
+    assert_refused(&world.get_status(PHONE, "door"), Reason::Unavailable);
+    world.reopen_device(PHONE, Some(&backup));
+    world.sync(PHONE);
+    assert_eq!(world.get_status(PHONE, "door").state, homestate::action::ActionState::Refused);
+}
+
+#[test]
+fn actions_that_must_not_be_held_commit_during_a_steady_upload() {
+    for round_trip_ms in [400, 3500] {
+        let mut world = World::create();
+        world.round_trip = std::time::Duration::from_millis(round_trip_ms);
+        world.connect(PHONE);
+        let request_ids = Vec::from_iter((0..20).map(|index| format!("door-{index}")));
+        for index in 0..6 {
+            send_frame(&mut world, 2 * index, 200_000);
+            for request_id in request_ids.iter().filter(|_| index == 3) {
+                world.get_store(PHONE).submit_action(build_immediate_action(request_id)).unwrap();
+            }
+            world.step_device(PHONE, Vec::new());
+            send_frame(&mut world, 2 * index + 1, 200_000);
+            world.advance_time(round_trip_ms as i64);
+            run_round_trips(&mut world, PHONE, 1);
+        }
+        request_ids.iter().for_each(|request_id| assert_committed(&world.get_status(PHONE, request_id)));
+    }
+}
+
 fn submit_large_effect(world: &World, request_id: &str) {
     let writes = vec![ActionWrite { key: format!("sent/{request_id}"), value: Some("x".repeat(100_000).into()) }];
     let action = Action { executor: Executor::Device, writes, ..Action::new(request_id, "send") };

@@ -29,6 +29,7 @@ mod markers;
 mod overlay;
 mod partial_uploads;
 mod probe;
+mod returning_holder;
 mod reupload;
 mod reverted_reports;
 mod round;
@@ -227,7 +228,7 @@ impl Authority {
                     session.archive_wait.record_hello(session.principal.device, hello);
                     session.probe.set_round_trip_ms(hello.round_trip_ms);
                 }
-                Message::Pong { .. } => return,
+                Message::Pong { id, .. } if *id != returning_holder::PING_ID => return,
                 _ => {}
             }
             session.push_message(message);

@@ -156,21 +156,14 @@ impl<'a> Evaluator<'a> {
                 self.evaluate_writes(session, writes)?;
             }
             (Phase::ReceivingBacklog, Message::BacklogEnd) => self.evaluate_backlog_end(session)?,
-            (Phase::AwaitingHello | Phase::Synchronized, Message::Request { id, mut request }) => {
-                let must_outlive_restore = request.must_outlive_restore();
-                session.record_request(&mut request, self.overlay.now_ms);
-                let result = match self.evaluate_request(session, id, request).transpose() {
-                    None => return Ok(()),
-                    Some(Err(error @ Error::Storage(_))) => return Err(error),
-                    Some(result) => result,
-                };
-                let head = self.overlay.get_head_position();
-                if must_outlive_restore && result.is_ok() && head > self.archive_progress.get_position() {
-                    session.archive_wait.defer_reply(head, Message::Response { id, result });
-                } else {
-                    session.push_reply(Message::Response { id, result });
+            (Phase::AwaitingHello | Phase::Synchronized, Message::Request { id, request }) => {
+                if !session.must_postpone(&mut self.overlay, &request)? {
+                    self.answer_request(session, id, request)?;
+                } else if !session.postpone_request(id, request, self.overlay.now_ms)? {
+                    self.answer_postponed_requests(session)?;
                 }
             }
+            (_, Message::Pong { .. }) => self.answer_postponed_requests(session)?,
             (_, Message::FragmentsReceived { fragment_count }) => {
                 let now_ms = self.overlay.now_ms;
                 session.download.iter_mut().for_each(|download| download.acknowledge_fragments(fragment_count, now_ms));
@@ -179,6 +172,33 @@ impl<'a> Evaluator<'a> {
                 session.unconfirmed_replies.push(Message::Pong { id, head: self.overlay.get_head_position() });
             }
             (phase, _) => return Err(Error::Protocol(format!("unexpected message in phase {phase:?}"))),
+        }
+        Ok(())
+    }
+
+    fn answer_postponed_requests(&mut self, session: &mut Session) -> Result<()> {
+        while let Some((id, request)) = session.take_postponed_request(self.overlay.now_ms) {
+            if let Request::Contract(request) = &request {
+                self.log_deferred_requests_before(request)?;
+            }
+            self.answer_request(session, id, request)?;
+        }
+        Ok(())
+    }
+
+    fn answer_request(&mut self, session: &mut Session, id: u64, mut request: Request) -> Result<()> {
+        let must_outlive_restore = request.must_outlive_restore();
+        session.record_request(&mut request, self.overlay.now_ms);
+        let result = match self.evaluate_request(session, id, request).transpose() {
+            None => return Ok(()),
+            Some(Err(error @ Error::Storage(_))) => return Err(error),
+            Some(result) => result,
+        };
+        let head = self.overlay.get_head_position();
+        if must_outlive_restore && result.is_ok() && head > self.archive_progress.get_position() {
+            session.archive_wait.defer_reply(head, Message::Response { id, result });
+        } else {
+            session.push_reply(Message::Response { id, result });
         }
         Ok(())
     }

@@ -6,13 +6,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Process, restore::mark_effects_unknown, sync_wait::SyncWaits};
+use super::{Process, Submission, restore::mark_effects_unknown, sync_wait::SyncWaits};
 use crate::{
     DeviceId, Position, Result,
     escrow::HolderId,
     restore::DEFAULT_STORE_IDLE_TIMEOUT_MS,
     system,
-    token::ReadSet,
     view::{ItemView, Transaction},
 };
 
@@ -144,12 +143,12 @@ pub fn have_stores_coexisted(view: &mut dyn ItemView, device: DeviceId, position
     Ok(records.len() > 1 && records.iter().all(|record| record.replacement_position < Some(position)))
 }
 
-/// Reports whether `device` may have an active store besides the one that has submitted `reads`. A replaced store writes
-/// its record when it downloads the replacement, so a single record is the submitter's only if `reads` follow that.
+/// Reports whether `device` may have an active store besides the sender of `submission`. A replaced store writes its record
+/// when it downloads the replacement, so a single record is the sender's only if its cursor and its reads follow that.
 pub(super) fn may_have_other_store(
     view: &mut dyn ItemView,
     device: DeviceId,
-    reads: Option<&ReadSet>,
+    submission: Option<&Submission>,
     now_ms: i64,
 ) -> Result<bool> {
     let mut records = list_store_records(view, device)?;
@@ -157,8 +156,10 @@ pub(super) fn may_have_other_store(
         return Ok(!list_announced_keys(view, device)?.is_empty());
     }
     records.retain(|record| record.is_active(now_ms));
-    let groups = reads.into_iter().flat_map(|reads| &reads.groups);
+    let groups = submission.into_iter().flat_map(|submission| &submission.reads.groups);
     let read_position = groups.map(|(knowledge, _)| knowledge.cursor.position).min();
+    // The reads may be from another device.
+    let read_position = read_position.min(submission.map(|submission| submission.cursor.position));
     Ok(match records[..] {
         [] => false,
         [record] => record.replacement_position.is_none_or(|position| read_position <= Some(position)),

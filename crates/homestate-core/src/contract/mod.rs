@@ -6,6 +6,7 @@
 //! | `\0action/<request id>\x01<device>` | authority or device | [`ActionRecord`] |
 //! | `\0holds`, `\0held/...` | authority | the index of the held actions, and the content of each |
 //! | `\0idempotency/<hash>` | authority | the [`ActionId`] that took the key |
+//! | `\0permit-expiries` | authority | the expiries of pending effects whose submitters compute later ones |
 //! | `\0lost/<device>/<hash>` | device | the [`Fingerprint`] of a commit whose record a restore has lost |
 //! | `\0lost-report/<request id>\x01<device>` | device | the reports on such a commit |
 //! | `\0lost-spend/<device>/<hash>` | device | the [`Charge`] of such a commit |
@@ -68,7 +69,7 @@ pub(crate) use self::{
     restore::{apply_deferred_charges, apply_reported_writes, continue_settlement, has_due_reported_writes},
     resume::{Answer, DeferredRequest, postpone_action, resume_action},
     summary::SummaryPass,
-    sync_wait::get_version_1_restore_hold,
+    sync_wait::{get_version_1_restore_hold, has_revertible_write_off},
     untrusted::UntrustedResult,
     watch::{ContestedWatches, ReuploadWatches, ServiceWatches, contest_action, decode_watched_id},
     write::{RepeatedTransaction, save_writes},

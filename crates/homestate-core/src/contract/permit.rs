@@ -1,5 +1,7 @@
 //! Permits: the gate's consent that one process starts a committed action's effect now.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -13,7 +15,16 @@ use super::{
     suspension::find_suspension,
     write_record,
 };
-use crate::{DeviceId, Result, request::Context, view::Transaction};
+use crate::{
+    DeviceId, Result,
+    request::Context,
+    system,
+    view::{ItemView, Transaction},
+};
+
+const EXPIRIES_KEY: &str = "\0permit-expiries";
+/// Two requests of one entry yield expiries that differ by their delays on the link.
+const EXPIRY_TOLERANCE_MS: i64 = 1000;
 
 /// Whether the process that asked may start the effect.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -25,6 +36,30 @@ pub enum Permit {
     Denied(Cause),
     /// The gate is suspended. Ask again when the log has grown.
     Postponed,
+}
+
+/// The expiries of claimed effects for which a renewal would compute later ones, as that of a restored store does.
+#[derive(Default, Serialize, Deserialize)]
+struct PermitExpiries(BTreeMap<ActionId, i64>);
+
+impl system::SystemValue for PermitExpiries {}
+
+impl PermitExpiries {
+    fn load(view: &mut dyn ItemView) -> Result<Self> {
+        let merge = |left: Self, right: Self| Self(left.0.into_iter().chain(right.0).collect());
+        Ok(system::read_value(view, EXPIRIES_KEY, merge)?.unwrap_or_default())
+    }
+
+    /// Also drops the effects that have ended.
+    fn store_expiry(self, transaction: &mut dyn Transaction, id: &ActionId, expires_at_ms: i64) -> Result<()> {
+        let mut retained = BTreeMap::from([(id.clone(), expires_at_ms)]);
+        for (id, expires_at_ms) in self.0 {
+            if get_record(transaction, &id)?.is_some_and(|record| record.get_commit().is_some_and(Commit::is_pending)) {
+                retained.insert(id, expires_at_ms);
+            }
+        }
+        system::write_value(transaction, EXPIRIES_KEY, &Self(retained))
+    }
 }
 
 /// Answers a repeated submission of a decided action, which claims or renews its permit.
@@ -47,12 +82,17 @@ pub(super) fn request_permit(
     }
     // The first evaluation fixed the expiry. A restored store counts the age from its own repetition.
     let entry = HoldIndex::load(context.transaction)?.get_entry(id);
-    let expires_at_ms = entry.map_or(expires_at_ms, |entry| entry.expires_at_ms.min(expires_at_ms));
+    let expiries = PermitExpiries::load(context.transaction)?;
+    let fixed_expiry_ms = entry.map(|entry| entry.expires_at_ms).or(expiries.0.get(id).copied());
+    let (computed_expiry_ms, expires_at_ms) = (expires_at_ms, fixed_expiry_ms.unwrap_or(i64::MAX).min(expires_at_ms));
     let permit =
         match recheck_commit(context, id.device, &record.kind, commit, &content.submission.reads, expires_at_ms)? {
             None if is_unclaimed => {
                 record = apply_transition(context.transaction, id, record, Transition::IssuePermit(process))?;
                 hold::set_index_entry(context, id, None)?;
+                if computed_expiry_ms > expires_at_ms.saturating_add(EXPIRY_TOLERANCE_MS) {
+                    expiries.store_expiry(context.transaction, id, expires_at_ms)?;
+                }
                 Permit::Granted
             }
             None => Permit::Granted,

@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     DeviceId, Result,
-    escrow::{self, HolderId},
+    escrow::{self, Account, HolderId, Ledger},
     membership::{DeviceRecord, list_devices, list_removed_devices},
     request::Context,
     restore, system,
@@ -115,7 +115,7 @@ impl SyncWaits {
         &mut self,
         context: &mut Context<'_>,
         action: WaitingAction,
-        Submission { fresh_from: devices, reads, .. }: &Submission,
+        submission @ Submission { fresh_from: devices, .. }: &Submission,
         members: &[String],
     ) -> Result<Option<Cause>> {
         let mut enrolled = list_devices(context.transaction)?;
@@ -147,7 +147,7 @@ impl SyncWaits {
             select_devices(&enrolled, |record| devices.contains(&record.device) || members.contains(&record.member));
         let submitter = action.id.device;
         if awaited.contains(&submitter)
-            && !may_have_other_store(context.transaction, submitter, Some(reads), context.now_ms)?
+            && !may_have_other_store(context.transaction, submitter, Some(submission), context.now_ms)?
         {
             awaited.remove(&submitter);
         }
@@ -257,8 +257,9 @@ pub(super) fn extend_waits(context: &mut Context<'_>, next_policy: &Policy) -> R
         for wait in &mut waits.open {
             let Subject::Action(action) = &wait.subject else { continue };
             let content = super::hold::get_content(context.transaction, &action.id)?;
-            let reads = content.as_ref().map(|content| &content.submission.reads);
-            let has_other_store = may_have_other_store(context.transaction, action.id.device, reads, context.now_ms)?;
+            let submission = content.as_ref().map(|content| &content.submission);
+            let has_other_store =
+                may_have_other_store(context.transaction, action.id.device, submission, context.now_ms)?;
             for record in enrolled.iter().filter(|record| record.device != action.id.device || has_other_store) {
                 let is_named = |policy: &Policy| {
                     policy.get_kind(&action.kind).is_some_and(|terms| terms.fresh_from.contains(&record.member))
@@ -329,6 +330,13 @@ pub fn build_full_gate_cause() -> Cause {
 /// Returns the devices that are not removed and that `filter` accepts.
 pub(super) fn select_devices(records: &[DeviceRecord], filter: impl Fn(&DeviceRecord) -> bool) -> BTreeSet<DeviceId> {
     records.iter().filter(|record| !record.is_removed() && filter(record)).map(|record| record.device).collect()
+}
+
+/// Reports whether a write-off of `holder` waits for devices, or is charged to a ledger's period.
+pub(crate) fn has_revertible_write_off(view: &mut dyn ItemView, holder: HolderId) -> Result<bool> {
+    let is_match = |wait: &SyncWait| matches!(wait.subject, Subject::WriteOff { holder: lost, .. } if lost == holder);
+    let is_charged = |ledger: &Ledger| ledger.get_account(holder).is_some_and(Account::has_charged_write_off);
+    Ok(SyncWaits::load(view)?.open.iter().any(is_match) || escrow::list_ledgers(view)?.iter().any(is_charged))
 }
 
 /// Returns the ids of the waits that `device` has yet to return.

@@ -73,7 +73,7 @@ impl Account {
     }
 
     /// Reports whether the current period is charged for a write-off of this holder.
-    pub(super) fn has_charged_write_off(&self) -> bool {
+    pub(crate) fn has_charged_write_off(&self) -> bool {
         self.written_off > self.written_off_before_period
     }
 

@@ -103,7 +103,9 @@ pub(super) fn rebalance_shares(ledger: &mut Ledger, inputs: &SplitInputs<'_>, tr
         let tolerance = if is_tolerant { kept / RECALL_TOLERANCE_DIVISOR } else { 0 };
         let recall_to = (account.share > kept + tolerance).then_some(kept);
         account.recall_to = recall_to.into_iter().chain((shortfall > 0).then_some(account.share - shortfall)).min();
-        let grant = target.saturating_sub(account.share).min(grantable);
+        // The session of a written-off holder may be a delayed one.
+        let grant =
+            if account.has_charged_write_off() { 0 } else { target.saturating_sub(account.share).min(grantable) };
         // A debt has been charged or is in another share. It is covered only with a grant, which shows that the limit allows it.
         let debt = if grant > 0 { clamp_amount(-inputs.holders.get_balance(account, &ledger.name)) } else { 0 };
         if let Some(granted) = account.granted.checked_add(grant.saturating_add(debt)) {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use homestate::{
-    Options, RandomSource, SeededRandom,
+    Exchange, Options, RandomSource, SeededRandom,
     action::{Action, BudgetDefinition, PeriodLength, UnavailableGuard},
     core::{contract::Request, escrow::Period},
 };
@@ -278,5 +278,27 @@ fn recall_spares_a_transfer_that_the_authority_has_not_seen_unless_it_would_reca
         assert_eq!(world.get_share(PHONE), expected_share);
         world.sync(PHONE);
         assert_eq!(world.get_share(PHONE), expected_share);
+    }
+}
+
+#[test]
+fn delayed_settlement_of_a_lost_holder_does_not_undo_its_write_off() {
+    for is_complete in [false, true] {
+        let mut world = World::create_with_shares([0, 0, 400]);
+        // A paused node has the first messages of a session, which the watch then repeats elsewhere.
+        let delayed = Exchange::for_cloud().run_step(world.get_store(WATCH), Vec::new(), usize::MAX).messages;
+        world.sync(WATCH);
+        world.send_request(Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(WATCH) }).unwrap();
+        [LAPTOP, PHONE].into_iter().filter(|_| is_complete).for_each(|index| world.sync(index));
+        world.authority.open_session(u64::MAX, world.get_store(WATCH).get_principal().clone());
+        delayed.into_iter().for_each(|message| world.authority.receive(u64::MAX, message));
+        world.run_rounds();
+        [LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
+        let budget = world.get_budget();
+        assert_eq!((budget.spent, budget.escrowed), (400, 0), "{is_complete}");
+
+        assert_committed(&world.submit_and_sync(LAPTOP, build_booking("hotel", 500)));
+        assert_committed(&world.submit_and_sync(WATCH, build_booking("trip", 300)));
+        assert_eq!((world.get_budget().spent, world.get_share(WATCH)), (800, 200));
     }
 }

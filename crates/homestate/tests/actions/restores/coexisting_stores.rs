@@ -162,3 +162,15 @@ fn connected_stores_stop_writing_after_a_step_of_the_cloud_clock() {
     world.open_link(PHONE);
     assert!((0..50).any(|_| !world.run_round_trip()), "the stores still write after 50 round trips");
 }
+
+#[test]
+fn replaced_store_awaits_its_copy_although_its_reads_are_from_another_device() {
+    let mut world = World::create();
+    let copy = world.copy_device(PHONE);
+    [copy, LAPTOP].into_iter().for_each(|index| world.sync(index));
+    world.get_store(copy).put("rule/red-eye", "no").unwrap();
+    let action = build_booking_after_rules(&world, LAPTOP);
+    assert_held(&world.submit_and_sync(PHONE, action), Reason::FreshFrom);
+    [copy, PHONE].into_iter().for_each(|index| world.sync(index));
+    assert_refused(&world.get_status(PHONE, "trip"), Reason::StaleRead);
+}

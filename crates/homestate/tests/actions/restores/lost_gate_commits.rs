@@ -130,3 +130,23 @@ fn restored_store_ends_the_unclaimed_effect_of_a_forgotten_action_and_a_copy_doe
         assert_eq!((world.get_status(LAPTOP, "trip").outcome, world.get_budget().spent), expected);
     }
 }
+
+#[test]
+fn renewed_permit_of_a_resubmitted_action_keeps_the_first_expiry() {
+    for (delay_ms, expected) in [(10_000, Outcome::Succeeded), (40_000, Outcome::NotRun)] {
+        let mut world = World::create();
+        let copy = world.copy_device(LAPTOP);
+        let (executor, fresh_from) = (homestate::action::Executor::Device, vec![get_device_id(PHONE)]);
+        let action = Action { executor, fresh_from, expires_in_s: Some(100), ..Action::new("trip", "book") };
+        assert_held(&world.submit_and_sync(LAPTOP, action.clone()), Reason::FreshFrom);
+        [PHONE, copy].into_iter().for_each(|index| world.sync(index));
+        world.advance_time(80_000);
+        world.effect_outcome = None;
+        assert_committed(&world.submit_and_sync(copy, action));
+        world.get_store(copy).postpone_effect("trip").unwrap();
+        world.advance_time(delay_ms);
+        world.effect_outcome = Some(Outcome::Succeeded);
+        world.sync(copy);
+        assert_eq!(world.get_status(copy, "trip").outcome, Some(expected));
+    }
+}

@@ -193,6 +193,10 @@ impl Table {
         reads.for_each(|(number, cursor)| self.evicted.add_read(number, cursor));
     }
 
+    fn has_read(&self, key: &str) -> bool {
+        self.keys.contains_key(&xxh3_64(key.as_bytes())) || self.listings.iter().any(|listing| listing.covers_key(key))
+    }
+
     /// Returns the last read of `key` and the last listing that covers it. The caller sets the tokens' origin.
     fn find_reads(&self, key: &str) -> [Option<ReadToken>; 2] {
         let key_read = self.keys.get(&xxh3_64(key.as_bytes())).map(|read| {
@@ -274,7 +278,7 @@ impl StoreTransaction<'_> {
     /// also holds if this write is rolled back or refused.
     fn record_basis(&self, key: &str, basis: &Basis) {
         let (caller, head) = (self.get_caller(), self.state.head);
-        if !caller.table.lock().keys.contains_key(&xxh3_64(key.as_bytes())) {
+        if !caller.table.lock().has_read(key) {
             let cursor = if basis.read_position == head.position { head } else { Cursor::default() };
             caller.record_versions(key, cursor, &basis.supersedes);
         }

@@ -96,6 +96,22 @@ fn a_write_that_arrives_after_a_forgotten_read_is_kept() {
 }
 
 #[test]
+fn writes_under_a_listing_do_not_evict_it() {
+    let mut network = create_network();
+    let keys = Vec::from_iter((0..20).map(|index| format!("note/{index}")));
+    keys.iter().for_each(|key| _ = network.stores[PHONE].put(key, "old").unwrap());
+    network.sync_all();
+    let caller = Arc::new(Caller::with_name(b"migration", 8));
+    let lines = String::from_iter(keys.iter().map(|key| format!("{{\"key\": \"{key}\", \"value\": \"new\"}}\n")));
+    let list_notes = |store: &Store| caller.record_read(&store.list("note/").unwrap().token);
+    let import_twice =
+        |store: &Store| (0..2).for_each(|_| _ = store.import_as(Some(caller.clone()), lines.as_bytes()).unwrap());
+    run_race(&mut network, "note/19", list_notes, import_twice);
+    keys[..19].iter().for_each(|key| assert_values_everywhere(&network, key, &["new"]));
+    assert_values_everywhere(&network, "note/19", &["new", "phone"]);
+}
+
+#[test]
 fn a_write_that_arrives_after_any_kind_of_own_write_is_kept() {
     let writes: [fn(&Store); 4] = [
         |store| _ = store.put("seat/a", "first").unwrap(),

@@ -119,6 +119,10 @@ define_requests! {
         /// earlier held actions. Ignored by a cloud node.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub session: Option<String>,
+        /// With `session`, the client's reads of keys that the action writes. They select what those writes supersede,
+        /// and the gate does not check them.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub session_reads: Vec<homestate_core::token::ReadToken>,
     }
 
     pub struct ExplainAction {

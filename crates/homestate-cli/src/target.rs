@@ -9,8 +9,9 @@ use anyhow::{Result, bail};
 use clap::{Args, CommandFactory, error::ErrorKind};
 use futures::StreamExt;
 use homestate_api::{
-    Backend, CloseEffectStream, DEFAULT_SYNC_TIMEOUT_S, FinishEffect, List, ListDevices, MAX_PAGE_ITEMS, Operation,
-    StreamEffects, SyncReport, Synchronize,
+    ActionStatus, Backend, CloseEffectStream, DEFAULT_SYNC_TIMEOUT_S, ErrorCode, ExplainAction, FinishEffect,
+    GetActionStatus, List, ListDevices, MAX_PAGE_ITEMS, Operation, StreamEffects, SubmitAction, SyncReport,
+    Synchronize,
 };
 use homestate_core::{DeviceId, token::ReadToken};
 use tokio::task::JoinSet;
@@ -142,6 +143,20 @@ impl Target {
             running.join_all().await;
         };
         Ok(tokio::join!(call, run_effects).0?)
+    }
+
+    /// Submits an action while `command` is the handler of its effect. A connected daemon sends a held action as soon as
+    /// that has a handler, so a retry that will be rejected gets none.
+    pub async fn submit_action(&self, request: SubmitAction, command: Option<EffectCommand>) -> Result<ActionStatus> {
+        let is_rejected = command.is_some()
+            && matches!(self, Self::Daemon(_))
+            && self.call(GetActionStatus { request_id: request.action.request_id.clone() }).await.is_ok()
+            && self
+                .call(ExplainAction { action: request.action.clone() })
+                .await
+                .is_err_and(|error| error.code == ErrorCode::InvalidInput);
+        let filter = build_action_filter(&request.action.request_id, request.offline);
+        self.call_with_handler(request, command.filter(|_| !is_rejected), filter).await
     }
 
     /// A connected daemon may start effects between the opening of the stream and the sync, which then does not wait for the

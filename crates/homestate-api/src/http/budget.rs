@@ -27,6 +27,7 @@ pub const SMALL_BODY_BYTES: usize = 64 << 10;
 /// A request's body is in memory as text, as parsed values and as the log entry made from them.
 const BODY_COPY_COUNT: usize = 4;
 const PAGED_OPERATIONS: [&str; 5] = ["/list", "/changes", "/conflicts", "/unsynced", "/action/list"];
+const UNPAGED_LISTS: [&str; 2] = ["/budget/list", "/device/list"];
 /// A body has this long to arrive, and one more second for each `SMALL_BODY_BYTES` that it has delivered.
 const BODY_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -34,7 +35,8 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(20);
 pub async fn limit_memory(State(budget): State<MemoryBudget>, request: Request, next: Next) -> Result<Response> {
     let (mut parts, body) = request.into_parts();
     let path = parts.uri.path();
-    let is_paged = PAGED_OPERATIONS.iter().any(|name| path.ends_with(name));
+    let is_paged = PAGED_OPERATIONS.iter().any(|name| path.ends_with(name))
+        && !UNPAGED_LISTS.iter().any(|name| path.ends_with(name));
     let is_read = OPERATIONS.iter().any(|operation| operation.method == Method::Get && path.ends_with(operation.name));
     let reservation = budget.create_reservation(path.split('/').skip_while(|segment| *segment != "households").nth(1));
     let declared_bytes = body.size_hint().exact().map(|length| length as usize);

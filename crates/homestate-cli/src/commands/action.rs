@@ -80,7 +80,6 @@ pub async fn run_command(command: ActionCommand, directory: &DirectoryArgs, is_j
     let status = match command {
         ActionCommand::Submit { file, offline, timeout, exec } => {
             let action: Action = read_json(&file, "action")?;
-            let filter = crate::target::build_action_filter(&action.request_id, offline);
             let (target, command) = (open_target()?, exec.build_command());
             if command.is_some() && lacks_executor(&target, &action).await? {
                 eprintln!("warning: --exec does not run, because the action has no \"executor\": \"device\"");
@@ -89,9 +88,10 @@ pub async fn run_command(command: ActionCommand, directory: &DirectoryArgs, is_j
                 action,
                 offline,
                 session: None,
+                session_reads: Vec::new(),
                 timeout_s: timeout.map(|timeout| timeout.as_secs_f64()),
             };
-            target.call_with_handler(request, command, filter).await?
+            target.submit_action(request, command).await?
         }
         ActionCommand::Explain { file } => {
             let action = read_json(&file, "action")?;

@@ -1,7 +1,11 @@
 //! Routes each committed action's effect to exactly one handler: a client of the effect stream
 //! whose filter matches, or else this process's `--exec` command.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{Stream, future::BoxFuture};
 use homestate::{
@@ -39,8 +43,15 @@ struct State {
     is_stopping: bool,
 }
 
+#[derive(Clone)]
+struct Filter {
+    request: StreamEffects,
+    /// Present once the stream is closing: the request ids of the only effects that it still takes.
+    awaited_ids: Option<BTreeSet<String>>,
+}
+
 struct Subscriber {
-    filter: StreamEffects,
+    filter: Filter,
     /// Each unfinished effect holds a clone.
     destination: Arc<Destination>,
 }
@@ -51,9 +62,15 @@ enum Destination {
     Client(mpsc::Sender<PendingEffect>, Duration),
 }
 
-fn matches_filter(filter: &StreamEffects, request_id: &str, kind: &str) -> bool {
-    filter.request_id.as_ref().is_none_or(|expected| expected == request_id)
-        && filter.kind.as_ref().is_none_or(|expected| expected == kind)
+impl Filter {
+    fn matches_request_id(&self, request_id: &str) -> bool {
+        self.request.request_id.as_ref().is_none_or(|expected| expected == request_id)
+            && self.awaited_ids.as_ref().is_none_or(|expected| expected.contains(request_id))
+    }
+
+    fn matches_effect(&self, request_id: &str, kind: &str) -> bool {
+        self.matches_request_id(request_id) && self.request.kind.as_ref().is_none_or(|expected| expected == kind)
+    }
 }
 
 impl Subscriber {
@@ -69,18 +86,18 @@ impl Subscriber {
     }
 
     fn takes_gated_effects(&self) -> bool {
-        self.filter.max_running != Some(0)
+        self.filter.request.max_running != Some(0)
     }
 
     /// A client that names no limit may read its next event only after it has finished the last.
     fn count_free_slots(&self) -> usize {
-        self.filter.max_running.unwrap_or(1).saturating_sub(Arc::strong_count(&self.destination) - 1)
+        self.filter.request.max_running.unwrap_or(1).saturating_sub(Arc::strong_count(&self.destination) - 1)
     }
 
     /// A client precedes the command, and one that names the request id precedes any other. An effect waits for a
     /// subscriber of the highest priority that matches it.
     fn get_priority(&self) -> (bool, bool) {
-        (self.get_command().is_none(), self.filter.request_id.is_some())
+        (self.get_command().is_none(), self.filter.request.request_id.is_some())
     }
 }
 
@@ -88,7 +105,7 @@ impl State {
     /// Prefers the highest priority, then a free slot, and then the newest.
     fn find_subscriber(&self, request_id: &str, kind: &str, is_gated: bool) -> Option<&Subscriber> {
         let matching = self.subscribers.iter().filter(|subscriber| {
-            matches_filter(&subscriber.filter, request_id, kind) && (!is_gated || subscriber.takes_gated_effects())
+            subscriber.filter.matches_effect(request_id, kind) && (!is_gated || subscriber.takes_gated_effects())
         });
         matching.max_by_key(|subscriber| {
             (!subscriber.is_closed(), subscriber.get_priority(), subscriber.count_free_slots() > 0)
@@ -105,7 +122,13 @@ impl EffectRouter {
     pub fn set_command(&self, command: EffectCommand, filter: StreamEffects) {
         let (mut state, filter) = (self.state.lock(), command.limit_filter(filter));
         state.subscribers.retain(|subscriber| subscriber.get_command().is_none());
-        state.subscribers.insert(0, Subscriber { filter, destination: Destination::Command(command).into() });
+        state.subscribers.insert(
+            0,
+            Subscriber {
+                filter: Filter { request: filter, awaited_ids: None },
+                destination: Destination::Command(command).into(),
+            },
+        );
         state.is_stopping = false;
     }
 
@@ -115,13 +138,29 @@ impl EffectRouter {
         let mut state = self.state.lock();
         state.subscribers.retain(|subscriber| !subscriber.is_closed());
         let timeout = CLIENT_TIMEOUT + Duration::from_secs(filter.extra_timeout_s.unwrap_or(0).into());
-        state.subscribers.push(Subscriber { filter, destination: Destination::Client(sender, timeout).into() });
+        state.subscribers.push(Subscriber {
+            filter: Filter { request: filter, awaited_ids: None },
+            destination: Destination::Client(sender, timeout).into(),
+        });
         futures::stream::poll_fn(move |context| receiver.poll_recv(context))
     }
 
-    /// Routes no further effect to the stream, which ends once its client has finished the earlier ones.
-    pub fn close_stream(&self, stream_id: &str) {
-        self.state.lock().subscribers.retain(|subscriber| subscriber.filter.stream_id.as_deref() != Some(stream_id));
+    /// Routes no further effect to the stream, except those of `awaited_ids`. Returns whether there is no exception. The
+    /// stream then ends once its client has finished the earlier effects.
+    pub fn close_stream(&self, stream_id: &str, awaited_ids: BTreeSet<String>) -> bool {
+        let mut is_closed = true;
+        self.state.lock().subscribers.retain_mut(|Subscriber { filter, .. }| {
+            if filter.request.stream_id.as_deref() != Some(stream_id) {
+                return true;
+            }
+            let matching_ids =
+                BTreeSet::from_iter(awaited_ids.iter().filter(|id| filter.matches_request_id(id)).cloned());
+            let is_waiting = !matching_ids.is_empty() && filter.request.max_running != Some(0);
+            filter.awaited_ids = Some(matching_ids);
+            is_closed &= !is_waiting;
+            is_waiting
+        });
+        is_closed
     }
 
     pub fn stop_accepting(&self) {
@@ -233,7 +272,7 @@ impl EffectHandler for EffectRouter {
             .map(|subscriber| (subscriber.filter.clone(), subscriber.get_priority(), subscriber.count_free_slots()))
             .collect();
         Box::new(move |request_id, kind| {
-            let matching = slots.iter_mut().filter(|(filter, ..)| matches_filter(filter, request_id, kind));
+            let matching = slots.iter_mut().filter(|(filter, ..)| filter.matches_effect(request_id, kind));
             let preferred = matching.max_by_key(|(_, priority, free_count)| (*priority, *free_count > 0));
             preferred.is_some_and(|(.., free_count)| free_count.checked_sub(1).map(|rest| *free_count = rest).is_some())
         })
@@ -308,11 +347,25 @@ mod tests {
         let effect: Effect =
             serde_json::from_str(r#"{"request_id": "mail", "device": "0000000000000001", "kind": "send"}"#).unwrap();
         router.accept_effect(&effect, Some(BootTime::default()));
-        router.close_stream("worker");
+        router.close_stream("worker", BTreeSet::new());
         assert!(!router.can_handle("other", "send"));
         let mut route = router.run_effect(effect);
         assert!((&mut route).now_or_never().is_none());
         assert_eq!(stream.next().await.unwrap().action.request_id, "mail");
+    }
+
+    #[tokio::test]
+    async fn a_closing_stream_takes_only_the_effects_whose_permits_were_requested() {
+        let router = EffectRouter::default();
+        let mut stream = router.subscribe(StreamEffects { stream_id: Some("worker".into()), ..Default::default() });
+        assert!(!router.close_stream("worker", ["mail".to_owned()].into()));
+        for (request_id, expected) in [("mail", true), ("other", false)] {
+            assert_eq!(router.can_handle(request_id, "send"), expected);
+            assert_eq!(router.get_capacity(0)(request_id, "send"), expected);
+        }
+        assert!(stream.next().now_or_never().is_none());
+        assert!(router.close_stream("worker", ["other".to_owned()].into()));
+        assert!(stream.next().await.is_none());
     }
 
     #[tokio::test(start_paused = true)]

@@ -18,6 +18,8 @@ use self::{callers::Callers, effects::EffectRouter};
 use crate::exec::EffectCommand;
 
 const OPTIONAL_SYNC_TIMEOUT: Duration = Duration::from_secs(5);
+const PERMIT_TIMEOUT: Duration = Duration::from_secs(3);
+const PERMIT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_UNSYNCED_ITEMS: usize = 50;
 
 #[derive(Clone)]
@@ -114,6 +116,25 @@ impl LocalBackend {
         })
     }
 
+    /// The stream still gets the effects whose permits were requested for it, if they arrive within [`PERMIT_TIMEOUT`].
+    fn close_effect_stream(&self, stream_id: String) {
+        let (Self { device, effects, .. }, deadline) = (self.clone(), tokio::time::Instant::now() + PERMIT_TIMEOUT);
+        let close_stream = move || {
+            let update = |request_ids| {
+                let awaited_ids = if tokio::time::Instant::now() < deadline { request_ids } else { Default::default() };
+                effects.close_stream(&stream_id, awaited_ids)
+            };
+            block_in_place(|| device.update_effect_handler_with_permits(update))
+        };
+        if !close_stream() {
+            tokio::spawn(async move {
+                while !close_stream() {
+                    tokio::time::sleep(PERMIT_POLL_INTERVAL).await;
+                }
+            });
+        }
+    }
+
     /// Starts no further effect, and gives the clients of the effect stream `grace_period` to finish theirs.
     /// It returns once those of this process's command have ended too.
     pub async fn stop_effects(&self, grace_period: Duration) {
@@ -151,7 +172,7 @@ impl LocalBackend {
                 return Ok(self.effects.finish_effect(request).await.map(|()| Empty {})?.into());
             }
             Request::CloseEffectStream(request) => {
-                block_in_place(|| self.device.update_effect_handler(|| self.effects.close_stream(&request.stream_id)));
+                self.close_effect_stream(request.stream_id);
                 return Ok(Empty {}.into());
             }
             Request::CancelAction(request) => return Ok(self.cancel_action(&request.request_id).await?.into()),
@@ -363,7 +384,12 @@ impl LocalBackend {
     async fn submit_action(&self, request: SubmitAction) -> Result<ActionStatus, Failure> {
         let timeout = convert_timeout(request.timeout_s.unwrap_or(DEFAULT_ACTION_TIMEOUT_S))?;
         let session = request.session.as_deref().filter(|_| self.caller.is_none());
-        let caller = Some(session.map_or_else(|| self.get_action_caller(), |name| Caller::for_session(name).into()));
+        let build_caller = |name| {
+            let caller = Caller::for_session(name);
+            request.session_reads.iter().for_each(|token| caller.record_read(token));
+            caller.into()
+        };
+        let caller = Some(session.map_or_else(|| self.get_action_caller(), build_caller));
         Ok(if !request.offline && !self.is_cloud_disabled {
             self.device.run_action_as(caller, request.action, timeout).await?
         } else {

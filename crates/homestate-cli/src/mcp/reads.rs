@@ -31,7 +31,7 @@ pub struct ReadLog {
     expected_writes: HashMap<String, Vec<String>>,
     /// The model's writes that a page which is not recorded yet may lack, oldest first.
     recent_writes: Vec<OwnWrite>,
-    /// The writes to absorb again, because an older page has replaced their tokens.
+    /// The writes to absorb again, because that failed or an older page has replaced their tokens.
     replayed_writes: Vec<OwnWrite>,
 }
 
@@ -102,10 +102,14 @@ impl ReadLog {
         self.declared.iter().any(|(id, token)| covers_key(id, key) && token.read.coverage == Coverage::AllItems)
     }
 
-    /// Returns the declared reads, and the model's last sight of each other key that `action` would overwrite.
+    /// Returns the declared reads, and the model's last sight of each other key that `action` would overwrite. It omits
+    /// a sight that an unfinished action of the model would make stale, unless that sight is of a conflict.
     pub fn list_tokens(&self, action: &Action) -> Vec<ReadToken> {
         let known_keys = action.writes.iter().filter_map(|write| self.item_tokens.get_key_value(&write.key));
-        let undeclared = known_keys.filter(|(key, _)| !self.is_declared(key)).map(|(_, token)| token);
+        let expected_keys: HashSet<&String> = self.expected_writes.values().flatten().collect();
+        let undeclared = known_keys
+            .filter(|(key, token)| !self.is_declared(key) && (token.read.is_flagged || !expected_keys.contains(key)))
+            .map(|(_, token)| token);
         self.declared.values().chain(undeclared).cloned().collect()
     }
 
@@ -157,10 +161,12 @@ impl ReadLog {
         Ok(())
     }
 
-    /// Renews the reads that only `writes` made stale.
-    pub async fn absorb_own_writes(&mut self, target: &Target, writes: &[OwnWrite]) -> Result<()> {
+    /// Renews the reads that only `writes` made stale. They are saved, so a failure only postpones that.
+    pub async fn absorb_own_writes(&mut self, target: &Target, writes: &[OwnWrite]) {
         self.recent_writes.extend_from_slice(writes);
-        self.renew_reads(target, writes).await
+        if self.renew_reads(target, writes).await.is_err() {
+            self.replayed_writes.extend_from_slice(writes);
+        }
     }
 
     async fn renew_reads(&mut self, target: &Target, writes: &[OwnWrite]) -> Result<()> {

@@ -187,8 +187,8 @@ impl Session {
         let write = ItemWrite { key: key.clone(), deleted: value.is_none(), value, replaces, ..ItemWrite::default() };
         let allowed_prefixes = self.rights.build_delegation(&[&key]).allowed_prefixes.to_vec();
         let version = target.call(DelegatedWrite { write, allowed_prefixes }).await?.version;
-        self.reads.absorb_own_writes(target, &[(key.clone(), version)]).await?;
-        let conflict = target.call(Get { key: key.clone() }).await?.conflict;
+        self.reads.absorb_own_writes(target, &[(key.clone(), version)]).await;
+        let conflict = target.call(Get { key: key.clone() }).await.ok().map(|item| item.conflict);
         Ok(json!({ "key": key, "version": version, "conflict": conflict }))
     }
 
@@ -210,10 +210,10 @@ impl Session {
         let (action, attachment) = self.prepare_action(target, action).await?;
         let request_id = action.request_id.clone();
         let written_keys: Vec<String> = action.writes.iter().map(|write| write.key.clone()).collect();
-        let filter = build_action_filter(&request_id, self.is_offline);
         let session = (!written_keys.is_empty()).then(|| self.name.clone());
-        let request = SubmitAction { action, offline: self.is_offline, timeout_s: None, session };
-        let result = target.call_with_handler(request, self.effect_command.clone(), filter).await;
+        let session_reads = written_keys.iter().filter_map(|key| self.reads.get_item_token(key)).collect();
+        let request = SubmitAction { action, offline: self.is_offline, timeout_s: None, session, session_reads };
+        let result = target.submit_action(request, self.effect_command.clone()).await;
         let error_code = result.as_ref().err().and_then(|error| Some(error.downcast_ref::<Error>()?.code));
         if matches!(error_code, Some(ErrorCode::Unavailable | ErrorCode::Internal)) {
             self.attachments
@@ -235,7 +235,8 @@ impl Session {
         };
         self.attachments.insert(request_id, Attachment { is_unconfirmed: false, ..attachment });
         self.reads.expect_action_writes(&status, written_keys);
-        self.reads.absorb_action_writes(target).await?;
+        // The action is saved. The next write or action repeats this step, and fails with it.
+        let _ = self.reads.absorb_action_writes(target).await;
         Ok(self.present_status(status))
     }
 

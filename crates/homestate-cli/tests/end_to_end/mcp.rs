@@ -1,6 +1,7 @@
 //! `homestate mcp`, through the client of the official Rust SDK.
 
 mod delegation;
+mod own_writes;
 mod raw;
 mod renewal;
 

@@ -4,7 +4,7 @@
 //! part fails, the outputs are dropped and the state is loaded from the store again.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io,
     sync::{
         Arc, Once,
@@ -211,6 +211,11 @@ impl Coordinator {
     pub fn get_capacity_wait(&self, request_id: &str) -> Option<bool> {
         let entry = self.iterate_entries().find(|entry| entry.submission.request_id == request_id);
         entry.and_then(|entry| self.get_entry_wait(entry))
+    }
+
+    pub fn list_permit_requests(&self) -> BTreeSet<String> {
+        let entries = self.iterate_entries().filter(|entry| entry.permit_request.strong_count() > 0);
+        entries.map(|entry| entry.submission.request_id.clone()).collect()
     }
 
     /// Compares the store with its guard, unless that was done since the last failure.

@@ -1,6 +1,9 @@
 //! The device's unfinished actions. Each is two local documents: its content, written once, and its progress.
 
-use std::{collections::BTreeMap, sync::OnceLock};
+use std::{
+    collections::BTreeMap,
+    sync::{OnceLock, Weak},
+};
 
 use homestate_core::{
     DeviceId, Version,
@@ -112,6 +115,8 @@ pub(super) struct Entry {
     pub awaits_capacity: Option<bool>,
     /// Present if this process submitted it, and it must not be held unsent.
     pub send_deadline: Option<SendDeadline>,
+    /// Is alive while a session awaits the answer to a request for the permit.
+    pub permit_request: Weak<()>,
     /// Created by the first [`Self::watch_progress`].
     pub progress_changes: OnceLock<watch::Sender<()>>,
 }
@@ -194,6 +199,7 @@ impl Entry {
             is_live: false,
             awaits_capacity: None,
             send_deadline: None,
+            permit_request: Weak::new(),
             progress_changes: OnceLock::new(),
         })
     }

@@ -1,6 +1,6 @@
 //! The operations on actions and budgets that wait: for the gate, the authority or an effect.
 
-use std::{panic::AssertUnwindSafe, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, panic::AssertUnwindSafe, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use homestate_core::{
@@ -55,9 +55,14 @@ impl Device {
     /// Runs `update`, which changes the answers of the handler, while no effect is starting. It blocks for the current
     /// step, and `update` must not call the device.
     pub fn update_effect_handler<T>(&self, update: impl FnOnce() -> T) -> T {
-        let _coordinator = self.actions.lock();
+        self.update_effect_handler_with_permits(|_| update())
+    }
+
+    /// As [`Self::update_effect_handler`]. `update` gets the request ids of the actions whose permits may be on their way.
+    pub fn update_effect_handler_with_permits<T>(&self, update: impl FnOnce(BTreeSet<String>) -> T) -> T {
+        let coordinator = self.actions.lock();
         self.actions.changes.send_replace(());
-        update()
+        update(coordinator.list_permit_requests())
     }
 
     /// Returns when no effect is running.

@@ -69,6 +69,8 @@ struct SentRequest {
     byte_count: usize,
     /// [`Entry::send_deadline`].
     send_deadline: Option<SendDeadline>,
+    /// Keeps [`Entry::permit_request`] alive.
+    _permit_request: Option<Arc<()>>,
 }
 
 impl SentRequest {
@@ -87,6 +89,7 @@ impl SentRequest {
             grant_time_ms: None,
             byte_count: 0,
             send_deadline: None,
+            _permit_request: None,
         }
     }
 }

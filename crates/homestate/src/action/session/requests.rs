@@ -1,6 +1,6 @@
 //! Chooses the next requests of a session: the store's own, then live actions, then the backlog.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use homestate_core::{
     Position,
@@ -200,6 +200,8 @@ impl ActionSession {
                 let remaining_ms =
                     entry.progress.expiry_ms.saturating_sub(step.now.estimate_age_ms(entry.progress.submitted_at));
                 let has_rebooted = entry.progress.submitted_at.boot_time.boot_id != sent_at.boot_id;
+                let permit_request = claims_permit(step, entry).then(Arc::default);
+                entry.permit_request = permit_request.as_ref().map(Arc::downgrade).unwrap_or_default();
                 let sent = SentRequest {
                     request_id,
                     is_cancellation,
@@ -219,6 +221,7 @@ impl ActionSession {
                     grant_time_ms: None,
                     byte_count: request_bytes,
                     send_deadline: entry.send_deadline.clone(),
+                    _permit_request: permit_request,
                 };
                 is_renewing |= had_late_permit;
                 requests.push((request::Request::Contract(build_request(step, entry, is_lookup)), sent));

@@ -134,6 +134,9 @@ impl Files {
             && !has_damaged_version(first_page)
         {
             Err(Error::UnsupportedFormat { found: version, supported: FORMAT_VERSION })
+        } else if first_page.starts_with(SQLITE_MAGIC) && integrity::restore_first_page(&self.directory, &self.monitor)?
+        {
+            self.open_database_checked().map(Some)
         } else if has_spare || first_page != [0; PAGE_BYTES] || self.get_confirmed_count() > Some(0) {
             Err(Error::from_corruption("its first page fails its checksum"))
         } else {

@@ -93,6 +93,7 @@ impl Writer {
         store: &Store,
         write: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>,
     ) -> Result<(T, bool)> {
+        store.files.iter().try_for_each(|files| files.monitor.sync_loaded_record())?;
         let (initial_state, initial_change_count) = (self.begin_transaction()?, self.connection.total_changes());
         self.item_cache.shrink_if_idle(store.get_clock().get_wall_time_ms());
         let Self { connection, item_cache, state, last_local_version, is_compaction_due, .. } = self;

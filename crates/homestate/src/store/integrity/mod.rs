@@ -41,7 +41,7 @@ pub(super) use self::{
     image::{get_page_offset, open_existing, read_page_at},
     monitor::{LOCK_FILE, Monitor},
     read_errors::is_read_error,
-    recovery::{discard_migrated_wal, prepare_wal, seal_checkpointed_pages},
+    recovery::{discard_migrated_wal, prepare_wal, restore_first_page, seal_checkpointed_pages},
     repair::has_damaged_page,
     salvage::rebuild_files,
     salvaged_items::SalvagedItems,

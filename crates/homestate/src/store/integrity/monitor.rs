@@ -25,6 +25,8 @@ struct Commits {
     confirmed: Option<CommitRecord>,
     /// A write of the lock file has failed, so it may hold another record than `confirmed`.
     is_file_outdated: bool,
+    /// The process that wrote the loaded record may have been killed before its sync.
+    is_file_unsynced: bool,
     /// The copy was removed to free its inode, and is due at the close.
     is_copy_removed: bool,
     /// Of the commit in progress, unless that leaves the state unchanged.
@@ -56,12 +58,13 @@ impl Monitor {
         }
         let copy_path = std::path::absolute(directory.join(COPY_FILE))?;
         let confirmed = CommitRecord::load(&lock_file, &copy_path)?;
+        let is_file_unsynced = confirmed.is_some() && sync_to_disk && lock_file.sync_data().is_err();
         Ok(Self {
             lock_file,
             copy_path,
             sync_to_disk: sync_to_disk.into(),
             is_damaged: confirmed.as_ref().is_some_and(|record| record.is_damaged).into(),
-            commits: Mutex::new(Commits { confirmed, ..Commits::default() }),
+            commits: Mutex::new(Commits { confirmed, is_file_unsynced, ..Commits::default() }),
             has_failed_read: false.into(),
             wal_frames: Mutex::default(),
             first_page_lock: Mutex::new(()),
@@ -84,6 +87,16 @@ impl Monitor {
     /// Returns `None` if the store cannot show which commit it confirmed last.
     pub fn get_witness(&self) -> Option<Witness> {
         self.get_record().map(|record| record.witness)
+    }
+
+    /// Fails while the loaded record is not durable, because a retry that changes nothing would confirm its commit.
+    pub fn sync_loaded_record(&self) -> io::Result<()> {
+        let mut commits = self.commits.lock();
+        if let Some(record) = commits.confirmed.as_ref().filter(|_| commits.is_file_unsynced) {
+            record.write_file(&self.lock_file, true)?;
+            commits.is_file_unsynced = false;
+        }
+        Ok(())
     }
 
     /// Runs `commit`, whose result `witness` summarizes.
@@ -128,9 +141,9 @@ impl Monitor {
         let previous = commits.confirmed.clone().unwrap_or_default();
         let starts_wal = matches!((previous.wal, wal), (None | Some(WalStatus::Obsolete), WalStatus::Required(_)));
         let witness = witness.unwrap_or(previous.witness);
-        let wal_digest = match wal {
-            WalStatus::Required(end) => self.wal_frames.lock().compute_digest(end.frame_count),
-            WalStatus::Obsolete => 0,
+        let (wal_digest, page_hashes) = match wal {
+            WalStatus::Required(end) => self.wal_frames.lock().summarize_pages(end.frame_count),
+            WalStatus::Obsolete => Default::default(),
         };
         let record = CommitRecord {
             witness,
@@ -145,7 +158,7 @@ impl Monitor {
             let _ = self.rewrite_outdated_file(commits);
             return Err(error);
         }
-        record.write_copy(&self.copy_path, starts_wal && self.is_sync_enabled());
+        record.write_copy(&self.copy_path, &page_hashes, starts_wal && self.is_sync_enabled());
         (commits.confirmed, commits.is_file_outdated) = (Some(record), false);
         Ok(())
     }
@@ -248,7 +261,7 @@ impl Drop for Monitor {
     fn drop(&mut self) {
         let mut commits = self.commits.lock();
         if let Some(record) = commits.confirmed.as_ref().filter(|_| commits.is_copy_removed) {
-            record.write_copy(&self.copy_path, false);
+            record.write_copy(&self.copy_path, &Default::default(), false);
         }
         if let Err(error) = self.discard_outdated_file(&mut commits) {
             tracing::warn!(%error, "{LOCK_FILE} may name a failed commit");
@@ -294,6 +307,27 @@ mod tests {
         redirect(&original);
         store.put("later", "saved").unwrap();
         assert_keys(&["before", "later"]);
+    }
+
+    #[test]
+    fn a_write_without_changes_fails_until_the_loaded_record_is_synced() {
+        let directory = tempfile::tempdir().unwrap();
+        let principal = Principal { device: DeviceId(1), member: "gisela".to_owned(), role: Role::Owner };
+        let options = Options { guard: Arc::new(MemoryGuard::default()), ..Options::default() };
+        Store::create(directory.path(), principal, &options).unwrap().put("before", "saved").unwrap();
+        // The record is then that of the copy. This device fails every sync.
+        let path = directory.path().join(super::LOCK_FILE);
+        std::fs::remove_file(&path).unwrap();
+        std::os::unix::fs::symlink("/dev/zero", &path).unwrap();
+        let store = Store::open(&directory, &options).unwrap();
+        assert_eq!(store.list("").unwrap().items.len(), 1);
+        assert!(matches!(store.write(|_| Ok(())), Err(crate::Error::Io(_))));
+        let lock_file = &store.files.as_ref().unwrap().monitor.lock_file;
+        // SAFETY: the descriptor is open until the end of the test, and only `lock_file` closes it.
+        let mut descriptor = ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(lock_file.as_raw_fd()) });
+        rustix::io::dup2(tempfile::tempfile().unwrap(), &mut descriptor).unwrap();
+        store.write(|_| Ok(())).unwrap();
+        assert_eq!(lock_file.metadata().unwrap().len(), 512);
     }
 
     #[test]

@@ -69,6 +69,12 @@ pub fn seal_page(page: &mut Page, page_number: u32) {
     page[USABLE_BYTES..].copy_from_slice(&checksum.to_le_bytes());
 }
 
+/// Returns a hash that is the same before and after [`seal_page`].
+pub(super) fn compute_content_hash(mut page: Page) -> u64 {
+    clear_unallocated_bytes(&mut page);
+    xxh3_64_with_seed(&page[..USABLE_BYTES], 0)
+}
+
 /// When SQLite rebalances a leaf, copies of the rows that moved stay between its cell pointers and its
 /// cells, even with `secure_delete`. No other kind of page starts with a leaf's type.
 fn clear_unallocated_bytes(page: &mut Page) {

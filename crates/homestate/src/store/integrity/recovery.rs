@@ -3,7 +3,7 @@
 //! The frames of a failed or rolled-back transaction pass their checksums too, and stay in the file until later commits
 //! overwrite them. A WAL may also be left over from a store that a backup has replaced.
 
-use std::{os::unix::fs::FileExt, path::Path};
+use std::{fs::File, os::unix::fs::FileExt, path::Path};
 
 use super::{
     Monitor, cells,
@@ -11,7 +11,7 @@ use super::{
     page::{self, LOCK_PAGE_NUMBER, PAGE_BYTES},
     wal::{Frame, WalEnd},
     wal_frames::compute_page_digest,
-    witness::{CommitRecord, WalStatus},
+    witness::{COPY_FILE, CommitRecord, WalStatus},
 };
 use crate::{
     Error, Result,
@@ -164,9 +164,9 @@ pub fn discard_migrated_wal(directory: &Path) -> Result<()> {
 /// Adds their checksums to the pages that another SQLite client has [copied from the WAL](super::wal_frames), if the
 /// database file has them all and no other page fails its check.
 pub fn seal_checkpointed_pages(directory: &Path, monitor: &Monitor) -> Result<()> {
-    let CommitRecord { wal, wal_digest, .. } = monitor.get_record().unwrap_or_default();
+    let record = monitor.get_record().unwrap_or_default();
     let has_wal = directory.join(WAL_FILE).metadata().is_ok_and(|metadata| metadata.len() > 0);
-    if has_wal || !matches!(wal, Some(WalStatus::Required(_))) {
+    if has_wal || !matches!(record.wal, Some(WalStatus::Required(_))) {
         return Ok(());
     }
     let Some(database) = open_existing(&directory.join(DATABASE_FILE))? else { return Ok(()) };
@@ -177,7 +177,7 @@ pub fn seal_checkpointed_pages(directory: &Path, monitor: &Monitor) -> Result<()
         page_numbers.extend((page_digest != 0).then_some(page_number));
         digest ^= page_digest;
     }
-    if digest != wal_digest {
+    if digest != record.wal_digest && !(page_numbers.is_empty() && has_pages_of_wal(&database, directory, &record)?) {
         return Ok(());
     }
     for page_number in page_numbers {
@@ -187,4 +187,81 @@ pub fn seal_checkpointed_pages(directory: &Path, monitor: &Monitor) -> Result<()
     }
     database.sync_all()?;
     Ok(monitor.confirm_checkpoint()?)
+}
+
+fn has_pages_of_wal(database: &File, directory: &Path, record: &CommitRecord) -> Result<bool> {
+    let Some(page_hashes) = record.read_page_hashes(&directory.join(COPY_FILE)) else { return Ok(false) };
+    for (page_number, expected) in page_hashes {
+        if page::compute_content_hash(read_page_at(Some(database), get_page_offset(page_number))?) != expected {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Writes the first page of the database again if an intact WAL has it, as after a checkpoint that a power loss has torn.
+/// Returns whether it did. SQLite's recovery covers the other pages, but it reads this one's header before the WAL.
+pub fn restore_first_page(directory: &Path, monitor: &Monitor) -> Result<bool> {
+    let Some(database) = open_existing(&directory.join(DATABASE_FILE))? else { return Ok(false) };
+    let image = Image::load(Some(&database), &directory.join(WAL_FILE), monitor)?;
+    let has_frame = image.wal.frames[..image.selected_count].iter().any(|frame| frame.page_number == 1);
+    let (mut page, _) = image.read_page(1)?;
+    let is_truncated = database.metadata()?.len() < PAGE_BYTES as u64;
+    if !has_frame || is_truncated || image.is_wal_damaged || image.has_failed_read() {
+        return Ok(false);
+    }
+    page::seal_page(&mut page, 1);
+    database.write_all_at(&page, 0)?;
+    Ok(true)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, io, sync::Arc};
+
+    use super::*;
+    use crate::{DeviceId, Options, Principal, Role, Store, action::MemoryGuard};
+
+    /// Opens the files of a killed store, whose database `combine` makes from those before and after a checkpoint.
+    /// Returns the length of the value that only the WAL had.
+    fn read_after_checkpoint(has_wal: bool, combine: impl Fn(Vec<u8>, Vec<u8>) -> Vec<u8>) -> Result<usize> {
+        let (directory, killed_directory) = (tempfile::tempdir()?, tempfile::tempdir()?);
+        let principal = Principal { device: DeviceId(1), member: "gisela".to_owned(), role: Role::Owner };
+        let options = Options { guard: Arc::new(MemoryGuard::default()), ..Options::default() };
+        Store::create(directory.path(), principal, &options)?.put("rule", "earlier")?;
+        let store = Store::open(&directory, &options)?;
+        store.put("rule", vec![7; 20_000])?;
+        for entry in directory.path().read_dir()?.map(io::Result::unwrap) {
+            fs::copy(entry.path(), killed_directory.path().join(entry.file_name()))?;
+        }
+        drop(store);
+        let [before, after] = [&killed_directory, &directory].map(|directory| directory.path().join(DATABASE_FILE));
+        fs::write(&before, combine(fs::read(&before)?, fs::read(after)?))?;
+        if !has_wal {
+            fs::remove_file(killed_directory.path().join(WAL_FILE))?;
+        }
+        let store = Store::open(&killed_directory, &options)?;
+        let value_bytes = store.get("rule")?.item.iter_values().map(|value| value.len()).sum();
+        assert!(store.verify()?.is_intact());
+        Ok(value_bytes)
+    }
+
+    #[test]
+    fn a_torn_first_page_is_taken_from_the_wal() {
+        let tear = |before: Vec<u8>, after: Vec<u8>| [&after[..512], &before[512..]].concat();
+        assert_eq!(read_after_checkpoint(true, tear).unwrap(), 20_000);
+        assert!(matches!(read_after_checkpoint(false, tear), Err(Error::Damaged(_))));
+    }
+
+    #[test]
+    fn a_checkpoint_of_the_previous_release_is_no_damage_unless_it_lacks_a_page() {
+        assert_eq!(read_after_checkpoint(false, |_, after| after).unwrap(), 20_000);
+        let omit_last_change = |before: Vec<u8>, mut after: Vec<u8>| {
+            let index = before.chunks(PAGE_BYTES).zip(after.chunks(PAGE_BYTES)).rposition(|(old, new)| old != new);
+            let range = index.unwrap() * PAGE_BYTES..(index.unwrap() + 1) * PAGE_BYTES;
+            after[range.clone()].copy_from_slice(&before[range]);
+            after
+        };
+        assert!(matches!(read_after_checkpoint(false, omit_last_change), Err(Error::Damaged(_))));
+    }
 }

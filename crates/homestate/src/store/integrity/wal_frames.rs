@@ -2,11 +2,14 @@
 //!
 //! A page gets its own checksum only when the VFS writes it to the database file. If another SQLite client
 //! checkpoints the WAL of a killed process, its pages arrive there without one. A digest of exactly those pages, in the
-//! witness, tells them from damage.
+//! witness, tells them from damage. The previous release seals them, so its checkpoint is recognized by [`PageHashes`].
 
 use std::collections::BTreeMap;
 
 use super::page::{self, Condition, Page};
+
+/// The [content hash](page::compute_content_hash) of each page that a checkpoint copies, by its number.
+pub(super) type PageHashes = BTreeMap<u32, u64>;
 
 #[derive(Clone, Copy, Default)]
 struct FrameSummary {
@@ -15,6 +18,7 @@ struct FrameSummary {
     page_count: u32,
     /// Of the whole page. `None` until its first read, and after a failed write.
     checksum: Option<u64>,
+    content_hash: u64,
     is_unsealed: bool,
 }
 
@@ -24,6 +28,7 @@ pub(super) struct WalFrames(Vec<FrameSummary>);
 impl FrameSummary {
     fn set_page(&mut self, page: Option<&Page>) {
         self.checksum = page.map(|page| page::compute_checksum(page, 0));
+        self.content_hash = page.map_or(0, |page| page::compute_content_hash(*page));
         self.is_unsealed = page.is_some_and(|page| !page::has_own_crc(page));
     }
 
@@ -70,11 +75,13 @@ impl WalFrames {
         Condition::Intact
     }
 
-    /// Combines the digests of the pages that a checkpoint of the first `frame_count` frames copies.
-    pub fn compute_digest(&self, frame_count: usize) -> u64 {
+    /// Returns the combined digest and the hashes of the pages that a checkpoint of the first `frame_count` frames copies.
+    pub fn summarize_pages(&self, frame_count: usize) -> (u64, PageHashes) {
         let frames = self.0.get(..frame_count).unwrap_or_default();
         let page_count = frames.last().map_or(0, |frame| frame.page_count);
-        let digests: BTreeMap<_, _> = frames.iter().map(|frame| (frame.page_number, frame.compute_digest())).collect();
-        digests.range(..=page_count).fold(0, |combined, (_, digest)| combined ^ digest)
+        let copied_frames = frames.iter().filter(|frame| frame.page_number <= page_count);
+        let last_frames: BTreeMap<_, _> = copied_frames.map(|frame| (frame.page_number, frame)).collect();
+        let digest = last_frames.values().fold(0, |combined, frame| combined ^ frame.compute_digest());
+        (digest, last_frames.into_iter().map(|(page_number, frame)| (page_number, frame.content_hash)).collect())
     }
 }

@@ -3,7 +3,7 @@
 //! SQLite takes a damaged, truncated or missing WAL for an earlier end of the log, and recovers a commit whose sync
 //! failed. So a commit succeeds only once the lock file durably names its last frame, and a checkpoint only once that
 //! file says that the WAL is obsolete. A copy, which is synced only at the first commit of each WAL, replaces a lock
-//! file that is damaged or missing.
+//! file that is damaged or missing. After its record, the copy lists the pages of the WAL.
 
 use std::{
     fs::{self, File},
@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     read_errors::read_bytes_at,
     wal::{Salt, WalEnd},
+    wal_frames::PageHashes,
 };
 
 pub(super) const COPY_FILE: &str = "store.commit";
@@ -104,11 +105,27 @@ impl CommitRecord {
     }
 
     /// The store works without the copy, so a failure only removes it.
-    pub fn write_copy(&self, path: &Path, sync_to_disk: bool) {
+    pub fn write_copy(&self, path: &Path, page_hashes: &PageHashes, sync_to_disk: bool) {
         let file = File::options().create(true).truncate(false).write(true).mode(0o600).open(path);
-        if let Err(error) = file.and_then(|file| self.write_file(&file, sync_to_disk)) {
+        let result = file.and_then(|file| self.write_file(&file, sync_to_disk).map(|()| file));
+        let result = result.inspect_err(|_| drop(fs::remove_file(path)));
+        if let Err(error) = result.and_then(|file| self.write_page_hashes(&file, page_hashes)) {
             tracing::debug!(%error, "cannot write {COPY_FILE}");
-            let _ = fs::remove_file(path);
         }
+    }
+
+    fn write_page_hashes(&self, copy: &File, page_hashes: &PageHashes) -> io::Result<()> {
+        if page_hashes.is_empty() {
+            return copy.set_len(RECORD_BYTES as u64);
+        }
+        let bytes = super::encode_checked(&(self.wal_digest, page_hashes)).map_err(io::Error::other)?;
+        copy.write_all_at(&bytes, RECORD_BYTES as u64)
+    }
+
+    /// Returns `None` unless the copy lists the pages of exactly this record's WAL.
+    pub fn read_page_hashes(&self, copy_path: &Path) -> Option<PageHashes> {
+        let (wal_digest, page_hashes): (u64, _) =
+            super::decode_checked(fs::read(copy_path).ok()?.get(RECORD_BYTES..)?)?;
+        (wal_digest == self.wal_digest).then_some(page_hashes)
     }
 }

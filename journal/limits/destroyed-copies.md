@@ -8,3 +8,7 @@ copies of the keys and values. The report names the document, or is incomplete i
 
 **A commit that neither the guard nor any store shows.** Its submitter never received the reply, or has received 500 later decisions. The hold
 does not end by itself, because the damaged store's report is incomplete. The operator's override waives the finality of that decision.
+
+**The caller of an action whose local record is destroyed.** The gate may still hold and commit it, and the report names the record. Until a
+resubmission the store cannot tell whose action it was. The caller's next action therefore conflicts with its write, because superseding
+that could overwrite another caller's. A second copy would take one more write of the log for each gated action with writes.

@@ -235,9 +235,9 @@ impl<'a> Registers<'a> {
         let earlier_writes = household.actions[..action].iter().rev().filter_map(|record| {
             let mut writes = household.transactions[record.transaction].writes.clone();
             let other = writes.find(|&other| household.writes[other].key == key)?;
-            household.has_submission(transaction.client, record).then_some(other)
+            household.has_submission(transaction.client, record).then_some((other, record))
         });
-        for (distance, other) in earlier_writes.enumerate() {
+        for (distance, (other, record)) in earlier_writes.enumerate() {
             let dot = self.knowledge.dots[household.writes[other].transaction];
             let is_first = self.is_committed_before(other, write);
             if dot.is_none_or(|dot| self.knowledge.submission_clocks[action].contains(dot))
@@ -246,7 +246,8 @@ impl<'a> Registers<'a> {
             {
                 continue;
             }
-            if is_first == Some(true) && distance < MAX_PREDECESSOR_COUNT {
+            let is_known = !household.has_lost_submitter(record, household.actions[action].submitted_ns);
+            if is_first == Some(true) && is_known && distance < MAX_PREDECESSOR_COUNT {
                 self.successors.entry(other).or_default().push(write);
             }
             bounds.possible.insert(self.get_dot(other));

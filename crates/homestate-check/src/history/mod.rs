@@ -140,6 +140,9 @@ pub enum Operation {
     /// After an [`Operation::ReportWaived`] a hold ended with the commit of `action` and without its writes, so the gate
     /// applied them under new versions.
     WritesReapplied { action: ActionId },
+    /// Damage at `start_ns` destroyed the local record of the unfinished `action`, and the repair reported that. Until a
+    /// resubmission, its store cannot tell which caller it was from.
+    SubmitterLost { action: ActionId },
 }
 
 /// A put or a delete.

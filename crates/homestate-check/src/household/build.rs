@@ -227,7 +227,7 @@ impl<'a> Builder<'a, '_> {
         let mut indexes = FxHashMap::default();
         let mut actions = Vec::new();
         for (submitted_ns, action) in submissions {
-            indexes.entry(action.id).or_insert_with(|| {
+            let index = *indexes.entry(action.id).or_insert_with(|| {
                 actions.push(ActionRecord {
                     action,
                     submitted_ns,
@@ -239,10 +239,12 @@ impl<'a> Builder<'a, '_> {
                     has_lost_commit: false,
                     is_waived: false,
                     has_reapplied_writes: false,
+                    submitter_changes: Vec::new(),
                     transaction: 0,
                 });
                 actions.len() - 1
             });
+            actions[index].submitter_changes.push((submitted_ns, false));
         }
         for event in events {
             let (Operation::Reply { action, .. } | Operation::Effect { action } | Operation::Refund { action, .. }) =
@@ -267,6 +269,7 @@ impl<'a> Builder<'a, '_> {
             let (Operation::FreshFrom { action, .. }
             | Operation::CommitLost { action }
             | Operation::DecisionWaived { action }
+            | Operation::SubmitterLost { action }
             | Operation::WritesReapplied { action }) = event.operation
             else {
                 continue;
@@ -275,6 +278,9 @@ impl<'a> Builder<'a, '_> {
                 (Some(record), Operation::FreshFrom { device, .. }) => record.fresh_from.push(*device),
                 (Some(record), Operation::CommitLost { .. }) => record.has_lost_commit = true,
                 (Some(record), Operation::WritesReapplied { .. }) => record.has_reapplied_writes = true,
+                (Some(record), Operation::SubmitterLost { .. }) => {
+                    record.submitter_changes.push((event.start_ns, true))
+                }
                 (Some(record), _) => record.is_waived = true,
                 (None, _) => self.report_invalid(format!("{:?} has no submission", event.operation)),
             }

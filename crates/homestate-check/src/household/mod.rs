@@ -106,6 +106,8 @@ pub struct ActionRecord<'a> {
     pub is_waived: bool,
     /// See [`Operation::WritesReapplied`].
     pub has_reapplied_writes: bool,
+    /// The time of each submission with `false`, and of each [`Operation::SubmitterLost`] with `true`.
+    pub submitter_changes: Vec<(u64, bool)>,
     pub transaction: usize,
 }
 
@@ -213,6 +215,12 @@ impl Household<'_> {
         let is_submitter =
             |(ancestor, fork_ns)| ancestor == record.action.get_client() && record.submitted_ns <= fork_ns;
         store != Replica::Cloud && self.iter_ancestors(store).any(is_submitter)
+    }
+
+    /// Returns true if an [`Operation::SubmitterLost`] follows the last submission of `record` before `time_ns`.
+    pub fn has_lost_submitter(&self, record: &ActionRecord, time_ns: u64) -> bool {
+        let changes = record.submitter_changes.iter().filter(|(change_ns, _)| *change_ns < time_ns);
+        changes.max().is_some_and(|(_, is_lost)| *is_lost)
     }
 
     /// Returns true if the store of `record` may have lost it after its submission, by a restore or by damage.

@@ -272,6 +272,30 @@ fn held_action_supersedes_exactly_the_earlier_actions_in_its_store_that_commit_f
 }
 
 #[test]
+fn lost_submitter_excuses_a_conflict_only_until_the_resubmission() {
+    // `A` and `B` submit an action, and `a` and `b` lose its submitter.
+    for (steps, is_excused) in [("AB", false), ("AaB", true), ("AaAB", false), ("ABa", false), ("ABb", false)] {
+        let mut scenario = Scenario::new();
+        scenario.set_online(LAPTOP, false);
+        let stored = [(); 2].map(|()| scenario.create_version("trip", true));
+        for step in steps.bytes() {
+            let id = u64::from(step.to_ascii_lowercase() - b'a');
+            let Stored { version, value, .. } = stored[id as usize];
+            let writes = vec![Write { key: "trip".into(), value, version: Some(version), replaces: None }];
+            scenario.record(match step.is_ascii_uppercase() {
+                true => Operation::Submit(Action { id, writes, ..build_action(LAPTOP, &[]) }.into()),
+                false => Operation::SubmitterLost { action: id },
+            });
+            scenario.reply(id, Held);
+        }
+        scenario.set_online(LAPTOP, true);
+        (0..2).for_each(|id| scenario.reply(id, Committed));
+        scenario.record_final_states(&[LAPTOP, PHONE], &stored.each_ref());
+        assert_eq!(scenario.check_complete(), Vec::from_iter((!is_excused).then_some(P1)), "{steps}");
+    }
+}
+
+#[test]
 fn held_actions_keep_another_devices_commit_that_precedes_both() {
     let run = |shown_count: usize| {
         let mut scenario = Scenario::new();

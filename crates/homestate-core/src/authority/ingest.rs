@@ -20,7 +20,7 @@ use crate::{
     delegation::{Delegation, DelegationScope},
     knowledge::VersionVector,
     membership,
-    restore::{SkippedWrites, get_copy_version},
+    restore::{SkippedWrites, find_copies, get_copy_version},
     sync::get_seen,
     system::is_system_key,
     view::ItemView,
@@ -130,6 +130,7 @@ pub(super) fn ingest_batch(
     let harmless_writes = repeated_writes.iter().filter(|write| write.is_harmless());
     let harmless_versions: FxHashSet<_> = harmless_writes.map(|write| write.version).collect();
     candidates.retain(|candidate| !harmless_versions.contains(&candidate.version));
+    let replaced_copies = find_copies(overlay, &batch)?;
     if !append_with_markers(overlay, batch, &candidates, copied_versions)? {
         return Ok(None);
     }
@@ -148,6 +149,9 @@ pub(super) fn ingest_batch(
         }
     }
     retire_copies(overlay, skipped, &overwritten)?;
+    if !replaced_copies.is_empty() {
+        overlay.run_transaction(DeviceId::CLOUD, |overlay| retire_live_copies(overlay, replaced_copies))?;
+    }
     reports.revert(overlay)?;
     system_keys.sort_unstable();
     system_keys.dedup();
@@ -165,16 +169,21 @@ fn retire_copies(
         return Ok(());
     }
     overlay.run_transaction(DeviceId::CLOUD, |overlay| {
-        let start_position = overlay.get_head_position();
-        for (key, original) in overwritten {
-            let copy = get_copy_version(*original);
-            if overlay.get_item(key)?.get_version_ids().contains(&copy) {
-                overlay.retire(key, copy)?;
-            }
-        }
-        if overlay.get_head_position() > start_position {
-            overlay.record_retirement()?;
-        }
+        retire_live_copies(
+            overlay,
+            overwritten.iter().map(|(key, original)| (key.clone(), get_copy_version(*original))),
+        )?;
         skipped.remove(overlay, &Vec::from_iter(overwritten.iter().map(|(_, version)| *version)))
     })
+}
+
+/// Retires those of `copies` that are live. Each has its key.
+fn retire_live_copies(overlay: &mut Overlay<'_>, copies: impl IntoIterator<Item = (String, Version)>) -> Result<()> {
+    let start_position = overlay.get_head_position();
+    for (key, copy) in copies {
+        if overlay.get_item(&key)?.get_version_ids().contains(&copy) {
+            overlay.retire(&key, copy)?;
+        }
+    }
+    if overlay.get_head_position() > start_position { overlay.record_retirement() } else { Ok(()) }
 }

@@ -150,6 +150,10 @@ impl VersionEncoder {
         let actor_index = self.actor_indexes.get_or_insert(actor, || {
             self.actors.push(ActorRange { actor, device, first_sequence: sequence, last_sequence: sequence - 1 });
         });
+        // A repair that has lost an actor's device names the cloud in its placeholder.
+        if self.actors[actor_index].device == DeviceId::CLOUD {
+            self.actors[actor_index].device = device;
+        }
         let last_sequence = std::mem::replace(&mut self.actors[actor_index].last_sequence, sequence);
         assert!(sequence > last_sequence, "version {version} follows sequence {last_sequence} in a batch");
         match (self.runs.last_mut(), sequence - last_sequence - 1) {
@@ -175,5 +179,21 @@ impl FromIterator<(Version, DeviceId)> for VersionColumn {
         let mut encoder = VersionEncoder::default();
         versions.into_iter().for_each(|(version, device)| encoder.push(version, device));
         encoder.finish()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn placeholder_of_an_unknown_author_does_not_change_that_of_other_writes() {
+        for devices in [[DeviceId::CLOUD, DeviceId(2)], [DeviceId(2), DeviceId::CLOUD]] {
+            let mut encoder = VersionEncoder::default();
+            (1..)
+                .zip(devices)
+                .for_each(|(sequence, device)| encoder.push(Version { actor: ActorId(1), sequence }, device));
+            assert!(encoder.finish().iter().all(|(_, device)| device == DeviceId(2)));
+        }
     }
 }

@@ -239,6 +239,9 @@ pub(super) fn credit_action(context: &mut Context<'_>, id: &ActionId) -> Result<
     let Some(record) = get_record(context.transaction, id)? else { return Ok(()) };
     replace_contradicting_versions(context.transaction, id, &record)?;
     update_summary(context.transaction, id, &record)?;
+    if escrow::note_recorded_spend(context.transaction, id.device, &record)? {
+        escrow::reconcile_ledgers(context, None)?;
+    }
     match apply_credit(context, &record)? {
         Some(credit) => apply_transition(context.transaction, id, record, credit).map(drop),
         None => Ok(()),

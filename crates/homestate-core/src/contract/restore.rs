@@ -59,6 +59,9 @@ pub(super) fn merge_reports(context: &mut Context<'_>, ends_effects: bool) -> Re
     let has_due_effects = ends_effects && !end_gated_effects(context)?;
     apply_reported_writes(context)?;
     index_orphaned_holds(context)?;
+    for (id, record) in find_records(context.transaction, |_, commit| commit.class == Consistency::Escrow)? {
+        escrow::note_recorded_spend(context.transaction, id.device, &record)?;
+    }
     escrow::rebuild_ledgers(context)?;
     if credit_actions(context)? && !has_due_effects {
         return Ok(());

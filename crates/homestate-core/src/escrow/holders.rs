@@ -8,6 +8,7 @@ use super::{
     history::Histories,
     holder::{HolderRecord, Transfers},
     received::get_recall_threshold,
+    recorded_spends::RecordedSpends,
 };
 use crate::{DeviceId, Result, item::Item, system, view::ItemView};
 
@@ -40,6 +41,11 @@ impl Holders {
             let device = item.versions.first().map(|live| live.device);
             holders.records.extend(device.zip(record).map(|entry| (holder, entry)));
             holders.pending_holders.extend(item.versions.iter().any(|live| live.position.is_none()).then_some(holder));
+        }
+        for ((holder, budget), (spent, device)) in RecordedSpends::load(view)?.0 {
+            let (_, record) = holders.records.entry(holder).or_insert((device, HolderRecord::default()));
+            let counters = record.counters.0.entry(budget).or_default();
+            counters.spent = counters.spent.max(spent);
         }
         Ok(holders)
     }

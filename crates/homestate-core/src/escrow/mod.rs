@@ -7,6 +7,7 @@
 //! | `\0closed/<name>\x01<holder id>` | authority | the [`Account`] of a former holder that had money and has none left |
 //! | `\0past-spends/<name>` | authority | the ended periods to which recent escrow spends were charged |
 //! | `\0received/<name>` | authority | the transfers that their recipients keep above their targets |
+//! | `\0recorded-spends` | authority | the `spent` counters that only action records show |
 //! | `\0deferral` | authority | what awaits the end of a time that may be behind |
 //! | `\0directive` | authority | the last fleet-wide [`Directive`] |
 //!
@@ -30,6 +31,7 @@ mod missing_charges;
 mod past;
 mod past_spends;
 mod received;
+mod recorded_spends;
 mod split;
 mod status;
 mod version_1;
@@ -58,6 +60,7 @@ pub(crate) use self::{
     budget::{validate_amount, validate_budget_name},
     deferral::{Deferral, defer_if_time_lags, delete_deferral, get_deferral},
     holder::spend_share,
+    recorded_spends::note_recorded_spend,
 };
 
 /// Reports whether `key` holds a ledger or a holder's counters.

@@ -15,12 +15,14 @@
 //! | `\0incomplete/<device>/<holder>` | The last [`RestoreId`] whose hold awaited the store after it had lost data |
 //! | `\0reuploads` | [`Reuploads`] |
 //! | `\0skipped/<actor>` | That actor's part of the [`SkippedWrites`] |
+//! | `\0copied/<actor>/<sequence>` | The versions under which repairs have [copied](record_copy) that write |
 //! | `\0rule-origins` | [`RuleOrigins`] |
 //! | `\0rule-markers/<actor>` | That actor's part of the [`RuleMarkers`] |
 //! | `\0positioned/<epoch>/<position>` | The writes that a rewound store had downloaded, and the last restore that it had seen |
 
 mod activation;
 mod archive;
+mod copied;
 mod history;
 mod incomplete;
 mod reuploads;
@@ -30,6 +32,7 @@ mod state;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::copied::find_copies;
 pub(crate) use self::{
     activation::{
         ACTIVATIONS_KEY, Activation, Activations, Observation, REPLACED_STORES_KEY, ReplacedStores, read_activations,
@@ -40,6 +43,7 @@ pub(crate) use self::{
 pub use self::{
     activation::{find_next_deactivation_ms, list_active_devices, list_active_stores},
     archive::{ArchiveProgress, DEFAULT_STORE_IDLE_TIMEOUT_MS},
+    copied::record_copy,
     history::list_retained_positions,
     incomplete::{list_incomplete_reports, record_incomplete_report},
     reuploads::Reuploads,

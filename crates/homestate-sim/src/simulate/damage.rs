@@ -57,7 +57,6 @@ impl Household {
         {
             self.damaged_pending_writes.insert(identity.clone(), version);
         }
-        self.history.rewritten_puts.add_store(&contents);
         device.damage_ns = Some(self.history.read_clock_ns());
         device.forgotten_actions.extend(device.submitted.iter().map(|(_, description)| description.id));
         device.forgotten_actions.extend(device.held.keys());
@@ -108,6 +107,9 @@ impl Household {
             self.history
                 .record_since(damage_ns, Operation::DeviceRepaired { device: device.history_index, lost: versions });
         }
+        for action in device.damage.destroyed_actions.list_reported_documents(&losses) {
+            self.history.record_since(damage_ns, Operation::SubmitterLost { action });
+        }
         if losses.write_count > 0 {
             self.history.count_event("device.lost_writes");
         }
@@ -117,6 +119,7 @@ impl Household {
         if !losses.is_empty() {
             self.record_repair_loss(cloud, self.devices[index].get_id())?;
         }
+        self.record_rewritten_writes(index)?;
         let device = &self.devices[index];
         let submitted = device.submitted.iter().map(|(_, description)| description.id);
         for id in submitted.chain(device.held.keys().copied()).collect::<BTreeSet<_>>() {

@@ -85,11 +85,20 @@ impl DestroyedActions {
         self.destroyed.documents.iter().filter(is_reported).map(|(_, id)| *id).collect()
     }
 
+    /// Returns the actions of which a document is destroyed, if `losses` lists that or is incomplete.
+    pub fn list_reported_documents(&self, losses: &Losses) -> BTreeSet<ActionId> {
+        let documents = self.destroyed.documents.iter();
+        documents.filter(|(name, _)| losses.is_incomplete || losses.records.contains(name)).map(|(_, id)| *id).collect()
+    }
+
     /// Reports whether a part of the action `id` is destroyed, and `losses` lists that part or is incomplete.
     pub fn is_reported(&self, id: ActionId, losses: &Losses) -> bool {
-        let ActionParts { documents, records } = &self.destroyed;
         let is_listed = |version: &Version| losses.writes.iter().any(|write| write.version == *version);
-        documents.iter().any(|(name, own)| *own == id && (losses.is_incomplete || losses.records.contains(name)))
-            || records.iter().any(|(version, own)| *own == id && (losses.is_incomplete || is_listed(version)))
+        self.list_reported_documents(losses).contains(&id)
+            || self
+                .destroyed
+                .records
+                .iter()
+                .any(|(version, own)| *own == id && (losses.is_incomplete || is_listed(version)))
     }
 }

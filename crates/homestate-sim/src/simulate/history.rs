@@ -9,7 +9,7 @@ use anyhow::{Result, bail};
 use homestate::Item;
 use homestate_check::history::{ActionId, Event, HistoryWriter, Operation, ReadId, Replica, Selector, Version};
 
-use super::{Counts, outcomes::OutcomeChecker, policies::PROTECTED_PREFIX, surviving_writes::RewrittenPuts};
+use super::{Counts, outcomes::OutcomeChecker, policies::PROTECTED_PREFIX};
 use crate::fleet::household::convert_item;
 
 pub struct History {
@@ -20,7 +20,8 @@ pub struct History {
     pub outcomes: OutcomeChecker,
     /// By the version of a copy in any log, that of its original.
     pub original_versions: BTreeMap<Version, Version>,
-    pub rewritten_puts: RewrittenPuts,
+    /// By the version that its author's repair has given a write, its earlier one. Deletes of one key cannot be told apart.
+    pub rewritten_versions: BTreeMap<Version, Vec<Version>>,
     /// The writes of the final log.
     pub logged_versions: BTreeSet<Version>,
     counts: Counts,
@@ -53,14 +54,14 @@ fn resolve_copies(events: &mut [Event], originals: &BTreeMap<Version, Version>) 
 impl History {
     pub fn new(trace_label: Option<u64>) -> Self {
         let (writer, outcomes) = (HistoryWriter::create_in_memory(), OutcomeChecker::default());
-        let (trace, original_versions, rewritten_puts, logged_versions, counts) = Default::default();
+        let (trace, original_versions, rewritten_versions, logged_versions, counts) = Default::default();
         Self {
             writer,
             outcomes,
             time_ns: 0,
             trace,
             original_versions,
-            rewritten_puts,
+            rewritten_versions,
             logged_versions,
             counts,
             trace_label,
@@ -148,11 +149,13 @@ impl History {
                 self.outcomes.complete_submission(action);
             } else if let Operation::DeviceRepaired { lost, .. } = &mut event.operation {
                 // A report names the version under which its store had the write.
-                for reported in std::mem::take(lost) {
-                    let version = find_original(
-                        find_original(reported, &self.original_versions),
-                        &self.rewritten_puts.original_versions,
-                    );
+                let mut reported = std::mem::take(lost);
+                while let Some(version) = reported.pop().map(|version| find_original(version, &self.original_versions))
+                {
+                    if let Some(originals) = self.rewritten_versions.get(&version) {
+                        reported.extend(originals);
+                        continue;
+                    }
                     // The checker knows an action's write by its last version, and by those that a read has shown.
                     let last_version = *last_versions.get(&version).unwrap_or(&version);
                     lost.push(last_version);

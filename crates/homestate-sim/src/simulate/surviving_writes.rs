@@ -86,31 +86,6 @@ impl StoreContents {
     }
 }
 
-/// The pending puts of damaged stores that their author's repair had saved again.
-#[derive(Default)]
-pub struct RewrittenPuts {
-    /// The puts that were unsent when their author's store was damaged. The workload repeats no value.
-    unsent_versions: BTreeMap<Content, Version>,
-    /// By the new version.
-    pub original_versions: BTreeMap<history::Version, history::Version>,
-}
-
-impl RewrittenPuts {
-    pub fn add_store(&mut self, contents: &StoreContents) {
-        for ((content @ (key, _, value), _), &version) in &contents.pending_writes {
-            if value.is_none() || is_system_key(key) || may_be_copy_version(version) {
-                continue;
-            }
-            if !contents.shared_versions.contains(&version) {
-                self.unsent_versions.entry(content.clone()).or_insert(version);
-            }
-            let original = self.unsent_versions.get(content).filter(|original| **original != version);
-            self.original_versions
-                .extend(original.map(|original| (convert_version(version), convert_version(*original))));
-        }
-    }
-}
-
 impl DamageRecord {
     /// `salvaged` is the store after the damage.
     pub fn add_damage(&mut self, contents: StoreContents, salvaged: &Store) -> Result<()> {
@@ -233,6 +208,24 @@ impl LoggedWrites {
 }
 
 impl Household {
+    /// Tells the history which writes the repair of the store `index` has just saved again under new versions.
+    pub(super) fn record_rewritten_writes(&mut self, index: usize) -> Result<()> {
+        let (store, earlier) = (&self.devices[index].store, &self.damaged_pending_writes);
+        let seen = store.get_version_summary()?.visible;
+        for ((content, _), version) in list_pending_writes(store)? {
+            if content.1 != store.get_principal().device || earlier.values().any(|other| *other == version) {
+                continue;
+            }
+            let originals =
+                earlier.iter().filter(|((other, _), original)| *other == content && !seen.contains(**original));
+            for (_, &original) in originals {
+                let known = self.history.rewritten_versions.entry(convert_version(version)).or_default();
+                known.push(convert_version(original));
+            }
+        }
+        Ok(())
+    }
+
     /// Tells the history which writes the log has, and which each copy stands for. Its checker rejects any other copy.
     pub(super) fn record_copies(&mut self, cloud: &Cloud) -> Result<()> {
         let logged = LoggedWrites::read(cloud, self.id)?;
@@ -303,7 +296,7 @@ mod tests {
             let (mut recorded, replica) = (History::new(None), history::Replica::Device(0));
             let logged = LoggedWrites { skipped: [ORIGINAL, other].into(), ..Default::default() };
             recorded.original_versions = logged.find_originals(&BTreeMap::new());
-            recorded.rewritten_puts.original_versions = [[rewritten, ORIGINAL].map(convert_version).into()].into();
+            recorded.rewritten_versions = [(convert_version(rewritten), vec![convert_version(ORIGINAL)])].into();
             let version = Some(convert_version(ORIGINAL));
             let writes = vec![history::Write { key: "note".into(), value: Some(1), version, replaces: None }];
             recorded.record(history::Operation::Transaction { replica, writes, outcome: history::WriteOutcome::Saved });

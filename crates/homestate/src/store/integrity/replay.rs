@@ -15,7 +15,8 @@ use homestate_core::{
     item::{Basis, LiveVersion, PreparedWrite},
     knowledge::VersionVector,
     membership,
-    restore::get_relinked_copy_version,
+    restore::{get_relinked_copy_version, record_copy},
+    system::is_system_key,
     view::ItemView,
 };
 use rusqlite::Connection;
@@ -282,7 +283,7 @@ impl StoreTransaction<'_> {
         rewritten_keys: &BTreeSet<(String, DeviceId)>,
         new_versions: &mut BTreeMap<Version, Version>,
     ) -> Result<()> {
-        let mut last_id = None;
+        let (mut last_id, mut copied) = (None, Vec::new());
         for row in rows {
             let header = decode_salvaged_header(row, fork)?;
             if header.operation == Operation::Retire
@@ -298,9 +299,15 @@ impl StoreTransaction<'_> {
                 let supersedes = supersedes.into_iter().collect();
                 let copy = WriteHeader { version, supersedes, ends_transaction: false, ..header };
                 last_id = Some(self.add_pending_write(&copy, &row.value)?);
+                // The versions of a system item merge.
+                copied.extend((!is_system_key(copy.key)).then_some((row.version, version)));
             }
         }
-        last_id.map_or(Ok(()), |id| pending::end_transaction(self.connection, id))
+        last_id.map_or(Ok(()), |id| pending::end_transaction(self.connection, id))?;
+        copied.into_iter().try_for_each(|(original, copy)| {
+            record_copy(self, original, copy)?;
+            self.end_local_transaction()
+        })
     }
 }
 

@@ -1,6 +1,8 @@
 //! What a store still knows and reports after damage.
 
 mod action_predecessors;
+mod late_originals;
+mod lost_counters;
 mod lost_markers;
 mod repeated_restores;
 mod rewound_stores;

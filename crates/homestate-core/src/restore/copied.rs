@@ -1,0 +1,60 @@
+//! Relayed writes that a repair has copied, because they followed a lost one. Unlike the original of a
+//! [skipped write](super::SkippedWrites), theirs may still reach the log under its own version.
+
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ActorId, Result, Version,
+    batch::Batch,
+    system,
+    view::{ItemView, Transaction},
+};
+
+const COPIED_PREFIX: &str = "\0copied/";
+
+/// The versions of one write's copies. Two repairs may give it different ones.
+#[derive(Serialize, Deserialize)]
+struct CopyVersions(Vec<Version>);
+
+impl system::SystemValue for CopyVersions {}
+
+fn build_prefix(actor: ActorId) -> String {
+    format!("{COPIED_PREFIX}{:016x}/", actor.0)
+}
+
+fn build_key(original: Version) -> String {
+    format!("{}{}", build_prefix(original.actor), original.sequence)
+}
+
+/// Call it after `copy` is written.
+pub fn record_copy(transaction: &mut dyn Transaction, original: Version, copy: Version) -> Result<()> {
+    let mut copies = list_copies(transaction, original)?;
+    copies.push(copy);
+    system::write_value(transaction, &build_key(original), &CopyVersions(copies))
+}
+
+fn list_copies(view: &mut dyn ItemView, original: Version) -> Result<Vec<Version>> {
+    let merge = |left: CopyVersions, right: CopyVersions| CopyVersions([left.0, right.0].concat());
+    Ok(system::read_value(view, &build_key(original), merge)?.map_or_else(Vec::new, |copies| copies.0))
+}
+
+/// Returns the copies of the writes that `batch` has or supersedes, and that `view` has not seen. Each has its key.
+pub(crate) fn find_copies(view: &mut dyn ItemView, batch: &Batch) -> Result<BTreeSet<(String, Version)>> {
+    let (mut copied, mut has_copies) = (BTreeSet::new(), BTreeMap::new());
+    if view.list_items(COPIED_PREFIX, None, 1)?.is_empty() {
+        return Ok(copied);
+    }
+    for header in batch.iter_entries().map(|entry| entry.header) {
+        for &original in header.supersedes.iter().chain([&header.version]) {
+            if let Entry::Vacant(entry) = has_copies.entry(original.actor) {
+                entry.insert(!view.list_items(&build_prefix(original.actor), None, 1)?.is_empty());
+            }
+            if has_copies[&original.actor] && original.sequence > view.get_highest_sequence(original.actor)? {
+                copied.extend(list_copies(view, original)?.into_iter().map(|copy| (header.key.to_owned(), copy)));
+            }
+        }
+    }
+    Ok(copied)
+}

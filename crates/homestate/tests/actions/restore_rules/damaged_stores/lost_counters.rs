@@ -1,0 +1,26 @@
+//! Damage destroys an escrow spend with its counters, and leaves a later version of its record.
+
+use super::*;
+
+#[test]
+fn budget_counts_a_spend_of_which_only_the_report_returns() {
+    let mut world = ArchivedWorld::new(World::create_with_shares([0, 0, 200]));
+    world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+    world.sync_all();
+    let writes = vec![homestate::action::ActionWrite { key: "order".into(), value: Some("one pizza".into()) }];
+    let action = Action { writes, executor: Executor::Device, ..build_purchase("pizza", 111) };
+    assert_committed(&world.submit(WATCH, action));
+    world.sync_peers(WATCH, LAPTOP);
+    let backup = world.take_backup(LAPTOP);
+    world.start_call(build_removal(WATCH));
+    damage_text(&mut world, LAPTOP, "one pizza");
+    for _ in 0..2 {
+        [LAPTOP, PHONE, LAPTOP, LAPTOP].into_iter().for_each(|index| world.sync(index));
+        for budget in [world.get_budget(), world.get_store(LAPTOP).get_budget(BUDGET).unwrap()] {
+            assert_eq!((budget.spent, budget.escrowed, budget.overdraft), (111, 89, 0));
+        }
+        // The counters return with the backup, and charge nothing more.
+        world.reopen_device(LAPTOP, Some(&backup));
+    }
+    assert!(!world.log.get_item("order").unwrap().is_absent());
+}

@@ -59,7 +59,6 @@ known issues, and `../bugs/` the limits of each fix.
 - A repeated permit claim recomputes the expiry.
 - A late `Settle` can cancel or revert a write-off. The share stays reserved, so nothing is overspent.
 - A copy that first synchronized under fd4c218 [can contest a commit that it had](../bugs/new-copy-misses-contested.md).
-- `spent` can lack a removed device's escrow spend whose counters damage destroyed ([seed 980085487](simulator-seeds.md)).
 - A store that is lost [leaves its lists of predecessors](../bugs/refused-predecessors-hide-commit.md) in the log.
 - A write with an outdated token, or by a named caller that has not read a delete, may contest a commit that its device had received.
 - During a rolling upgrade: an agreeing report that fd4c218 applied can be overturned, `Session.features` survives a change to an old leader, and an old relay may drop a value that a model replaced.

@@ -327,6 +327,16 @@ impl StoreTransaction<'_> {
             && !log.has_all_records
             && (lost.has_damage() || liveness.has_lost_unsent_write(&salvage.pending, &held));
         liveness.damaged_keys.extend(lost.damaged_writes.values().cloned());
+        // The log counts a write that another damaged store has skipped as seen, and lacks it too.
+        for (key, row) in &liveness.rows {
+            for version in
+                row.entries.iter().map(|entry| entry.version).filter(|version| all_skipped.contains(*version))
+            {
+                if !liveness.is_intact(version) && self.get_highest_sequence(get_copy_version(version).actor)? == 0 {
+                    liveness.damaged_keys.insert(key.clone());
+                }
+            }
+        }
         // The index omits a lost write that a pending one supersedes, and the latter may follow only after the reupload.
         for (&version, key) in liveness.shadowed_versions.iter().filter(|_| lost.has_unlisted_writes) {
             let is_missing = !held.contains(version) || all_skipped.contains(version);

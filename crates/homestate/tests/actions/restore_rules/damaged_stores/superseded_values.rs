@@ -26,3 +26,24 @@ fn reupload_retires_a_superseded_value_that_an_unsent_write_names_too() {
     }
     assert_eq!(world.log.get_item("note").unwrap().versions.len(), 2);
 }
+
+#[test]
+fn value_stays_if_another_store_has_skipped_its_destroyed_overwrite() {
+    let mut world = ArchivedWorld::new(World::create());
+    OVERWRITTEN_KEYS.iter().for_each(|key| _ = world.get_store(PHONE).put(key, "old").unwrap());
+    let tokens = OVERWRITTEN_KEYS.map(|key| world.get_store(PHONE).get(key).unwrap().token);
+    // With this value the item is never absent.
+    world.get_store(WATCH).put("second", "concurrent").unwrap();
+    [WATCH, PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+    world.advance_archive();
+    for (key, token) in OVERWRITTEN_KEYS.into_iter().zip(tokens) {
+        world.get_store(PHONE).save_write(homestate::Write::put(key, build_value(key)).with_replaces(token)).unwrap();
+        [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+    }
+    world.restore();
+    [PHONE, LAPTOP].into_iter().for_each(|index| damage_overwrite(&mut world, index, "second"));
+    world.start_call(OVERRIDE);
+    world.advance_archive();
+    run_sessions(&mut world, &[PHONE, PHONE, PHONE, LAPTOP, LAPTOP, LAPTOP]);
+    assert!(world.log.get_item("second").unwrap().iter_values().any(|value| value == "old"));
+}

@@ -203,3 +203,9 @@ These tests restored from a second location beside a readable, later archive, wh
 |---|---|---|
 | `History::check` | A repair's report counts for a write under [any of its versions](bugs/simulator-misreads-versions-of-a-report.md) | Awaiting a second check |
 | `Registers::add_earlier_actions` | An action need not supersede one whose [local record is destroyed](limits/destroyed-copies.md), reported and not resubmitted, as in seeds 8515 and 8538. `lost_submitter_excuses_a_conflict_only_until_the_resubmission` bounds it | Awaiting a second check |
+
+## Gate since 52c745d8
+
+| Check | Change | Verdict |
+|---|---|---|
+| The scripts `restored-store-forgets-watch`, `copied-peer-contests-received-commit` | They passed, and Rust tests have their cases. The first now deletes the guard, and the second became `fd4c218-peer-contests-received-commit` | Awaiting a second check |

@@ -7,7 +7,7 @@
 **Cause:** The watch is a local document that only the decision added. Every write of the submitter's device counted as its own.
 
 **Fix:** A resubmission adds a missing watch, and compares it with the log at once. A store records its actors while it watches anything, so the write of another actor of a device that has had copies counts as another store's.
-Without a resubmission the commit is still not watched: see `restored-store-forgets-watch` in the known issues.
+[A later fix](restored-store-forgets-watch.md) needs no resubmission.
 
 **Test:** `resubmission_after_a_restore_watches_the_reads_again`, `concurrent_write_of_a_copy_contests_and_a_later_one_of_the_submitter_does_not`.
 

@@ -16,3 +16,5 @@ In each case two histories leave the same stored data, and need different answer
   device's first store, whose actions an upgraded store that never replaced its holder must not take for its own.
 - **The donors of a transfer that fd4c218 spent.** Its guard has only the recipient's debt. Subtracting that from a write-off could free money
   that the written-off holder has spent, if another one was the donor.
+- **The commits that a store of fd4c218 had.** Its write is the same whether or not a peer, or the original of its copy, had given it a commit without a position.
+- **The origin of an outcome beside a report of fd4c218.** The record is the same whether an executor or only the report stated `failed`, and compaction removes the earlier version.

@@ -12,10 +12,6 @@ known issues, and `../bugs/` the limits of each fix.
 - The library's `export` holds its snapshot while the caller's writer blocks, and so does a daemon's with less than 64 MiB free. `compact`, `verify` and a repair then wait.
 - A daemon whose disk is full downloads again after each `max_backoff`. `File::try_lock` is unsupported on Android. mDNS drops the IPv6 scope id.
 
-## Copied and restored stores
-- A store that is copied between the gate's reply and the commit's download may take the other store's later write for concurrent, and set `contested`.
-- A replaced store that submits another device's read tokens in its first sync may not await its copy.
-
 ## Cluster and nodes
 - An emptied voter that had no committed map when a shard was added, or was not heard then, [may still help to revive that shard](../bugs/added-shard-skips-restore.md) from an outdated replica.
 - A dead voter [still stalls](../bugs/node-death-stalls-new-shard.md) the shards of a new cluster, and those that an fd4c218 leader adds.
@@ -56,13 +52,7 @@ known issues, and `../bugs/` the limits of each fix.
 - After two restores, `contested` counts a write as concurrent if its author's log and the submitter's left the restored one at different forks.
 
 ## Gate and escrow
-- A repeated permit claim recomputes the expiry.
-- A late `Settle` can cancel or revert a write-off. The share stays reserved, so nothing is overspent.
-- A copy that first synchronized under fd4c218 [can contest a commit that it had](../bugs/new-copy-misses-contested.md).
-- A store that is lost [leaves its lists of predecessors](../bugs/refused-predecessors-hide-commit.md) in the log.
-- A write with an outdated token, or by a named caller that has not read a delete, may contest a commit that its device had received.
-- During a rolling upgrade: an agreeing report that fd4c218 applied can be overturned, `Session.features` survives a change to an old leader, and an old relay may drop a value that a model replaced.
-- From 0.1.0: a retried put with `replaces` got 400 (seen once).
+- A relay that runs fd4c218 [may drop a value](../bugs/relay-withholds-value-that-model-replaced.md) that a model replaced.
 
 ## Daemon and clients
 - Submissions behind a busy handler slow down with thousands of held actions (a model tester's lead).

@@ -1,6 +1,6 @@
-# A restored store does not watch a commit that is not resubmitted
+# A store that is restored without its guard does not watch a commit that is not resubmitted
 
-A store that is restored from before a commit has lost the action's reads. The record has only a hash of the content, so a later
+A store that is restored from before a commit has lost the action's reads, unless [its guard has them](../bugs/restored-store-forgets-watch.md). The record has only a hash of the content, so a later
 concurrent write does not set `contested`. A resubmission brings the reads back, and [restores the watch](../bugs/restored-store-misses-contested.md).
 
 **Failed attempt.** The gate and a local commit stored each commit's reads in a system item under `\0reads/`, which the summary pass
@@ -15,3 +15,5 @@ Deleting an item after the watch's 7 days was rejected: its tombstone stays as l
 The attempt also missed commits from before a cloud restore, whose positions may be in the lost log, and those that fd4c218 decided.
 
 **Not tried.** Keeping the exact reads in the cloud for 7 days, outside the household's items, which changes the format and the protocol.
+
+**Rejected.** Storing only read sets of up to 512 bytes as items. An action would still take several times its share of the quota.

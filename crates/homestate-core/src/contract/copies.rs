@@ -137,6 +137,15 @@ fn list_store_records(view: &mut dyn ItemView, device: DeviceId) -> Result<Vec<S
     items.iter().filter_map(|item| system::decode_item(item, StoreRecord::max).transpose()).collect()
 }
 
+/// Reports whether a store of `device` may be a copy from `position` or later. With `None` any copy counts.
+pub(super) fn may_have_copy_after(
+    view: &mut dyn ItemView,
+    device: DeviceId,
+    position: Option<Position>,
+) -> Result<bool> {
+    Ok(list_store_records(view, device)?.iter().any(|record| record.replacement_position >= position))
+}
+
 /// Reports whether `device` has several stores, all of which existed when the log ended at `position`.
 pub fn have_stores_coexisted(view: &mut dyn ItemView, device: DeviceId, position: Position) -> Result<bool> {
     let records = list_store_records(view, device)?;

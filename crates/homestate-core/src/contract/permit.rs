@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 use super::{
     ActionId, ActionRecord, Cause, Commit, GateReply, Reason, Transition, apply_transition,
     checks::recheck_commit,
+    copies::may_have_copy_after,
     gate::GateInput,
-    get_outbox, get_record, has_had_copies,
+    get_outbox, get_record,
     hold::{self, HoldIndex},
     outbox,
     outcome::credit_action,
@@ -16,7 +17,7 @@ use super::{
     write_record,
 };
 use crate::{
-    DeviceId, Result,
+    DeviceId, Position, Result,
     request::Context,
     system,
     view::{ItemView, Transaction},
@@ -151,18 +152,20 @@ pub(super) fn skip_uploaded_effect(context: &mut Context<'_>, id: &ActionId) -> 
 }
 
 /// Asks the gate to end the unclaimed effects of `device` whose request id `is_tracked` rejects, unless another
-/// store of that device may have their payloads. `has_handler` gets the request id and the kind. Returns whether it wrote.
+/// store of that device may have their payloads. `find_position` returns the cursor's position at which this holder
+/// submitted a request id, if it did. `has_handler` gets the request id and the kind. Returns whether it wrote.
 pub fn stop_forgotten_effects(
     transaction: &mut dyn Transaction,
     device: DeviceId,
     is_tracked: impl Fn(&str) -> bool,
+    find_position: impl Fn(&str) -> Option<Position>,
     mut has_handler: impl FnMut(&str, &str) -> bool,
 ) -> Result<bool> {
     let (index, mut has_stopped) = (HoldIndex::load(transaction)?, false);
     for id in index.iter_ids().filter(|id| id.device == device && !is_tracked(&id.request_id)) {
         if let Some(mut record) = get_record(transaction, id)?
             && record.get_commit().is_some_and(|commit| commit.is_unclaimed() && commit.stop_cause.is_none())
-            && !has_had_copies(transaction, device)?
+            && !may_have_copy_after(transaction, device, find_position(&id.request_id))?
             && has_handler(&id.request_id, &record.kind)
             && let Some(commit) = record.get_commit_mut()
         {

@@ -54,6 +54,15 @@ pub(crate) fn decode_watched_id(value: &[u8]) -> Result<String> {
 }
 
 impl Watch {
+    /// Replaces a stored position that may be of a lost log with that of the watch's write `live`. A slot, which has no
+    /// `reuploads`, is written with the commit. A queued watch is so only if a reupload has brought both.
+    fn locate_commit(self, live: &LiveVersion, reuploads: Option<&Reuploads>) -> Self {
+        let is_with_commit = |position: &Position| {
+            reuploads.is_none_or(|reuploads| reuploads.find_fork(*position).is_some_and(|fork| self.position >= fork))
+        };
+        Self { position: live.position.filter(is_with_commit).map_or(self.position, |position| position - 1), ..self }
+    }
+
     fn is_expired(&self, now_ms: i64) -> bool {
         now_ms.saturating_sub(self.committed_at_ms) > WATCH_DURATION_MS
     }
@@ -104,22 +113,15 @@ fn read_watches(view: &mut dyn ItemView, key: &str) -> Result<Vec<Watch>> {
     Ok(decode_watches(&view.get_item(key)?)?.into_iter().map(|(_, watch)| watch).collect())
 }
 
-/// The slot is written with the commit. After a restore, only its position belongs to this log.
 fn read_slot(view: &mut dyn ItemView, key: &str) -> Result<Vec<Watch>> {
-    let locate = |(live, watch): (LiveVersion, Watch)| Watch {
-        position: live.position.map_or(watch.position, |position| position - 1),
-        ..watch
-    };
+    let locate = |(live, watch): (LiveVersion, Watch)| watch.locate_commit(&live, None);
     Ok(decode_watches(&view.get_item(key)?)?.into_iter().map(locate).collect())
 }
 
-/// Returns each queued watch at `index` with the position of its write. If a reupload has brought the commit too, the
-/// stored position is of the lost log.
+/// Returns each queued watch at `index` with the position of its write.
 fn read_queued(view: &mut dyn ItemView, index: u64, reuploads: &Reuploads) -> Result<Vec<(Position, Watch)>> {
     let locate = |(live, watch): (LiveVersion, Watch)| {
-        let position = live.position.unwrap_or_default();
-        let is_lost = reuploads.find_fork(position).is_some_and(|fork| watch.position >= fork);
-        (position, if is_lost { Watch { position: position - 1, ..watch } } else { watch })
+        (live.position.unwrap_or_default(), watch.locate_commit(&live, Some(reuploads)))
     };
     Ok(decode_watches(&view.get_item(&Overflow::build_key(index))?)?.into_iter().map(locate).collect())
 }
@@ -297,12 +299,15 @@ enum CommitOrigin {
 impl ReuploadWatches {
     /// The upload follows `upload_position`, and is from a log that agrees with this one through `fork`.
     pub fn load(view: &mut dyn ItemView, fork: Position, upload_position: Position, now_ms: i64) -> Result<Self> {
-        let mut watches = Vec::new();
+        let (mut watches, reuploads) = (Vec::new(), Reuploads::load(view)?);
         for key in [WATCH_COUNT_KEY, OVERFLOW_KEY] {
             let items = view.list_items(&format!("{key}/"), None, usize::MAX)?;
             // A decoding error would repeat in each round, and block the household.
             let decoded = items.iter().filter_map(|item| decode_watches(item).ok()).flatten();
-            for (live, watch) in decoded.filter(|(_, watch)| !watch.is_expired(now_ms)) {
+            for (live, mut watch) in decoded.filter(|(_, watch)| !watch.is_expired(now_ms)) {
+                if live.position <= Some(fork) {
+                    watch = watch.locate_commit(&live, (key == OVERFLOW_KEY).then_some(&reuploads));
+                }
                 let origin = if watch.position < fork {
                     CommitOrigin::Earlier
                 } else if live.position > Some(upload_position) {

@@ -19,10 +19,10 @@ use homestate_core::{
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
-use self::acknowledgements::{Acknowledgements, Acknowledger};
+use self::acknowledgements::{Acknowledgements, Acknowledger, is_reply_inherited};
 use super::{
     entry::LocalTime,
-    own_actors::{delete_own_actors, is_write_of_copy},
+    own_actors::{delete_own_actors, is_write_of_copy, recover_own_actors},
     watch_index::{
         SelectorId, Watch, WatchIndex, has_watch, list_watches, read_watch, set_watch_position, visit_unseen_watches,
     },
@@ -113,7 +113,6 @@ impl Watches {
             return Ok(());
         }
         self.index.remove_expired(transaction, now)?;
-        let is_first = self.index.is_empty();
         let watch = Watch {
             request_id: submission.request_id.clone(),
             reads: submission.reads.clone(),
@@ -121,18 +120,35 @@ impl Watches {
             is_gated: record.decided_at_ms.is_some(),
             committed_at: now,
         };
-        self.index.insert_watch(transaction, &watch)?;
-        if is_first {
-            delete_own_actors(transaction)?;
-        }
-        transaction.get_local_actor().map_or(Ok(()), |actor| transaction.record_own_actor(actor))?;
-        self.checked_position = self.checked_position.min(record.position);
+        self.insert_watch(transaction, &watch)?;
         // The reader of a local commit has seen whatever was checked, or the commit would have been refused.
         if watch.is_gated {
             self.checked_unpositioned = VersionVector::default();
             self.new_gated_watches.push(watch);
         }
+        Ok(())
+    }
+
+    fn insert_watch(&mut self, transaction: &StoreTransaction<'_>, watch: &Watch) -> Result<()> {
+        let is_first = self.index.is_empty();
+        self.index.insert_watch(transaction, watch)?;
+        if is_first {
+            delete_own_actors(transaction)?;
+        }
+        transaction.get_local_actor().map_or(Ok(()), |actor| transaction.record_own_actor(actor))?;
+        self.checked_position = self.checked_position.min(watch.position);
         self.save_position(transaction, is_first)
+    }
+
+    /// Adds the watches that a restore or a repair of the store has lost.
+    pub fn add_lost_watches(&mut self, transaction: &mut StoreTransaction<'_>, mut watches: Vec<Watch>) -> Result<()> {
+        watches.sort_by_key(|watch| watch.position);
+        let Some(oldest) = watches.first() else { return Ok(()) };
+        watches.iter().try_for_each(|watch| self.insert_watch(transaction, watch))?;
+        self.index.sort_local_watches(transaction)?;
+        recover_own_actors(transaction, oldest.position)?;
+        self.checked_unpositioned = VersionVector::default();
+        self.save_position(transaction, true)
     }
 
     /// Watches a resubmitted commit whose watch a restore or a repair of the store has lost. Returns whether it had.
@@ -470,7 +486,10 @@ fn is_contested<'a>(
     let changes = Vec::from_iter(changes.filter(|change| change.get_sort_position() > watch.position));
     let mut commit_position = watch.get_commit().find_position(transaction)?;
     if watch.is_gated {
-        return Ok(changes.iter().any(|change| is_contested_by(change, commit_position)));
+        let includes_copies = !is_reply_inherited(transaction, &ActionId::new(&watch.request_id, device))?
+            || have_stores_coexisted(transaction, device, watch.position)?;
+        let mut changes = changes.iter().filter(|change| includes_copies || !change.is_from_copy);
+        return Ok(changes.any(|change| is_contested_by(change, commit_position)));
     }
     let acknowledgements = match cache.take().filter(|known| known.start_position <= watch.position) {
         Some(known) => cache.insert(known),

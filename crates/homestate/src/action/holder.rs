@@ -19,6 +19,7 @@ use super::{
     clock_history::ClockHistory,
     download_count::DownloadCount,
     guard::{Candidates, GuardLocation, GuardWrite, RelatedGuards, Search},
+    lost_submissions::LostSubmissions,
     report,
 };
 use crate::{BootTime, Error, Result, Store, StoreTransaction};
@@ -74,6 +75,7 @@ pub(super) struct Holder {
     pub clock_history: ClockHistory,
     pub download_count: DownloadCount,
     pub related_guards: RelatedGuards,
+    pub lost_submissions: LostSubmissions,
     /// The document as the store has it. The clock fields are saved only now and then.
     saved: Option<HolderDocument>,
     location: GuardLocation,
@@ -166,6 +168,7 @@ impl Holder {
             RelatedGuards::load(transaction, document.id, candidates.list_locations(transaction, &location)?)?;
         let mut holder = Self {
             related_guards,
+            lost_submissions: LostSubmissions::load(transaction)?,
             document,
             clock_history,
             download_count,
@@ -479,7 +482,12 @@ impl Holder {
         if self.has_dropped_commits {
             self.record_guarded_change(transaction)?;
         }
+        self.lost_submissions.is_check_due = true;
         if std::mem::take(&mut self.is_restored) {
+            match self.with_guard(transaction.get_store(), |guard| guard.load_submissions(self.document.id)) {
+                Ok(entries) => self.lost_submissions.add_entries(transaction, &entries)?,
+                Err(error) => tracing::warn!(%error, "the submissions in the rollback guard cannot be read"),
+            }
             let guarded = self.iterate_commits(transaction.get_store())?;
             contract::record_lost_commits(transaction, device, guarded)?;
             transaction.delete_document(UNSYNCED_DOCUMENT_NAME)?;
@@ -517,6 +525,10 @@ impl Holder {
         }
         Ok(contract::record_store_sync(transaction, (device, self.document.id), time, is_replacement)?
             || is_unannounced)
+    }
+
+    pub fn with_guard<T>(&self, store: &Store, access: impl FnOnce(&dyn RollbackGuard) -> T) -> T {
+        self.location.with_guard(&*store.actions.guard, access)
     }
 
     pub fn get_guard_directory(&self) -> Option<PathBuf> {

@@ -42,7 +42,14 @@ fn cancel_forgotten_effects(step: &mut Step<'_, '_>, entries: &[Entry]) -> Resul
         return Ok(());
     }
     let (is_tracked, has_handler) = (|request_id: &str| find_entry(entries, request_id).is_some(), step.get_capacity());
-    if contract::stop_forgotten_effects(step.transaction, step.principal.device, is_tracked, has_handler)? {
+    let find_position = |request_id: &str| step.holder.lost_submissions.find_position(request_id);
+    if contract::stop_forgotten_effects(
+        step.transaction,
+        step.principal.device,
+        is_tracked,
+        find_position,
+        has_handler,
+    )? {
         step.transaction.end_local_transaction()?;
         step.output.needs_session = true;
     }

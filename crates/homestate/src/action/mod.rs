@@ -38,6 +38,7 @@ mod guard;
 mod handler;
 mod holder;
 mod lost_cancellations;
+mod lost_submissions;
 mod online;
 mod operations;
 mod own_actors;

@@ -1,6 +1,10 @@
 //! The actors with which this store has written while it watched a commit. They tell its writes from those of a copy.
 
-use homestate_core::{ActorId, Position, Version, contract, view::ItemView};
+use std::collections::BTreeSet;
+
+use homestate_core::{
+    ActorId, Position, Version, batch::WriteHeader, contract, knowledge::VersionVector, view::ItemView,
+};
 
 use super::{entry::build_document_name, watch_index::has_watches};
 use crate::{Result, StoreTransaction};
@@ -20,6 +24,17 @@ impl StoreTransaction<'_> {
 
 pub(super) fn delete_own_actors(transaction: &StoreTransaction<'_>) -> Result<()> {
     transaction.list_documents::<()>(ACTOR_PREFIX)?.iter().try_for_each(|(name, ())| transaction.delete_document(name))
+}
+
+/// Records the actors of the device's writes after `position`, which a restore has lost, unless it has another store.
+pub(super) fn recover_own_actors(transaction: &mut StoreTransaction<'_>, position: Position) -> Result<()> {
+    let (device, mut actors) = (transaction.get_store().get_principal().device, BTreeSet::new());
+    if !contract::have_stores_coexisted(transaction, device, Position::MAX)? {
+        let add_actor =
+            |header: &WriteHeader<'_>, _| actors.extend((header.device == device).then_some(header.version.actor));
+        transaction.scan_headers(position, &VersionVector::default(), |_| true, add_actor)?;
+    }
+    actors.into_iter().try_for_each(|actor| transaction.record_own_actor(actor))
 }
 
 /// Reports whether another store has uploaded this device's write `version`, or this one before it watched anything.

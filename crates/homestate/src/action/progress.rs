@@ -16,6 +16,7 @@ use homestate_core::{
 use super::{
     coordinator::Step,
     entry::Entry,
+    lost_submissions::recover_watches,
     operations::find_entry,
     phase::{EffectPhase, Event, Phase},
     retained_predecessors::{delete_entry, release_predecessors},
@@ -68,7 +69,9 @@ pub(super) fn advance_actions(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>)
         step.output.needs_session |= answer_sync_request(step.transaction, (step.principal.device, holder))?;
     }
     step.transaction.end_local_transaction()?;
-    mark_contested_actions(step, entries)
+    // The recovered watches have positions of this log, so a rewind is applied first.
+    mark_contested_actions(step, entries)?;
+    if recover_watches(step, entries)? { mark_contested_actions(step, entries) } else { Ok(()) }
 }
 
 pub(super) fn mark_contested_actions(step: &mut Step<'_, '_>, entries: &[Entry]) -> Result<()> {

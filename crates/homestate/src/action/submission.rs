@@ -18,6 +18,7 @@ use super::{
     coordinator::Step,
     entry::{Entry, Progress},
     lost_cancellations::{has_requested_cancellation, read_lost_status},
+    lost_submissions::log_submission,
     operations::find_entry,
     phase::{EffectPhase, Event, Phase},
     progress::{awaits_permit, mark_contested_actions},
@@ -177,6 +178,7 @@ impl Store {
                         step.watches.acknowledger.mark_submission(step.transaction, &id)?;
                     }
                     predecessors.store(step.transaction, &id)?;
+                    log_submission(step, &submission, expiry_ms)?;
                     let may_precede_backlog = !follows_backlog || action.on_unavailable == OnUnavailable::Refuse;
                     let has_default_executor = action.executor == Executor::Default;
                     let entry = insert_entry(
@@ -217,6 +219,7 @@ impl Store {
                     step.holder.add_commit(Fingerprint::new(&submission));
                     step.holder.spends.add_spend(Fingerprint::new(&submission), &record)?;
                     step.watches.add_action(step.transaction, &submission, &record, step.now)?;
+                    log_submission(step, &submission, 0)?;
                     if submission.executor == Executor::Device {
                         let phase = Phase::Decided {
                             record: record.clone(),

@@ -210,6 +210,21 @@ impl WatchIndex {
         Ok(())
     }
 
+    /// Call it after adding the watch of an older commit. [`visit_unseen_watches`] needs local ones in the log's order.
+    pub fn sort_local_watches(&mut self, transaction: &mut StoreTransaction<'_>) -> Result<()> {
+        let mut watches = Vec::new();
+        for (id, watch) in list_watches(transaction)?.into_iter().filter(|(_, watch)| !watch.is_gated) {
+            watches.push((watch.get_commit().find_position(transaction)?, id, watch));
+        }
+        watches.sort_by_key(|&(position, id, _)| (position, id));
+        let sorted_count = 1 + watches.windows(2).take_while(|pair| pair[0].1 < pair[1].1).count();
+        for (_, id, watch) in watches.iter().skip(sorted_count) {
+            self.remove_watch(transaction, *id, watch)?;
+            self.insert_watch(transaction, watch)?;
+        }
+        Ok(())
+    }
+
     /// Removes some of the expired watches.
     pub fn remove_expired(&mut self, transaction: &StoreTransaction<'_>, now: LocalTime) -> Result<()> {
         for _ in 0..MAX_EXPIRED_PER_CALL {

@@ -275,3 +275,47 @@ fn gated_write_contests_a_commit_from_a_peer_only_if_its_submission_preceded_the
         assert_eq!(["seen", "unseen"].map(|request_id| world.get_status(PHONE, request_id).contested), [false, true]);
     }
 }
+
+#[test]
+fn write_of_a_copied_device_contests_a_commit_from_a_peer_only_if_its_store_lacked_it() {
+    for is_copy_writer in [false, true] {
+        let mut world = World::create();
+        let request_ids = Vec::from_iter((0..20).map(|index| format!("timer-{index}")));
+        let mut copy = LAPTOP;
+        for (index, request_id) in request_ids.iter().enumerate() {
+            if index == 18 {
+                copy = world.copy_device(LAPTOP);
+            }
+            world.restart_device(PHONE);
+            commit_timer(&mut world, request_id);
+            if index < 19 {
+                world.sync_peers(PHONE, LAPTOP);
+            }
+            world.restart_device(LAPTOP);
+        }
+        world.get_store(if is_copy_writer { copy } else { LAPTOP }).put("rule/quiet", "21:00").unwrap();
+        [copy, LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
+        let contested = Vec::from_iter((0..20).filter(|&index| world.get_status(PHONE, &request_ids[index]).contested));
+        assert_eq!(contested, if is_copy_writer { vec![18, 19] } else { vec![19] });
+    }
+}
+
+#[test]
+fn stores_that_share_the_gates_reply_do_not_contest_its_commit() {
+    for is_copy_writer in [false, true] {
+        let mut world = World::create();
+        world.connect(LAPTOP);
+        world.get_store(LAPTOP).submit_action(build_reading_action(&world, "trip", "book", "rule/")).unwrap();
+        world.step_device(LAPTOP, Vec::new());
+        let mut messages = world.take_cloud_messages(LAPTOP);
+        messages.retain(|message| !message.is_download());
+        world.step_device(LAPTOP, messages);
+        world.disconnect(LAPTOP);
+        assert_committed(&world.get_status(LAPTOP, "trip"));
+        let copy = world.copy_device(LAPTOP);
+        world.restart_device(LAPTOP);
+        world.get_store(if is_copy_writer { copy } else { LAPTOP }).put("rule/quiet", "21:00").unwrap();
+        [copy, LAPTOP, copy, LAPTOP].into_iter().for_each(|index| world.sync(index));
+        assert!(!world.get_status(LAPTOP, "trip").contested, "{is_copy_writer}");
+    }
+}

@@ -4,6 +4,7 @@ mod coexisting_stores;
 mod guard_retention;
 mod lost_gate_commits;
 mod lost_state;
+mod lost_submissions;
 mod related_guards;
 
 use std::sync::Arc;

@@ -1,7 +1,7 @@
-"""A gated commit does not become `contested` once its submitter's store is restored from before it, unless it is
-resubmitted there.
+"""A gated commit does not become `contested` once its submitter's store is restored from before it without its
+guard, as on a new machine.
 
-The control resubmits the action after the restore.
+The control keeps the guard.
 """
 
 import shutil
@@ -19,9 +19,9 @@ def contest_after_restore(cluster):
     require(laptop.submit_action(booking)["state"] == "committed", "the booking has not committed")
     shutil.rmtree(laptop.directory)
     shutil.copytree(cluster.root / "backup", laptop.directory)
+    if not IS_CONTROL:
+        shutil.rmtree(laptop.environment["XDG_STATE_HOME"])
     laptop.run_command("sync")
-    if IS_CONTROL:
-        require(laptop.submit_action(booking)["state"] == "committed", "the resubmission has another decision")
     for device in (phone, laptop, laptop):
         device.run_command("sync")
     is_contested = laptop.get_status("trip")["contested"]

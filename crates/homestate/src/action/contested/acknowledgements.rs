@@ -9,13 +9,17 @@ use homestate_core::{
     ActorId, DeviceId, Position, Version,
     batch::WriteHeader,
     contract::{ACTION_PREFIX, ActionId, get_record, has_had_copies, have_stores_coexisted},
+    item::{Basis, PreparedWrite},
     knowledge::VersionVector,
     system,
-    view::ItemView,
+    view::{ItemView, Transaction},
 };
 use rustc_hash::FxHashMap;
 
-use crate::{Result, StoreTransaction, action::watch_index::has_watches};
+use crate::{
+    Result, StoreTransaction,
+    action::watch_index::{has_watches, list_watches},
+};
 
 /// Followed by `SCOPE/ACTOR/SEQUENCE/`, and by a suffix that keeps another store from superseding it.
 const KEY_PREFIX: &str = "\0acknowledged/";
@@ -25,6 +29,13 @@ const DEVICE_SCOPE: &str = "device";
 const ACTOR_SCOPE: &str = "actor";
 /// States that a store was copied or restored with the commit, so that several stores of its device may have it.
 const COPY_SCOPE: &str = "copy";
+/// Names the last acknowledgement of the author's store in place of a record, and extends what that store has acknowledged to
+/// the author's actor.
+const LINK_SCOPE: &str = "link";
+/// Has the version of this store's last acknowledgement with [`DEVICE_SCOPE`].
+const LAST_ACKNOWLEDGEMENT_DOCUMENT: &str = "last_acknowledgement";
+/// Followed by an action's id. As [`COPY_SCOPE`], for a commit that the store had only from the gate's reply.
+const REPLY_PREFIX: &str = "\0acknowledged-by-copy/";
 /// Followed by an action's id. The writes that the gate makes for it count as made where this key was deleted.
 const SUBMISSION_PREFIX: &str = "\0acknowledged-by-action/";
 /// Bounds what each process of a long offline period adds.
@@ -57,11 +68,19 @@ fn write_acknowledgements(
     for Version { actor, sequence } in versions {
         let key = format!("{KEY_PREFIX}{scope}/{}/{sequence}/{suffix}", actor.0);
         if transaction.get_item(&key)?.versions.is_empty() {
-            system::delete_value(transaction, &key)?;
+            let version = transaction.write(PreparedWrite { key, value: None, basis: Basis::default() })?;
             transaction.end_local_transaction()?;
+            if scope == DEVICE_SCOPE {
+                transaction.write_document(LAST_ACKNOWLEDGEMENT_DOCUMENT, &version)?;
+            }
         }
     }
     Ok(())
+}
+
+/// Reports whether a store was copied or restored between the gate's reply to `id` and the download of that commit.
+pub(super) fn is_reply_inherited(transaction: &mut StoreTransaction<'_>, id: &ActionId) -> Result<bool> {
+    Ok(!transaction.get_item(&id.build_key(REPLY_PREFIX))?.versions.is_empty())
 }
 
 /// Returns the scope and the acknowledged version.
@@ -78,6 +97,7 @@ pub(in crate::action) struct Acknowledger {
     checked_inherited: VersionVector,
     /// The other devices' actors with records among those writes.
     relayed_records: VersionVector,
+    has_checked_replies: bool,
 }
 
 impl Acknowledger {
@@ -99,6 +119,16 @@ impl Acknowledger {
 
     /// Call it before a copied or restored store uploads its writes.
     pub fn acknowledge_inherited_commits(&mut self, transaction: &mut StoreTransaction<'_>) -> Result<()> {
+        if !transaction.is_reuploading() && !std::mem::replace(&mut self.has_checked_replies, true) {
+            let (device, head) = (transaction.get_store().get_principal().device, transaction.get_knowledge()?.cursor);
+            for (_, watch) in list_watches(transaction)? {
+                let id = ActionId::new(&watch.request_id, device);
+                if watch.is_gated && watch.position >= head.position && !is_reply_inherited(transaction, &id)? {
+                    system::delete_value(transaction, &id.build_key(REPLY_PREFIX))?;
+                    transaction.end_local_transaction()?;
+                }
+            }
+        }
         Self::acknowledge_commits(transaction, COPY_SCOPE, &mut self.checked_inherited).map(drop)
     }
 
@@ -134,6 +164,12 @@ impl StoreTransaction<'_> {
     /// a copy only the log then tells their writes from the copy's.
     pub(crate) fn acknowledge_own_commits(&mut self, key: &str) -> Result<()> {
         let own_device = self.get_store().get_principal().device;
+        if parse_key(key).is_none_or(|(scope, _)| scope != LINK_SCOPE)
+            && let Some(last) = self.read_document(LAST_ACKNOWLEDGEMENT_DOCUMENT)?
+            && self.get_unpositioned_versions().contains(last)
+        {
+            write_acknowledgements(self, LINK_SCOPE, &[last], self.get_store().get_random().generate_u64())?;
+        }
         if key.starts_with(KEY_PREFIX)
             || self.is_reuploading()
             || !has_watches(self)?
@@ -166,9 +202,11 @@ pub(super) struct Acknowledgements {
     inherited_versions: VersionVector,
     /// By author and acknowledged actor: each one's index, with the highest sequence so far.
     sequences: FxHashMap<(Author, ActorId), Vec<(usize, u64)>>,
+    /// By actor: the actor and the index of the write that its acknowledgement with [`LINK_SCOPE`] names.
+    links: FxHashMap<ActorId, (ActorId, usize)>,
     write_indexes: FxHashMap<Version, usize>,
-    /// For each write that the gate has made, the index at which its action was submitted, if that is marked.
-    submission_indexes: FxHashMap<Version, usize>,
+    /// For each write that the gate has made, the actor and the index of its action's submission, if that is marked.
+    submission_indexes: FxHashMap<Version, (ActorId, usize)>,
 }
 
 impl Acknowledgements {
@@ -190,30 +228,43 @@ impl Acknowledgements {
             if !system::is_system_key(header.key) {
                 result.write_indexes.insert(header.version, index);
             } else if let Some((scope, version)) = parse_key(header.key) {
-                let author = match scope {
-                    ACTOR_SCOPE => Author::Actor(header.version.actor),
-                    DEVICE_SCOPE => Author::Device(header.device),
-                    _ => return result.inherited_versions.extend([version]),
-                };
-                let sequences = result.sequences.entry((author, version.actor)).or_default();
-                sequences.push((index, sequences.last().map_or(0, |(_, last)| *last).max(version.sequence)));
+                result.add_acknowledgement(header, index, scope, version);
             } else if let Some(id) = ActionId::parse_key(header.key).filter(|id| id.device == device) {
                 result.records.entry(id.request_id).or_default().push((header.version, position));
             } else if let Some(id) = ActionId::parse_prefixed_key(SUBMISSION_PREFIX, header.key)
                 && id.device == header.device
             {
-                submissions.push((id, index));
+                submissions.push((id, (header.version.actor, index)));
             }
         })?;
-        for (id, index) in submissions {
+        for (id, submission) in submissions {
             let record = get_record(transaction, &id)?;
             for version in
                 record.iter().filter_map(|record| record.get_commit()).flat_map(|commit| commit.get_write_versions())
             {
-                result.submission_indexes.entry(version).or_insert(index);
+                result.submission_indexes.entry(version).or_insert(submission);
             }
         }
         Ok(result)
+    }
+
+    fn add_acknowledgement(&mut self, header: &WriteHeader<'_>, index: usize, scope: &str, acknowledged: Version) {
+        let actor = header.version.actor;
+        let authors: &[Author] = match scope {
+            ACTOR_SCOPE => &[Author::Actor(actor)],
+            DEVICE_SCOPE => &[Author::Actor(actor), Author::Device(header.device)],
+            // Only an actor's first write is a link, so the links have no cycle.
+            LINK_SCOPE => {
+                let linked_index = self.write_indexes.get(&acknowledged).filter(|_| header.version.sequence == 1);
+                return self.links.extend(linked_index.map(|index| (actor, (acknowledged.actor, *index))));
+            }
+            _ => return self.inherited_versions.extend([acknowledged]),
+        };
+        self.write_indexes.insert(header.version, index);
+        for author in authors {
+            let sequences = self.sequences.entry((*author, acknowledged.actor)).or_default();
+            sequences.push((index, sequences.last().map_or(0, |(_, last)| *last).max(acknowledged.sequence)));
+        }
     }
 
     fn iter_record_writes(&self, request_id: &str) -> impl Iterator<Item = (Version, Option<Position>)> {
@@ -239,19 +290,21 @@ impl Acknowledgements {
         position: Option<Position>,
     ) -> Result<bool> {
         let Some(write_index) = self.write_indexes.get(&version) else { return Ok(false) };
-        let submission_index = self.submission_indexes.get(&version).filter(|index| *index < write_index);
-        let write_index = submission_index.unwrap_or(write_index);
-        let is_acknowledged_by = |author| {
+        let submission_index = self.submission_indexes.get(&version).filter(|(_, index)| index < write_index);
+        let (actor, write_index) = submission_index.copied().unwrap_or((version.actor, *write_index));
+        let mut store_actors =
+            std::iter::successors(Some((actor, write_index)), |(actor, _)| self.links.get(actor).copied());
+        let is_acknowledged_by = |author, last_index: usize| {
             self.iter_record_writes(request_id).any(|(record, _)| {
                 let sequences = self.sequences.get(&(author, record.actor)).map_or(&[][..], Vec::as_slice);
-                let earlier = &sequences[..sequences.partition_point(|(index, _)| index < write_index)];
+                let earlier = &sequences[..sequences.partition_point(|(index, _)| *index <= last_index)];
                 earlier.last().is_some_and(|(_, sequence)| *sequence >= record.sequence)
             })
         };
         // The cloud only purges acknowledgements. A write may also be another store's, or the gate's for an older action.
         Ok(device != DeviceId::CLOUD
-            && (is_acknowledged_by(Author::Actor(version.actor))
-                || (is_acknowledged_by(Author::Device(device))
+            && (store_actors.any(|(actor, index)| is_acknowledged_by(Author::Actor(actor), index))
+                || (is_acknowledged_by(Author::Device(device), write_index)
                     && !has_had_copies(transaction, device)?
                     && (submission_index.is_some() || !transaction.is_requested_write(version, device, position)?))))
     }

@@ -12,6 +12,7 @@ use homestate_core::escrow::{GuardState, HolderId};
 use super::{
     GuardWrite, RollbackGuard, check_sequence,
     slots::{Contents, Slot, has_download_count, read_contents, read_download_count, write_download_count, write_slot},
+    submission_log,
 };
 use crate::lock_file::LockFile;
 
@@ -167,6 +168,14 @@ impl RollbackGuard for FileGuard {
 
     fn store_download_count(&self, holder: HolderId, _directory: Option<&Path>, count: u64) -> io::Result<()> {
         self.access_file(holder, false, |file, _| write_download_count(file, count).and_then(|()| file.sync_data()))
+    }
+
+    fn append_submission(&self, holder: HolderId, entry: &[u8]) -> io::Result<()> {
+        self.access_file(holder, false, |file, _| submission_log::append_entry(file, entry))
+    }
+
+    fn load_submissions(&self, holder: HolderId) -> io::Result<Vec<Vec<u8>>> {
+        self.access_file(holder, false, |file, _| Ok(submission_log::decode_entries(&submission_log::read_log(file)?)))
     }
 }
 

@@ -8,6 +8,7 @@ mod location;
 mod related;
 mod slots;
 mod status;
+mod submission_log;
 mod unindexed;
 
 use std::{
@@ -76,6 +77,17 @@ pub trait RollbackGuard: Debug + Send + Sync {
     fn store_download_count(&self, holder: HolderId, directory: Option<&Path>, count: u64) -> io::Result<()> {
         self.store_state(HolderId(!holder.0), directory, &GuardState { sequence: count, ..GuardState::default() })
     }
+
+    /// Appends `entry` to a log from which a restored store watches its lost commits again. It need not be durable before the
+    /// next state, and the log may drop its oldest entries. By default there is no log.
+    fn append_submission(&self, _holder: HolderId, _entry: &[u8]) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Returns the intact entries of [`Self::append_submission`], oldest first.
+    fn load_submissions(&self, _holder: HolderId) -> io::Result<Vec<Vec<u8>>> {
+        Ok(Vec::new())
+    }
 }
 
 fn check_sequence(stored: Option<&GuardState>, state: &GuardState) -> io::Result<()> {
@@ -90,24 +102,36 @@ fn check_sequence(stored: Option<&GuardState>, state: &GuardState) -> io::Result
 
 /// A guard that lasts as long as this value, for tests and simulations.
 #[derive(Debug, Default)]
-pub struct MemoryGuard(Mutex<BTreeMap<HolderId, GuardState>>);
+pub struct MemoryGuard {
+    states: Mutex<BTreeMap<HolderId, GuardState>>,
+    submission_logs: Mutex<BTreeMap<HolderId, Vec<u8>>>,
+}
 
 impl Clone for MemoryGuard {
     fn clone(&self) -> Self {
-        Self(Mutex::new(self.0.lock().clone()))
+        Self { states: self.states.lock().clone().into(), submission_logs: self.submission_logs.lock().clone().into() }
     }
 }
 
 impl RollbackGuard for MemoryGuard {
     fn load_state(&self, holder: HolderId, _directory: Option<&Path>) -> io::Result<Option<GuardState>> {
-        Ok(self.0.lock().get(&holder).cloned())
+        Ok(self.states.lock().get(&holder).cloned())
     }
 
     fn store_state(&self, holder: HolderId, _directory: Option<&Path>, state: &GuardState) -> io::Result<()> {
-        let mut states = self.0.lock();
+        let mut states = self.states.lock();
         check_sequence(states.get(&holder), state)?;
         states.insert(holder, state.clone());
         Ok(())
+    }
+
+    fn append_submission(&self, holder: HolderId, entry: &[u8]) -> io::Result<()> {
+        submission_log::extend_log(self.submission_logs.lock().entry(holder).or_default(), entry);
+        Ok(())
+    }
+
+    fn load_submissions(&self, holder: HolderId) -> io::Result<Vec<Vec<u8>>> {
+        Ok(self.submission_logs.lock().get(&holder).map_or(Vec::new(), |log| submission_log::decode_entries(log)))
     }
 }
 

@@ -230,3 +230,16 @@ fn watch_that_has_left_the_ring_is_compared_with_its_position_in_the_restored_lo
         assert_eq!(list_contested_flags(&mut world), [is_concurrent; 2], "leaves_in_lost_log is {leaves_in_lost_log}");
     }
 }
+
+#[test]
+fn write_after_the_report_of_a_commit_does_not_contest_after_a_second_restore() {
+    let mut world = commit_actions();
+    world.restore();
+    world.sync_all();
+    let backup = world.log.clone();
+    world.put_from_cloud("note/lost", "text");
+    world.sync(PHONE);
+    world.get_store(PHONE).put("rule/meal", "vegan").unwrap();
+    world.restore_snapshot(backup);
+    assert_eq!(list_contested_flags(&mut world), [false; 2]);
+}

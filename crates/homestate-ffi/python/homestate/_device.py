@@ -8,7 +8,6 @@ import dataclasses
 import json
 import os
 import time
-import weakref
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any, Literal
 
@@ -17,6 +16,7 @@ import msgpack
 from ._buffer import install_buffer_writer
 from ._effects import Effect, EffectHandler, is_in_handler
 from ._errors import ResetError, translate_errors
+from ._exit import register_shutdown
 from ._ffi import homestate_ffi as ffi
 from ._json import encode_json
 from ._types import Action, Item, ItemList, Read, Value, convert_action, encode_value, get_token
@@ -237,7 +237,7 @@ class Device:
         """
         self._device.set_effect_handler(EffectHandler(handler, id(self)))
         # A library thread that calls Python while the interpreter exits would abort the process.
-        weakref.finalize(self, self._device.shut_down)
+        register_shutdown(self, self._device.shut_down)
 
     def begin_plan(self) -> Plan:
         return Plan(self)

@@ -168,6 +168,29 @@ started.wait()
         assert reopened.get_action_status("1").outcome is Outcome.SUCCEEDED
 
 
+def test_exit_of_a_multiprocessing_child_waits_for_its_threads_and_a_running_handler(laptop: Device) -> None:
+    script = """
+import multiprocessing, time
+started = threading.Event()
+def write_after_return(device):
+    threading.main_thread().join()
+    device.put("note", "saved")
+def run_child():
+    device = homestate.Device("laptop")
+    writer = threading.Thread(target=write_after_return, args=[device])
+    writer.start()
+    device.set_effect_handler(lambda effect: (started.set(), writer.join(), time.sleep(1), device.get("note").text))
+    device.submit_action(action, offline=True)
+    device.set_background_sync(True)
+    started.wait()
+device.close()
+multiprocessing.get_context("fork").Process(target=run_child).start()
+"""
+    run_script(laptop, script)
+    with Device("laptop") as reopened:
+        assert (reopened.get_action_status("1").outcome, reopened.get("note").text) == (Outcome.SUCCEEDED, "saved")
+
+
 def test_forked_child_gets_an_error_and_can_open_another_store(laptop: Device, phone: Device) -> None:
     phone.close()
     script = """

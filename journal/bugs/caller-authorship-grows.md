@@ -10,4 +10,4 @@
 
 **Test.** `authorship_does_not_grow_with_the_puts_that_another_writer_supersedes` failed before the fix.
 
-**Cost.** About 30 bytes for each key that a named caller has put. They stay if another writer deletes the key.
+**Cost.** About 30 bytes for each key that a named caller has put. They [stayed](authorship-outlives-deleted-keys.md) if another writer deleted the key.

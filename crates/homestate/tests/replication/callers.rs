@@ -196,6 +196,31 @@ fn authorship_does_not_grow_with_the_puts_that_another_writer_supersedes() {
 }
 
 #[test]
+fn authorship_does_not_grow_with_the_keys_that_another_writer_deletes() {
+    let network = create_network();
+    let store = &network.stores[LAPTOP];
+    let put_as_caller = |key: &str| {
+        let line = serde_json::json!({ "key": key, "value": "open" }).to_string();
+        store.import_as(Some(Arc::new(Caller::with_name(b"planner", 16))), line.as_bytes()).unwrap();
+    };
+    // These keys share one of the 16,384 buckets.
+    let keys = (0..).map(|index| format!("task/{index}"));
+    let mut keys = keys.filter(|key| xxhash_rust::xxh3::xxh3_64(key.as_bytes()).is_multiple_of(16_384));
+    let live_keys = Vec::from_iter(keys.by_ref().take(3));
+    live_keys.iter().for_each(|key| put_as_caller(key));
+    for key in keys.take(40) {
+        put_as_caller(&key);
+        store.delete(&key).unwrap();
+    }
+    let buckets = store.read(|transaction| transaction.list_documents::<usize>("authorship/")).unwrap();
+    assert!(buckets.iter().map(|(_, length)| length).sum::<usize>() <= 8, "{buckets:?}");
+    for key in live_keys {
+        put_as_caller(&key);
+        assert!(!store.get(&key).unwrap().item.is_conflict());
+    }
+}
+
+#[test]
 fn a_write_of_a_copy_of_the_store_is_kept() {
     let mut network = create_network();
     let copy = network.copy_store(LAPTOP);

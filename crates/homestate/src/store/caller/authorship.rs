@@ -12,6 +12,8 @@ use crate::Result;
 const BUCKET_COUNT: u64 = 16_384;
 /// Per bucket. Deletes and actions would otherwise outgrow the live items.
 const MAX_EVICTABLE_COUNT: usize = 16;
+/// Per write. With more than one, the entries of superseded puts stay fewer than those of live ones.
+const CHECKED_PUT_COUNT: usize = 2;
 
 /// The cause of a version. The gate assigns an action's versions later.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -23,13 +25,13 @@ pub(super) enum Origin {
 
 #[derive(PartialEq, Serialize, Deserialize)]
 struct Entry {
-    key_hash: u64,
+    key: String,
     name_hash: u64,
     origin: Origin,
 }
 
-fn build_bucket_name(key_hash: u64) -> String {
-    format!("authorship/{}", key_hash % BUCKET_COUNT)
+fn build_bucket_name(key: &str) -> String {
+    format!("authorship/bucket/{}", xxh3_64(key.as_bytes()) % BUCKET_COUNT)
 }
 
 impl Caller {
@@ -45,32 +47,42 @@ impl StoreTransaction<'_> {
         self.get_caller().name_hash
     }
 
-    /// Returns the entries oldest first.
-    fn read_bucket(&self, key_hash: u64) -> Result<Vec<Entry>> {
-        Ok(self.read_document(&build_bucket_name(key_hash))?.unwrap_or_default())
+    /// Returns the entries oldest first. A check of a put renews its entry.
+    fn read_bucket(&self, key: &str) -> Result<Vec<Entry>> {
+        Ok(self.read_document(&build_bucket_name(key))?.unwrap_or_default())
     }
 
     /// Attributes `origin` to this transaction's caller if it is named, and forgets the superseded versions of `key`.
     pub(super) fn record_origin(&mut self, key: &str, origin: Origin) -> Result<()> {
         let Some(name_hash) = self.get_caller().name_hash else { return Ok(()) };
-        let key_hash = xxh3_64(key.as_bytes());
-        let (mut bucket, entry) = (self.read_bucket(key_hash)?, Entry { key_hash, name_hash, origin });
+        let (mut bucket, entry) = (self.read_bucket(key)?, Entry { key: key.to_owned(), name_hash, origin });
         if bucket.contains(&entry) {
             return Ok(());
         }
         let live_versions = self.get_item_versions(key)?.get_version_ids();
         bucket.retain(|earlier| match &earlier.origin {
-            Origin::Put(version) | Origin::Delete(version) if earlier.key_hash == key_hash => {
-                live_versions.contains(version)
-            }
+            Origin::Put(version) | Origin::Delete(version) if earlier.key == key => live_versions.contains(version),
             _ => true,
         });
+        self.prune_puts(&mut bucket)?;
         bucket.push(entry);
         let is_evictable = |entry: &Entry| !matches!(entry.origin, Origin::Put(_));
         if bucket.iter().filter(|entry| is_evictable(entry)).count() > MAX_EVICTABLE_COUNT {
             bucket.extract_if(.., |entry| is_evictable(entry)).next();
         }
-        self.write_document(&build_bucket_name(key_hash), &bucket)
+        self.write_document(&build_bucket_name(key), &bucket)
+    }
+
+    /// Checks the oldest puts, and forgets those that another writer has superseded.
+    fn prune_puts(&mut self, bucket: &mut Vec<Entry>) -> Result<()> {
+        let puts = bucket.extract_if(.., |entry| matches!(entry.origin, Origin::Put(_)));
+        for entry in Vec::from_iter(puts.take(CHECKED_PUT_COUNT)) {
+            let versions = self.get_item_versions(&entry.key)?.versions;
+            if versions.iter().any(|live| entry.origin == Origin::Put(live.version)) {
+                bucket.push(entry);
+            }
+        }
+        Ok(())
     }
 
     /// Reports whether this transaction's caller submitted the action `request_id`, which writes `key`.
@@ -83,8 +95,7 @@ impl StoreTransaction<'_> {
     /// Returns the stored origins of the writes of this transaction's caller to `key`.
     pub(super) fn list_origins(&self, key: &str) -> Result<Vec<Origin>> {
         let Some(name_hash) = self.get_caller().name_hash else { return Ok(Vec::new()) };
-        let key_hash = xxh3_64(key.as_bytes());
-        let is_match = |entry: &Entry| entry.key_hash == key_hash && entry.name_hash == name_hash;
-        Ok(self.read_bucket(key_hash)?.into_iter().filter(is_match).map(|entry| entry.origin).collect())
+        let is_match = |entry: &Entry| entry.key == key && entry.name_hash == name_hash;
+        Ok(self.read_bucket(key)?.into_iter().filter(is_match).map(|entry| entry.origin).collect())
     }
 }

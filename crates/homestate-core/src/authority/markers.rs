@@ -176,6 +176,9 @@ fn select_markers<'a>(
     mut copied_versions: CopiedVersions,
 ) -> Result<Vec<Marker<'a>>> {
     let (mut settled_keys, mut markers) = (FxHashSet::default(), Vec::new());
+    let unauthorized = candidates.iter().filter(|candidate| candidate.is_unauthorized);
+    let unauthorized_versions: FxHashSet<_> = unauthorized.map(|candidate| candidate.version).collect();
+    let mut deleted_keys = FxHashSet::default();
     for Candidate { key, supersedes, operation, is_unauthorized, transaction_index, .. } in candidates {
         // Every value that an unauthorized write supersedes stays beside it.
         for version in supersedes.iter().filter(|_| *is_unauthorized) {
@@ -185,7 +188,11 @@ fn select_markers<'a>(
                 markers.push(Marker { index: *transaction_index, ends_transaction, key, value: Some(value.clone()) });
             }
         }
-        if settled_keys.contains(&(key, is_unauthorized)) {
+        // An authorized delete may have followed the key's earlier unauthorized write.
+        let may_hide_new_delete = *is_unauthorized
+            && !deleted_keys.contains(key)
+            && supersedes.iter().any(|version| !unauthorized_versions.contains(version));
+        if settled_keys.contains(&(key, is_unauthorized)) && !may_hide_new_delete {
             continue;
         }
         let supersedes_value = match is_unauthorized {
@@ -198,6 +205,7 @@ fn select_markers<'a>(
             }
             // The put may bring back an item whose tombstone was purged.
             markers.push(Marker { index: 0, ends_transaction: false, key, value: None });
+            deleted_keys.insert(key);
         }
         settled_keys.insert((key, is_unauthorized));
     }

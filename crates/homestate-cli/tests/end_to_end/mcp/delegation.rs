@@ -64,6 +64,22 @@ fn the_cloud_flags_a_saved_write_that_only_its_policy_forbids_the_model() {
     assert_eq!(phone.get_values("rule/put"), ["new", "old"]);
 }
 
+#[test]
+fn an_owners_delete_between_two_forbidden_writes_stays_in_the_conflict() {
+    let fixture = Fixture::start();
+    let [phone, laptop] = set_up_outdated_policy(&fixture);
+    let remember = |value| {
+        Agent::connect_with(&laptop, &["--offline"]).call_tool("remember", json!({ "key": "rule/put", "value": value }))
+    };
+    remember("first");
+    laptop.call(&["delete", "rule/put"]);
+    ["second", "third"].into_iter().for_each(|value| _ = remember(value));
+    sync_devices(&[&laptop, &phone]);
+    let item = phone.call(&["get", "rule/put"]);
+    let deletes = item["versions"].as_array().unwrap().iter().filter(|version| version["deleted"] == true);
+    assert_eq!(deletes.count(), 1, "{item}");
+}
+
 /// A relay, and an upload that elides values, both merge the laptop's transactions into one.
 #[test]
 fn merged_transactions_keep_each_writes_rights_and_the_value_that_the_model_replaced() {

@@ -54,10 +54,6 @@ known issues, and `../bugs/` the limits of each fix.
 ## Gate and escrow
 - A relay that runs fd4c218 [may drop a value](../bugs/relay-withholds-value-that-model-replaced.md) that a model replaced.
 
-## Daemon and clients
-- Submissions behind a busy handler slow down with thousands of held actions (a model tester's lead).
-- An MCP recall counts once its response is in the pipe, even if the client never reads it. The protocol has no acknowledgement.
-
 ## Missing tests
 - No tester has lately injected power loss or partitions between nodes. Not tried on the real programs: tombstone purges, Kotlin and Swift under faults.
 - The record checker has no named check for many promises.

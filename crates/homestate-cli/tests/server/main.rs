@@ -16,3 +16,4 @@ mod procedures;
 mod revocation;
 mod service_reads;
 mod sessions;
+mod uploads;

@@ -98,7 +98,7 @@ struct Call<Caller> {
 
 enum RoundState<Charge> {
     Idle,
-    InFlight { _charge: Option<Charge> },
+    InFlight { _charges: Vec<Charge> },
 }
 
 /// Times in `Option<u64>` fields are monotonic.

@@ -10,6 +10,14 @@ use crate::*;
 pub trait Backend: Clone + Send + Sync + 'static {
     fn execute(&self, request: Request) -> impl Future<Output = Result<Response>> + Send;
 
+    /// As [`Self::execute`], for a caller that can send a response before all of its values are in memory.
+    fn execute_deferred(
+        &self,
+        request: Request,
+    ) -> impl Future<Output = Result<(Response, http::DeferredValues)>> + Send {
+        async { Ok((self.execute(request).await?, http::DeferredValues::new())) }
+    }
+
     /// Yields after each change that follows this call. Changes may be coalesced.
     fn subscribe(&self) -> impl Future<Output = Result<BoxStream<'static, ()>>> + Send;
 

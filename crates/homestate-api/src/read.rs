@@ -111,7 +111,7 @@ pub fn list_items(view: &mut dyn ItemView, request: &List) -> Result<ItemPage> {
                 return Ok(ItemPage { items: page.items, token: None, next_page });
             }
             token.read.is_flagged |= item.is_conflict();
-            page.push(item, &point);
+            page.push(view, item, &point);
         }
         if is_exhausted {
             if token.point != point && token.point.origin.is_some() && has_changed(view, &token)? {
@@ -142,8 +142,8 @@ impl PageBuilder {
         Ok(Self { items: Vec::new(), limit: resolve_limit(limit)?, value_bytes: 0 })
     }
 
-    fn push(&mut self, item: item::Item, point: &ReadPoint) {
-        self.value_bytes += item.iter_values().map(|value| value.len()).sum::<usize>();
+    fn push(&mut self, view: &dyn ItemView, item: item::Item, point: &ReadPoint) {
+        self.value_bytes += view.count_value_bytes(&item);
         self.items.push(Item::new(item, point.clone()));
     }
 

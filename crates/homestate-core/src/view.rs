@@ -25,6 +25,16 @@ pub trait ItemView {
     /// Returns the live versions of `key`, tombstones included.
     fn get_item(&mut self, key: &str) -> Result<Item>;
 
+    /// As [`Self::get_item`], for a caller that reads no value. A put's value may be empty.
+    fn get_versions(&mut self, key: &str) -> Result<Item> {
+        self.get_item(key)
+    }
+
+    /// Returns the size of the values of an `item` from this view, with those that the view has omitted.
+    fn count_value_bytes(&self, item: &Item) -> usize {
+        item.iter_values().map(|value| value.len()).sum()
+    }
+
     /// Returns what [`Self::get_item`] would, if the view has that in memory.
     fn find_cached_item(&self, _key: &str) -> Option<&Item> {
         None
@@ -54,7 +64,7 @@ pub trait ItemView {
         let (mut items, mut value_bytes) = (Vec::new(), 0);
         while let Some(key) = keys.get(items.len()).filter(|_| value_bytes < MAX_PAGE_VALUE_BYTES) {
             let item = self.get_item(key)?;
-            value_bytes += item.iter_values().map(|value| value.len()).sum::<usize>();
+            value_bytes += self.count_value_bytes(&item);
             items.push(item);
         }
         Ok(items)

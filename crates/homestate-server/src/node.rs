@@ -133,7 +133,7 @@ impl Node {
         self.query_replica(household, |reader| read(reader))
     }
 
-    fn query_replica<T>(
+    pub(crate) fn query_replica<T>(
         &self,
         household: HouseholdId,
         read: impl FnOnce(&mut HouseholdReader<'_>) -> homestate_core::Result<T>,

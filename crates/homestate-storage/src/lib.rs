@@ -45,7 +45,7 @@ pub use self::{
     format::{FORMAT_VERSION, decode_document, decode_versioned_document, encode_document, encode_versioned_document},
     idle_checks::IdleCheck,
     options::StorageOptions,
-    reader::{HouseholdHandle, HouseholdReader},
+    reader::{HouseholdHandle, HouseholdReader, OmittedValue},
     repair::HouseholdRepair,
     restore::{RestoreEntry, RestoreStep},
     shard_record::{ArchiveSession, ArchivedSet, ShardChange, ShardPhase, ShardStatus, StreamLengths, Unarchived},

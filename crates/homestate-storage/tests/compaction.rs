@@ -56,6 +56,29 @@ impl Fixture {
 }
 
 #[test]
+fn omitted_values_are_read_singly_until_a_compaction_drops_them() {
+    let fixture = Fixture::new(build_tiny_options());
+    (0..4).for_each(|number| fixture.write_batch([Write::put(format!("{number}"), vec![number; 1_000])]));
+    let household = fixture.get_household();
+    let mut reader = household.lock_for_query().unwrap();
+    reader.set_max_item_bytes(999, true);
+    let mut items = reader.list_items("", None, 3).unwrap();
+    assert!(items.iter().all(|item| item.iter_values().eq([""]) && reader.count_value_bytes(item) == 1_000));
+    let omitted = reader.list_omitted_values();
+    drop(reader);
+    (0..).zip(&mut items).for_each(|(number, item)| item.versions[0].value = Some(vec![number; 1_000].into()));
+    assert_eq!(household.lock_for_query().unwrap().list_items("", None, 3).unwrap(), items);
+
+    fixture.write_batch([Write::delete("1".to_owned())]);
+    fixture.storage.compact_household(&household).unwrap();
+    for item in items {
+        let value = omitted.iter().find(|value| value.version == item.versions[0].version).unwrap();
+        let expected = item.versions[0].value.clone().filter(|_| item.key != "1");
+        assert_eq!(household.lock_for_query().unwrap().read_omitted_value(*value).unwrap(), expected);
+    }
+}
+
+#[test]
 fn record_above_the_batch_limit_is_read_and_compacted() {
     let fixture = Fixture::new(build_tiny_options());
     let build_value = |number: u8| vec![number; if number == 19 { 17 << 20 } else { 1_000_000 }];

@@ -3,6 +3,7 @@
 
 mod budget;
 mod connection;
+mod deferred;
 mod keep_alive;
 mod limits;
 mod openapi;
@@ -10,7 +11,7 @@ mod reservation;
 mod stream;
 
 use axum::{
-    body::to_bytes,
+    body::{Body, to_bytes},
     extract::Request as HttpRequest,
     http::{self, HeaderMap, StatusCode, header},
     response::{IntoResponse, Response as HttpResponse},
@@ -20,11 +21,12 @@ use subtle::ConstantTimeEq;
 pub use self::{
     budget::{SMALL_BODY_BYTES, limit_memory},
     connection::{serve_connection, serve_connection_until},
+    deferred::DeferredValues,
     keep_alive::announce_close,
     openapi::build_openapi_document,
     reservation::{MemoryBudget, MemoryReservation, PAGE_BYTES},
 };
-use crate::{Backend, Error, ErrorCode, Method, OPERATIONS, Result, Scope};
+use crate::{Backend, Error, ErrorCode, Method, OPERATIONS, Response, Result, Scope};
 
 /// A full transaction, with room for JSON escapes and read tokens.
 pub const MAX_BODY_BYTES: usize = 64 << 20;
@@ -56,6 +58,15 @@ pub fn get_bearer_token(headers: &HeaderMap) -> Option<&[u8]> {
 fn reject_method(name: &str, method: &http::Method, allowed: &'static str) -> HttpResponse {
     let error = Error::invalid_input(format!("operation {name:?} does not accept {method}; it accepts {allowed}"));
     (StatusCode::METHOD_NOT_ALLOWED, [(header::ALLOW, allowed)], error).into_response()
+}
+
+fn take_items(response: Response) -> Vec<crate::Item> {
+    match response {
+        Response::Item(item) => vec![item],
+        Response::ItemPage(page) => page.items,
+        Response::ChangePage(page) => page.items,
+        _ => Vec::new(),
+    }
 }
 
 /// Checks the `Authorization: Bearer` header in constant time.
@@ -111,7 +122,11 @@ pub async fn serve_operation(
             ));
         }
     };
-    let response = backend.execute(request).await?;
+    let (response, values) = backend.execute_deferred(request).await?;
     let body = serde_json::to_vec(&response).map_err(|error| Error::new(ErrorCode::Internal, error))?;
+    let body = match values.is_empty() {
+        true => Body::from(body),
+        false => Body::from_stream(deferred::insert_values(body.into(), take_items(response), values)),
+    };
     Ok(([(header::CONTENT_TYPE, "application/json"), (header::CACHE_CONTROL, "no-store")], body).into_response())
 }

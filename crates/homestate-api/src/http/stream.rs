@@ -3,20 +3,30 @@
 //! Each page is its `item` events and then one `checkpoint` (or `reset`) event whose id is the
 //! cursor. The next page is read only when the client has taken this one, and each counts against the memory budget.
 
-use std::convert::Infallible;
+use std::time::Duration;
 
 use axum::{
-    http::HeaderMap,
-    response::{
-        IntoResponse, Response,
-        sse::{Event, KeepAlive, Sse},
-    },
+    body::{Body, Bytes},
+    http::{HeaderMap, header},
+    response::{IntoResponse, Response},
 };
-use futures::{StreamExt, stream};
+use futures::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
 use serde::Serialize;
+use tokio::time::timeout;
 
-use super::{MemoryReservation, PAGE_BYTES};
-use crate::{Backend, Changes, Error, Result};
+use super::{
+    MemoryReservation, PAGE_BYTES, SMALL_BODY_BYTES,
+    deferred::{encode_json, insert_values},
+};
+use crate::{Backend, ChangePage, Changes, Error, Result};
+
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
+const KEEPALIVE_COMMENT: &[u8] = b":\n\n";
+
+type Chunks = BoxStream<'static, Result<Bytes>>;
 
 pub(super) async fn stream_changes(
     backend: impl Backend,
@@ -39,11 +49,29 @@ pub(super) async fn stream_changes(
         }
         Some(match feed.read_page().await {
             Ok(events) => (events, Some((feed, notifications))),
-            Err(error) => (vec![build_event("error", &error).0], None),
+            Err(error) => (build_chunks(encode_event("error", &error, None)), None),
         })
     });
-    let events = stream::iter([first_events]).chain(later_events).flat_map(stream::iter).map(Ok::<_, Infallible>);
-    Ok(Sse::new(events).keep_alive(KeepAlive::default()).into_response())
+    let later_events = stream::unfold(Box::pin(later_events), async |mut pages| {
+        let page = timeout(KEEPALIVE_INTERVAL, pages.next()).await;
+        Some((page.unwrap_or_else(|_| Some(build_chunks(KEEPALIVE_COMMENT.into())))?, pages))
+    });
+    let body = Body::from_stream(first_events.chain(later_events.flatten()).flat_map(split_chunk));
+    Ok(([(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-cache")], body).into_response())
+}
+
+fn build_chunks(text: Vec<u8>) -> Chunks {
+    stream::iter([Ok(text.into())]).boxed()
+}
+
+/// Yields small copies, so that the connection's buffer keeps no page alive after its reservation has ended.
+fn split_chunk(chunk: Result<Bytes>) -> Chunks {
+    let Ok(mut unsent) = chunk else { return stream::iter([chunk]).boxed() };
+    let copies = std::iter::from_fn(move || {
+        let length = unsent.len().min(SMALL_BODY_BYTES);
+        (length > 0).then(|| Ok(Bytes::copy_from_slice(&unsent.split_to(length))))
+    });
+    stream::iter(copies).boxed()
 }
 
 struct Feed<B> {
@@ -55,22 +83,26 @@ struct Feed<B> {
 }
 
 impl<B: Backend> Feed<B> {
-    /// Leaves the size of the events reserved.
-    async fn read_page(&mut self) -> Result<Vec<Event>> {
+    /// Leaves the size of the events reserved, or what the backend has reserved for deferred values.
+    async fn read_page(&mut self) -> Result<Chunks> {
         self.reservation.reserve_bytes(PAGE_BYTES).await?;
-        let page = self.backend.call(self.request.clone()).await?;
+        let (response, values) = self.backend.execute_deferred(self.request.clone().into()).await?;
+        let page = ChangePage::try_from(response)?;
         let name = if page.reset { "reset" } else { "checkpoint" };
-        let (mut events, sizes): (Vec<_>, Vec<_>) =
-            page.items.into_iter().map(|item| build_event("item", &item)).unzip();
-        events.push(build_event(name, &serde_json::json!({ "has_more": page.has_more })).0.id(&page.cursor));
-        self.reservation.shrink_to(sizes.into_iter().sum());
+        let mut text = Vec::new();
+        page.items.iter().for_each(|item| text.extend(encode_event("item", item, None)));
+        text.extend(encode_event(name, &serde_json::json!({ "has_more": page.has_more }), Some(&page.cursor)));
+        text.shrink_to_fit();
+        if values.is_empty() {
+            self.reservation.shrink_to(text.len());
+        }
         (self.request.after, self.has_more) = (Some(page.cursor), page.has_more);
-        Ok(events)
+        Ok(insert_values(text.into(), page.items, values))
     }
 }
 
-/// Also returns the size of its data.
-fn build_event(name: &str, data: &impl Serialize) -> (Event, usize) {
-    let text = serde_json::to_string(data).expect("API types have only string keys");
-    (Event::default().event(name).data(&text), text.len())
+/// Neither compact JSON nor a cursor has a line break.
+fn encode_event(name: &str, data: &impl Serialize, id: Option<&str>) -> Vec<u8> {
+    let end = id.map_or("\n\n".to_owned(), |id| format!("\nid: {id}\n\n"));
+    [format!("event: {name}\ndata: ").as_bytes(), &encode_json(data), end.as_bytes()].concat()
 }

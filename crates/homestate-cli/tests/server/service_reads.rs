@@ -82,6 +82,12 @@ impl<'a> Service<'a> {
         (Self { household, ..self }, BlockedLog { path, fifo_path, original_path })
     }
 
+    fn read_peak_mib(&self) -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.cluster.get_pid(self.node))).unwrap();
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB")).unwrap();
+        peak.trim().parse::<u64>().unwrap() >> 10
+    }
+
     /// Returns whether a thread that serves requests is blocked in the `open` of a file.
     fn has_blocked_read(&self) -> bool {
         let threads = fs::read_dir(format!("/proc/{}/task", self.cluster.get_pid(self.node))).unwrap();
@@ -103,7 +109,15 @@ struct BlockedLog {
 async fn read_response(mut stream: TcpStream) -> (u16, String) {
     let mut response = String::new();
     timeout(TIMEOUT, stream.read_to_string(&mut response)).await.expect("the response ends").unwrap();
-    (response[9..12].parse().unwrap(), response.split_once("\r\n\r\n").unwrap().1.to_owned())
+    let (head, body) = response.split_once("\r\n\r\n").unwrap();
+    let is_chunked = head.contains("transfer-encoding: chunked");
+    assert!(!is_chunked || body.ends_with("\r\n0\r\n\r\n"), "the body is incomplete");
+    (head[9..12].parse().unwrap(), if is_chunked { join_chunks(body) } else { body.to_owned() })
+}
+
+/// Neither JSON nor an event has a carriage return.
+fn join_chunks(body: &str) -> String {
+    body.split("\r\n").skip(1).step_by(2).collect()
 }
 
 /// Leaves the body unread.
@@ -203,12 +217,7 @@ async fn item_with_many_versions_is_read_whole_and_within_the_memory_budget() {
         let (value, id) = (format!("{index:04}").repeat(250_000), index.to_string());
         service.call("put", json!({ "key": "key", "value": value, "replaces": token, "request_id": id })).await;
     }
-    let process_directory = PathBuf::from(format!("/proc/{}", cluster.get_pid(service.node)));
-    let read_peak_mib = || {
-        let status = fs::read_to_string(process_directory.join("status")).unwrap();
-        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB")).unwrap();
-        peak.trim().parse::<u64>().unwrap() >> 10
-    };
+    let read_peak_mib = || service.read_peak_mib();
     // What the puts leave in the allocator's arenas depends on the threads that ran them.
     let initial_mib = read_peak_mib();
     let mut streams = join_all((0..24).map(|_| service.send_request("GET", "get?key=key", ""))).await;
@@ -222,6 +231,66 @@ async fn item_with_many_versions_is_read_whole_and_within_the_memory_budget() {
     assert_eq!(count_versions(&service.call("get", json!({ "key": "key" })).await), 48);
     assert_eq!(count_versions(&service.call("list", json!({})).await["items"][0]), 48);
     assert_eq!(count_versions(&service.call("changes", json!({ "after": cursor })).await["items"][0]), 48);
+}
+
+#[tokio::test]
+async fn item_larger_than_the_memory_budget_is_read_and_resolved_within_it() {
+    const VERSION_COUNT: usize = 300;
+    let cluster = Cluster::start().await;
+    let leader = Service::create(&cluster).await;
+    let follower = Service { node: leader.node % 3 + 1, ..leader };
+    let cursor = leader.call("changes", json!({})).await["cursor"].clone();
+    let token = leader.call("get", json!({ "key": "key" })).await["token"].clone();
+    let build_value = |index: usize| format!("{index:04}").repeat(250_000) + "\"\n";
+    let mut indexes = std::collections::HashMap::new();
+    for index in 0..VERSION_COUNT {
+        let put =
+            json!({ "key": "key", "value": build_value(index), "replaces": token, "request_id": index.to_string() });
+        indexes.insert(leader.call("put", put).await["version"].clone(), index);
+    }
+    leader
+        .call("put", json!({ "key": "key", "value_base64": "/w==", "replaces": token, "request_id": "binary" }))
+        .await;
+    leader.call("delete", json!({ "key": "key", "replaces": token, "request_id": "delete" })).await;
+    leader.call("put", json!({ "key": "later", "value": "small", "request_id": "later" })).await;
+    let check_item = |item: &Value| {
+        let versions = item["versions"].as_array().unwrap();
+        let is_expected = |version: &&Value| match indexes.get(&version["version"]) {
+            Some(index) => version["value"] == build_value(*index),
+            None => version["value"].is_null() && (version["value_base64"] == "/w==" || version["deleted"] == true),
+        };
+        assert_eq!([versions.len(), versions.iter().filter(is_expected).count()], [VERSION_COUNT + 2; 2]);
+    };
+
+    let initial_mib = [leader, follower].map(|service| service.read_peak_mib());
+    let item = follower.call("get", json!({ "key": "key" })).await;
+    check_item(&item);
+    let page = leader.call("list", json!({})).await;
+    check_item(&page["items"][0]);
+    assert_eq!(leader.call("list", json!({ "page": page["next_page"] })).await["items"][0]["key"], "later");
+    drop(page);
+    check_item(&leader.call("changes", json!({ "after": cursor })).await["items"][0]);
+    let mut stream =
+        leader.send_request("GET", &format!("changes/stream?after={}", cursor.as_str().unwrap()), "").await;
+    let mut text = Vec::new();
+    while !String::from_utf8_lossy(&text[text.len().saturating_sub(500)..]).contains(r#"{"has_more":false}"#) {
+        assert!(timeout(TIMEOUT, stream.read_buf(&mut text)).await.unwrap().unwrap() > 0);
+    }
+    let events = join_chunks(String::from_utf8(text).unwrap().split_once("\r\n\r\n").unwrap().1);
+    let data = events.strip_prefix("event: item\ndata: ").unwrap().split_once("\n\nevent: checkpoint\n").unwrap().0;
+    check_item(&serde_json::from_str(data).unwrap());
+
+    let writes = json!([{ "key": "key", "value": "resolved" }]);
+    let action = json!({ "request_id": "1", "kind": "book", "reads": [item["token"]], "writes": writes });
+    assert_eq!(leader.call("action/submit", json!({ "action": action })).await["state"], "refused");
+    leader
+        .call("put", json!({ "key": "key", "value": "resolved", "replaces": item["token"], "request_id": "last" }))
+        .await;
+    assert_eq!(leader.call("get", json!({ "key": "key" })).await["conflict"], false);
+    for (service, initial_mib) in [leader, follower].into_iter().zip(initial_mib) {
+        let peak_mib = service.read_peak_mib();
+        assert!(peak_mib < initial_mib + 256, "the requests raised the peak from {initial_mib} to {peak_mib} MiB");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -325,7 +325,11 @@ impl<'a> Overlay<'a> {
     }
 
     fn load_item(&mut self, key: &str) -> Result<Item> {
-        let Item { key, mut versions } = self.log.get_item(key)?;
+        let item = self.log.get_item(key)?;
+        self.apply_round_writes(item)
+    }
+
+    fn apply_round_writes(&self, Item { key, mut versions }: Item) -> Result<Item> {
         for record in &self.records {
             record.apply_to_item(&key, &mut versions, &self.system_values)?;
         }
@@ -376,6 +380,11 @@ impl ItemView for Overlay<'_> {
             self.item_cache.insert_item(item.clone());
         }
         Ok(item)
+    }
+
+    fn get_versions(&mut self, key: &str) -> Result<Item> {
+        let item = self.log.get_versions(key)?;
+        self.apply_round_writes(item)
     }
 
     fn find_cached_item(&self, key: &str) -> Option<&Item> {

@@ -161,7 +161,7 @@ pub(super) fn find_changed_state(
         return Ok(Some(Cause::for_keys(Reason::StaleRead, stale_keys)));
     }
     let Some(grant) = &policy.grant else { return Ok(None) };
-    let item = view.get_item(grant)?;
+    let item = view.get_versions(grant)?;
     let is_own = matches!(&item.versions[..], [live] if own_writes.contains(&live.version));
     let is_granted = is_own || !(item.is_absent() || item.is_conflict());
     Ok((!is_granted).then(|| Cause::for_keys(Reason::NoGrant, vec![grant.clone()])))

@@ -74,7 +74,7 @@ impl Predecessors {
         // The live versions that a predecessor may have written, each with the index of its key's write.
         let mut candidates = FxHashMap::default();
         for (index, write) in writes.iter().enumerate().filter(|_| !self.0.is_empty()) {
-            let versions = view.get_item(&write.key)?.versions.into_iter();
+            let versions = view.get_versions(&write.key)?.versions.into_iter();
             let versions =
                 versions.filter(|live| live.device == device && !write.basis.supersedes.contains(&live.version));
             candidates.extend(versions.map(|live| (live.version, index)));

@@ -34,7 +34,7 @@ pub(super) fn prepare_writes(
         let basis = match find_read_basis(view, &write.key, &reads)? {
             Some(basis) => basis,
             None => {
-                let item = view.get_item(&write.key)?;
+                let item = view.get_versions(&write.key)?;
                 view.get_implicit_basis(&item, device)?
             }
         };
@@ -83,7 +83,7 @@ fn find_read_basis(view: &mut dyn ItemView, key: &str, reads: &TokenIndex<'_>) -
     if groups.peek().is_none() {
         return Ok(None);
     }
-    let (item, mut first_index, mut first_basis) = (view.get_item(key)?, usize::MAX, None);
+    let (item, mut first_index, mut first_basis) = (view.get_versions(key)?, usize::MAX, None);
     for group in groups {
         for &(index, token) in &group[..group.partition_point(|(index, _)| *index < first_index)] {
             if (matches!(token.read.selector, Selector::Key { .. }) || token.is_seen_by(view)?)

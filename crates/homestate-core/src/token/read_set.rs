@@ -105,7 +105,7 @@ impl ReadSet {
                         let is_proven_stale = is_scannable && !is_absent && !precedes_reupload;
                         if is_proven_stale
                             || !has_versions(view, versions.iter().copied())?
-                            || !is_item_current(&view.get_item(key)?, versions, *is_absent, ignored)
+                            || !is_item_current(&view.get_versions(key)?, versions, *is_absent, ignored)
                         {
                             stale_keys.insert(key.clone());
                         }

@@ -20,14 +20,20 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct ForwardedBody {
     body: Incoming,
+    is_event_stream: bool,
     leader_change: MaybeDone<BoxFuture<'static, ()>>,
     silence_timer: Option<Pin<Box<Sleep>>>,
 }
 
 impl ForwardedBody {
-    pub fn new(body: Incoming, mut leaders: watch::Receiver<Option<Leader>>, leader: Leader) -> Self {
+    pub fn new(
+        body: Incoming,
+        is_event_stream: bool,
+        mut leaders: watch::Receiver<Option<Leader>>,
+        leader: Leader,
+    ) -> Self {
         let leader_change = async move { drop(leaders.wait_for(|current| *current != Some(leader)).await) };
-        Self { body, leader_change: maybe_done(Box::pin(leader_change) as _), silence_timer: None }
+        Self { body, is_event_stream, leader_change: maybe_done(Box::pin(leader_change) as _), silence_timer: None }
     }
 }
 
@@ -46,8 +52,7 @@ impl Body for ForwardedBody {
         ready!(Pin::new(&mut self.leader_change).poll(context));
         ready!(self.silence_timer.get_or_insert_with(|| Box::pin(sleep(SILENCE_TIMEOUT))).as_mut().poll(context));
         // A stream may end anywhere, and any other body is incomplete.
-        let is_incomplete = self.body.size_hint().exact().is_some();
-        Poll::Ready(is_incomplete.then(|| Err(axum::Error::new("the household's leader has changed"))))
+        Poll::Ready((!self.is_event_stream).then(|| Err(axum::Error::new("the household's leader has changed"))))
     }
 
     fn is_end_stream(&self) -> bool {

@@ -11,7 +11,7 @@ use axum::{
     RequestExt,
     body::{Body, to_bytes},
     extract::{RawPathParams, Request, State},
-    http::{StatusCode, Uri, request::Parts},
+    http::{StatusCode, Uri, header::CONTENT_TYPE, request::Parts},
     middleware::Next,
     response::{IntoResponse, Response},
 };
@@ -212,7 +212,9 @@ pub(super) async fn send_request(
         Ok(response) if response.status() == StatusCode::MISDIRECTED_REQUEST => Ok(None),
         Ok(response) => {
             let leaders = node.consensus.watch_leader(household.shard);
-            Ok(Some(response.map(|body| Body::new(ForwardedBody::new(body, leaders, leader)))))
+            let is_event_stream =
+                response.headers().get(CONTENT_TYPE).is_some_and(|value| value == "text/event-stream");
+            Ok(Some(response.map(|body| Body::new(ForwardedBody::new(body, is_event_stream, leaders, leader)))))
         }
         Err(error) if error.is_connect() => {
             port_probes.start_probe(node, leader.node);

@@ -4,7 +4,7 @@ use std::{ops::ControlFlow, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::BoxStream};
 use homestate_api::{
-    http::{MemoryReservation, PAGE_BYTES, SMALL_BODY_BYTES},
+    http::{DeferredValues, MemoryReservation},
     *,
 };
 use homestate_core::{
@@ -13,7 +13,6 @@ use homestate_core::{
     contract::{self, ActionId, Cause},
     escrow,
     item::PreparedWrite,
-    log::HouseholdLog,
     request, restore,
     view::ItemView,
 };
@@ -24,11 +23,6 @@ use crate::{Node, NodeError};
 
 /// Enough rounds to expire every held action of a household.
 const MAX_DEADLINE_ROUNDS: usize = 10;
-/// An item's values are in memory as bytes, as strings and as the response.
-const ITEM_COPY_COUNT: usize = 3;
-/// The largest item that needs no reservation, and the largest that the reservation of a page covers.
-const UNRESERVED_ITEM_BYTES: usize = SMALL_BODY_BYTES / 2;
-const PAGE_ITEM_BYTES: usize = MAX_PAGE_VALUE_BYTES / 2;
 
 #[derive(Clone)]
 pub(super) struct HouseholdBackend {
@@ -43,43 +37,9 @@ fn get_principal() -> Principal {
     Principal::for_cloud(Role::Member)
 }
 
-/// glibc keeps freed memory in the arena of each thread, so large reads on different threads would add up.
-fn release_freed_memory() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    // SAFETY: the call takes no pointers, and locks each arena.
-    unsafe {
-        libc::malloc_trim(0);
-    }
-}
-
 impl HouseholdBackend {
     async fn read_view<T>(&self, read: impl FnOnce(&mut dyn ItemView) -> Result<T>) -> Result<T> {
         self.node.read_household(self.household, |log| Ok(read(log))).await?
-    }
-
-    /// Reads a response from one snapshot. The request has reserved `base_bytes`, which cover items of up to
-    /// `max_item_bytes`. At a larger item it reserves more, and starts again.
-    async fn read_items<T: Send>(
-        &self,
-        base_bytes: usize,
-        mut max_item_bytes: usize,
-        read: impl Fn(&mut dyn HouseholdLog) -> Result<T> + Send + Sync,
-    ) -> Result<T> {
-        loop {
-            let query = self.node.query_household(self.household, |reader| {
-                reader.set_max_item_bytes(max_item_bytes);
-                Ok((read(reader), reader.get_oversized_item_bytes()))
-            });
-            max_item_bytes = match query.await? {
-                // The item may grow meanwhile.
-                (_, Some(item_bytes)) => item_bytes + item_bytes / 4,
-                (result, None) => return result,
-            };
-            self.reservation.reserve_bytes(base_bytes + ITEM_COPY_COUNT * max_item_bytes).await?;
-            if max_item_bytes > PAGE_BYTES {
-                homestate_executor::run_blocking(release_freed_memory);
-            }
-        }
     }
 
     async fn submit_writes(&self, write: Write) -> Result<WrittenTransaction> {
@@ -185,16 +145,11 @@ impl Backend for HouseholdBackend {
             Request::Delete(delete) => {
                 return Ok(Written { version: self.submit_writes(delete.into()).await?.versions[0] }.into());
             }
-            Request::Get(get) => {
-                return Ok(self.read_items(0, UNRESERVED_ITEM_BYTES, |log| get_item(log, &get)).await?.into());
-            }
-            Request::List(list) => {
-                return Ok(self.read_items(PAGE_BYTES, PAGE_ITEM_BYTES, |log| list_items(log, &list)).await?.into());
-            }
             Request::Changes(changes) => {
                 return Ok(self
-                    .read_items(PAGE_BYTES, PAGE_ITEM_BYTES, |log| list_changes(log, &changes))
-                    .await?
+                    .node
+                    .read_household(self.household, |log| Ok(list_changes(log, &changes)))
+                    .await??
                     .into());
             }
             Request::Write(write) => return Ok(self.submit_writes(write).await?.into()),
@@ -221,6 +176,15 @@ impl Backend for HouseholdBackend {
         Ok(self.submit_contract_request(contract_request).await?.into())
     }
 
+    async fn execute_deferred(&self, request: Request) -> Result<(Response, DeferredValues)> {
+        match request {
+            Request::Get(get) => self.read_items(false, |log| get_item(log, &get)).await,
+            Request::List(list) => self.read_items(true, |log| list_items(log, &list)).await,
+            Request::Changes(changes) => self.read_items(true, |log| list_changes(log, &changes)).await,
+            request => Ok((self.execute(request).await?, DeferredValues::new())),
+        }
+    }
+
     async fn subscribe(&self) -> Result<BoxStream<'static, ()>> {
         Ok(WatchStream::from_changes(self.node.watch_household(self.household).await?).map(drop).boxed())
     }
@@ -242,7 +206,7 @@ fn prepare_write(
     view: &mut dyn ItemView,
     DecodedWrite { key, value, replaces }: DecodedWrite,
 ) -> Result<PreparedWrite> {
-    let item = view.get_item(&key)?;
+    let item = view.get_versions(&key)?;
     let basis = match replaces {
         Some(token) => token.get_basis(view, &item)?,
         None => view.get_implicit_basis(&item, DeviceId::CLOUD)?,

@@ -4,6 +4,7 @@
 //! Every read follows a quorum barrier. The service is a principal with the member role.
 
 mod backend;
+mod item_reads;
 mod large_actions;
 
 use std::sync::Arc;

@@ -4,12 +4,13 @@ use bytes::Bytes;
 use homestate_core::{
     batch::Entry,
     item::{Item, LiveVersion},
+    limits::MAX_VALUE_BYTES,
     system::is_system_key,
     token::is_under_prefix,
 };
 
 use super::{
-    LogCache,
+    LogCache, OmittedValue,
     log_cache::Columns,
     overlay::KeyRange,
     read_ahead::{MAX_HOUSEHOLD_BYTES, ReadAhead, get_item_bytes},
@@ -26,6 +27,23 @@ const MAX_DEFERRED_LOOKUP_COUNT: usize = 128;
 
 impl LogCache {
     pub fn get_item(&mut self, key: &str) -> Result<Item> {
+        let mut versions = self.find_versions(key)?;
+        self.check_item_size(key, &mut versions)?;
+        self.load_payloads(versions.iter_mut())?;
+        Ok(build_item(key.to_owned(), versions))
+    }
+
+    /// Omits the values if they are larger together than one value can be.
+    pub(super) fn get_versions(&mut self, key: &str) -> Result<Item> {
+        let mut versions = self.find_versions(key)?;
+        if count_value_bytes(&versions) > MAX_VALUE_BYTES && !is_system_key(key) {
+            self.load_headers(&mut versions)?;
+        }
+        self.load_payloads(versions.iter_mut())?;
+        Ok(build_item(key.to_owned(), versions))
+    }
+
+    fn find_versions(&mut self, key: &str) -> Result<Versions> {
         self.reader_state.user_lookup_count += usize::from(!is_system_key(key));
         if self.reader_state.user_lookup_count > MAX_DEFERRED_LOOKUP_COUNT {
             self.load_deferred_records()?;
@@ -40,19 +58,22 @@ impl LogCache {
         if let Some(change) = change {
             change.apply_to(&mut versions);
         }
-        self.check_item_size(key, &versions)?;
-        self.load_payloads(versions.iter_mut())?;
-        Ok(build_item(key.to_owned(), versions))
+        Ok(versions)
     }
 
-    fn check_item_size(&self, key: &str, versions: &[StoredVersion]) -> Result<()> {
-        let byte_count = versions.iter().map(|stored| stored.value_length as usize).sum();
-        match self.reader_state.max_item_bytes {
-            Some(max_bytes) if byte_count > max_bytes && !is_system_key(key) => {
-                Err(StorageError::ItemTooLarge(byte_count))
-            }
-            _ => Ok(()),
+    /// Fails for an item above `max_item_bytes`, or omits its values.
+    fn check_item_size(&mut self, key: &str, versions: &mut [StoredVersion]) -> Result<()> {
+        let byte_count = count_value_bytes(versions);
+        if is_system_key(key) || self.reader_state.max_item_bytes.is_none_or(|max_bytes| byte_count <= max_bytes) {
+            return Ok(());
         }
+        let omitted = self.reader_state.omitted_values.as_mut().ok_or(StorageError::ItemTooLarge(byte_count))?;
+        for &StoredVersion { version, position, value_length, .. } in
+            versions.iter().filter(|stored| stored.value_length > 0)
+        {
+            omitted.insert(version, OmittedValue { version, position, value_length });
+        }
+        self.load_headers(versions)
     }
 
     /// Ends after the item that reaches `max_bytes`. Also returns whether no item follows.
@@ -64,10 +85,11 @@ impl LogCache {
         max_bytes: usize,
     ) -> Result<(Vec<Item>, bool)> {
         let mut items = self.list_versions(prefix, after_key, limit, max_bytes)?;
-        items.iter().try_for_each(|(key, versions)| self.check_item_size(key, versions))?;
+        items.iter_mut().try_for_each(|(key, versions)| self.check_item_size(key, versions))?;
         let byte_count: usize = items.iter().map(|(key, versions)| get_item_bytes(key, versions)).sum();
         let is_exhausted = items.len() < limit && byte_count < max_bytes;
-        if is_system_key(prefix) {
+        // The read-ahead must not keep the empty value of an omitted one.
+        if is_system_key(prefix) || self.reader_state.omitted_values.is_some() {
             self.load_payloads(items.iter_mut().flat_map(|(_, versions)| versions))?;
         } else {
             self.load_page_payloads(prefix, after_key, &mut items, is_exhausted)?;
@@ -156,7 +178,7 @@ impl LogCache {
         self.read_payloads(missing, true)
     }
 
-    fn read_payloads(&mut self, mut missing: Vec<&mut StoredVersion>, is_cached: bool) -> Result<()> {
+    pub(super) fn read_payloads(&mut self, mut missing: Vec<&mut StoredVersion>, is_cached: bool) -> Result<()> {
         missing.sort_by_cached_key(|stored| stored.position);
         let mut remaining = &mut missing[..];
         while !remaining.is_empty() {
@@ -221,6 +243,10 @@ impl LogCache {
         }
         Ok(loaded_count)
     }
+}
+
+fn count_value_bytes(versions: &[StoredVersion]) -> usize {
+    versions.iter().map(|stored| stored.value_length as usize).sum()
 }
 
 fn build_item(key: String, versions: Versions) -> Item {

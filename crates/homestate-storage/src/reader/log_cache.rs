@@ -1,7 +1,7 @@
 //! The read cache of one household: its manifest, its tail and recently read segment spans.
 
 use homestate_core::{
-    ActorId, Cursor, Position,
+    ActorId, Cursor, Position, Version,
     knowledge::EpochHistory,
     log::{ActorEntry, LiveWrite},
     record::Record,
@@ -9,7 +9,7 @@ use homestate_core::{
 use homestate_fs::Location;
 use rustc_hash::FxHashMap;
 
-use super::{decoded_records::DecodedRecords, overlay::Overlay, read_ahead::ReadAhead};
+use super::{OmittedValue, decoded_records::DecodedRecords, overlay::Overlay, read_ahead::ReadAhead};
 use crate::{
     Result,
     format::{
@@ -41,6 +41,8 @@ pub enum Columns {
 pub(super) struct ReaderState {
     /// A read of a user item with more bytes of values fails.
     pub max_item_bytes: Option<usize>,
+    /// If present, such a read returns empty values instead, and lists them here.
+    pub omitted_values: Option<FxHashMap<Version, OmittedValue>>,
     pub user_lookup_count: usize,
     pub decoded_records: DecodedRecords,
 }

@@ -5,6 +5,7 @@ mod deferred;
 mod items;
 mod liveness;
 mod log_cache;
+mod omitted_values;
 mod overlay;
 mod read_ahead;
 mod sorted_tail;
@@ -25,9 +26,11 @@ use homestate_core::{
 };
 use parking_lot::MutexGuard;
 use roaring::RoaringTreemap;
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use self::log_cache::Columns;
+pub use self::omitted_values::OmittedValue;
 pub(crate) use self::{
     deferred::{RecordFilter, read_record_filters},
     log_cache::LogCache,
@@ -150,8 +153,25 @@ impl Drop for HouseholdReader<'_> {
 
 impl HouseholdReader<'_> {
     /// Makes each read of a user item whose values exceed `max_bytes` together fail before it loads them.
-    pub fn set_max_item_bytes(&mut self, max_bytes: usize) {
-        self.slot.log.iter_mut().for_each(|log| log.reader_state.max_item_bytes = Some(max_bytes));
+    /// With `omits_values` it returns empty values instead.
+    pub fn set_max_item_bytes(&mut self, max_bytes: usize, omits_values: bool) {
+        if let Some(log) = &mut self.slot.log {
+            log.reader_state.max_item_bytes = Some(max_bytes);
+            log.reader_state.omitted_values = omits_values.then(Default::default);
+        }
+    }
+
+    pub fn list_omitted_values(&self) -> Vec<OmittedValue> {
+        self.get_omitted_values().into_iter().flat_map(|values| values.values().copied()).collect()
+    }
+
+    /// Reads a value that any reader of this household has omitted. Returns `None` if a compaction has dropped it.
+    pub fn read_omitted_value(&mut self, omitted: OmittedValue) -> homestate_core::Result<Option<bytes::Bytes>> {
+        self.read(|log| log.read_omitted_value(omitted))
+    }
+
+    fn get_omitted_values(&self) -> Option<&FxHashMap<Version, OmittedValue>> {
+        self.slot.log.as_ref()?.reader_state.omitted_values.as_ref()
     }
 
     /// Returns the size of the item that has exceeded [`Self::set_max_item_bytes`].
@@ -196,6 +216,15 @@ impl ItemView for HouseholdReader<'_> {
 
     fn get_item(&mut self, key: &str) -> homestate_core::Result<Item> {
         self.read(|log| log.get_item(key))
+    }
+
+    fn get_versions(&mut self, key: &str) -> homestate_core::Result<Item> {
+        self.read(|log| log.get_versions(key))
+    }
+
+    fn count_value_bytes(&self, item: &Item) -> usize {
+        let omitted = item.versions.iter().filter_map(|live| self.get_omitted_values()?.get(&live.version));
+        item.iter_values().map(|value| value.len()).chain(omitted.map(|value| value.value_length as usize)).sum()
     }
 
     fn list_items(&mut self, prefix: &str, after_key: Option<&str>, limit: usize) -> homestate_core::Result<Vec<Item>> {

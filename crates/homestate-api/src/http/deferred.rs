@@ -1,0 +1,43 @@
+//! JSON whose largest items have their values loaded one at a time, as the client takes them.
+
+use std::collections::HashMap;
+
+use bytes::Bytes;
+use futures::{
+    StreamExt,
+    future::BoxFuture,
+    stream::{self, BoxStream},
+};
+use homestate_core::Version;
+
+use crate::{Item, ItemVersion, Result, encode_value};
+
+/// Each of these versions has an empty value in its response, and a future that loads the real one.
+pub type DeferredValues = HashMap<Version, BoxFuture<'static, Result<Bytes>>>;
+
+pub(super) fn encode_json(data: &impl serde::Serialize) -> Bytes {
+    serde_json::to_vec(data).expect("API types have only string keys").into()
+}
+
+/// Returns `text`, which has the JSON of `items` in their order, with the deferred `values` inserted.
+pub(super) fn insert_values(
+    mut text: Bytes,
+    items: Vec<Item>,
+    mut values: DeferredValues,
+) -> BoxStream<'static, Result<Bytes>> {
+    let mut parts = Vec::with_capacity(values.len());
+    for version in items.into_iter().flat_map(|item| item.versions) {
+        let Some(load) = values.remove(&version.version) else { continue };
+        // No string contains the placeholder, because its quotes would be escaped there.
+        let placeholder = encode_json(&version);
+        let offset = text.windows(placeholder.len()).position(|window| window == placeholder);
+        let preceding = text.split_to(offset.expect("text has each version of items"));
+        text = text.slice(placeholder.len()..);
+        parts.push((preceding, version, load));
+    }
+    let parts = stream::iter(parts).then(|(preceding, version, load)| async move {
+        let (value, value_base64) = encode_value(&load.await?);
+        Ok([preceding, encode_json(&ItemVersion { value, value_base64, ..version })].concat().into())
+    });
+    parts.chain(stream::iter([Ok(text)])).boxed()
+}

@@ -238,6 +238,7 @@ impl StoreTransaction<'_> {
             self.end_local_transaction()?;
             import.transaction_bytes = write_bytes;
         }
-        self.add_permitted_write(PreparedWrite { key, value, basis }).map(drop)
+        let version = self.add_permitted_write(PreparedWrite { key: key.clone(), value, basis })?;
+        self.record_overwrites(&key, version)
     }
 }

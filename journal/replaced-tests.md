@@ -127,7 +127,7 @@ These verdicts come from the diff alone. Changes that only add tests, pass a new
 | `a_write_that_supersedes_a_lost_relayed_one_leaves_all_replicas_equal` | The setup enrolls its devices, which the repair now awaits | Accepted: same assertions, and real devices are enrolled |
 | `write_of_a_held_action_conflicts_everywhere_with_one_that_its_submitter_lost` | It relied on a fixed bug. The phone, rolled back beside its guard, now ends the repair's wait | Accepted: same assertions |
 | `a_sync_of_the_awaited_device_ends_the_wait_although_its_application_writes_nothing`, `damage_text`, and the test of the lost relayed write again | A restored or damaged store keeps its guard, because a copy [must not end the wait](bugs/peer-copy-ends-repair-wait.md). The last also syncs the damaged store first | Same assertions, but not as strict: the old setups required the wait to end if the guard is lost too, or if the author syncs first. It no longer does, which is that fix's cost |
-| `an_export_before_a_restore_fails_only_if_a_reupload_returned_a_user_write` | Undeclared. Added and removed with a fix that was [undone](open-bugs/hold-write-refuses-earlier-export.md) | Accepted: an expected failure has the case |
+| `an_export_before_a_restore_fails_only_if_a_reupload_returned_a_user_write` | Undeclared. Added and removed with a fix that was [undone](limits/hold-write-refuses-earlier-export.md) | Accepted: an expected failure has the case |
 | `a_deletion_leaves_no_gap_in_an_increment_that_spans_segments` | Undeclared. This new test's 12 writes of 1 MiB became 120 of 100 kB, because they exceeded the harness's segment limit | The first workload failed with the fix too. Its author saw the second fail with "positions 5 to 108 are missing" when the mark was decided per section again |
 | The script `device_read_error_is_never_repaired` | `a_sync_repairs_an_unreadable_page_and_uploads_the_unsent_write` replaces it | Stricter on the result: exact values, one sync and no loss. Not as strict in scope: a test hook fails the read, so no passing test runs the commands on a device's real `EIO`. Restored, and stricter: the script is back and must pass, with exact values after one sync. It fails on fd4c218 |
 | The script `wrong-clocks-at-restart-reset-the-budget` | Its setup failed, because `cluster status` exits 1 while the gate waits for the clocks. It reads `healthy` whatever the exit code | As strict on the promise: same faults and check, and the full health check precedes the second payment. A run on fd4c218 shows the bug |

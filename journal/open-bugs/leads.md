@@ -22,21 +22,11 @@ known issues, and `../bugs/` the limits of each fix.
 - Delivery to 600 change streams took 2.5 s against 0.76 s on fd4c218 (one run, different build profiles).
 
 ## Backup and restore
-- A restore [counts the writes of a drill](../bugs/restore-accepts-drill-copy.md) that began from a current copy or moved its archive.
 - One of 240 random histories on the real programs left a value twice in a conflict after a restore had lost a policy. It was not traced.
-- A location that only fd4c218 has written shows neither [reused node ids](../bugs/successor-reuses-removed-node-ids.md) nor [missing webhook targets](../bugs/successor-drops-webhook-targets.md).
-- A shard restore [can bring back a pause](../bugs/shard-restore-undoes-resume-outbox.md) that fd4c218 set.
-- An export [ignores a report](../bugs/export-refused-after-all-reports.md) that only a later manifest has, and [keeps all keys in memory](../bugs/export-exceeds-node-memory.md).
-- An empty shard that an API client recreates before the metadata group is not marked as needing a backup until its restore reaches a location.
-- A recreated group's only voter that is paused before it claims its generation may fence the group of a repeated restore. A paused `recreate-group` request is not checked again.
-- A missed move is not detected if neither the old location nor the cluster directory recorded it.
-- `restore --shard 4294967295` beside a survivor that missed the first backup fails with "another cluster" if a node with an empty disk serves it (seen once in a Rust test).
-- A household that is held at the archive's end is restored with its overwritten writes, which can fill a disk.
-- An interrupted shard restore from a replica alone does not list its gap again. A repeated restore counts only its own `snapshot_count`.
-- A node that learns of a leader before it has the map with a new archive may confirm a write without waiting for that. One run with a cut Raft port did not show it.
-- A restore with `--allow-gaps` that is interrupted between its stop mark and its take-over can be repeated only once the replaced cluster has stopped.
-- A dropped step's thread can finish one write to a directory that resumes.
-- Backups of earlier releases have no read times, so an export at their end time can lack writes. An fd4c218 prune may delete the read-times object.
+- An export [keeps all keys in memory](../bugs/export-exceeds-node-memory.md).
+- A paused node that is the only voter of both a recreated shard and the metadata group [may fence](../bugs/paused-voter-fences-repeated-restore.md) the group of a repeated restore. A paused `recreate-group` request is not checked again.
+- A household that is held at the archive's end is restored with its overwritten writes, which can fill a disk. The lost cluster kept those of the hold too, so this needs a hold that began without a restore.
+- A node that learns of a leader before it has the map with a new archive may confirm a write without waiting for that. One run with a cut Raft port, and 24 puts at a starting node, did not show it.
 - A leader that dies between `StartArchive` and the first manifest leaves a session that an fd4c218 successor never completes. One run of five lacked a new shard's backup after 8 s.
 - Seen, not traced: some `restore --household` calls returned 404. One export under S3 faults omitted a delete, and [two causes that fit](../bugs/export-trusts-deposed-leader.md) are fixed.
 

@@ -9,7 +9,7 @@ use homestate_core::{
     restore::{RESTORE_KEY, has_missing_report, is_unreported_removal},
     system::is_system_key,
 };
-use homestate_storage::{ArchiveSession, RestoreStep};
+use homestate_storage::{ArchiveSession, RestoreStep, Storage};
 
 use crate::{
     BackupError, ExportedItems, ReplayOptions, Repository, Result, UNKNOWN_TIME_MS,
@@ -19,6 +19,27 @@ use crate::{
     layout::{Manifest, build_read_times_name, locate_manifests},
     replay::{ReplayScope, ReplayedHousehold},
 };
+
+/// What the cluster has of the exported household.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CurrentLog {
+    Head(Position),
+    /// It is deleted, and the location may lack the end of its last log, whatever deletions it shows.
+    Ahead,
+    Deleted,
+    Absent,
+}
+
+impl CurrentLog {
+    pub fn from_storage(storage: &Storage, household: HouseholdId) -> Self {
+        match storage.get_household(household).map_or(0, |handle| handle.get_head().position) {
+            _ if storage.is_deletion_unarchived(household) => Self::Ahead,
+            0 if storage.is_deleted(household) => Self::Deleted,
+            0 => Self::Absent,
+            head => Self::Head(head),
+        }
+    }
+}
 
 /// What one session shows of the reports that a restore awaits.
 enum Reports {
@@ -32,17 +53,16 @@ enum Reports {
 
 impl Repository {
     /// Returns the user items, in key order, as they were at Unix time `time_ms`, or fails if the location cannot show
-    /// that. `current_head` is that of the household's log in the cluster, if it has one. `open_location` opens a
-    /// location to which the archive has moved.
+    /// that. `open_location` opens a location to which the archive has moved.
     pub async fn export_household<F: Future<Output = Option<Self>>>(
         &self,
         household: HouseholdId,
         time_ms: u64,
-        current_head: Option<Position>,
+        current_log: CurrentLog,
         spool_directory: &Path,
         open_location: impl Fn(String) -> F,
     ) -> Result<ExportedItems> {
-        let image = match self.replay_exactly(household, time_ms, current_head, spool_directory, open_location).await {
+        let image = match self.replay_exactly(household, time_ms, current_log, spool_directory, open_location).await {
             Err(
                 error @ (BackupError::InexactTime { .. }
                 | BackupError::TooEarly { .. }
@@ -80,7 +100,7 @@ impl Repository {
         &self,
         household: HouseholdId,
         time_ms: u64,
-        current_head: Option<Position>,
+        current_log: CurrentLog,
         spool_directory: &Path,
         open_location: impl Fn(String) -> F,
     ) -> Result<HouseholdImage> {
@@ -89,13 +109,15 @@ impl Repository {
         let is_dated = |manifest: &Manifest| manifest.finished_at_ms != UNKNOWN_TIME_MS;
         let is_unchanged = match next_manifest.as_ref().filter(|next| is_dated(next)) {
             Some(next) => next.households.iter().any(|backup| backup.id == household && backup.head == image.head),
-            None => current_head.is_some_and(|head| head <= image.head.position),
+            None => matches!(current_log, CurrentLog::Head(head) if head <= image.head.position),
         };
         let is_exact = match (coverage.is_head_exact(image.head.position, time_ms), next_manifest) {
             _ if is_unchanged || time_ms == base_time_ms => true,
             (Some(is_exact), _) => is_exact,
             _ if !is_session_open => self.has_coverage(household.shard, session, time_ms).await?,
-            (None, None) => current_head.is_none(),
+            (None, None) => {
+                current_log == CurrentLog::Absent || current_log == CurrentLog::Deleted && coverage.is_deleted
+            }
             (None, Some(next)) if !is_dated(&next) => false,
             (None, Some(next)) if coverage.is_deleted => next.deleted_households.contains(&household),
             (None, Some(next)) => {

@@ -61,6 +61,7 @@ pub use self::{
     collect::{Collector, Flush},
     directory::FULL_LOCATION_CAUSE,
     error::{BackupError, Result},
+    export::CurrentLog,
     exported_items::ExportedItems,
     layout::{BackupId, BackupSummary, ClusterId},
     lineage::Lineage,

@@ -18,6 +18,8 @@ use serde::{Deserialize, Serialize};
 use crate::{ClusterMap, NodeId};
 
 const LINEAGE_RECORD: &str = "lineage";
+/// The version of the survivor's map from which the last incarnation began.
+const SURVIVING_VERSION_RECORD: &str = "surviving_version";
 /// Drawn by the server at a cluster's first backup or restore. It identifies the history of a map without a lineage.
 const CLUSTER_ID_RECORD: &str = "cluster_id";
 /// The versions of each incarnation start at a multiple of this, above all that a lost node may hold.
@@ -170,7 +172,14 @@ impl ClusterMap {
         let mut lineage = self.get_lineage();
         lineage.incarnations.push(Incarnation { id, first_term, shard_count: self.shard_count });
         self.write_record(LINEAGE_RECORD, &lineage);
+        self.write_record(SURVIVING_VERSION_RECORD, &Some(self.version));
         self.version = (self.version + 1).next_multiple_of(VERSIONS_PER_INCARNATION);
+    }
+
+    /// Reports whether the last recreation of the metadata group began from a map that precedes `version`.
+    pub fn has_lost_version(&self, version: u64) -> bool {
+        let surviving_version: Option<u64> = self.read_record(SURVIVING_VERSION_RECORD);
+        surviving_version.is_some_and(|surviving| surviving < version) && !self.is_in_current_incarnation(version)
     }
 
     /// Reports whether the metadata group has not been recreated since it had `version`.
@@ -232,6 +241,16 @@ mod tests {
         assert_eq!((compare(&map), map.is_successor_of(&lagging, 3)), ((MapNeeded, Compatible), true));
         map.remove_unmarked_node(3);
         assert_eq!((compare(&map), map.is_successor_of(&lagging, 3)), ((Foreign, Foreign), false));
+    }
+
+    #[test]
+    fn recreation_loses_only_the_versions_after_that_of_the_survivor() {
+        let mut map = build_unmarked_map(5, None);
+        map.create_lineage(7);
+        let version = map.version;
+        assert!(!map.has_lost_version(version + 1));
+        map.add_incarnation(8, 1);
+        assert_eq!([version, version + 1, map.version].map(|other| map.has_lost_version(other)), [false, true, false]);
     }
 
     #[test]

@@ -21,10 +21,9 @@ impl Node {
     }
 
     pub async fn export_items(&self, time_ms: u64) -> Result<Vec<Item>> {
-        let head = self.storage.get_household(HOUSEHOLD).map(|household| household.get_head().position);
-        let head = head.or(self.storage.is_deletion_unarchived(HOUSEHOLD).then_some(u64::MAX));
+        let current_log = CurrentLog::from_storage(&self.storage, HOUSEHOLD);
         self.repository
-            .export_household(HOUSEHOLD, time_ms, head, self.get_spool_directory(), |_| async { None })
+            .export_household(HOUSEHOLD, time_ms, current_log, self.get_spool_directory(), |_| async { None })
             .await?
             .collect()
     }
@@ -191,8 +190,10 @@ async fn replay_without_disk_space_reads_the_segments_again() {
         node.archive_logs().await;
     }
     let spool_directory = directory.path().join("missing");
-    let items =
-        node.repository.export_household(HOUSEHOLD, read_clock_ms(), None, &spool_directory, |_| async { None }).await;
+    let items = node
+        .repository
+        .export_household(HOUSEHOLD, read_clock_ms(), CurrentLog::Absent, &spool_directory, |_| async { None })
+        .await;
     assert_eq!(items.unwrap().collect::<Result<Vec<_>>>().unwrap(), node.list_user_items());
 }
 

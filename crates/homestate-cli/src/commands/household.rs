@@ -83,9 +83,9 @@ pub enum Command {
 #[derive(clap::Args)]
 pub struct Target {
     #[command(flatten)]
-    cluster: ClusterArgs,
+    pub(super) cluster: ClusterArgs,
     #[arg(long)]
-    household: HouseholdId,
+    pub(super) household: HouseholdId,
 }
 
 impl Target {

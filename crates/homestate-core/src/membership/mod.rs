@@ -12,6 +12,7 @@
 pub mod directory;
 mod records;
 pub mod sync_time;
+mod unlisted;
 
 use serde::{Deserialize, Serialize};
 
@@ -240,8 +241,11 @@ fn enroll_device(
 }
 
 fn remove_device(context: &mut Context<'_>, device: DeviceId) -> Result<DeviceRecord> {
-    let mut record = get_device(context.transaction, device)?
-        .ok_or_else(|| Error::NotFound(format!("device {device} is not in this household")))?;
+    let record = match get_device(context.transaction, device)? {
+        None => unlisted::find_removable_device(context, device)?,
+        listed => listed,
+    };
+    let mut record = record.ok_or_else(|| Error::NotFound(format!("device {device} is not in this household")))?;
     if !record.is_removed() {
         record.removed_at_ms = Some(context.now_ms);
         restore::RuleOrigins::record_rule(context.transaction, context.now_ms)?;

@@ -130,9 +130,13 @@ pub(super) fn build_invite_key(secret_hash: &Digest) -> String {
     })
 }
 
-/// A removal wins.
+/// A removal wins, and an enrollment replaces the identity in a placeholder.
 fn merge_devices(left: DeviceRecord, right: DeviceRecord) -> DeviceRecord {
-    if left.is_removed() { left } else { right }
+    let (winner, other) = if left.is_removed() { (left, right) } else { (right, left) };
+    match winner.is_placeholder() && !other.is_placeholder() {
+        true => DeviceRecord { removed_at_ms: winner.removed_at_ms, ..other },
+        false => winner,
+    }
 }
 
 /// A redemption wins.

@@ -154,6 +154,10 @@ impl RestoreState {
         self.missing_reports.values().any(|report| *report == MissingReport::Awaited)
     }
 
+    pub fn may_lack_enrollments(&self) -> bool {
+        self.known_devices.is_some()
+    }
+
     /// An overridden report counts.
     pub fn has_missing_report(&self) -> bool {
         !self.missing_reports.is_empty()

@@ -125,7 +125,7 @@ pub struct ArchiveRecord {
     /// As `archive` in [`BackupPlan`].
     pub id: u64,
     pub location: String,
-    /// The earlier archives, for as long as the restore that started this one has not finished.
+    /// The earlier archives, if this one began with a restore or in a new cluster, until a restore has finished.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub previous: Vec<ArchiveRecord>,
 }
@@ -148,7 +148,8 @@ impl ArchiveRecord {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RestoreScope {
-    pub location: String,
+    /// Null for the restores of shards from their replicas alone.
+    pub location: Option<String>,
     /// Null for the restores of the cluster and of its shards.
     #[schemars(with = "Option<String>")]
     pub household: Option<HouseholdId>,
@@ -258,6 +259,9 @@ pub struct ExportHousehold {
     /// Also lists the keys that exist now and did not then.
     #[serde(default)]
     pub with_deletions: bool,
+    /// As in [`StartRestore`], for a household that the cluster lacks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub known_archive: Option<ArchiveRecord>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]

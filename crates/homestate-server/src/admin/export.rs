@@ -11,11 +11,14 @@ use axum::{
 };
 use base64::{Engine, engine::general_purpose::STANDARD};
 use futures::{StreamExt, stream};
-use homestate_backup::ExportedItems;
+use homestate_backup::{CurrentLog, ExportedItems};
 use homestate_core::{HouseholdId, item::Item};
 use parking_lot::Mutex;
 
-use super::backup_types::*;
+use super::{
+    backup_types::*,
+    outdated_copies::{CopyScope, find_copy_gap},
+};
 use crate::{
     Node, NodeError, NodeResult,
     archive::{open_repository, watch_location},
@@ -42,13 +45,19 @@ pub async fn export_household(
             location.ok_or_else(|| NodeError::Conflict("the cluster has no archive; name a location".into()))?;
         node.consensus.read_barrier(household.shard, node.require_led_term(household.shard)?).await?;
         let head = node.storage.get_household(household).map_or(0, |handle| handle.get_head().position);
-        let has_deleted_log = node.storage.is_deletion_unarchived(household);
-        let current_head = if has_deleted_log { Some(u64::MAX) } else { Some(head).filter(|head| *head > 0) };
+        let mut current_log = CurrentLog::from_storage(&node.storage, household);
+        let is_archive = node.get_archive_setting().is_some_and(|setting| setting.location == location);
+        if head == 0
+            && !is_archive
+            && find_copy_gap(node, &location, CopyScope::Household(household), body.known_archive).await?.is_some()
+        {
+            current_log = CurrentLog::Ahead;
+        }
         let _ = tokio::time::timeout(EXPORT_FLUSH_TIMEOUT, node.wait_until_archived(household, head)).await;
         let repository = open_repository(&location).await?;
         let open_location = |location: String| async move { open_repository(&location).await.ok() };
         let items = repository
-            .export_household(household, body.time_ms, current_head, &node.config.data_directory, open_location)
+            .export_household(household, body.time_ms, current_log, &node.config.data_directory, open_location)
             .await?;
         let has_later_keys = body.with_deletions && head > 0;
         let later_keys = if has_later_keys { list_later_keys(node, household, &items).await? } else { Vec::new() };

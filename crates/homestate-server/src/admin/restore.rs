@@ -24,7 +24,7 @@ use super::{
     backup_types::*,
     external_ids::EXTERNAL_ID_CONCURRENCY,
     outdated_copies::{CopyScope, check_copy_current, find_copy_gap, find_replica_gap},
-    restore_losses::{record_gap, tolerate_gap},
+    restore_losses::{record_gap, record_replica_gaps, tolerate_gap},
 };
 use crate::{
     Node, NodeError, NodeResult,
@@ -137,6 +137,9 @@ async fn check_replaceable(
         // A restore changes no household that the cluster has, and the next backup would supersede the newer ones.
         "a restore has replaced this cluster, so its households may be older than the location's; empty every disk \
          before a restore, or continue with them by `cluster move-archive`"
+    } else if take_over && !repository.read_losses(cluster, None).await?.gaps.is_empty() {
+        // An earlier attempt has passed this check, and may have marked the running archive as stopped.
+        return Ok(());
     } else if !has_running_archive && repository.ping_cluster(owner, PING_TIMEOUT).await? {
         "the cluster that wrote the location is running, and even --take-over would not stop its commits and webhooks, \
          because it has no archive there; stop that cluster, or restore from its archive"
@@ -398,6 +401,7 @@ async fn recover_households(
     location: Option<&String>,
     options: ReplayOptions,
 ) -> NodeResult<RestoreReport> {
+    target.record_recovery_term().await?;
     let (map, mut gaps) = (node.read_cluster_map().await?, Vec::new());
     let mut report = if let Some(location) = location {
         let repository = open_repository(location).await?;
@@ -414,6 +418,9 @@ async fn recover_households(
         restore_from_replica(target, options.allows_gaps).await?
     };
     report.gaps.append(&mut gaps);
+    if location.is_none() {
+        record_replica_gaps(node, shard, &report.gaps).await?;
+    }
     set_backup_required(node, shard, false).await.map(|()| report)
 }
 

@@ -5,13 +5,20 @@ use std::{path::Path, sync::Arc, time::Duration};
 use futures::FutureExt;
 use homestate_backup::{BackupError, ClusterId, LedShard, Result, ShardEntry};
 use homestate_consensus::{Priority, ShardId};
-use homestate_core::{HouseholdId, Position};
-use homestate_storage::{ShardChange, Storage};
+use homestate_core::{HouseholdId, Position, system::SystemValue};
+use homestate_storage::{ShardChange, ShardPhase, Storage};
+use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedMutexGuard;
 
 use crate::{Node, NodeResult, state_machine::Entry};
 
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// In the cluster map: the highest term in which a recreated group of the shard has begun a restore.
+#[derive(Serialize, Deserialize)]
+struct RecoveryTerm(u64);
+
+impl SystemValue for RecoveryTerm {}
 
 /// It excludes other backups and restores of the shard on this node.
 pub(crate) struct NodeShard {
@@ -29,6 +36,29 @@ impl NodeShard {
         let led_shard = Self { node: node.clone(), shard, term: node.require_led_term(shard)?, cluster, guard };
         led_shard.confirm_leadership().await?;
         Ok(led_shard)
+    }
+
+    /// Keeps the only voter of an earlier recreation, which confirms its own leadership, from claiming a generation.
+    pub async fn record_recovery_term(&self) -> NodeResult<()> {
+        let version = self.check_recovery_term().await?;
+        self.node.set_setting_unless_changed(version, &self.format_recovery_key(), &RecoveryTerm(self.term)).await?;
+        match self.node.get_setting(&self.format_recovery_key()) {
+            Some(RecoveryTerm(term)) if term == self.term => Ok(()),
+            _ => Err(self.build_leader_change().into()),
+        }
+    }
+
+    /// Returns the version of a current cluster map that has no later term.
+    async fn check_recovery_term(&self) -> NodeResult<u64> {
+        let version = self.node.read_cluster_map().await?.version;
+        match self.node.get_setting(&self.format_recovery_key()) {
+            Some(RecoveryTerm(term)) if term > self.term => Err(self.build_leader_change().into()),
+            _ => Ok(version),
+        }
+    }
+
+    fn format_recovery_key(&self) -> String {
+        format!("recovery_term/{}", self.shard)
     }
 
     fn build_leader_change(&self) -> BackupError {
@@ -75,6 +105,16 @@ impl LedShard for NodeShard {
     }
 
     async fn commit_entry(&self, entry: ShardEntry) -> Result<()> {
+        if matches!(entry, ShardEntry::Change(ShardChange::ReserveGeneration(_)))
+            && matches!(
+                self.node.storage.get_shard_status(self.shard).phase,
+                ShardPhase::RolledBack | ShardPhase::Restoring { is_rolled_back: true }
+            )
+            && let Err(error) = self.check_recovery_term().await
+        {
+            tracing::warn!(shard = self.shard, %error, "not claiming a generation");
+            return Err(self.build_interruption(error));
+        }
         let begins_restore = matches!(entry, ShardEntry::Change(ShardChange::BeginRestore(_)));
         let records_progress = matches!(entry, ShardEntry::Change(ShardChange::RecordProgress(..)));
         let entry = match entry {

@@ -334,12 +334,13 @@ fn get_state_version_offset(map: &ClusterMap) -> NodeResult<u64> {
 }
 
 /// Reports whether the last command for `key` in `map` is at least as recent as the value in a stored state. Returns `None`
-/// if there is none, as after a change by release fd4c218.
+/// if there is none, as after a change by release fd4c218, unless the whole map precedes that state.
 fn is_command_later(map: &ClusterMap, key: &str, stored_version: u64) -> NodeResult<Option<bool>> {
     let offset = get_state_version_offset(map)?;
     Ok(map
         .get_command_version(key)
-        .map(|version| map.is_in_current_incarnation(version) || version + offset > stored_version))
+        .map(|version| map.is_in_current_incarnation(version) || version + offset > stored_version)
+        .or(map.has_lost_version(stored_version.saturating_sub(offset)).then_some(false)))
 }
 
 /// The error is transient, because a client that is still waiting can continue with the `current` archive.

@@ -81,9 +81,10 @@ async fn run_backup(args: &BackupArgs, move_archive: bool) -> Result<Output> {
     check_shared_location(&client, status, &args.target.location, move_archive).await?;
     let request = StartBackup { location: args.target.location.clone(), full: args.full, move_archive };
     let start_client = if move_archive { client.begin_command().await? } else { client.with_command_at(map_version) };
+    let foreign_archives = list_foreign_archives(&directory, &client, &args.target.location).await;
     let plan: BackupPlan =
         start_client.with_adaptive_timeout().call(Method::POST, "/v1/admin/backups/start", &request).await?;
-    record_archive(&directory, &plan, Vec::new());
+    record_archive(&directory, &plan, foreign_archives);
     // A shard that is already stalled gets one attempt.
     let stalled_shards = client.get_cluster_status().await?.stalled_shards;
     let single_attempt_client = client.clone().with_retry_timeout(Duration::ZERO);
@@ -127,6 +128,22 @@ async fn run_backup(args: &BackupArgs, move_archive: bool) -> Result<Output> {
         output.exit_code = 1;
     }
     Ok(output)
+}
+
+/// Returns the recorded archives of an earlier cluster. A backup of the one that formed from its emptied disks must not hide
+/// them from the restore.
+async fn list_foreign_archives(
+    directory: &ClusterDirectory,
+    client: &AdminClient,
+    location: &str,
+) -> Vec<ArchiveRecord> {
+    let Ok(Some(record)) = directory.read_archive_record() else { return Vec::new() };
+    let is_foreign = record.location != location
+        && client
+            .call(Method::GET, "/v1/admin/archive", &())
+            .await
+            .is_ok_and(|own: ArchiveStatus| own.last_archive_id.is_none());
+    if is_foreign { record.into_archives() } else { record.previous }
 }
 
 /// A directory that cannot be written prevents no backup or restore.

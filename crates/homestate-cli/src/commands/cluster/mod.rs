@@ -18,6 +18,7 @@ use homestate_server::{
 };
 
 pub use self::backup::resolve_location;
+pub(super) use self::restore::send_with_archive_record;
 use crate::output::Output;
 
 #[derive(clap::Subcommand)]

@@ -100,7 +100,7 @@ pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
     total.external_id_conflicts = run_phase("external-ids").await?.external_id_conflicts;
     client.call::<Done>(Method::POST, "/v1/admin/restores/complete", &plan).await?;
     record_archive(&directory, &plan, Vec::new());
-    collect_losses(&client, RestoreScope { location: plan.location.clone(), household }, &mut total).await?;
+    collect_losses(&client, RestoreScope { location: Some(plan.location.clone()), household }, &mut total).await?;
     Ok(build_output(total, "backup", json!(plan.backup)))
 }
 
@@ -114,7 +114,7 @@ async fn check_serving_shards(client: &AdminClient, args: &RestoreArgs, location
     run_shard_steps(shards, "check", args.concurrency, check).await.context("nothing was changed").map(drop)
 }
 
-/// Adds what interrupted runs have skipped to `total`. The location keeps that until it has been printed.
+/// Adds what interrupted runs have skipped to `total`. The location or the cluster keeps that until it has been printed.
 async fn collect_losses(client: &AdminClient, scope: RestoreScope, total: &mut BackupProgress) -> Result<()> {
     let client = &client.with_adaptive_timeout();
     let stored = run_optional_step(client, "/v1/admin/restores/losses/list", &scope).await?;
@@ -147,7 +147,7 @@ async fn run_optional_step(
 }
 
 /// Calls `send` with `known_archive`, and again without it if the node is of release fd4c218, which refuses the field.
-pub(super) async fn send_with_archive_record<T>(
+pub async fn send_with_archive_record<T>(
     known_archive: Option<ArchiveRecord>,
     send: impl AsyncFn(Option<ArchiveRecord>) -> Result<T, AdminError>,
 ) -> Result<T, AdminError> {
@@ -251,6 +251,11 @@ async fn restore_stalled_shards(client: &AdminClient, args: &RestoreArgs, archiv
     total.gaps.extend(archive_gap);
     if is_metadata_recreated && stalled_shards.iter().all(|shard| *shard == METADATA_SHARD) {
         let request = build_request(known_archive.clone());
+        // Only a node with households recognizes the location of a first backup that it has missed.
+        let data_replicas = replicas.range(..METADATA_SHARD).flat_map(|(_, group)| group);
+        let survivor = data_replicas.max_by_key(|(_, replica)| replica.applied_index).map(|(node, _)| *node);
+        let others = status.nodes.iter().filter(|node| survivor.is_some_and(|id| id != node.id));
+        let client = &others.fold(client.clone(), |client, node| client.exclude_node(node.id));
         total.gaps.extend(run_optional_step(client, "/v1/admin/restores/metadata", &request).await?.gaps);
     } else if let Some(location) = args.location.clone().filter(|_| stalled_shards.is_empty()) {
         let client = &client.with_adaptive_timeout();
@@ -264,7 +269,7 @@ async fn restore_stalled_shards(client: &AdminClient, args: &RestoreArgs, archiv
         let registration = run_shard_steps(0..shard_count, "restore", args.concurrency, run).await?;
         total.external_id_conflicts = registration.external_id_conflicts;
     }
-    if let Some(location) = location {
+    for location in [None].into_iter().chain(location.map(Some)) {
         collect_losses(client, RestoreScope { location, household: None }, &mut total).await?;
     }
     Ok(build_output(total, "shards", json!(stalled_shards)))

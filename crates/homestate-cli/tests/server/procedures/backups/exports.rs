@@ -235,3 +235,30 @@ async fn export_finds_an_unreported_removal_from_while_the_archive_was_stopped()
     let arguments = format!("household export --household {household} --at {time}");
     expect_refusal(&arguments, cluster.get_path(), "no exact state").await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn export_of_a_household_that_the_cluster_lacks_refuses_an_outdated_copy() {
+    let (mut cluster, [archive, copy]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+    let households @ [deleted, lost] = [cluster.create_household().await, cluster.create_household().await];
+    archive.back_up(&cluster).await;
+    for value in ["earlier", "later"] {
+        for household in households {
+            put_rule(&cluster, 1, household, value).await;
+        }
+        if value == "earlier" {
+            super::missed_archives::copy_location(&archive, &copy).await;
+        }
+    }
+    let time_ms = jiff::Timestamp::now().as_millisecond() + 600_000;
+    let format_export = |household, location: &Location| {
+        format!("household export --household {household} --at {time_ms} {}", location.option)
+    };
+    expect_success(&format!("household delete --household {deleted} --yes"), cluster.get_path()).await;
+    assert_eq!(expect_success(&format_export(deleted, &archive), cluster.get_path()).await["value"], "later");
+    expect_refusal(&format_export(deleted, &copy), cluster.get_path(), "no exact state").await;
+    expect_success(&format!("cluster backup --keep 1 {}", archive.option), cluster.get_path()).await;
+    expect_refusal(&format_export(deleted, &copy), cluster.get_path(), "no exact state").await;
+    erase_cluster(&mut cluster).await;
+    expect_refusal(&format_export(lost, &copy), cluster.get_path(), "no exact state").await;
+    assert_eq!(expect_success(&format_export(lost, &archive), cluster.get_path()).await["value"], "later");
+}

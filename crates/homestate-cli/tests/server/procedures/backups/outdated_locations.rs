@@ -390,3 +390,39 @@ async fn copy_and_second_location_are_outdated_by_a_fleet_wide_setting() {
         expect_restorable(&cluster, &archive, 0).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn device_whose_enrollment_a_restore_has_lost_can_be_removed() {
+    let (mut cluster, [archive, second]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+    let (household, roots) = (cluster.create_household().await, [(); 2].map(|()| TempDir::new().unwrap()));
+    archive.back_up(&cluster).await;
+    second.back_up(&cluster).await;
+    let returned = join_device(&cluster.admin, household, roots[0].path()).await;
+    let absent = join_device(&cluster.admin, household, roots[1].path()).await;
+    let format_removal = |device| format!("household remove-device {device} --household {household}");
+    expect_refusal(&format_removal(homestate::DeviceId(7)), cluster.get_path(), "not in this household").await;
+    erase_cluster(&mut cluster).await;
+    archive.unmount();
+    run_at(&cluster, "restore", &second).await;
+    wait_until("the device has synchronized", async || returned.sync().await.is_ok()).await;
+    for device in [returned, absent] {
+        expect_success(&format_removal(device.get_device_id()), cluster.get_path()).await;
+        assert!(matches!(device.sync().await, Err(Error::Closed(CloseReason::DeviceRemoved))));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backups_of_a_cluster_that_formed_from_empty_disks_keep_the_record_of_the_archive() {
+    let (mut cluster, [original, copy, unrelated]) = (start_single_shard().await, [(); 3].map(|()| Location::create()));
+    let household = cluster.create_household().await;
+    original.back_up(&cluster).await;
+    copy_location(&original, &copy).await;
+    put_rule(&cluster, 1, household, "later").await;
+    erase_cluster(&mut cluster).await;
+    for _ in 0..2 {
+        unrelated.back_up(&cluster).await;
+    }
+    assert_eq!(run_at(&cluster, "verify-backup", &unrelated).await["gaps"], json!([]));
+    expect_gap(&cluster, &copy, "outdated copy").await;
+    expect_restorable(&cluster, &original, 0).await;
+}

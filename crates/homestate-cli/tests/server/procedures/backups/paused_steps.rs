@@ -31,10 +31,14 @@ struct PausedRequest {
 impl PausedRequest {
     /// Returns once the handler has read the content of the object at `path`. Other readers are then not paused.
     async fn start(cluster: &Cluster, request: &str, path: &Path) -> Self {
+        Self::start_at_node(cluster, 1, request, path).await
+    }
+
+    async fn start_at_node(cluster: &Cluster, node: NodeId, request: &str, path: &Path) -> Self {
         let (content, staged_path) = (fs::read(path).unwrap(), path.with_file_name("original"));
         let mut fifo = create_fifo(path);
         fifo.write_all(&content).unwrap();
-        let (stream, request) = (connect_http(cluster, 1).await, request.to_owned());
+        let (stream, request) = (connect_http(cluster, node).await, request.to_owned());
         let status = tokio::spawn(async move { send_request(stream, &request).await.0 });
         wait_until("the handler has read the object", async || {
             assert!(!status.is_finished(), "the request ended before it read {path:?}");
@@ -157,4 +161,52 @@ async fn segment_of_a_deposed_leader_does_not_hide_a_write_from_an_export() {
     put_rule(&cluster, follower, other_household, "archived").await;
     expect_refusal(&format!("household export --household {household} --at {time_ms}"), cluster.get_path(), "exact")
         .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn paused_only_voter_does_not_fence_the_group_of_a_repeated_restore() {
+    let mut cluster = Cluster::start_with(|options| {
+        (options.nodes, options.shard_count) = (ClusterOptions::for_loopback(6, None).unwrap().nodes, Some(1));
+    })
+    .await;
+    let (household, location) = (cluster.create_household().await, Location::create());
+    location.back_up(&cluster).await;
+    let (mut holders, mut spares) = (Vec::new(), Vec::new());
+    for node in 1..=6 {
+        let replicas = cluster.admin.get_node_status(node).await.unwrap().replicas;
+        if replicas.iter().any(|replica| replica.shard == 0) { &mut holders } else { &mut spares }.push(node);
+    }
+    let survivor = holders.pop().unwrap();
+    holders.iter().for_each(|node| cluster.processes.kill_node(*node).unwrap());
+    // The metadata group continues on the spares.
+    let restore_without_survivor = async |arguments: &str| {
+        cluster.processes.signal_node(survivor, libc::SIGSTOP).unwrap();
+        wait_for_success(&cluster, arguments).await;
+        cluster.processes.signal_node(survivor, libc::SIGCONT).unwrap();
+    };
+    restore_without_survivor(&format!("cluster restore --shard {}", u32::MAX)).await;
+    wait_until("the survivor leads the shard", async || {
+        let (path, body) = ("/v1/admin/node/recreate-group", json!({"shard": 0}));
+        cluster.admin.call_node::<Value>(survivor, Method::POST, path, &body).await.is_ok()
+    })
+    .await;
+    wait_until("the shard has a leader", async || cluster.read_metric(survivor, "restoring_shards").await == 1).await;
+    let request = build_command(&cluster, "shards/0/recover", json!({"run_id": 1})).await;
+    let summary_path = list_files(&location.path.join("homestate-v2/backups")).remove(0);
+    let recovery = PausedRequest::start_at_node(&cluster, survivor, &request, &summary_path).await;
+    // This delays the news of its removal.
+    let isolation = TestControls { blocked_peers: spares.clone(), ..Default::default() };
+    cluster.admin.set_test_controls(survivor, &isolation).await.unwrap();
+    let list_claims = || list_files(&location.path.join("homestate-v2/shards/0/generations"));
+    while !location.path.join("homestate-v2/shards/0/generations").exists() {
+        restore_without_survivor("cluster restore --stalled-shards").await;
+    }
+    let claims = list_claims();
+    recovery.resume().await;
+    wait_until("the paused step has ended", async || {
+        assert_eq!(list_claims(), claims);
+        read_log(&cluster, survivor).contains("not claiming a generation")
+    })
+    .await;
+    put_rule(&cluster, spares[0], household, "archived").await;
 }

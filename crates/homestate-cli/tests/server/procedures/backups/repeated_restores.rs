@@ -216,3 +216,44 @@ async fn prune_keeps_the_last_backup_of_a_household_that_a_restore_skipped() {
     expect_success(&format!("{backup} --keep 1"), cluster.get_path()).await;
     assert!(intact_paths.iter().all(|path| !path.exists()));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn repeated_restore_from_a_replica_lists_the_gap_of_the_interrupted_one() {
+    let (mut cluster, location) = (start_single_shard().await, Location::create());
+    cluster.create_household().await;
+    location.back_up(&cluster).await;
+    expect_success("cluster stop-archive", cluster.get_path()).await;
+    erase_disks(&mut cluster, &[1, 2]);
+    location.unmount();
+    expect_refusal(RESTORE, cluster.get_path(), "cannot be compared").await;
+    let (path, request) = ("/v1/admin/shards/0/recover", json!({"run_id": 1, "allow_gaps": true}));
+    while !cluster.admin.call::<BackupProgress>(Method::POST, path, &request).await.unwrap().done {}
+    for is_listed in [true, false] {
+        let restore = expect_success(&format!("{RESTORE} --allow-gaps"), cluster.get_path()).await;
+        assert_eq!(restore["gaps"].to_string().contains("cannot be compared"), is_listed, "{restore}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn metadata_restore_takes_the_cluster_id_through_the_survivor() {
+    // The command sends its request to a random node.
+    for _ in 0..3 {
+        let (mut cluster, location) = (start_single_shard().await, Location::create());
+        let household = cluster.create_household().await;
+        // Without node 1, node 3 stores the put, and with it that the creation is committed.
+        cluster.processes.kill_node(1).unwrap();
+        for value in ["first", "second"] {
+            put_rule(&cluster, 3, household, value).await;
+        }
+        cluster.processes.start_node(1).unwrap();
+        cluster.processes.wait_until_healthy().await.unwrap();
+        cluster.processes.kill_node(3).unwrap();
+        wait_for_success(&cluster, &format!("cluster backup {}", location.option)).await;
+        (1..=2).for_each(|node| cluster.processes.kill_node(node).unwrap());
+        cluster.processes.start_node(3).unwrap();
+        wait_until("node 3 answers", async || cluster.admin.get_node_status(3).await.is_ok()).await;
+        erase_disks(&mut cluster, &[1, 2]);
+        expect_success(&format!("cluster restore --shard {} {}", u32::MAX, location.option), cluster.get_path()).await;
+        assert_eq!(expect_success(RESTORE, cluster.get_path()).await["restored_count"], 1);
+    }
+}

@@ -129,3 +129,21 @@ async fn cluster_that_was_down_during_a_restore_from_a_location_without_its_arch
         put_rule(&replaced, 1, household, "kept").await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn take_over_that_failed_after_its_stop_mark_can_be_repeated() {
+    let (replaced, successor) = tokio::join!(start_single_shard(), start_single_shard());
+    let [archive, unmounted] = [(); 2].map(|()| Location::create());
+    archive.back_up(&replaced).await;
+    let record = json!({"id": u64::MAX, "location": unmounted.path});
+    fs::write(successor.get_path().join("archive.json"), record.to_string()).unwrap();
+    let blocked_path = archive.path.join("homestate-v2/replacements");
+    fs::write(&blocked_path, "").unwrap();
+    let arguments = format!("cluster restore {} --take-over --allow-gaps", archive.option);
+    expect_refusal(&arguments, successor.get_path(), "cannot write").await;
+    fs::remove_file(blocked_path).unwrap();
+    let report = expect_success(&arguments, successor.get_path()).await;
+    assert!(report["gaps"].to_string().contains("cannot be compared"), "{report}");
+    let has_noticed = async || sum_metric(&replaced, &[1, 2, 3], "archive_fenced_shards").await == 1;
+    wait_until("the replaced cluster notices the restore", has_noticed).await;
+}

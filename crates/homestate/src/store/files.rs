@@ -5,7 +5,10 @@ use std::{
     io,
     os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
 };
 
 use parking_lot::{Mutex, MutexGuard};
@@ -40,6 +43,8 @@ pub(super) struct Files {
     /// Closing any descriptor of the database would release SQLite's POSIX locks on it.
     database: Mutex<Option<File>>,
     pub monitor: Arc<Monitor>,
+    /// A failed rebuild has left no connection open, so the files need the checks of an open.
+    pub is_closed: AtomicBool,
 }
 
 impl Files {
@@ -48,6 +53,7 @@ impl Files {
             directory: std::path::absolute(directory)?,
             cache_kib: options.cache_kib,
             database: Mutex::new(None),
+            is_closed: false.into(),
             monitor: Arc::new(Monitor::lock_directory(directory, options.sync_to_disk)?),
         };
         install_replacement(directory, &files.monitor)?;
@@ -193,7 +199,7 @@ impl Files {
     /// Opens the database that a failed rebuild has left. No connection may be open.
     pub fn reopen_database(&self) -> Result<Connection> {
         install_replacement(&self.directory, &self.monitor)?;
-        self.open_database_checked()
+        self.open_store()
     }
 
     fn migrate_database(&self, path: &Path) -> Result<()> {
@@ -221,6 +227,9 @@ impl Files {
 
     /// Opens another connection.
     pub fn connect(&self, cache_kib: u32) -> Result<Connection> {
+        if self.is_closed.load(SeqCst) {
+            return Err(io::Error::other("the store could not be opened after a failed repair; try again").into());
+        }
         let connection = vfs::open_checked(&self.directory.join(DATABASE_FILE), &self.monitor)?;
         database::configure_connection(&connection, cache_kib).map(|()| connection)
     }

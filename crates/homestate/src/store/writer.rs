@@ -11,7 +11,7 @@ use std::sync::{
 use homestate_core::Version;
 use rusqlite::{Connection, config::DbConfig};
 
-use super::{Store, StoreTransaction, database, item_cache::ItemCache, state::State};
+use super::{Store, StoreTransaction, database, files::Files, item_cache::ItemCache, state::State};
 use crate::Result;
 
 pub(super) struct Writer {
@@ -48,12 +48,26 @@ impl Writer {
     }
 
     /// Closes the connection without a checkpoint, and continues with the one that `open` returns. If
-    /// that fails, every later transaction does.
-    pub fn replace_connection(&mut self, open: impl FnOnce() -> Result<Connection>) -> Result<()> {
+    /// that fails, `files` stay closed until [`Self::reopen_closed_files`] succeeds.
+    pub fn replace_connection(
+        &mut self,
+        store: &Store,
+        files: &Files,
+        open: fn(&Files) -> Result<Connection>,
+    ) -> Result<()> {
         self.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
         *self = Self::new(Connection::open_in_memory()?, std::mem::take(&mut self.item_cache))?;
-        *self = Self::new(open()?, std::mem::take(&mut self.item_cache))?;
+        files.is_closed.store(true, Ordering::SeqCst);
+        let connection = open(files)?;
+        store.is_repairing.store(State::load(&connection)?.is_repairing, Ordering::SeqCst);
+        *self = Self::new(connection, std::mem::take(&mut self.item_cache))?;
+        files.is_closed.store(false, Ordering::SeqCst);
         Ok(())
+    }
+
+    pub fn reopen_closed_files(&mut self, store: &Store) -> Result<()> {
+        let files = store.files.as_ref().filter(|files| files.is_closed.load(Ordering::SeqCst));
+        files.map_or(Ok(()), |files| self.replace_connection(store, files, Files::reopen_database))
     }
 
     /// Returns the connection outside a transaction, as checkpoints and some pragmas need it.
@@ -65,7 +79,8 @@ impl Writer {
     }
 
     /// Ensures an open transaction without changes, and takes its state.
-    fn begin_transaction(&mut self) -> Result<State> {
+    fn begin_transaction(&mut self, store: &Store) -> Result<State> {
+        self.reopen_closed_files(store)?;
         if self.state.is_none() {
             self.item_cache.clear();
             self.get_idle_connection()?;
@@ -78,7 +93,7 @@ impl Writer {
     }
 
     pub fn read<T>(&mut self, store: &Store, read: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>) -> Result<T> {
-        let (state, initial_change_count) = (self.begin_transaction()?, self.connection.total_changes());
+        let (state, initial_change_count) = (self.begin_transaction(store)?, self.connection.total_changes());
         let mut transaction = StoreTransaction::new(store, &self.connection, &mut self.item_cache, state, None);
         let result = read(&mut transaction).inspect_err(|error| store.record_error(&transaction.state, error));
         if self.connection.total_changes() == initial_change_count {
@@ -94,7 +109,7 @@ impl Writer {
         write: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>,
     ) -> Result<(T, bool)> {
         store.files.iter().try_for_each(|files| files.monitor.sync_loaded_record())?;
-        let (initial_state, initial_change_count) = (self.begin_transaction()?, self.connection.total_changes());
+        let (initial_state, initial_change_count) = (self.begin_transaction(store)?, self.connection.total_changes());
         self.item_cache.shrink_if_idle(store.get_clock().get_wall_time_ms());
         let Self { connection, item_cache, state, last_local_version, is_compaction_due, .. } = self;
         // A read or a token may name the versions of a transaction that fails, so the next write then takes a new actor.

@@ -59,13 +59,15 @@ pub(in crate::store) fn has_damaged_page(files: &Files) -> Result<bool> {
 }
 
 /// Moves the WAL's pages to the database file, which checks them. Returns whether one is damaged.
-fn empty_wal(writer: &Writer) -> bool {
+/// SQLite also reports a failed read as damage, which is left to a scan that can confirm it.
+fn empty_wal(files: &Files, writer: &Writer) -> bool {
     matches!(writer.get_idle_connection().and_then(database::truncate_wal), Err(Error::Damaged(_)))
+        && !files.monitor.has_failed_read()
 }
 
 /// See [`Store::correct_pages`]. No other connection may be in use.
 fn correct_pages(files: &Files, writer: &Writer) -> Result<bool> {
-    if empty_wal(writer) {
+    if empty_wal(files, writer) {
         return Ok(true);
     }
     let database = files.open_database()?;
@@ -96,10 +98,11 @@ impl Store {
 
     fn verify_pages(&self) -> Result<Verification> {
         let _excluded_snapshots = self.snapshot_lock.write();
-        let (writer, _excluded_reader) = (self.writer.lock(), self.reader.lock());
+        let (mut writer, _excluded_reader) = (self.writer.lock(), self.reader.lock());
+        writer.reopen_closed_files(self)?;
         let mut verification = Verification::default();
         if let Some(files) = &self.files {
-            let has_damaged_frame = empty_wal(&writer);
+            let has_damaged_frame = empty_wal(files, &writer);
             let database = files.open_database()?;
             let image = Image::load(database.as_ref(), &files.get_wal_path(), &files.monitor)?;
             let Scan { corrected_pages, damaged_count } = scan_image(&image)?;
@@ -179,7 +182,8 @@ impl Store {
     pub(crate) fn correct_pages(&self) -> Result<bool> {
         let Some(files) = &self.files else { return Ok(false) };
         let _excluded_snapshots = self.snapshot_lock.write();
-        let (writer, _excluded_reader) = (self.writer.lock(), self.reader.lock());
+        let (mut writer, _excluded_reader) = (self.writer.lock(), self.reader.lock());
+        writer.reopen_closed_files(self)?;
         correct_pages(files, &writer)
     }
 
@@ -189,20 +193,18 @@ impl Store {
         let mut compaction = self.compaction.lock();
         let _excluded_snapshots = self.snapshot_lock.write();
         let (mut writer, mut reader) = (self.writer.lock(), self.reader.lock());
+        writer.reopen_closed_files(self)?;
         let files = match &self.files {
             Some(files) if self.get_rebuild_count() == rebuild_count && correct_pages(files, &writer)? => files,
             _ => return Err(Error::Damaged("it was repaired during this session".to_owned())),
         };
         (*compaction, *reader) = (None, None);
         self.rebuild_count.fetch_add(1, SeqCst);
-        if let Err(error) = writer.replace_connection(|| files.rebuild_database()) {
-            // The failure has left either the old database or the new one.
-            if writer.replace_connection(|| files.reopen_database()).is_ok() {
-                self.is_repairing.store(State::load(writer.get_idle_connection()?)?.is_repairing, SeqCst);
-            }
+        if let Err(error) = writer.replace_connection(self, files, Files::rebuild_database) {
+            // The failure has left either the old database or the new one. Each later call repeats a failed open.
+            let _ = writer.reopen_closed_files(self);
             return Err(error);
         }
-        self.is_repairing.store(true, SeqCst);
         drop((writer, reader));
         self.commits.record_commit();
         Ok(rebuild_count + 1)

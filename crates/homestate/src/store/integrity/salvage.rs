@@ -289,7 +289,10 @@ pub(super) fn salvage_image(
     scope: Scope,
     target: &Connection,
 ) -> Result<()> {
-    create_target(image, witness, spare::read_spare(directory)?, scope, target)
+    let result = create_target(image, witness, spare::read_spare(directory)?, scope, target);
+    // A failed read counts as zeros, so it may have caused the result's error or losses.
+    image.confirm_damage()?;
+    result
 }
 
 /// Replaces the closed, damaged database in `directory` with what can be salvaged from it.
@@ -301,7 +304,6 @@ pub fn rebuild_files(directory: &Path, monitor: &Monitor) -> Result<()> {
         super::vfs::reserve_checksum_bytes(&target);
         database::configure_connection(&target, files::BULK_CACHE_KIB)?;
         salvage_image(&image, directory, monitor.get_witness(), Scope::Rebuild, &target)?;
-        image.confirm_damage()?;
         Ok(target)
     })
 }

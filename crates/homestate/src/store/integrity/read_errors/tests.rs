@@ -236,3 +236,14 @@ fn a_read_error_of_sqlite_that_ends_before_the_sync_causes_no_rebuild() {
     Cloud::create().sync_store(&store);
     assert_eq!(store.get_rebuild_count(), 0);
 }
+
+#[test]
+fn verify_reports_no_loss_while_every_read_fails() {
+    let (directory, options) = create_killed_store();
+    let store = Store::open(&directory, &options).unwrap();
+    inject_fault(&directory.path().join(DATABASE_FILE), 0..u64::MAX, usize::MAX);
+    let result = store.verify();
+    assert!(matches!(result, Err(Error::Io(_))), "{result:?}");
+    READ_FAULT.set(None);
+    assert!(store.verify().unwrap().is_intact());
+}

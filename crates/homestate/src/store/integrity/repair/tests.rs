@@ -86,3 +86,21 @@ fn a_rebuilt_store_exports_its_intact_items_once_its_repair_is_refused() {
         }
     }
 }
+
+#[test]
+fn a_store_that_a_failed_rebuild_left_closed_opens_again() {
+    let (directory, store) = create_damaged_store();
+    assert!(store.correct_pages().unwrap());
+    // The open descriptors still work, but the rebuild and each new open fail.
+    let (path, moved_path) = (directory.path().join(DATABASE_FILE), directory.path().join("moved"));
+    fs::rename(&path, &moved_path).unwrap();
+    fs::create_dir(&path).unwrap();
+    store.rebuild_files(0).unwrap_err();
+    store.get("rule").unwrap_err();
+    fs::remove_dir(&path).unwrap();
+    fs::rename(moved_path, path).unwrap();
+    assert_rule_is_readable(&store);
+    store.put("later", "saved").unwrap();
+    store.rebuild_files(store.get_rebuild_count()).unwrap();
+    assert!(store.is_repairing());
+}

@@ -88,10 +88,9 @@ impl Node {
     fn write_household(&self, writer: &mut Writer, household: &Arc<Household>, write: PendingWrite) -> Result<()> {
         let Writer { buffer, unsynced_paths, .. } = writer;
         let mut write_pending = || household.write_pending(&self.households_directory, &write, buffer, unsynced_paths);
-        match write_pending().map_err(|error| error.confirm_damage(self.directory.get_file_system())) {
+        match write_pending().map_err(|error| self.report_error(household.id, error)) {
             // A new tail file takes the records, so that a damaged household delays no checkpoint.
-            Err(error @ StorageError::Corrupt { .. }) => {
-                self.report_error(household.id, error);
+            Err(StorageError::Corrupt { .. }) => {
                 household.state.lock().written.tail.push(TailFile::generate(&self.directory));
                 write_pending()?;
             }

@@ -48,6 +48,8 @@ struct State {
     read_failures: Option<(InodeId, u32)>,
     /// A file that only the page cache can still deliver.
     cached_only_inode: Option<InodeId>,
+    /// Opening this file fails with `EIO`.
+    unopenable_path: Option<PathBuf>,
     time: SystemTime,
     are_descriptors_exhausted: bool,
 }
@@ -86,6 +88,7 @@ impl MemoryFileSystem {
             capacity_bytes: None,
             read_failures: None,
             cached_only_inode: None,
+            unopenable_path: None,
             time: SystemTime::UNIX_EPOCH + std::time::Duration::from_secs(1_800_000_000),
             are_descriptors_exhausted: false,
         })))
@@ -152,6 +155,11 @@ impl MemoryFileSystem {
         let mut state = self.0.lock();
         state.cached_only_inode = Some(state.find_inode(path)?);
         Ok(())
+    }
+
+    /// Makes opening the file at `path` fail with `EIO`. `None` ends that.
+    pub fn set_unopenable_file(&self, path: Option<PathBuf>) {
+        self.0.lock().unopenable_path = path;
     }
 
     /// Makes the next `read_count` reads of the file fail with `EIO`.
@@ -286,6 +294,9 @@ impl FileSystem for MemoryFileSystem {
     fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<File> {
         let mut state = self.0.lock();
         state.check_descriptors()?;
+        if state.unopenable_path.as_deref() == Some(path) {
+            return Err(io::Error::from_raw_os_error(libc::EIO));
+        }
         let inode = match (state.find_inode(path), mode) {
             (result, OpenMode::Read | OpenMode::Write) | (result @ Ok(_), OpenMode::Create | OpenMode::Durable) => {
                 result?

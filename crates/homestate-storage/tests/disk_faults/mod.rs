@@ -285,6 +285,27 @@ fn household_is_intact_again_when_its_read_errors_have_ended() {
 }
 
 #[test]
+fn household_is_intact_again_after_an_outage_that_a_checkpoint_has_met() {
+    let mut replica = Replica::create(8);
+    replica.apply_writes(vec![Write::put("before", "value")]);
+    replica.storage.checkpoint().unwrap();
+    let mut damage_count = 0;
+    for path in replica.disk.list_files(Path::new("/storage/households")) {
+        replica.apply_writes(vec![Write::put("during", "value")]);
+        replica.disk.set_unopenable_file(Some(path));
+        replica.storage.checkpoint().unwrap();
+        damage_count += replica.storage.list_damaged_households().len();
+        replica.disk.set_unopenable_file(None);
+        replica.storage.scrub_files();
+        assert_eq!(replica.storage.list_damaged_households(), []);
+    }
+    assert_eq!(damage_count, 1);
+    for key in ["before", "during"] {
+        assert!(!replica.storage.get_household(HOUSEHOLD).unwrap().lock().unwrap().get_item(key).unwrap().is_absent());
+    }
+}
+
+#[test]
 fn write_under_a_clock_that_was_ahead_delays_no_erasure() {
     let mut replica = Replica::create(64);
     let correct_time = replica.disk.get_time();

@@ -179,7 +179,13 @@ impl Monitor {
     /// Leaves only the copy if the lock file still names a failed commit, whose frames the close of the database has deleted.
     fn discard_outdated_file(&self, commits: &mut Commits) -> io::Result<()> {
         let path = self.copy_path.with_file_name(LOCK_FILE);
-        self.rewrite_outdated_file(commits).or_else(|_| self.lock_file.set_len(0)).or_else(|_| fs::remove_file(path))
+        match self.rewrite_outdated_file(commits) {
+            // Without a copy the store would have no record at all, and the failed write may have changed nothing.
+            Err(_) if CommitRecord::read_copy(&self.copy_path).is_ok_and(|copy| copy.is_none()) => {
+                Err(io::Error::other(format!("it cannot be written, and {COPY_FILE} is missing or damaged")))
+            }
+            result => result.or_else(|_| self.lock_file.set_len(0)).or_else(|_| fs::remove_file(path)),
+        }
     }
 
     /// Frees an inode for the WAL until the close, unless only the copy has the record. Returns whether it did.
@@ -328,6 +334,26 @@ mod tests {
         rustix::io::dup2(tempfile::tempfile().unwrap(), &mut descriptor).unwrap();
         store.write(|_| Ok(())).unwrap();
         assert_eq!(lock_file.metadata().unwrap().len(), 512);
+    }
+
+    #[test]
+    fn a_lock_file_that_cannot_be_written_stays_if_it_has_no_copy() {
+        let directory = tempfile::tempdir().unwrap();
+        let principal = Principal { device: DeviceId(1), member: "gisela".to_owned(), role: Role::Owner };
+        let options = Options { guard: Arc::new(MemoryGuard::default()), ..Options::default() };
+        Store::create(directory.path(), principal, &options).unwrap().put("before", "saved").unwrap();
+        let store = Store::open(&directory, &options).unwrap();
+        // A full disk has failed the write of the copy, and now fails those of the lock file.
+        let monitor = &store.files.as_ref().unwrap().monitor;
+        std::fs::remove_file(&monitor.copy_path).unwrap();
+        // SAFETY: the descriptor is open until the store is dropped, and only `lock_file` closes it.
+        let mut descriptor = ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(monitor.lock_file.as_raw_fd()) });
+        monitor.lock_file.unlock().unwrap();
+        rustix::io::dup2(File::create("/dev/full").unwrap(), &mut descriptor).unwrap();
+        store.put("failed", "unsaved").unwrap_err();
+        drop(store);
+        let items = Store::open(&directory, &options).unwrap().list("").unwrap().items;
+        assert_eq!(Vec::from_iter(items.into_iter().map(|item| item.key)), ["before"]);
     }
 
     #[test]

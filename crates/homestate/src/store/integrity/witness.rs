@@ -64,8 +64,7 @@ pub(super) struct CommitRecord {
 impl CommitRecord {
     /// Returns `None` if both files are damaged or missing. Fails if neither has a record and one cannot be read.
     pub fn load(lock_file: &File, copy_path: &Path) -> io::Result<Option<Self>> {
-        let copy = super::open_existing(copy_path).and_then(|file| file.as_ref().map_or(Ok(None), Self::read_file));
-        Ok(match (Self::read_file(lock_file), copy) {
+        Ok(match (Self::read_file(lock_file), Self::read_copy(copy_path)) {
             (Ok(Some(record)), Ok(Some(copy))) if !copy.extends(&record) => match (record.wal, copy.wal) {
                 (None, Some(WalStatus::Required(end))) => Some(Self { replaced_salt: Some(end.salt), ..record }),
                 _ => Some(record),
@@ -80,6 +79,10 @@ impl CommitRecord {
     fn extends(&self, other: &Self) -> bool {
         matches!((self.wal, other.wal), (Some(WalStatus::Required(end)), Some(WalStatus::Required(other_end)))
             if end.salt == other_end.salt && end.frame_count > other_end.frame_count)
+    }
+
+    pub fn read_copy(path: &Path) -> io::Result<Option<Self>> {
+        super::open_existing(path)?.as_ref().map_or(Ok(None), Self::read_file)
     }
 
     fn read_file(file: &File) -> io::Result<Option<Self>> {

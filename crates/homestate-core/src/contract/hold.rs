@@ -185,21 +185,28 @@ pub(super) fn set_index_entry(context: &mut Context<'_>, id: &ActionId, entry: O
     if held_before == holds_now { Ok(()) } else { escrow::reconcile_ledgers(context, None) }
 }
 
-/// Gives an index entry, which is due at once, to each held record that has none. A restore and a damaged store can
-/// together lose a decision and keep the removal of its entry.
+/// Gives an index entry, which is due at once, to each held record that has none or waits for its submitter. A restore and
+/// a damaged store can together lose a decision and keep its change of the entry.
 pub(super) fn index_orphaned_holds(context: &mut Context<'_>) -> Result<()> {
     let mut index = HoldIndex::load(context.transaction)?;
-    let orphans = select_records(context.transaction, |id, record| record.is_held() && index.get_entry(id).is_none())?;
+    let is_orphan = |id: &ActionId| index.get_entry(id).is_none_or(|entry| entry.condition == Condition::Submitter);
+    let orphans = select_records(context.transaction, |id, record| record.is_held() && is_orphan(id))?;
     if orphans.is_empty() {
         return Ok(());
     }
     for (id, record) in orphans {
         if let Decision::Held(hold) = record.decision {
             let condition = Condition::for_suspension(&hold.cause)?;
+            index.0.retain(|(known, _)| *known != id);
             index.0.push((id, IndexEntry { condition, expires_at_ms: hold.expires_at_ms }));
         }
     }
     system::write_value(context.transaction, INDEX_KEY, &index)
+}
+
+/// The cause of a hold whose content a restore and damage have lost.
+pub fn build_missing_content_cause() -> Cause {
+    Cause::new(super::Reason::NeedsGate, "the gate lacks the action's content; submit it again")
 }
 
 /// Returns the submission that the gate holds. Its payload is present only for the cloud executor.

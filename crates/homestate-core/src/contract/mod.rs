@@ -84,7 +84,7 @@ pub use self::{
     },
     dispatcher::{Command, Delivery, Dispatcher, Input, TargetTerms},
     gate::{Attempt, GateReply},
-    hold::{MAX_HELD_ACTIONS, count_free_hold_slots, get_held_submission},
+    hold::{MAX_HELD_ACTIONS, build_missing_content_cause, count_free_hold_slots, get_held_submission},
     json::{ActionWrite, JsonText},
     lifecycle::{Charge, Commit, Decision, Hold, Transition},
     local::{

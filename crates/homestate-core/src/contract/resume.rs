@@ -117,7 +117,7 @@ pub(crate) fn resume_action(context: &mut Context<'_>, id: &ActionId) -> Result<
             evaluate_action(context, input).map(drop)
         }
         (None, None) if record.is_held() => {
-            let cause = Cause::new(Reason::NeedsGate, "the gate lacks the action's content; submit it again");
+            let cause = hold::build_missing_content_cause();
             hold_action(context, id, record, cause, wait_for(Condition::Submitter)).map(drop)
         }
         (None, _) => hold::set_index_entry(context, id, Some(wait_for(Condition::Submitter))),

@@ -140,6 +140,8 @@ pub(crate) struct ActionSession {
     first_sent: BTreeSet<String>,
     /// The large actions that this session has sent or looked up.
     large_action_ids: BTreeSet<String>,
+    /// The held actions that this session has sent again, because the gate had lost their content.
+    resent_ids: BTreeSet<String>,
     confirmed_at: Option<BootTime>,
     is_removed: bool,
     /// What the cloud has said about the household since the last poll.
@@ -204,6 +206,7 @@ impl ActionSession {
             full_position: 0,
             first_sent: BTreeSet::new(),
             large_action_ids: BTreeSet::new(),
+            resent_ids: BTreeSet::new(),
             confirmed_at: None,
             is_removed: false,
             is_household_deleted: is_welcomed.then_some(false),

@@ -268,6 +268,9 @@ impl ActionSession {
             };
             let is_over = match &mut wait {
                 _ if is_cancellation != entry.progress.phase.is_cancelling() => true,
+                Wait::Decision { .. } if lacks_content_at_gate(entry) && self.resent_ids.insert(request_id.clone()) => {
+                    true
+                }
                 Wait::Decision { deadline_ms } => {
                     deadline_ms.take_if(|deadline_ms| *deadline_ms <= step.now.boot_time.uptime_ms);
                     // A permit's request that the gate holds has found the commit lost, and waits for its report.
@@ -294,6 +297,11 @@ impl ActionSession {
         }
         Ok(())
     }
+}
+
+fn lacks_content_at_gate(entry: &Entry) -> bool {
+    matches!(&entry.progress.phase, Phase::Sent(cause)
+        if cause.reason == contract::Reason::NeedsGate && *cause == contract::build_missing_content_cause())
 }
 
 fn claims_permit(step: &Step<'_, '_>, entry: &Entry) -> bool {

@@ -87,8 +87,8 @@ struct Liveness<'a> {
     missing_writes: Vec<(Position, Version, String)>,
     /// Of the intact transactions. An intact write of a damaged transaction is lost.
     pending_versions: FxHashSet<Version>,
-    /// By an intact write, with that write's operation.
-    superseded_versions: FxHashMap<Version, Operation>,
+    /// By an intact write, with that write's operation and version.
+    superseded_versions: FxHashMap<Version, (Operation, Version)>,
     /// Superseded by a pending write, which is put back only after the reupload. Each has its key.
     shadowed_versions: FxHashMap<Version, String>,
     /// The values that a lost write of these keys superseded stay.
@@ -116,7 +116,8 @@ impl<'a> Liveness<'a> {
             damaged_keys,
         };
         visit_positioned_writes(connection, log, |position, header, _| {
-            liveness.superseded_versions.extend(header.supersedes.iter().map(|version| (*version, header.operation)));
+            let successor = (header.operation, header.version);
+            liveness.superseded_versions.extend(header.supersedes.iter().map(|version| (*version, successor)));
             let is_first_copy = liveness.positions.insert(header.version, position).is_none();
             if is_first_copy && is_missing(header.version) && header.operation != Operation::Retire {
                 liveness.missing_writes.push((position, header.version, header.key.to_owned()));
@@ -181,9 +182,13 @@ impl<'a> Liveness<'a> {
             || position.or(stored_position).is_some_and(|position| Some(position) < row_position)
     }
 
-    /// Reports whether the former log retired `version` without a successor.
+    /// Reports whether the former log retired `version` without a successor, or purged a delete that followed it.
     fn is_retired(&self, key: &str, version: Version) -> bool {
-        self.superseded_versions.get(&version) == Some(&Operation::Retire)
+        let find_successor = |version| self.superseded_versions.get(&version).copied();
+        let has_retirement = |version| matches!(find_successor(version), Some((Operation::Retire, _)));
+        let mut successors = std::iter::successors(find_successor(version), |(_, version)| find_successor(*version));
+        has_retirement(version)
+            || successors.any(|(operation, version)| operation == Operation::Delete && has_retirement(version))
             || (self.log.has_all_blocks && self.rows.get(key).is_none_or(|row| row.entries.is_empty()))
     }
 }

@@ -3,6 +3,7 @@
 mod action_predecessors;
 mod late_originals;
 mod lost_counters;
+mod lost_decisions;
 mod lost_markers;
 mod repeated_restores;
 mod rewound_stores;

@@ -47,3 +47,28 @@ fn value_stays_if_another_store_has_skipped_its_destroyed_overwrite() {
     run_sessions(&mut world, &[PHONE, PHONE, PHONE, LAPTOP, LAPTOP, LAPTOP]);
     assert!(world.log.get_item("second").unwrap().iter_values().any(|value| value == "old"));
 }
+
+#[test]
+fn value_does_not_return_if_its_intact_delete_was_purged() {
+    let mut world = ArchivedWorld::create();
+    world.get_store(PHONE).put("note", "deleted").unwrap();
+    world.sync(PHONE);
+    world.advance_archive();
+    world.get_store(PHONE).delete("note").unwrap();
+    world.sync(PHONE);
+    world.log.retained_tombstone_count = Some(0);
+    world.authority.request_evaluation();
+    world.run_rounds();
+    world.sync(PHONE);
+    assert_eq!(world.get_store(PHONE).get("note").unwrap().item.versions, []);
+    world.restore();
+    let name = b"base_blocks";
+    world.damage_device(PHONE, |bytes| {
+        let offset = bytes.windows(name.len()).position(|window| window == name).unwrap();
+        bytes[offset] = b'#';
+    });
+    world.start_call(OVERRIDE);
+    world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+    (0..3).for_each(|_| _ = try_sync(&mut world, PHONE));
+    assert!(world.get_store(PHONE).get("note").unwrap().item.is_absent());
+}

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use homestate::{Error, action::ActionState::Refused};
 use homestate_check::history::Operation;
 use homestate_core::{Error::NotFound, restore::may_be_copy_version};
@@ -86,6 +86,8 @@ impl Household {
     /// Records what a completed repair has lost, and submits each action that the store has forgotten again.
     pub(super) fn check_repair(&mut self, cloud: &mut Cloud, index: usize) -> Result<()> {
         let device = &mut self.devices[index];
+        let result = device.repair_restarts.check_limit(cloud.cluster.reference.get_log(self.id));
+        result.map_err(|error| anyhow!("the repair of store {} {error}", device.history_index))?;
         let Some(damage_ns) = device.damage_ns.take_if(|_| !device.store.is_repairing()) else { return Ok(()) };
         // The first call on actions completes the report.
         device.store.list_actions()?;

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use homestate::{
     BootTime, Clock, DeviceId, Options, Principal, ReadToken, SeededRandom, Store,
     action::{Action, ActionState, Effect, EffectResult, MemoryGuard, RollbackGuard, UnavailableGuard},
@@ -11,7 +11,7 @@ use homestate_check::history::{self, ActionId, DeviceIndex, Operation, ReadId, R
 use homestate_core::{Position, restore, view::ItemView as _};
 use parking_lot::Mutex;
 
-use super::{history::History, surviving_writes::DamageRecord};
+use super::{history::History, repair_restarts::RepairRestarts, surviving_writes::DamageRecord};
 use crate::fleet::household::{convert_state, convert_version};
 
 #[derive(Debug, Default)]
@@ -89,8 +89,8 @@ pub struct SimulatedDevice {
     /// The time of the damage whose repair has not been checked.
     pub damage_ns: Option<u64>,
     pub damage: DamageRecord,
-    /// The generation and the time in ms at which the last repair ended the store's sessions, for each time that it did.
-    pub repair_restarts: Vec<(u64, u64)>,
+    /// Of the last repair.
+    pub repair_restarts: RepairRestarts,
 }
 
 fn build_options(clock: &Arc<SimulatedClock>, guard: Arc<dyn RollbackGuard>, seed: u64) -> Options {
@@ -146,7 +146,7 @@ impl SimulatedDevice {
             forgotten_actions: Vec::new(),
             damage_ns: None,
             damage: DamageRecord::default(),
-            repair_restarts: Vec::new(),
+            repair_restarts: RepairRestarts::default(),
         }
     }
 
@@ -198,19 +198,7 @@ impl SimulatedDevice {
     pub fn salvage_store(&mut self, seed: u64, damage: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
         let options = build_options(&self.clock, self.guard.clone(), seed);
         self.store = register_handler(self.store.salvage_to_memory(&options, damage)?);
-        self.repair_restarts.clear();
-        Ok(())
-    }
-
-    /// A repair may end its sessions once to start a reupload, and once to download again after it.
-    pub fn record_repair_restart(&mut self, generation: u64, now_ms: u64) -> Result<()> {
-        self.repair_restarts.push((generation, now_ms));
-        let count = self.repair_restarts.iter().filter(|(earlier, _)| *earlier == generation).count();
-        ensure!(
-            count <= 2,
-            "the repair of store {} restarted {count} times in generation {generation}",
-            self.history_index
-        );
+        self.repair_restarts = RepairRestarts::default();
         Ok(())
     }
 

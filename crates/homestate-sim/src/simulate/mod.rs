@@ -25,6 +25,7 @@ mod outcomes;
 mod policies;
 mod procedures;
 mod reference;
+mod repair_restarts;
 mod requests;
 mod restores;
 mod scenario;

@@ -194,10 +194,10 @@ impl Endpoint {
                 if context.generation > 0 && device.store.is_repairing() && cause.contains("has yet to upload") =>
             {
                 context.history.count_event("sync.repair_reupload");
-                device.record_repair_restart(context.generation, context.now_ms).map(|()| false)
+                device.repair_restarts.record_restart(&device.store, context.generation, context.now_ms).map(|()| false)
             }
             Some(homestate::Error::Damaged(cause))
-                if device.repair_restarts.iter().any(|&(_, time_ms)| time_ms >= self.opened_ms)
+                if device.repair_restarts.has_restart_since(self.opened_ms)
                     && cause.contains("rebuilt during this session") =>
             {
                 Ok(false)

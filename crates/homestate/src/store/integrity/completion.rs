@@ -81,7 +81,7 @@ impl StoreTransaction<'_> {
         }
         arrivals.shared_position = fork.or(salvage.head).unwrap_or(0);
         if let Some(fork) = fork {
-            let mut lost = self.read_lost_log(&log, &salvage, &skipped, fork)?;
+            let mut lost = self.read_lost_log(&log, &salvage, &arrivals, &skipped, fork)?;
             let awaited = &self.list_possible_holders(&log, &lost)? - &self.list_drained_devices(&arrivals)?;
             if !awaited.is_empty() && (lost.needs_reupload() || !self.plan_replay(&salvage, &arrivals)?.is_empty()) {
                 return self.await_devices(&awaited, arrivals);
@@ -92,7 +92,7 @@ impl StoreTransaction<'_> {
             if lost.needs_reupload() {
                 self.start_reupload(&log, &lost, fork)?;
                 // An unsent write may supersede a destroyed one that nothing lists, so no replica may see the reupload alone.
-                if log.was_reuploading && !log.has_all_records {
+                if log.may_lack_rewound_writes() {
                     let mut replay = self.plan_replay(&salvage, &arrivals)?;
                     replay.fork = Some(fork);
                     self.replay_independent_writes(&replay)?;
@@ -131,7 +131,7 @@ impl StoreTransaction<'_> {
         let mut losses = self.restore_writes(replay, salvage, arrivals)?;
         log.lost_writes.iter().for_each(|(version, key)| losses.add_write(*version, Some(key)));
         // The index omits a rewound write that an unsent one supersedes, so nothing lists it if both are lost.
-        losses.is_incomplete |= losses.write_count > 0 && log.was_reuploading && !log.has_all_records;
+        losses.is_incomplete |= losses.write_count > 0 && log.may_lack_rewound_writes();
         if losses.write_count > 0 || losses.is_incomplete {
             self.write_sync_time()?;
         }

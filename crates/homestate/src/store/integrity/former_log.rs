@@ -147,6 +147,10 @@ impl FormerLog {
         Ok(log)
     }
 
+    pub fn may_lack_rewound_writes(&self) -> bool {
+        self.was_reuploading && !self.has_all_records
+    }
+
     fn add_version(&mut self, version: Version, device: DeviceId) {
         self.positioned.insert(version);
         self.devices.insert(version.actor, device);

@@ -30,6 +30,7 @@ use rusqlite::Connection;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
+    arrivals::Arrivals,
     former_log::{self, FormerLog},
     replay::scan_transactions,
     salvage::Salvage,
@@ -221,8 +222,17 @@ impl LostLog {
         self.superseded_versions.is_empty() && self.sequences.iter().count() == self.copied_writes.len()
     }
 
-    /// Adds the versions in the store's `row` that the former log superseded. `is_uploaded` tells that `key` gets another.
-    fn compare_item(&mut self, liveness: &Liveness<'_>, key: &str, row: &IndexRow, fork: Position, is_uploaded: bool) {
+    /// Adds the versions in the store's `row` that the former log superseded. `is_uploaded` tells that `key` gets another
+    /// from that log, and `has_unsent_write` that the reupload has an unsent one.
+    fn compare_item(
+        &mut self,
+        liveness: &Liveness<'_>,
+        key: &str,
+        row: &IndexRow,
+        fork: Position,
+        is_uploaded: bool,
+        has_unsent_write: bool,
+    ) {
         let (log, mut superseded, mut kept_count) = (liveness.log, Vec::new(), usize::from(is_uploaded));
         for entry in &row.entries {
             let (version, shared_position) = (entry.version, entry.get_position().filter(|position| *position <= fork));
@@ -238,7 +248,7 @@ impl LostLog {
         let listed_count = liveness.rows.get(key).map_or(0, |row| row.entries.len());
         self.has_uncertain_item |= !log.has_all_blocks && kept_count > listed_count.max(1);
         // Another damaged store's reupload may have passed the successor. A summary is a successor under another key.
-        if !is_uploaded && superseded.len() == row.entries.len() {
+        if !is_uploaded && !has_unsent_write && superseded.len() == row.entries.len() {
             let may_lack_summary =
                 self.has_unknown_damage || liveness.damaged_keys.first().is_some_and(|key| is_system_key(key));
             superseded
@@ -316,6 +326,7 @@ impl StoreTransaction<'_> {
         &mut self,
         log: &FormerLog,
         salvage: &Salvage,
+        arrivals: &Arrivals,
         skipped: &BTreeSet<Version>,
         fork: Position,
     ) -> Result<LostLog> {
@@ -328,8 +339,7 @@ impl StoreTransaction<'_> {
             ..LostLog::default()
         };
         let all_skipped = SkippedWrites::load(self)?;
-        lost.has_unlisted_writes = log.was_reuploading
-            && !log.has_all_records
+        lost.has_unlisted_writes = log.may_lack_rewound_writes()
             && (lost.has_damage() || liveness.has_lost_unsent_write(&salvage.pending, &held));
         liveness.damaged_keys.extend(lost.damaged_writes.values().cloned());
         // The log counts a write that another damaged store has skipped as seen, and lacks it too.
@@ -342,11 +352,13 @@ impl StoreTransaction<'_> {
                 }
             }
         }
+        let (listed_keys, mut unlisted_writes) = (liveness.damaged_keys.clone(), FxHashMap::default());
         // The index omits a lost write that a pending one supersedes, and the latter may follow only after the reupload.
         for (&version, key) in liveness.shadowed_versions.iter().filter(|_| lost.has_unlisted_writes) {
             let is_missing = !held.contains(version) || all_skipped.contains(version);
             if is_missing && !liveness.is_intact(version) && !liveness.superseded_versions.contains_key(&version) {
                 liveness.damaged_keys.insert(key.clone());
+                unlisted_writes.insert(version, key.clone());
             }
         }
         lost.damaged_writes
@@ -359,12 +371,6 @@ impl StoreTransaction<'_> {
                 uploaded_keys.insert(key.as_str());
             }
         }
-        self.flush_index()?;
-        index::scan_rows(self.connection, &KeyRange::for_all_keys(), RowFilter::All, |key, mut row, _| {
-            row.entries = row.iter_visible(self.state.head.position).copied().collect();
-            lost.compare_item(&liveness, key, &row, fork, uploaded_keys.contains(key));
-            ControlFlow::Continue(())
-        })?;
         for (key, row) in liveness.rows.iter().filter(|(key, _)| log.has_all_blocks && !is_system_key(key)) {
             let is_lost_put = |entry: &&IndexEntry| {
                 entry.value_bytes.is_some() && entry.get_position().is_none_or(|position| position > fork)
@@ -390,6 +396,20 @@ impl StoreTransaction<'_> {
         let sequences = lost.find_sequences(&liveness);
         lost.set_sequences(&liveness, &sequences, &self.read_sequences(sequences.iter())?);
         lost.sequences.extend(lost.copied_writes.iter().copied().map(get_copy_version));
+        let mut unsent_keys = BTreeSet::new();
+        if log.may_lack_rewound_writes() && lost.needs_reupload() && !lost.has_only_copies() {
+            self.visit_independent_writes(salvage, arrivals, &lost.sequences, |header| {
+                header.supersedes.iter().for_each(|version| _ = unlisted_writes.remove(version));
+                unsent_keys.insert(header.key.to_owned());
+            })?;
+        }
+        liveness.damaged_keys = listed_keys.into_iter().chain(unlisted_writes.into_values()).collect();
+        self.flush_index()?;
+        index::scan_rows(self.connection, &KeyRange::for_all_keys(), RowFilter::All, |key, mut row, _| {
+            row.entries = row.iter_visible(self.state.head.position).copied().collect();
+            lost.compare_item(&liveness, key, &row, fork, uploaded_keys.contains(key), unsent_keys.contains(key));
+            ControlFlow::Continue(())
+        })?;
         Ok(lost)
     }
 

@@ -140,13 +140,37 @@ impl Replay {
 
 impl StoreTransaction<'_> {
     pub(super) fn plan_replay(&mut self, salvage: &Salvage, arrivals: &Arrivals) -> Result<Replay> {
+        self.plan_replay_after(salvage, arrivals, &VersionVector::default())
+    }
+
+    /// Calls `visit` with each write that [`Self::replay_independent_writes`] puts back once the store has seen `added`.
+    pub(super) fn visit_independent_writes(
+        &mut self,
+        salvage: &Salvage,
+        arrivals: &Arrivals,
+        added: &VersionVector,
+        mut visit: impl FnMut(WriteHeader<'_>),
+    ) -> Result<()> {
+        let replay = self.plan_replay_after(salvage, arrivals, added)?;
+        scan_transactions(self.connection, |rows, _| {
+            for row in rows.iter().filter(|_| replay.dispositions.get(&rows[0].id) == Some(&Disposition::Independent)) {
+                if !added.contains(row.version) && !self.has_write(row.version)? {
+                    visit(row.decode_header()?);
+                }
+            }
+            Ok(())
+        })
+    }
+
+    fn plan_replay_after(&mut self, salvage: &Salvage, arrivals: &Arrivals, added: &VersionVector) -> Result<Replay> {
         let (connection, device) = (self.connection, self.store.get_principal().device);
         let mut versions = salvage.pending.clone();
         pending::scan_salvaged(connection, |row| {
             versions.extend(row.decode_header()?.supersedes.into_iter().chain([row.version]));
             Ok(())
         })?;
-        let (held, drained) = (self.read_sequences(versions.iter())?, self.list_drained_devices(arrivals)?);
+        let (mut held, drained) = (self.read_sequences(versions.iter())?, self.list_drained_devices(arrivals)?);
+        held.extend(added.iter());
         let enrolled = membership::list_devices(self)?.into_iter().map(|record| record.device);
         let undrained = Vec::from_iter(enrolled.filter(|device| !drained.contains(device)));
         let mut replay = Replay::plan(

@@ -16,6 +16,13 @@ fn rewind_phone(holders: &[usize]) -> ArchivedWorld {
     world.get_store(PHONE).put("reference", "first").unwrap();
     holders.iter().for_each(|index| world.sync(*index));
     world.restore();
+    interrupt_reupload(&mut world);
+    assert!(world.log.get_item("reference").unwrap().is_absent());
+    world
+}
+
+/// Ends a session of the phone after its rewind, and overrides the hold.
+fn interrupt_reupload(world: &mut ArchivedWorld) {
     world.open_link(PHONE);
     world.step_device(PHONE, Vec::new());
     let messages = world.take_cloud_messages(PHONE);
@@ -24,8 +31,6 @@ fn rewind_phone(holders: &[usize]) -> ArchivedWorld {
     world.start_call(OVERRIDE);
     world.advance_archive();
     world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
-    assert!(world.log.get_item("reference").unwrap().is_absent());
-    world
 }
 
 /// Saves each key and `build_value` of `writes` on the phone, and destroys the values of `damaged_names`.
@@ -63,4 +68,14 @@ fn older_value_stays_if_a_put_is_destroyed_and_its_overwrite_follows_a_lost_writ
     let mut world = rewind_phone(&[PHONE]);
     damage_unsent_writes(&mut world, &[("other", "lost"), ("first", "intact")], &["confirmed", "lost"]);
     assert_value_during_repair(&mut world, &[b"old".to_vec(), build_value("intact")]);
+}
+
+#[test]
+fn one_reupload_retires_the_value_that_its_unsent_write_replaces() {
+    let mut world = lose_overwrites_of(&[PHONE]);
+    interrupt_reupload(&mut world);
+    damage_unsent_writes(&mut world, &[("first", "intact")], &["first", "second"]);
+    let results = [(); 3].map(|()| try_sync(&mut world, PHONE).is_ok());
+    assert_eq!((results, world.get_store(PHONE).is_repairing()), ([false, false, true], false));
+    assert!(world.log.get_item("first").unwrap().iter_values().eq([&build_value("intact")]));
 }

@@ -202,6 +202,7 @@ These tests restored from a second location beside a readable, later archive, wh
 | Check | Change | Verdict |
 |---|---|---|
 | `History::check` | A repair's report counts for a write under [any of its versions](bugs/simulator-misreads-versions-of-a-report.md) | Awaiting a second check |
+| `RepairRestarts` | A download counts for the restore of its reupload. A [third restart](bugs/repair-reuploads-twice.md) is allowed if it retires a version of an item whose write the first plan lacked | Awaiting a second check |
 | `Registers::add_earlier_actions` | An action need not supersede one whose [local record is destroyed](limits/destroyed-copies.md), reported and not resubmitted, as in seeds 8515 and 8538. `lost_submitter_excuses_a_conflict_only_until_the_resubmission` bounds it | Awaiting a second check |
 
 ## Gate since 52c745d8

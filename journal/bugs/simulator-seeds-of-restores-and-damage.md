@@ -43,3 +43,19 @@ All pass now and are in `failed-seeds.txt`. A change shifts a seed's random stre
 | 930015934, 930043005 | [Repeated reuploads](repair-repeats-reupload.md) |
 | 930036490, 930084846 | Not confirmed: damage seems to have destroyed the last copy of a replaced cluster's commit, with an incomplete report |
 | 930061734, 930071163 | Never traced. They listed a store as incomplete |
+
+## The seeds that failed at 74af8de8 and 72a7d44
+
+Seven of 100,000 seeds from 980000000 failed on the first, and 21 of 100,000 from 990000000 on the second, whose checker is stricter.
+
+| Seeds | Cause |
+|---|---|
+| 980006063 | A repair [dropped a confirmed put](reupload-drops-put-before-lost-overwrite.md) |
+| 980007044 | Two copies [rewrote their records for ever](copies-rewrite-records-after-clock-step.md) |
+| 980004061 | The simulator's check of pending effects took another shard's restore for the household's. No test shows its fix |
+| 980085487 | A [spend without its counters](budget-lacks-spend-of-copied-report.md) |
+| 980001446 | A [stopped learner was promoted](stopped-learner-is-promoted.md) |
+| 990009293, 990091935, 990092334 | A repair [restarted three times](repair-reuploads-twice.md). So it did in 980078423 and 980096674, which were not traced |
+| 990021643 | A report [retired a skipped write](report-retires-skipped-write.md) |
+| 990022232, 990026763, 990044985 | The simulator [misread a report](simulator-misreads-versions-of-a-report.md) |
+| 990038495 and 11 others | An action [missed its predecessor](action-misses-predecessor-after-restore-or-damage.md) |

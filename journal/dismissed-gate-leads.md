@@ -12,3 +12,5 @@ The verdicts are model-labelled, and come from reading the code.
 - **`Session.features` survives a change to an old leader.** `Link::restart_session` starts a new exchange, which has none until its `Welcome`.
 - **A put with `replaces` that 0.1.0 stored gets 400 when it is retried.** The receipt is now read before the token. On the real programs, the cloud
   service and a daemon each returned the first version.
+- **The recheck before an effect ignores tightened `roles` or `max_amount`.** Those decide the submission, whose decision is final. The documented
+  recheck covers the reads, the grant, the expiry and the kind, so deleting the grant or the kind stops a pending effect.

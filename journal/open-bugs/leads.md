@@ -41,9 +41,6 @@ known issues, and `../bugs/` the limits of each fix.
 - `contested` misses a copy's write that arrives in a reupload, and a write that read the log between a store's cursor and that store's upload of the commit.
 - After two restores, `contested` counts a write as concurrent if its author's log and the submitter's left the restored one at different forks.
 
-## Gate and escrow
-- A relay that runs fd4c218 [may drop a value](../bugs/relay-withholds-value-that-model-replaced.md) that a model replaced.
-
 ## Missing tests
 - No tester has lately injected power loss or partitions between nodes. Not tried on the real programs: tombstone purges, Kotlin and Swift under faults.
 - The record checker has no named check for many promises.

@@ -71,7 +71,7 @@ impl Delegation {
         read.get_name().starts_with(READ_PREFIX)
     }
 
-    pub(crate) fn from_reads<'a>(reads: impl Iterator<Item = &'a Read>) -> Option<Self> {
+    pub fn from_reads<'a>(reads: impl Iterator<Item = &'a Read>) -> Option<Self> {
         let mut delegation = None;
         reads.for_each(|read| Self::add_suffix(&mut delegation, read.get_name().strip_prefix(READ_PREFIX)));
         delegation

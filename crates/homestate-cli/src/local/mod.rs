@@ -286,7 +286,10 @@ impl LocalBackend {
         let (device, writes) = (self.device.get_device_id(), writes.into_iter().map(convert).collect::<Vec<_>>());
         let save = |transaction: &mut StoreTransaction<'_>| {
             self.caller.iter().for_each(|caller| transaction.set_caller(caller.clone()));
-            delegation.iter().try_for_each(|delegation| delegation.declare_for_writes(transaction, writes.len()))?;
+            if let Some(delegation) = &delegation {
+                transaction.begin_delegated_writes(delegation, writes.iter().map(|write| write.key.as_str()))?;
+                delegation.declare_for_writes(transaction, writes.len())?;
+            }
             // The receipt must replicate, and be lost, together with the writes.
             transaction.add_writes(&writes)
         };

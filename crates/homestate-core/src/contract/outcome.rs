@@ -8,8 +8,8 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ACTION_PREFIX, ActionId, ActionRecord, ActionWrite, Cause, Commit, ContentHash, JsonText, Outcome, Transition,
-    WriteId,
+    ACTION_PREFIX, ActionId, ActionRecord, ActionWrite, Cause, Commit, ContentHash, Executor, JsonText, Outcome,
+    Transition, WriteId,
     action::validate_name,
     apply_transition, check_write_permission, get_record, is_same_content,
     permit::skip_stopped_effect,
@@ -239,6 +239,13 @@ pub(super) fn credit_action(context: &mut Context<'_>, id: &ActionId) -> Result<
     let Some(record) = get_record(context.transaction, id)? else { return Ok(()) };
     replace_contradicting_versions(context.transaction, id, &record)?;
     update_summary(context.transaction, id, &record)?;
+    // A report may have ended an unclaimed effect. A restore hold can still revert that report.
+    let has_ended =
+        |commit: &Commit| commit.executor == Executor::Device && commit.process.is_none() && !commit.is_pending();
+    if record.get_commit().is_some_and(has_ended) && crate::restore::get_awaited_devices(context.transaction)?.is_none()
+    {
+        super::hold::set_index_entry(context, id, None)?;
+    }
     if escrow::note_recorded_spend(context.transaction, id.device, &record)? {
         escrow::reconcile_ledgers(context, None)?;
     }

@@ -8,6 +8,7 @@ use homestate_core::{
         self, Action, ActionId, ActionRecord, ActionState, ActionStatus, Cause, Commit, Decision, Executor,
         Fingerprint, LocalDecision, OnUnavailable, Predecessors, Reason, Submission, WATCH_DURATION_MS,
     },
+    delegation::Delegation,
     escrow,
     item::PreparedWrite,
     sync::SendDeadline,
@@ -215,6 +216,10 @@ impl Store {
                     step.transaction.check_record_quota()?;
                     step.transaction.check_quota(&submission.writes)?;
                     let context = step.get_local_context(&submission);
+                    if let Some(delegation) = Delegation::from_reads(submission.reads.iter()) {
+                        let keys = submission.writes.iter().map(|write| write.key.as_str());
+                        step.transaction.begin_delegated_writes(&delegation, keys)?;
+                    }
                     let record = contract::commit_locally(step.transaction, &context, &submission, class)?;
                     step.holder.add_commit(Fingerprint::new(&submission));
                     step.holder.spends.add_spend(Fingerprint::new(&submission), &record)?;

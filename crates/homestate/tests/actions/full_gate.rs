@@ -1,8 +1,8 @@
 //! An action for which the gate had no room is decided when its cause ends, although the gate stays full.
 
 use homestate::{
-    action::{Action, Executor, Reason},
-    core::contract::{MAX_HELD_ACTIONS, count_free_outbox_slots},
+    action::{Action, Executor, Outcome, Reason},
+    core::contract::{MAX_HELD_ACTIONS, Request, count_free_hold_slots, count_free_outbox_slots},
 };
 
 use crate::world::*;
@@ -47,4 +47,23 @@ fn spend_commits_after_a_slow_recall() {
         world.advance_time(1000);
     }
     assert_committed(&world.get_status(PHONE, "flight"));
+}
+
+#[test]
+fn report_on_an_unclaimed_commit_frees_its_slot() {
+    for is_from_service in [false, true] {
+        let mut world = World::create();
+        let fresh_from = vec![get_device_id(PHONE)];
+        world.submit_and_sync(LAPTOP, Action { executor: Executor::Device, fresh_from, ..Action::new("trip", "book") });
+        world.sync(PHONE);
+        assert_eq!(count_free_hold_slots(&mut world.log).unwrap(), MAX_HELD_ACTIONS - 1);
+        let report = Outcome::Succeeded.into();
+        if is_from_service {
+            world.send_request(Request::Report { request_id: "trip".into(), report }).unwrap();
+        } else {
+            world.get_store(PHONE).report_outcome("trip", report).unwrap();
+            world.sync(PHONE);
+        }
+        assert_eq!(count_free_hold_slots(&mut world.log).unwrap(), MAX_HELD_ACTIONS);
+    }
 }

@@ -107,9 +107,27 @@ pub trait LogSource: ItemView {
     /// Returns those of the writes `required`, and of their dependencies, that have no position and are not in `held`.
     /// They form one transaction, in which a superseded put is an [`crate::batch::Operation::Retire`]. Adds the dependencies
     /// to `required`.
-    fn read_required(&mut self, _required: &mut VersionVector, _held: &VersionVector) -> Result<Option<Batch>> {
+    fn read_required(
+        &mut self,
+        _required: &mut VersionVector,
+        _held: &VersionVector,
+        _max_raw_bytes: usize,
+    ) -> Result<RequiredBatch> {
+        Ok(RequiredBatch::Whole(None))
+    }
+
+    /// As [`Replica::read_unpositioned`], after [`RequiredBatch::Oversized`].
+    fn read_required_part(&mut self, _excluded: &VersionVector, _max_raw_bytes: usize) -> Result<Option<Batch>> {
         Ok(None)
     }
+}
+
+/// The result of [`LogSource::read_required`].
+#[derive(Debug)]
+pub enum RequiredBatch {
+    Whole(Option<Batch>),
+    /// The writes exceed `max_raw_bytes`.
+    Oversized,
 }
 
 /// The positions that a catch-up omits, and the writes without a position that must therefore end it.
@@ -177,6 +195,12 @@ pub trait Replica: LogSource {
     /// state. The chunk may overlap what is staged or visible.
     fn stage_chunk(&mut self, chunk: &LogChunk, staged: StagedCatchUp) -> Result<()>;
 
+    /// Stores `batch` invisibly, until the staged catch-up ends or is discarded.
+    fn stage_required_part(&mut self, batch: &Batch) -> Result<()>;
+
+    /// Returns the writes that [`Self::stage_required_part`] has stored for the staged catch-up.
+    fn get_staged_part_writes(&mut self) -> Result<VersionVector>;
+
     fn discard_staged(&mut self) -> Result<()>;
 
     /// Returns what [`Self::write_pinned_ends`] last stored. It is only a cache.
@@ -194,9 +218,9 @@ pub trait Replica: LogSource {
     ///
     /// Staged writes are applied unless the actor table, as it was before this call, covers them.
     /// Afterwards a write with a position is superseded unless `live_positions` has it, and a
-    /// write that `end.actors` covers and that still has no position is dropped. Then it applies `end.writes`, and fails
-    /// if a required write of a staged chunk is still missing.
-    fn finish_catch_up(&mut self, end: &CatchUpEnd, live_positions: &RoaringTreemap) -> Result<()>;
+    /// write that `end.actors` covers and that still has no position is dropped. Then it applies the stored parts if it
+    /// `has_parts`, and `end.writes`. It fails if a required write of a staged chunk is still missing.
+    fn finish_catch_up(&mut self, end: &CatchUpEnd, live_positions: &RoaringTreemap, has_parts: bool) -> Result<()>;
 
     /// Records that the `required` writes of a catch-up depend on no other write without a position.
     fn record_required_closure(&mut self, _required: &VersionVector) -> Result<()> {

@@ -113,6 +113,17 @@ pub enum Message {
     AwaitingArchive,
     /// Carries the unbounded parts of `Hello` and of its answers.
     Manifest(ManifestMessage),
+    /// From a peer, before a `CatchUpEnd` that cannot hold its required writes.
+    RequiredPart(RequiredPart),
+}
+
+/// Writes without a position that become visible with the end of a staged catch-up.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RequiredPart {
+    /// The end of the chunks so far. The writes may depend on the log through it.
+    pub cursor: Cursor,
+    /// `None` asks for a [`Message::Staged`] with the writes of the parts that the receiver has stored.
+    pub batch: Option<Batch>,
 }
 
 impl Message {
@@ -152,9 +163,9 @@ impl Message {
             Self::Log(chunk) => chunk.get_encoded_bytes(),
             Self::Fragment(fragment) => fragment.bytes.len(),
             Self::Packed(packed) => packed.get_bulk_bytes(),
-            Self::Writes(Writes { batch, .. }) | Self::CatchUpEnd(CatchUpEnd { writes: Some(batch), .. }) => {
-                batch.get_encoded_bytes()
-            }
+            Self::Writes(Writes { batch, .. })
+            | Self::RequiredPart(RequiredPart { batch: Some(batch), .. })
+            | Self::CatchUpEnd(CatchUpEnd { writes: Some(batch), .. }) => batch.get_encoded_bytes(),
             _ => 0,
         }
     }
@@ -180,9 +191,12 @@ impl Features {
     pub const REQUIRED_DEPENDENCIES: Self = Self(16);
     /// The authority accepts [`Request::Overwrite`].
     pub const OVERWRITES: Self = Self(32);
+    /// A peer accepts [`Message::RequiredPart`].
+    pub const REQUIRED_PARTS: Self = Self(64);
     pub const SUPPORTED: Self = Self(
         Self::OVERWRITES.0
             | Self::REQUIRED_DEPENDENCIES.0
+            | Self::REQUIRED_PARTS.0
             | Self::COMPARISON.0
             | Self::POLICY_REFRESH.0
             | Self::ORDERED_CHANGES.0

@@ -2,7 +2,7 @@
 //!
 //! Several sessions may feed one replica, so any part may repeat what another has delivered.
 
-use super::SessionKind;
+use super::{SessionKind, required_parts::PartReceiver};
 use crate::{
     Cursor, Error, Position, Result, Version,
     log::Replica,
@@ -23,6 +23,7 @@ pub(super) struct LogReceiver {
     /// The end of the log that the replica is known to share with this sender. Its head may come from another sender,
     /// on the other side of a cloud restore.
     pub shared_position: Position,
+    pub parts: PartReceiver,
 }
 
 impl LogReceiver {
@@ -32,6 +33,7 @@ impl LogReceiver {
             offered_staged,
             verified_head: offered_staged.map(|staged| staged.required_head),
             shared_position: 0,
+            parts: PartReceiver::default(),
         }
     }
 
@@ -84,7 +86,12 @@ impl LogReceiver {
         replica.discard_staged()
     }
 
-    pub fn receive_catch_up_end(&mut self, replica: &mut (impl Replica + ?Sized), end: &CatchUpEnd) -> Result<()> {
+    pub fn receive_catch_up_end(
+        &mut self,
+        replica: &mut (impl Replica + ?Sized),
+        end: &CatchUpEnd,
+        has_parts: bool,
+    ) -> Result<()> {
         if end.head.position <= replica.get_head()?.position {
             check_repetition(replica, end.head)?;
             self.record_shared(end.head);
@@ -98,7 +105,9 @@ impl LogReceiver {
         if !replica.get_staged()?.is_some_and(is_complete) || !has_required_writes(replica, end)? {
             return Err(build_takeover_error(end.head));
         }
-        replica.finish_catch_up(end, &decode_positions(&end.live_positions)?).map(|()| self.record_shared(end.head))
+        replica
+            .finish_catch_up(end, &decode_positions(&end.live_positions)?, has_parts)
+            .map(|()| self.record_shared(end.head))
     }
 
     pub fn record_shared(&mut self, cursor: Cursor) {
@@ -135,7 +144,7 @@ fn has_required_writes(replica: &mut (impl Replica + ?Sized), end: &CatchUpEnd) 
     Ok(available.contains_all(&required))
 }
 
-fn build_takeover_error(head: Cursor) -> Error {
+pub(super) fn build_takeover_error(head: Cursor) -> Error {
     Error::Protocol(format!("another sender took over the catch-up that ends at position {}", head.position))
 }
 

@@ -8,14 +8,16 @@ use super::{
     PinnedEnds,
     chunk_builder::{LiveFilter, Selection, build_content, count_chunk_records, is_small},
     fragments::has_low_bandwidth,
+    required_parts::{MAX_END_BATCH_COUNT, PartSender},
     resumption::{Extent, PartialMessage},
+    uploader::MAX_BATCH_RAW_BYTES,
 };
 use crate::{
-    Cursor, DeviceId, Position, Result, Version,
+    Cursor, DeviceId, Error, Position, Result, Version,
     knowledge::VersionVector,
-    log::LogSource,
+    log::{LogSource, RequiredBatch},
     record::Record,
-    wire::{CatchUpEnd, Hello, LogChunk, Message, StagedCatchUp, encode_positions},
+    wire::{CatchUpEnd, Features, Hello, LogChunk, Message, StagedCatchUp, encode_positions},
 };
 
 const MAX_CHUNK_BYTES: usize = 256 << 10;
@@ -37,6 +39,7 @@ struct Staging {
     required_writes: VersionVector,
     /// If present, the catch-up ends with this, and not at the head of the log.
     pinned_end: Option<CatchUpEnd>,
+    parts: PartSender,
 }
 
 #[derive(Debug)]
@@ -51,6 +54,8 @@ pub struct LogSender {
     was_interrupted: bool,
     has_low_bandwidth: bool,
     has_slow_upload: bool,
+    accepts_parts: bool,
+    pub(super) max_batch_raw_bytes: usize,
 }
 
 impl LogSender {
@@ -66,6 +71,8 @@ impl LogSender {
             was_interrupted: hello.partial.is_some(),
             has_low_bandwidth: has_low_bandwidth(hello),
             has_slow_upload: false,
+            accepts_parts: hello.features.contains(Features::REQUIRED_PARTS),
+            max_batch_raw_bytes: MAX_BATCH_RAW_BYTES,
         };
         if let Some(staged) = hello.staged
             && log.contains_cursor(staged.required_head)?
@@ -83,6 +90,7 @@ impl LogSender {
                 let staging = sender.get_or_start_staging();
                 staging.live_filter = Some(LiveFilter { head, positions, is_strict: true });
                 staging.required_writes.extend(withholding.required_writes.iter());
+                staging.parts.withholding_writes = withholding.required_writes;
             }
         }
         Ok(sender)
@@ -189,10 +197,7 @@ impl LogSender {
             }
         }
         if self.sent_position >= head.position {
-            let Some(mut staging) = self.staging.take() else { return Ok(None) };
-            let mut end = staging.pinned_end.take().map_or_else(|| staging.build_end(log), Ok)?;
-            end.writes = log.read_required(&mut end.required_writes, &self.held)?;
-            return Ok(Some(Message::CatchUpEnd(end)));
+            return self.poll_end(log, head);
         }
         if self.sent_position < log.get_compaction_horizon()? {
             self.start_staging();
@@ -216,6 +221,44 @@ impl LogSender {
         let chunk = self.build_chunk(log, head, None, false)?;
         self.sent_position = chunk.through.position;
         Ok(Some(Message::Log(chunk)))
+    }
+
+    /// Returns the end of a staged catch-up, or a part of the required writes that precedes it.
+    fn poll_end(&mut self, log: &mut (impl LogSource + ?Sized), head: Cursor) -> Result<Option<Message>> {
+        let Some(staging) = self.staging.as_mut().filter(|staging| !staging.parts.is_awaiting_reply()) else {
+            return Ok(None);
+        };
+        if let Some(part) = staging.parts.poll_part(log, head, &self.held, self.max_batch_raw_bytes)? {
+            return Ok(Some(part));
+        }
+        let mut end = staging.pinned_end.clone().map_or_else(|| staging.build_end(log), Ok)?;
+        let delivered = staging.parts.list_delivered(&self.held);
+        match log.read_required(&mut end.required_writes, &delivered, MAX_END_BATCH_COUNT * self.max_batch_raw_bytes)? {
+            RequiredBatch::Whole(writes) => {
+                (self.held, self.staging) = (delivered, None);
+                Ok(Some(Message::CatchUpEnd(CatchUpEnd { writes, ..end })))
+            }
+            RequiredBatch::Oversized if self.accepts_parts => {
+                match staging.parts.start_parts(head, end.required_writes) {
+                    None => staging.parts.poll_part(log, head, &self.held, self.max_batch_raw_bytes),
+                    request => Ok(request),
+                }
+            }
+            RequiredBatch::Oversized => {
+                let cause = "this device has too many unsent writes to serve a catch-up to an earlier release; upgrade the \
+                             receiver, or sync this device with the cloud first";
+                Err(Error::Protocol(cause.to_owned()))
+            }
+        }
+    }
+
+    /// Returns `None` unless a staged catch-up is unfinished.
+    pub(super) fn get_part_sender(&mut self) -> Option<&mut PartSender> {
+        Some(&mut self.staging.as_mut()?.parts)
+    }
+
+    pub(super) fn get_held(&self) -> &VersionVector {
+        &self.held
     }
 
     /// Only a staged chunk may end within a transaction.

@@ -12,6 +12,7 @@ pub(crate) mod manifest;
 pub(crate) mod packing;
 mod pinned_ends;
 mod queued;
+mod required_parts;
 pub mod resumption;
 mod send_deadline;
 mod session;

@@ -15,7 +15,7 @@ use super::{
     queued::Queued,
     resumption::{Part, RemotePartial},
     submission_age::{SubmissionAges, SubmissionBound},
-    uploader::{MAX_BUFFERED_BYTES, Upload, Uploader},
+    uploader::{MAX_BATCH_RAW_BYTES, MAX_BUFFERED_BYTES, Upload, Uploader},
 };
 use crate::{
     Cursor, DeviceId, Error, Position, Result, Version,
@@ -28,7 +28,8 @@ use crate::{
     request::{Request, Response},
     restore::{self, Generation},
     wire::{
-        CatchUpEnd, CloseReason, Features, Fragment, FragmentKind, Hello, ManifestMessage, Message, Welcome, Writes,
+        CatchUpEnd, CloseReason, Features, Fragment, FragmentKind, Hello, ManifestMessage, Message, RequiredPart,
+        Welcome, Writes,
     },
 };
 
@@ -130,6 +131,7 @@ pub struct Session {
     open_backlog_count: u8,
     next_id: u64,
     round_trip_ms: u64,
+    max_batch_raw_bytes: usize,
     now_ms: u64,
     statistics: Statistics,
 }
@@ -166,6 +168,7 @@ impl Session {
             open_backlog_count: if kind == SessionKind::Peer { 2 } else { 1 },
             next_id: 0,
             round_trip_ms: 0,
+            max_batch_raw_bytes: MAX_BATCH_RAW_BYTES,
             now_ms: 0,
             statistics: Statistics::default(),
         }
@@ -174,6 +177,11 @@ impl Session {
     /// Sets the link's round trip, before the first poll. It affects only pacing and compression.
     pub fn set_round_trip_ms(&mut self, round_trip_ms: u64) {
         self.round_trip_ms = round_trip_ms;
+    }
+
+    /// Lowers the size of a batch, and with it that of the writes in the end of a catch-up. Call it before the first poll.
+    pub fn limit_batch_raw_bytes(&mut self, byte_count: usize) {
+        self.max_batch_raw_bytes = byte_count.min(MAX_BATCH_RAW_BYTES);
     }
 
     /// Sets [`Hello::is_paced`], before the first poll of a cloud session.
@@ -386,7 +394,13 @@ impl Session {
                     log_sender.add_held(batch.versions.iter_last_versions());
                     exchange.uploader.record_sent(batch, self.now_ms);
                 }
+                if let Message::CatchUpEnd(_) = &message {
+                    exchange.uploader.add_delivered(log_sender.get_held());
+                }
                 return Ok(Some(message));
+            }
+            if log_sender.get_part_sender().is_some() {
+                return Ok(None);
             }
         }
         // The queued requests share one wait for the link. During a steady upload each would otherwise need its own.
@@ -541,7 +555,11 @@ impl Session {
                 self.advance_log_sender(chunk.through.position);
             }
             Message::CatchUpEnd(end) => {
-                self.log_receiver.receive_catch_up_end(replica, &end)?;
+                let part_writes = self.log_receiver.parts.take_expected(replica, end.head)?;
+                self.log_receiver.receive_catch_up_end(replica, &end, !part_writes.is_empty())?;
+                if !part_writes.is_empty() {
+                    self.confirm_versions(part_writes);
+                }
                 if !end.required_writes.is_empty() && self.has_feature(Features::REQUIRED_DEPENDENCIES) {
                     replica.record_required_closure(&end.required_writes)?;
                 }
@@ -549,9 +567,17 @@ impl Session {
                 end.writes.iter().for_each(|batch| self.confirm_writes(batch));
             }
             Message::Writes(writes) if is_peer => self.receive_writes(replica, &writes)?,
+            Message::RequiredPart(part) if is_peer => {
+                self.control_messages.extend(self.log_receiver.parts.receive_part(replica, &part)?);
+            }
+            Message::Staged(staged) if is_peer => {
+                if let Some(parts) = self.log_sender.as_mut().and_then(LogSender::get_part_sender) {
+                    parts.record_reply(staged);
+                }
+            }
             Message::Seen(seen) => self.acknowledge(seen.iter()),
             Message::EarlyLedgers(ledgers) if !is_peer => replica.add_early_ledgers(ledgers),
-            Message::Staged(staged) if !is_peer => self.acknowledge(staged.iter()),
+            Message::Staged(staged) => self.acknowledge(staged.iter()),
             Message::AwaitingArchive if !is_peer => {}
             Message::FrameProgress => self.is_transfer_slow = true,
             // The driver handles them, because they concern no replica.
@@ -600,6 +626,7 @@ impl Session {
             | Message::Log(_)
             | Message::Writes(_)
             | Message::CatchUpEnd(CatchUpEnd { writes: Some(_), .. })
+            | Message::RequiredPart(RequiredPart { batch: Some(_), .. })
             | Message::Packed(_) => true,
             _ => false,
         };
@@ -654,7 +681,7 @@ impl Session {
         self.log_receiver.record_shared(hello.knowledge.cursor);
         self.exchange = Some(Exchange {
             backlog: hello.knowledge.unpositioned.clone(),
-            uploader: Uploader::new(self.kind, &hello),
+            uploader: Uploader::new(self.kind, &hello, self.max_batch_raw_bytes),
             is_backlog_end_sent: false,
             is_upload_exhausted: false,
         });
@@ -681,6 +708,7 @@ impl Session {
         self.control_messages.extend(ManifestContext::abridge_reply(manifest.as_ref(), Message::Welcome(welcome)));
         let is_new = self.peer.map_or(Ok(false), |peer| precedes_enrollment(replica, peer, cursor.position))?;
         let log_sender = self.log_sender.insert(LogSender::new(replica, hello, is_new)?);
+        log_sender.max_batch_raw_bytes = self.max_batch_raw_bytes;
         if log_sender.needs_pinned_end(hello) {
             let mut pinned = replica.read_pinned_ends()?;
             if log_sender.pin_end(replica, hello, &mut pinned)? {
@@ -702,7 +730,10 @@ impl Session {
     }
 
     fn confirm_writes(&mut self, batch: &Batch) {
-        let last_versions: VersionVector = batch.versions.iter_last_versions().collect();
+        self.confirm_versions(batch.versions.iter_last_versions().collect());
+    }
+
+    fn confirm_versions(&mut self, last_versions: VersionVector) {
         self.acknowledge(last_versions.iter());
         self.control_messages.push_back(Message::Seen(last_versions));
     }
@@ -739,9 +770,9 @@ impl Session {
 fn count_user_writes(message: &Message) -> u64 {
     match message {
         Message::Log(chunk) => chunk.records.iter().map(|record| record.batch.count_user_writes() as u64).sum(),
-        Message::Writes(Writes { batch, .. }) | Message::CatchUpEnd(CatchUpEnd { writes: Some(batch), .. }) => {
-            batch.count_user_writes() as u64
-        }
+        Message::Writes(Writes { batch, .. })
+        | Message::RequiredPart(RequiredPart { batch: Some(batch), .. })
+        | Message::CatchUpEnd(CatchUpEnd { writes: Some(batch), .. }) => batch.count_user_writes() as u64,
         _ => 0,
     }
 }

@@ -24,7 +24,7 @@ use crate::{
 
 /// One such batch fills a collapsed window.
 const MIN_BATCH_RAW_BYTES: usize = 20 << 10;
-const MAX_BATCH_RAW_BYTES: usize = 384 << 10;
+pub(super) const MAX_BATCH_RAW_BYTES: usize = 384 << 10;
 /// The last transaction of every upload starts before this many raw bytes, even in the longest [`Run`].
 const MAX_REBUILT_RAW_BYTES: usize = 16 * MAX_BATCH_RAW_BYTES;
 const EXCLUSIVE_WINDOW_BYTES: usize = 1 << 20;
@@ -56,6 +56,7 @@ impl SentBatch {
 pub(super) struct Uploader {
     pacing: Pacing,
     round_trip_ms: u64,
+    max_batch_raw_bytes: usize,
     elides_values: bool,
     is_welcomed: bool,
     /// The raw size of the batch that may precede `Welcome`, until it is sent.
@@ -80,7 +81,7 @@ fn estimate_window_bytes(round_trip_ms: u32) -> usize {
 }
 
 impl Uploader {
-    pub fn new(kind: SessionKind, hello: &Hello) -> Self {
+    pub fn new(kind: SessionKind, hello: &Hello, max_batch_raw_bytes: usize) -> Self {
         let (backlog, is_reupload) = (&hello.knowledge.unpositioned, hello.reupload.is_some());
         let (actor_count, initial_bytes) = (backlog.iter().count(), estimate_window_bytes(hello.round_trip_ms));
         // The upload of a rewound device takes effect as a whole, so no other can overtake it gradually.
@@ -96,6 +97,7 @@ impl Uploader {
             round_trip_ms: hello.round_trip_ms.into(),
             // A peer relays what it gets, perhaps only a part of a run. A reupload has only live writes.
             elides_values: is_ordinary_upload,
+            max_batch_raw_bytes,
             is_welcomed: false,
             // About one window once compressed, which bounds what a resumed upload sends twice.
             early_batch_raw_bytes: (is_ordinary_upload && actor_count <= 1).then_some(2 * initial_bytes),
@@ -177,7 +179,7 @@ impl Uploader {
         let mut excluded = self.delivered.clone();
         excluded.extend(batch.versions.iter_last_versions());
         let mut run = Run::new(batch);
-        while max_raw_bytes == MAX_BATCH_RAW_BYTES
+        while max_raw_bytes == self.max_batch_raw_bytes
             && run.is_extensible()
             && let Some(batch) = replica.read_unpositioned(&excluded, max_raw_bytes)?
             && run.accepts_batch(&batch)
@@ -237,12 +239,17 @@ impl Uploader {
     ) -> Result<Upload> {
         let Some(batch_raw_bytes) = self.reserve_batch() else { return Ok(Upload::WindowFull) };
         let batch = match partial.map(|partial| self.rebuild_batch(replica, partial)).transpose()?.flatten() {
-            None => self.read_batch(replica, batch_raw_bytes.min(MAX_BATCH_RAW_BYTES))?,
+            None => self.read_batch(replica, batch_raw_bytes.min(self.max_batch_raw_bytes))?,
             resumed => resumed,
         };
         let Some(batch) = batch else { return Ok(Upload::Exhausted) };
         self.record_sent(&batch, now_ms);
         Ok(Upload::Message(Box::new(Message::Writes(Writes { cursor: replica.get_head()?, batch }))))
+    }
+
+    /// Records writes that the receiver gets with a catch-up, and that need no acknowledgement of their own.
+    pub fn add_delivered(&mut self, versions: &VersionVector) {
+        self.delivered.extend(versions.iter());
     }
 
     pub fn record_sent(&mut self, batch: &Batch, now_ms: u64) {

@@ -41,6 +41,7 @@ mod read_tests;
 mod reading;
 mod records;
 mod replica;
+mod required_parts;
 mod revocations;
 mod rewind;
 mod spill;

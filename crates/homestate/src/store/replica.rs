@@ -8,7 +8,7 @@ use homestate_core::{
     contract::ActionId,
     knowledge::{EpochHistory, VersionVector},
     limits::MAX_TRANSACTION_BYTES,
-    log::{ActorEntry, LogSource, Replica, Withholding},
+    log::{ActorEntry, LogSource, Replica, RequiredBatch, Withholding},
     record::Record,
     sync::{PinnedEnds, Takeovers, check_sequences},
     system,
@@ -85,8 +85,17 @@ impl LogSource for StoreTransaction<'_> {
         Ok(self.select_withheld(held)?)
     }
 
-    fn read_required(&mut self, required: &mut VersionVector, held: &VersionVector) -> core::Result<Option<Batch>> {
-        Ok(self.read_required_batch(required, held)?)
+    fn read_required(
+        &mut self,
+        required: &mut VersionVector,
+        held: &VersionVector,
+        max_raw_bytes: usize,
+    ) -> core::Result<RequiredBatch> {
+        Ok(self.read_required_batch(required, held, max_raw_bytes)?)
+    }
+
+    fn read_required_part(&mut self, excluded: &VersionVector, max_raw_bytes: usize) -> core::Result<Option<Batch>> {
+        self.read_unpositioned(excluded, max_raw_bytes)
     }
 }
 
@@ -199,6 +208,9 @@ impl Replica for StoreTransaction<'_> {
                 ChunkWriter::store_chunk(this, chunk, start)?;
             }
             // A repair keeps the document, but not the catch-up that it describes.
+            if this.state.staged.is_none() {
+                this.delete_required_parts()?;
+            }
             let mut required_writes = this.get_staged_required_writes()?;
             required_writes.extend(chunk.required_writes.iter());
             this.state.staged = Some(staged);
@@ -206,10 +218,19 @@ impl Replica for StoreTransaction<'_> {
         })?)
     }
 
+    fn stage_required_part(&mut self, batch: &Batch) -> core::Result<()> {
+        Ok(self.run_mutation(|this| this.store_required_part(batch))?)
+    }
+
+    fn get_staged_part_writes(&mut self) -> core::Result<VersionVector> {
+        Ok(if self.state.staged.is_some() { self.read_part_writes()? } else { VersionVector::default() })
+    }
+
     fn discard_staged(&mut self) -> core::Result<()> {
         Ok(self.run_mutation(|this| {
             if this.state.staged.take().is_some() {
                 this.unstage_records(Position::MAX)?;
+                this.delete_required_parts()?;
                 history::delete_epochs_after(this.connection, this.state.head.position)?;
                 this.update_required_writes(|_| {})?;
             }
@@ -233,7 +254,12 @@ impl Replica for StoreTransaction<'_> {
         Ok(self.write_document(TAKEOVERS_DOCUMENT, takeovers)?)
     }
 
-    fn finish_catch_up(&mut self, end: &CatchUpEnd, live_positions: &RoaringTreemap) -> core::Result<()> {
+    fn finish_catch_up(
+        &mut self,
+        end: &CatchUpEnd,
+        live_positions: &RoaringTreemap,
+        has_parts: bool,
+    ) -> core::Result<()> {
         Ok(self.run_mutation(|this| {
             this.flush_index()?;
             let mut required = this.get_staged_required_writes()?;
@@ -243,7 +269,7 @@ impl Replica for StoreTransaction<'_> {
             let dropped_writes = this.read_dropped_writes(&end.actors)?;
             this.record_positioned_actors(&end.actors, Deletion::default())?;
             this.rebuild_overlay(Some(live_positions))?;
-            this.add_catch_up_writes(end.writes.as_ref(), &required)?;
+            this.add_catch_up_writes(has_parts, end.writes.as_ref(), &required)?;
             this.add_copies(&dropped_writes)
         })?)
     }

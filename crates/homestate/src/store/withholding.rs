@@ -18,7 +18,7 @@ use homestate_core::{
     delegation::{Delegation, DelegationScope},
     knowledge::VersionVector,
     limits::{MAX_TRANSACTION_BYTES, WRITE_OVERHEAD_BYTES},
-    log::{Replica, Withholding},
+    log::{Replica, RequiredBatch, Withholding},
     system::is_system_key,
     view::ItemView,
 };
@@ -37,8 +37,6 @@ const DOCUMENT_NAME: &str = "required-writes";
 const RELAY_DOCUMENT: &str = "required-relays";
 /// Holds required writes that depend on no other pending write. Any other may depend on all that arrived before it.
 const CLOSURE_DOCUMENT: &str = "required-closure";
-/// A relay's own writes may precede the required ones that it received. The authority takes a batch of this size.
-const MAX_RELAYED_BYTES: usize = MAX_TRANSACTION_BYTES / 2 * 3;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct RequiredWrites {
@@ -131,9 +129,18 @@ impl StoreTransaction<'_> {
     }
 
     /// Stores the `writes` that end a catch-up, whose log needs `required`.
-    pub(super) fn add_catch_up_writes(&mut self, writes: Option<&Batch>, required: &VersionVector) -> Result<()> {
+    pub(super) fn add_catch_up_writes(
+        &mut self,
+        has_parts: bool,
+        writes: Option<&Batch>,
+        required: &VersionVector,
+    ) -> Result<()> {
         // Read first, because `apply_unpositioned` records `writes` as relayed.
         let relays = self.read_document::<RelayState>(RELAY_DOCUMENT)?;
+        if has_parts {
+            self.apply_required_parts()?;
+        }
+        self.delete_required_parts()?;
         writes.into_iter().try_for_each(|batch| self.apply_unpositioned(batch))?;
         match relays {
             _ if required.is_empty() => {}
@@ -269,11 +276,12 @@ impl StoreTransaction<'_> {
         &mut self,
         required: &mut VersionVector,
         held: &VersionVector,
-    ) -> Result<Option<Batch>> {
+        max_raw_bytes: usize,
+    ) -> Result<RequiredBatch> {
         self.end_local_transaction()?;
         let unpositioned = self.select_unpositioned(required.iter())?;
         if unpositioned.is_empty() {
-            return Ok(None);
+            return Ok(RequiredBatch::Whole(None));
         }
         let selected = self.select_dependencies(&unpositioned)?;
         required.extend(selected.iter());
@@ -290,7 +298,7 @@ impl StoreTransaction<'_> {
             prefix.push_write(&header, value.len());
             ControlFlow::Continue(())
         })?;
-        let is_oversized = |builder: &BatchBuilder| prefix.raw_bytes.min(builder.get_raw_bytes()) > MAX_RELAYED_BYTES;
+        let is_oversized = |builder: &BatchBuilder| prefix.raw_bytes.min(builder.get_raw_bytes()) > max_raw_bytes;
         scan_selected(&mut |header, value| {
             if !held.contains(header.version) {
                 let is_withheld = header.operation == Operation::Put && prefix.withheld.contains_key(&header.version);
@@ -301,9 +309,8 @@ impl StoreTransaction<'_> {
             if is_oversized(&builder) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })?;
         if is_oversized(&builder) {
-            let cause = "this device has too many unsent writes to serve a catch-up; sync it with the cloud first";
-            return Err(core::Error::Protocol(cause.to_owned()).into());
+            return Ok(RequiredBatch::Oversized);
         }
-        Ok((!builder.is_empty()).then(|| builder.finish()))
+        Ok(RequiredBatch::Whole((!builder.is_empty()).then(|| builder.finish())))
     }
 }

@@ -265,6 +265,73 @@ fn hub_with_a_large_backlog_serves_a_catch_up_if_a_relay_without_a_value_precede
     check_catch_up_from_hub_with_relay(true);
 }
 
+/// The hub's log has `dependent`, and `seat` without its value. The overwrite of `seat` follows 14 MB of pending writes.
+fn build_hub_with_positioned_relay() -> Network {
+    let (mut network, watch) = (Network::new(6), 3);
+    network.stores[HUB].put("first", "value").unwrap();
+    network.sync_cloud(HUB);
+    (0..14).for_each(|index| _ = network.stores[HUB].put(&format!("memory/{index}"), vec![1; 1_000_000]).unwrap());
+    network.stores[LAPTOP].put("seat", "superseded value").unwrap();
+    network.try_sync(PHONE, Some(LAPTOP)).unwrap();
+    network.stores[PHONE].put("dependent", "value").unwrap();
+    network.sync_cloud(PHONE);
+    network.stores[LAPTOP].put("seat", "new").unwrap();
+    [LAPTOP, HUB].into_iter().for_each(|peer| network.try_sync(watch, Some(peer)).map(drop).unwrap());
+    network.try_sync(PHONE, Some(HUB)).unwrap();
+    network
+}
+
+fn count_required_parts(network: &Network, device: usize) -> u64 {
+    network.stores[device].write(|transaction| transaction.count_documents("required-part/")).unwrap()
+}
+
+/// Runs `connection` until `device` has stored `max_part_count` parts, and checks causal order after each step.
+fn run_catch_up_in_parts(
+    network: &mut Network,
+    connection: usize,
+    device: usize,
+    max_part_count: u64,
+) -> homestate::Result<()> {
+    while count_required_parts(network, device) < max_part_count
+        && network.run_step(connection, 0, 1)? | network.run_step(connection, 1, 1)?
+    {
+        let [has_seat, has_dependent, has_first, has_last] = ["seat", "dependent", "memory/0", "memory/13"]
+            .map(|key| !network.stores[device].get(key).unwrap().item.is_absent());
+        assert!((has_seat || !has_dependent) && (has_first || !has_last), "a write is visible without its dependency");
+    }
+    Ok(())
+}
+
+#[test]
+fn hub_with_a_large_backlog_serves_a_resumable_catch_up_after_a_relayed_put_has_a_position() {
+    let (mut network, [tablet, speaker]) = (build_hub_with_positioned_relay(), [4, 5]);
+    for (device, peer) in [(tablet, HUB), (speaker, tablet)] {
+        for (max_part_count, expected_count) in [(1, 1), (2, 2), (u64::MAX, 0)] {
+            let connection = network.connect(device, Some(peer));
+            run_catch_up_in_parts(&mut network, connection, device, max_part_count).unwrap();
+            network.disconnect(connection);
+            assert_eq!(count_required_parts(&network, device), expected_count);
+        }
+        assert!(list_values(&network.stores[device]) == list_values(&network.stores[HUB]));
+        assert_eq!(count_decompressed(&network.stores[device], &[b"superseded value".to_vec()]), 0);
+    }
+    [speaker, LAPTOP].into_iter().for_each(|device| network.sync_cloud(device));
+    assert!(list_values(&network.stores[LAPTOP]) == list_values(&network.stores[speaker]));
+}
+
+#[test]
+fn catch_up_in_parts_fails_once_another_sender_has_discarded_its_parts() {
+    let (mut network, tablet) = (build_hub_with_positioned_relay(), 4);
+    let connection = network.connect(tablet, Some(HUB));
+    run_catch_up_in_parts(&mut network, connection, tablet, 2).unwrap();
+    network.sync_cloud(tablet);
+    assert_eq!(count_required_parts(&network, tablet), 0);
+    let error = run_catch_up_in_parts(&mut network, connection, tablet, u64::MAX).unwrap_err();
+    assert!(error.to_string().contains("another sender took over"), "{error}");
+    network.try_sync(tablet, Some(HUB)).unwrap();
+    assert!(list_values(&network.stores[tablet]) == list_values(&network.stores[HUB]));
+}
+
 fn check_catch_up_from_hub_with_relay(is_relay_first: bool) {
     let (mut network, [watch, tablet, speaker]) = (Network::new(6), [3, 4, 5]);
     if is_relay_first {

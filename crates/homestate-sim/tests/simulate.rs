@@ -1,6 +1,9 @@
 //! The deterministic simulator, on fixed seeds.
 
-use std::{num::NonZeroU64, process::Command};
+use std::{
+    num::{NonZeroU64, NonZeroUsize},
+    process::Command,
+};
 
 use homestate_sim::simulate::{Kind, Options, run_seeds};
 use serde_json::Value;
@@ -89,6 +92,20 @@ fn fixed_seeds_violate_no_promise_and_reach_the_rare_paths() {
 fn rounds_that_are_full_after_one_step_violate_no_promise() {
     let summary = run_seeds(0, 40, 2, &Options { max_round_bytes: Some(NonZeroU64::MIN), ..Options::default() });
     assert_eq!((summary.seed_count, summary.violation_count), (40, 0), "{:#?}", summary.failures);
+}
+
+#[test]
+fn batches_of_one_transaction_violate_no_promise_and_keep_entries_small() {
+    let build_options = |max_entry_bytes| Options {
+        max_round_bytes: Some(NonZeroU64::MIN),
+        max_batch_bytes: Some(NonZeroUsize::MIN),
+        max_entry_bytes: Some(max_entry_bytes),
+        ..Options::default()
+    };
+    let summary = run_seeds(0, 40, 2, &build_options(64 << 10));
+    assert_eq!((summary.seed_count, summary.violation_count), (40, 0), "{:#?}", summary.failures);
+    assert!(summary.counts["message.required_part"] > 0);
+    assert!(format!("{:?}", run_seeds(0, 2, 2, &build_options(1)).failures).contains("above max_entry_bytes"));
 }
 
 #[test]

@@ -176,6 +176,12 @@ impl Exchange {
         self
     }
 
+    /// Lowers the size of a batch, so that a simulation reaches it. Call it before the first step.
+    #[doc(hidden)]
+    pub fn limit_batch_raw_bytes(&mut self, byte_count: usize) {
+        self.session.limit_batch_raw_bytes(byte_count);
+    }
+
     /// Makes the cloud send the whole download under a small window, so that replies wait little behind it. That
     /// costs a fast link round trips. Call it before the first step.
     pub fn pace_download(&mut self) {

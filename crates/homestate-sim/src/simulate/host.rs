@@ -54,6 +54,9 @@ impl Drop for Charge {
 /// What every host of a seed shares.
 pub struct HostSettings {
     pub limits: Limits,
+    /// Of the devices' sessions.
+    pub max_batch_bytes: usize,
+    pub max_entry_bytes: usize,
     /// Applies during the faults. A short one makes every round write.
     pub store_idle_timeout_ms: u64,
     pub has_faults: bool,
@@ -80,6 +83,8 @@ impl HostSettings {
         let store_idle_timeout_ms = choose(random, &[200, 2_000, DEFAULT_STORE_IDLE_TIMEOUT_MS]);
         Self {
             limits,
+            max_batch_bytes: usize::MAX,
+            max_entry_bytes: usize::MAX,
             store_idle_timeout_ms,
             has_faults: false,
             directive: None,
@@ -293,6 +298,9 @@ impl HostDriver {
             if let Some(proposal) = step.proposal {
                 let request = match proposal {
                     Proposal::ReadBarrier => RaftRequest::ReadBarrier { shard, term },
+                    Proposal::Entry { data, .. } if data.len() > io.settings.max_entry_bytes => {
+                        bail!("household {} proposed {} bytes, above max_entry_bytes", self.household, data.len())
+                    }
                     Proposal::Entry { data, priority } => RaftRequest::Propose { shard, term, data, priority },
                 };
                 self.round = Some(world.submit_request(self.node, request));

@@ -127,6 +127,7 @@ impl Household {
             now_ms: cloud.now_ms,
             max_delay_ms,
             link_bytes_per_ms: self.link_bytes_per_ms,
+            max_batch_bytes: cloud.settings.max_batch_bytes,
             generation: cloud.cluster.generation,
             household: self.id,
             archive: cloud.archive.as_mut(),

@@ -88,6 +88,12 @@ pub struct Options {
     /// Lowers the size at which a round of the authority is full, so that its steps continue in later rounds.
     #[arg(long, conflicts_with = "links")]
     pub max_round_bytes: Option<NonZeroU64>,
+    /// Lowers the size at which a device's batch is full, and with it that of the writes in the end of a catch-up.
+    #[arg(long, conflicts_with = "links")]
+    pub max_batch_bytes: Option<NonZeroUsize>,
+    /// Lowers the limit of a Raft entry. A larger proposal of a household is a violation.
+    #[arg(long, conflicts_with = "links")]
+    pub max_entry_bytes: Option<usize>,
 }
 
 fn choose<T: Copy>(random: &mut SmallRng, values: &[T]) -> T {

@@ -23,6 +23,7 @@ pub struct StepContext<'a> {
     pub now_ms: u64,
     pub max_delay_ms: u64,
     pub link_bytes_per_ms: Option<u64>,
+    pub max_batch_bytes: usize,
     /// Of the current cluster.
     pub generation: u64,
     pub household: HouseholdId,
@@ -136,6 +137,7 @@ impl Endpoint {
         let is_fenced =
             self.is_old_cluster && !device.store.is_repairing() && device.get_generation()? > self.generation;
         device.session_generation = device.session_generation.max(self.generation);
+        self.exchange.limit_batch_raw_bytes(context.max_batch_bytes);
         let step = self.exchange.run_step(&device.store, messages, max_output_bytes);
         let is_answer = |event: &Event| matches!(event, Event::Rewound { .. } | Event::Response { .. });
         ensure!(

@@ -57,6 +57,8 @@ impl Scenario {
         if let Some(max_round_bytes) = options.max_round_bytes {
             cloud.settings.limits.max_round_bytes = max_round_bytes.get();
         }
+        cloud.settings.max_batch_bytes = options.max_batch_bytes.map_or(usize::MAX, usize::from);
+        cloud.settings.max_entry_bytes = options.max_entry_bytes.unwrap_or(usize::MAX);
         let create_household = |id| Household::new(id, random.random(), kinds.clone(), options.trace);
         let households = cloud.list_households().into_iter().map(create_household).collect();
         let (victim, restore_cycle) = Default::default();

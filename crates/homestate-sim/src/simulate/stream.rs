@@ -38,6 +38,7 @@ impl Stream {
                 context.history.count_event("message.remainder");
             }
             Message::Fragment(_) => context.history.count_event("message.fragment"),
+            Message::RequiredPart(_) => context.history.count_event("message.required_part"),
             Message::FrameProgress => context.history.count_event("message.frame_progress"),
             Message::EarlyLedgers(_) => context.history.count_event("message.early_ledgers"),
             _ => {}

@@ -16,5 +16,4 @@ script `leads/peer-with-early-backlog-refuses`, which failed before the fix.
 
 **Cost.** One feature bit, and the document `required-closure`.
 
-**Limit.** The refusal remains while more than 12 MiB precede a required write whose dependencies are unknown: one from a peer of
-fd4c218, or a merged transaction that was relayed after such a catch-up. It ends when the store has reached the cloud.
+**Limit.** The refusal remained for a required write with unknown dependencies, until [a later fix](positioned-relay-after-backlog-refuses.md).

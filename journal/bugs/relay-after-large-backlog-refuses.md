@@ -14,5 +14,4 @@ script passes.
 
 **Cost.** The document `required-relays` replaces `elided-puts`, which no release wrote.
 
-**Limit.** The refusal [remains](../open-bugs/positioned-relay-after-backlog-refuses.md) if the transaction came from a catch-up of fd4c218, or if a peer delivers
-the position of the put without that of its overwrite. It ends when the store has reached the cloud.
+**Limit.** The refusal remained for a required write with unknown dependencies, until [a later fix](positioned-relay-after-backlog-refuses.md).

@@ -44,8 +44,7 @@ known issues, and `../bugs/` the limits of each fix.
 ## Missing tests
 - No tester has lately injected power loss or partitions between nodes. Not tried on the real programs: tombstone purges, Kotlin and Swift under faults.
 - The record checker has no named check for many promises.
-- The simulator shrinks neither the batches of an upload nor the limit of a Raft entry, which are constants.
-  Its kind `policy` has no overrides, removals, damaged stores or overwrites.
+- The simulator's kind `policy` has no overrides, removals, damaged stores or overwrites.
 - `../seeded-restore-bugs.patch` was not refreshed for today's code. The checks of copies, grants and pending effects were seeded by hand.
 - The backup model test drives the library, not the commands.
 - No fixture has the Raft, proxy or enrollment frames of version 2.

@@ -1,9 +1,12 @@
-"""A peer with over 12 MiB of unsent writes serves no new device, if it is relayed a put without its value, with its
-overwrite, and then learns the position of only the put. The control leaves out the sync that delivers that position."""
+"""A peer with over 12 MiB of unsent writes serves no new device of fd4c218, if it is relayed a put without its value,
+with its overwrite, and then learns the position of only the put.
+
+The control leaves out the sync that delivers that position. Needs FD4C218_HOMESTATE."""
 
 import json
+import os
 
-from common import IS_CONTROL, Cluster, check_equal, require, run_script
+from common import IS_CONTROL, Cluster, Device, check_equal, require, run_script
 
 
 def start_listener(device, port):
@@ -15,7 +18,10 @@ def run_scenario(root):
     cluster = Cluster(root, node_count=1)
     household = cluster.create_household()
     phone, laptop, hub = (cluster.join_device(household, name) for name in ("phone", "laptop", "hub"))
-    watch, tablet = (cluster.join_device(household, name, should_sync=False) for name in ("watch", "tablet"))
+    watch = cluster.join_device(household, "watch", should_sync=False)
+    tablet = Device(root, "tablet", os.environ["FD4C218_HOMESTATE"])
+    invite = cluster.run("household", "invite", "--household", household, "--member", "gisela", "--role", "owner")
+    tablet.run("join", "--name", "tablet", invite["invite"])
     path = root / "backlog.jsonl"
     path.write_text("\n".join(json.dumps({"key": f"note/{index}", "value": "x" * 10**6}) for index in range(14)))
     hub.run("import", str(path))

@@ -6,6 +6,6 @@
   and the one next open failed, nothing opened the files again. SQLite also repeats any failed open as read-only.
 - **Fix:** A failed read is left to the scan, which confirms it. Each transaction, verification and repair opens closed files again, with
   the checks of a start, and no other connection opens before that. The VFS refuses a read-only file.
-- **Test:** `a_store_that_a_failed_rebuild_left_closed_opens_again`, seen failing, and `a_database_is_never_opened_as_read_only`.
+- **Test:** `a_store_that_a_failed_rebuild_left_closed_opens_again` and `a_database_is_never_opened_as_read_only`, both seen failing.
   The tester's script passes.
 - **Cost:** None.

@@ -142,6 +142,11 @@ unsafe extern "C" fn open_file(
         }
         (*file).pMethods = std::ptr::null();
         let code = open(get_parent_file(file));
+        // After any failure, also a transient one, the parent repeats the open as read-only.
+        if code == SQLITE_OK && out_flags.as_ref().is_some_and(|flags| flags & ffi::SQLITE_OPEN_READONLY != 0) {
+            call_parent!(file, xClose);
+            return ffi::SQLITE_CANTOPEN;
+        }
         if code == SQLITE_OK {
             let database = is_wal.then(|| ffi::sqlite3_database_file_object(name).cast::<CheckedFile>());
             let monitor = database.and_then(|database| (*database).monitor.clone());
@@ -287,6 +292,17 @@ fn get_page_number(offset: u64) -> u32 {
 #[cfg(test)]
 mod tests {
     use crate::{DeviceId, Options, Principal, Role, Store, action::MemoryGuard, store::database};
+
+    #[test]
+    fn a_database_is_never_opened_as_read_only() {
+        let directory = tempfile::tempdir().unwrap();
+        let monitor = super::Monitor::lock_directory(directory.path(), false).unwrap().into();
+        let file = tempfile::NamedTempFile::new().unwrap();
+        super::open_checked(file.path(), &monitor).unwrap();
+        let flags = super::OpenFlags::SQLITE_OPEN_READ_ONLY;
+        let error = super::Connection::open_with_flags_and_vfs(&file, flags, super::NAME).unwrap_err();
+        assert_eq!(error.sqlite_error_code(), Some(rusqlite::ErrorCode::CannotOpen));
+    }
 
     #[test]
     fn a_connection_that_opens_during_a_checkpoint_finds_no_damage() {

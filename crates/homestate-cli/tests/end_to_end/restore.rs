@@ -222,28 +222,43 @@ fn retry_of_a_reported_write_needs_no_valid_token() {
     assert_eq!(client.post("put", put), expected);
 }
 
-#[test]
-fn held_submission_is_not_answered_with_the_reported_commit_of_other_content() {
+/// The lost log has committed the kind `book` with a write of `value_bytes`. A submission of `kind` under the same
+/// request id waits for its report.
+fn assert_held_submission_status(kind: &str, value_bytes: usize, expected_status: u16) {
     let mut fixture = Fixture::start();
     let [phone] = fixture.join_owners(["phone"]);
     run_backup_command(&fixture, "backup");
     phone.call(&["sync"]);
     interrupt_archive(&fixture);
-    let build_request = |kind: &str| json!({ "action": { "request_id": "trip", "kind": kind }, "timeout_s": 60 });
+    let build_request = |kind: &str| {
+        let writes = json!([{ "key": "ticket", "value": "x".repeat(value_bytes) }]);
+        json!({ "action": { "request_id": "trip", "kind": kind, "writes": writes }, "timeout_s": 60 })
+    };
     let client = build_client(&fixture, 0, &fixture.household);
     assert_eq!(client.post("action/submit", build_request("book"))["state"], "committed");
     phone.call(&["sync"]);
     erase_disks_and_restore(&mut fixture);
     let client = build_client(&fixture, 0, &fixture.household);
     std::thread::scope(|scope| {
-        let submission = scope.spawn(|| client.fetch("POST", "action/submit", build_request("pay")));
+        let submission = scope.spawn(|| client.fetch("POST", "action/submit", build_request(kind)));
         wait_until("the action is held", || {
             client.fetch("POST", "action/status", json!({ "request_id": "trip" })).0 == 200
         });
         phone.call(&["sync"]);
         let (status, body) = submission.join().unwrap();
-        assert_eq!(status, 400, "{body}");
+        assert_eq!(status, expected_status, "{body}");
     });
+}
+
+#[test]
+fn held_submission_is_not_answered_with_the_reported_commit_of_other_content() {
+    assert_held_submission_status("pay", 1, 400);
+}
+
+#[test]
+fn large_held_submission_is_answered_only_with_the_reported_commit_of_its_content() {
+    assert_held_submission_status("book", 100_000, 200);
+    assert_held_submission_status("pay", 100_000, 400);
 }
 
 #[test]

@@ -56,6 +56,12 @@ pub(super) fn parse_byte_arrays(writes: &[ActionWrite]) -> Option<Vec<ActionWrit
 }
 
 impl Action {
+    /// Returns each hash that a record of this action may have.
+    pub fn list_content_hashes(&self) -> Result<Vec<ContentHash>> {
+        let version_1 = parse_byte_arrays(&self.writes).map(|writes| Self { writes, ..self.clone() });
+        [self].into_iter().chain(&version_1).map(hash_action).collect()
+    }
+
     /// Returns the hash that version 1 gave this action, if it differs from today's and is the one that `find_known_hash`
     /// returns for the request id.
     pub fn find_version_1_hash(

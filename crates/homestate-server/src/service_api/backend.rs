@@ -10,7 +10,7 @@ use homestate_api::{
 use homestate_core::{
     DeviceId, HouseholdId, Principal, Role,
     authority::Authority,
-    contract::{self, ActionId, Cause},
+    contract::{self, ActionId, Cause, ContentHash},
     escrow,
     item::PreparedWrite,
     request, restore,
@@ -31,6 +31,8 @@ pub(super) struct HouseholdBackend {
     pub reservation: MemoryReservation,
     /// How long a submission or a status request waits for the decision, whatever its body says.
     pub decision_timeout: Option<Duration>,
+    /// Those of the large submission for which a status request waits.
+    pub content_hashes: Option<Vec<ContentHash>>,
 }
 
 fn get_principal() -> Principal {
@@ -83,25 +85,34 @@ impl HouseholdBackend {
     async fn submit_action(&self, request: SubmitAction) -> Result<ActionStatus> {
         let timeout = convert_timeout(request.timeout_s.unwrap_or(DEFAULT_ACTION_TIMEOUT_S))?;
         let deadline = Instant::now() + self.decision_timeout.unwrap_or(timeout);
-        let request_id = request.action.request_id.clone();
-        let submission = contract::Request::SubmitAction(request.action);
-        let status = self.submit_contract_request(submission.clone()).await?;
+        let action = request.action;
+        let status = self.submit_contract_request(contract::Request::SubmitAction(action.clone())).await?;
         if status.state != ActionState::Held {
             return Ok(status);
         }
-        let last_status = self.wait_for_decision(&request_id, deadline).await?;
-        // A store may have reported the decision of other content under this request id, which the gate rejects.
-        if status.reason == Some(Reason::CloudRestored) && last_status.state != ActionState::Held {
-            return self.submit_contract_request(submission).await;
-        }
-        Ok(last_status)
+        self.wait_for_decision(&action.request_id, Some(&action.list_content_hashes()?), deadline).await
     }
 
-    /// The gate decides a held action by itself, so this only watches the log.
-    async fn wait_for_decision(&self, request_id: &str, deadline: Instant) -> Result<ActionStatus> {
-        let mut changes = self.subscribe().await?;
+    /// The gate decides a held action by itself, so this only watches the log. It fails if the record has none of
+    /// `content_hashes`, because after a restore a store may report the decision of other content under `request_id`.
+    async fn wait_for_decision(
+        &self,
+        request_id: &str,
+        content_hashes: Option<&[ContentHash]>,
+        deadline: Instant,
+    ) -> Result<ActionStatus> {
+        let (id, mut changes) = (ActionId::new(request_id, DeviceId::CLOUD), self.subscribe().await?);
+        let read_status = |view: &mut dyn ItemView| {
+            if let Some(hashes) = content_hashes
+                && let Some(record) = contract::get_record_or_hold(view, &id)?
+                && !hashes.iter().any(|hash| contract::is_same_content(&record.content_hash, hash))
+            {
+                return Err(id.build_content_error().into());
+            }
+            Ok(contract::get_action_status(view, request_id, DeviceId::CLOUD)?)
+        };
         loop {
-            let status = self.read_status(request_id).await?;
+            let status = self.read_view(read_status).await?;
             if status.state != ActionState::Held || timeout_at(deadline, changes.next()).await != Ok(Some(())) {
                 return Ok(status);
             }
@@ -156,7 +167,7 @@ impl Backend for HouseholdBackend {
             Request::SubmitAction(request) => return Ok(self.submit_action(request).await?.into()),
             Request::GetActionStatus(GetActionStatus { request_id }) if self.decision_timeout.is_some() => {
                 let deadline = Instant::now() + self.decision_timeout.unwrap_or_default();
-                return Ok(self.wait_for_decision(&request_id, deadline).await?.into());
+                return Ok(self.wait_for_decision(&request_id, self.content_hashes.as_deref(), deadline).await?.into());
             }
             Request::GetActionStatus(GetActionStatus { request_id }) => match self.read_status(&request_id).await {
                 Ok(status) if status.state != ActionState::Held => return Ok(status.into()),

@@ -6,15 +6,15 @@ use std::time::Duration;
 
 use axum::{
     body::to_bytes,
-    http::{HeaderMap, StatusCode, header, request::Parts},
+    http::{HeaderMap, HeaderValue, StatusCode, header, request::Parts},
     response::Response,
 };
 use bytes::Bytes;
 use homestate_api::{
-    ActionState, DEFAULT_ACTION_TIMEOUT_S, convert_timeout,
+    ActionState, DEFAULT_ACTION_TIMEOUT_S, SubmitAction, convert_timeout,
     http::{MAX_BODY_BYTES, MemoryReservation, SMALL_BODY_BYTES},
 };
-use homestate_core::HouseholdId;
+use homestate_core::{HouseholdId, contract::ContentHash};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
@@ -22,6 +22,8 @@ use crate::{NodeError, NodeResult, authentication::check_repeated_response};
 
 /// Only nodes send it.
 const TIMEOUT_HEADER: &str = "homestate-decision-timeout-ms";
+/// Only nodes send it. The status request fails if the action has none of these hashes.
+const CONTENT_HEADER: &str = "homestate-content-hashes";
 pub(super) const STATUS_OPERATION: &str = "action/status";
 /// A leader of the previous release ignores the header, and answers a status request at once.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -51,6 +53,16 @@ pub(super) fn get_decision_timeout(headers: &HeaderMap) -> Option<Duration> {
     convert_timeout(headers.get(TIMEOUT_HEADER)?.to_str().ok()?.parse::<f64>().ok()? / 1000.0).ok()
 }
 
+pub(super) fn get_content_hashes(headers: &HeaderMap) -> Option<Vec<ContentHash>> {
+    serde_json::from_slice(headers.get(CONTENT_HEADER)?.as_bytes()).ok()
+}
+
+/// Returns `None` if `body` is no valid submission.
+fn encode_content_hashes(body: &[u8]) -> Option<HeaderValue> {
+    let SubmitAction { action, .. } = serde_json::from_slice(body).ok()?;
+    serde_json::to_string(&action.list_content_hashes().ok()?).ok()?.parse().ok()
+}
+
 impl LargeAction {
     /// Returns `None` for any other request, and for an invalid one.
     pub fn parse_request(path: &str, body: &[u8]) -> Option<Self> {
@@ -69,7 +81,8 @@ impl LargeAction {
         send_request: impl Fn(Parts, Bytes) -> F,
     ) -> NodeResult<Response> {
         parts.headers.insert(TIMEOUT_HEADER, 0.into());
-        let (mut response, mut poll_time) = (send_request(parts.clone(), body).await?, Instant::now());
+        let (mut response, mut poll_time) = (send_request(parts.clone(), body.clone()).await?, Instant::now());
+        let mut submission = Some(body);
         parts.uri = format!("/v1/households/{household}/{STATUS_OPERATION}").parse().expect("the path is valid");
         parts.headers.remove(header::CONTENT_LENGTH);
         while response.status() == StatusCode::OK && Instant::now() < self.deadline {
@@ -80,6 +93,9 @@ impl LargeAction {
                 return Ok(Response::from_parts(head, body.into()));
             }
             drop((head, body));
+            if let Some(hashes) = submission.take().and_then(|body| encode_content_hashes(&body)) {
+                parts.headers.insert(CONTENT_HEADER, hashes);
+            }
             MemoryReservation::from_extensions(&parts.extensions).shrink_to(0);
             sleep_until(poll_time.min(self.deadline)).await;
             poll_time = Instant::now() + POLL_INTERVAL;

@@ -23,7 +23,7 @@ use homestate_api::{
 pub(crate) use self::large_actions::LargeAction;
 use self::{
     backend::HouseholdBackend,
-    large_actions::{STATUS_OPERATION, get_decision_timeout},
+    large_actions::{STATUS_OPERATION, get_content_hashes, get_decision_timeout},
 };
 use crate::{Node, NodeError};
 
@@ -58,7 +58,8 @@ async fn handle_operation(
     // The status request of a large action has the route of its submission, if this node received that.
     let is_status = decision_timeout.is_some() && request.uri().path().ends_with(STATUS_OPERATION);
     let name = if is_status { STATUS_OPERATION } else { &name };
-    let backend = HouseholdBackend { node, household, reservation, decision_timeout };
+    let content_hashes = get_content_hashes(request.headers());
+    let backend = HouseholdBackend { node, household, reservation, decision_timeout, content_hashes };
     serve_operation(backend, Scope::DeviceAndCloud, name, request).await
 }
 

@@ -20,5 +20,5 @@ The service's watches that have left the ring are located in the restored log to
 **Test.** The seven new tests of `restore_rules::reports::contested`. Five failed before the fix. The two for local commits and for
 replies were written after it, and failed with their parts of it disabled.
 
-**Cost and limits.** One item of at most 256 ranges, which earlier releases store and ignore. If the author's log and the
-submitter's left this one at different forks, as after two restores, the write counts as concurrent.
+**Cost and limits.** One item of at most 256 ranges, which earlier releases store and ignore.
+[Two restores](../open-bugs/two-restores-contest-seen-commit.md) can still give a wrong result.

@@ -4,33 +4,33 @@
 //! omit those, so a write also contests if it supersedes a version that this replica never received.
 
 mod acknowledgements;
+mod moved_commits;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use homestate_core::{
     DeviceId, Knowledge, Position, Version,
     batch::WriteHeader,
-    contract::{ACTION_PREFIX, ActionId, ActionRecord, Submission, get_record, have_stores_coexisted},
+    contract::{ActionId, ActionRecord, Submission, get_record, have_stores_coexisted},
     knowledge::VersionVector,
     restore::{self, Reuploads},
     token::{Read, Selector},
     view::ItemView,
 };
 use rustc_hash::FxHashSet;
-use serde::{Deserialize, Serialize};
 
-use self::acknowledgements::{Acknowledgements, Acknowledger, is_reply_inherited};
+use self::{
+    acknowledgements::{Acknowledgements, Acknowledger, is_reply_inherited},
+    moved_commits::MovedCommits,
+};
 use super::{
     entry::LocalTime,
-    own_actors::{delete_own_actors, is_write_of_copy, recover_own_actors},
-    watch_index::{
-        SelectorId, Watch, WatchIndex, has_watch, list_watches, read_watch, set_watch_position, visit_unseen_watches,
-    },
+    own_actors::{delete_own_actors, is_write_of_copy, list_gate_actors, recover_own_actors},
+    watch_index::{SelectorId, Watch, WatchIndex, has_watch, list_watches, read_watch, visit_unseen_watches},
 };
 use crate::{Result, StoreTransaction, store::Rewind};
 
 const CHECKED_POSITION_DOCUMENT: &str = "action/checked-position";
-const MOVED_COMMITS_DOCUMENT: &str = "action/moved-commits";
 /// Bounds the writes that the next process checks again.
 const MAX_UNSAVED_WRITES: u64 = 16_384;
 
@@ -48,24 +48,9 @@ pub(super) struct Watches {
     new_gated_watches: Vec<Watch>,
     /// The replica showed several stores of this device at the last check.
     had_several_stores: bool,
+    /// See [`MovedCommits::unlocated_commits`].
+    has_unlocated_commits: bool,
     pub acknowledger: Acknowledger,
-}
-
-/// Where the commits that the last restore moved were visible in the lost log, which left this one after `fork`.
-#[derive(Default, Serialize, Deserialize)]
-struct MovedCommits {
-    fork: Position,
-    /// By request id.
-    lost_positions: BTreeMap<String, Position>,
-}
-
-impl MovedCommits {
-    /// Returns where the commit of `watch` is visible in the log that the author of `change` had read. In this log it is
-    /// from `commit_position` on.
-    fn translate_position(&self, watch: &Watch, commit_position: Position, change: &Change) -> Position {
-        let Some(fork) = change.fork.filter(|fork| *fork < commit_position) else { return commit_position };
-        self.lost_positions.get(&watch.request_id).filter(|_| fork == self.fork).map_or(Position::MAX, |lost| *lost)
-    }
 }
 
 /// A received write that may fall under a watched read.
@@ -97,6 +82,7 @@ impl Watches {
             received_position,
             new_gated_watches: Vec::new(),
             had_several_stores: false,
+            has_unlocated_commits: !MovedCommits::load(transaction)?.unlocated_commits.is_empty(),
             acknowledger: Acknowledger::default(),
         })
     }
@@ -196,7 +182,8 @@ impl Watches {
             self.recheck_for_new_copy(transaction)?;
             let (changes, own_changes) = self.collect_changes(transaction, cursor.position, !new_watches.is_empty())?;
             has_changes = changes.iter().any(|change| change.position.is_some());
-            contested = self.remove_contested(transaction, &changes, now)?;
+            contested = self.move_unlocated_watches(transaction, &changes, now)?;
+            contested.extend(self.remove_contested(transaction, &changes, now)?);
             for watch in new_watches {
                 if !contested.contains(&watch.request_id)
                     && has_concurrent_own_write(transaction, &watch, &own_changes)?
@@ -245,51 +232,6 @@ impl Watches {
         Ok(None)
     }
 
-    /// Moves the watches whose commits followed the fork in a lost log to the restored one. Returns the request ids of the
-    /// gated ones that `changes` contest, and removes those.
-    fn move_lost_watches(
-        &mut self,
-        transaction: &mut StoreTransaction<'_>,
-        Rewind { fork, record_positions: lost_positions, .. }: Rewind,
-        changes: &[Change],
-        now: LocalTime,
-    ) -> Result<Vec<String>> {
-        let (device, knowledge) = (transaction.get_store().get_principal().device, transaction.get_knowledge()?);
-        let (mut record_positions, mut contested) = (BTreeMap::new(), Vec::new());
-        let is_record = |key: &[u8]| key.starts_with(ACTION_PREFIX.as_bytes());
-        transaction.scan_headers(fork, &knowledge.unpositioned, is_record, |header, position| {
-            record_positions.entry(header.key.to_owned()).or_insert(position.unwrap_or(Position::MAX));
-        })?;
-        let (mut moved, head) = (MovedCommits { fork, lost_positions }, knowledge.cursor.position);
-        for (id, watch) in list_watches(transaction)?.into_iter().filter(|(_, watch)| watch.position >= fork) {
-            let mut position = fork;
-            if watch.is_gated {
-                let key = ActionId::new(&watch.request_id, device).build_key(ACTION_PREFIX);
-                let commit_position = record_positions.get(&key).map_or(head + 1, |position| (head + 1).min(*position));
-                moved.lost_positions.insert(watch.request_id.clone(), watch.position + 1);
-                let is_contested_by = |change: &Change| {
-                    let seen_position = match change.fork.is_none() && change.get_sort_position() < commit_position {
-                        // An author that had seen the commit would have uploaded it first.
-                        true => Position::MAX,
-                        false => moved.translate_position(&watch, commit_position, change),
-                    };
-                    change.get_sort_position() > fork && change.contests(device, &watch, seen_position)
-                };
-                if !watch.is_expired(now) && changes.iter().any(is_contested_by) {
-                    self.index.remove_watch(transaction, id, &watch)?;
-                    contested.push(watch.request_id);
-                    continue;
-                }
-                position = commit_position - 1;
-            }
-            if position != watch.position {
-                set_watch_position(transaction, id, watch, position)?;
-            }
-        }
-        transaction.write_document(MOVED_COMMITS_DOCUMENT, &moved)?;
-        Ok(contested)
-    }
-
     /// Removes the watches that `changes` contest, and returns their request ids, oldest first.
     fn remove_contested(
         &mut self,
@@ -317,7 +259,7 @@ impl Watches {
         if candidates.is_empty() {
             return Ok(contested);
         }
-        let moved: MovedCommits = transaction.read_document(MOVED_COMMITS_DOCUMENT)?.unwrap_or_default();
+        let moved = MovedCommits::load(transaction)?;
         let (keys, mut cache) = (changes.iter().map(|change| change.key.as_bytes()).collect(), None);
         for (id, groups) in candidates {
             let Some(watch) = read_watch(transaction, id)? else { continue };
@@ -376,8 +318,13 @@ impl Watches {
             for change in &mut changes {
                 change.fork = change.position.and_then(|position| reuploads.find_fork(position));
             }
-            // A reupload does not show whether the gate had made a write for this store.
-            changes.retain(|change| !change.is_from_copy || change.fork.is_none());
+            // A write that the gate had made for this device no longer has the epoch of its position as its actor.
+            if let Some(fork) =
+                changes.iter().filter(|change| change.is_from_copy).filter_map(|change| change.fork).min()
+            {
+                let gate_actors = list_gate_actors(transaction, fork)?;
+                changes.retain(|change| !gate_actors.contains(&change.header.version.actor));
+            }
         }
         if write_count != head.saturating_sub(after) {
             let is_new = |change: &&mut Change| change.position > Some(self.received_position);

@@ -48,3 +48,21 @@ pub(super) fn is_write_of_copy(
         && transaction.read_document::<()>(&build_document_name(ACTOR_PREFIX, version.actor.0))?.is_none()
         && !transaction.is_requested_write(version, device, position)?)
 }
+
+/// Returns the actors with which a gate made the writes of this device's actions that have a record after `position`.
+pub(super) fn list_gate_actors(
+    transaction: &mut StoreTransaction<'_>,
+    position: Position,
+) -> Result<BTreeSet<ActorId>> {
+    let (device, mut ids, mut actors) =
+        (transaction.get_store().get_principal().device, BTreeSet::new(), BTreeSet::new());
+    let is_record = |key: &[u8]| key.starts_with(contract::ACTION_PREFIX.as_bytes());
+    transaction.scan_headers(position, &VersionVector::default(), is_record, |header, _| {
+        ids.extend(contract::ActionId::parse_key(header.key).filter(|id| id.device == device));
+    })?;
+    for id in ids {
+        let record = contract::get_record(transaction, &id)?.filter(|record| record.decided_at_ms.is_some());
+        actors.extend(record.and_then(|record| record.get_commit()?.writes).map(|(last, _)| last.actor));
+    }
+    Ok(actors)
+}

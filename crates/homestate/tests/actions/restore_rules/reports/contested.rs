@@ -159,21 +159,26 @@ fn late_report_contests_the_commits_that_followed_an_override() {
     }
 }
 
+fn lose_commit_after_reply() -> ArchivedWorld {
+    let mut world = ArchivedWorld::create();
+    world.sync(LAPTOP);
+    (0..100).for_each(|index| world.put_from_cloud(&format!("note/{index}"), "text"));
+    let reads = vec![world.get_store(LAPTOP).list("rule/").unwrap().token];
+    world.submit(LAPTOP, Action { reads, ..Action::new("trip", "book") });
+    world.open_link(LAPTOP);
+    world.step_device(LAPTOP, Vec::new());
+    let mut replies = world.take_cloud_messages(LAPTOP);
+    replies.retain(|message| !message.is_download());
+    world.step_device(LAPTOP, replies);
+    assert_committed(&world.get_status(LAPTOP, "trip"));
+    world.restore();
+    world
+}
+
 #[test]
 fn commit_that_its_store_knows_only_from_the_reply_is_contested_as_any_other() {
     for is_concurrent in [true, false] {
-        let mut world = ArchivedWorld::create();
-        world.sync(LAPTOP);
-        (0..100).for_each(|index| world.put_from_cloud(&format!("note/{index}"), "text"));
-        let reads = vec![world.get_store(LAPTOP).list("rule/").unwrap().token];
-        world.submit(LAPTOP, Action { reads, ..Action::new("trip", "book") });
-        world.open_link(LAPTOP);
-        world.step_device(LAPTOP, Vec::new());
-        let mut replies = world.take_cloud_messages(LAPTOP);
-        replies.retain(|message| !message.is_download());
-        world.step_device(LAPTOP, replies);
-        assert_committed(&world.get_status(LAPTOP, "trip"));
-        world.restore();
+        let mut world = lose_commit_after_reply();
         world.sync(LAPTOP);
         if !is_concurrent {
             world.sync(PHONE);
@@ -242,4 +247,81 @@ fn write_after_the_report_of_a_commit_does_not_contest_after_a_second_restore() 
     world.get_store(PHONE).put("rule/meal", "vegan").unwrap();
     world.restore_snapshot(backup);
     assert_eq!(list_contested_flags(&mut world), [false; 2]);
+}
+
+#[test]
+fn write_whose_author_read_the_log_until_the_late_upload_of_a_commit_contests() {
+    for is_concurrent in [true, false] {
+        let mut world = lose_commit_after_reply();
+        world.open_link(LAPTOP);
+        // The step that writes the decision also sends it, and no round evaluates that.
+        let id = ActionId::new("trip", get_device_id(LAPTOP));
+        while world.get_store(LAPTOP).read(|view| Ok(contract::get_record(view, &id)?)).unwrap().is_none() {
+            let messages = world.take_cloud_messages(LAPTOP);
+            world.step_device(LAPTOP, messages);
+        }
+        world.change_leader();
+        world.disconnect(LAPTOP);
+        world.restart_device(LAPTOP);
+        (0..20).for_each(|index| world.put_from_cloud(&format!("note/{index}"), "text"));
+        world.activate(PHONE);
+        assert_eq!(contract::get_record(&mut world.log, &id).unwrap(), None);
+        world.activate(LAPTOP);
+        if !is_concurrent {
+            world.sync(PHONE);
+        }
+        world.get_store(PHONE).put("rule/seat", "window").unwrap();
+        (0..2).for_each(|_| world.sync_all());
+        assert_eq!(world.get_status(LAPTOP, "trip").contested, is_concurrent);
+    }
+}
+
+#[test]
+fn reuploaded_write_of_a_copy_contests_unlike_those_of_the_store_and_its_actions() {
+    for is_concurrent in [true, false] {
+        let mut world = ArchivedWorld::create();
+        let copy = world.copy_device(LAPTOP);
+        [copy, LAPTOP, copy, LAPTOP].into_iter().for_each(|index| world.activate(index));
+        world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+        world.get_store(LAPTOP).put("rule/meal", "vegan").unwrap();
+        [LAPTOP, copy].into_iter().for_each(|index| world.sync(index));
+        world.restart_device(LAPTOP);
+        let reads = vec![world.get_store(LAPTOP).list("rule/").unwrap().token];
+        assert_committed(&world.submit_and_sync(LAPTOP, Action { reads, ..Action::new("trip", "book") }));
+        // The laptop does not receive this write before the restore.
+        let writes = vec![contract::ActionWrite { key: "rule/hotel".into(), value: Some("quiet".into()) }];
+        let action = Action { writes, fresh_from: vec![get_device_id(PHONE)], ..Action::new("hotel", "book") };
+        assert_held(&world.submit_and_sync(LAPTOP, action), Reason::FreshFrom);
+        world.sync(PHONE);
+        if !is_concurrent {
+            world.sync(copy);
+        }
+        world.get_store(copy).put("rule/seat", "window").unwrap();
+        world.restore();
+        [PHONE, copy, LAPTOP, copy, LAPTOP].into_iter().for_each(|index| world.activate(index));
+        assert_eq!(world.get_status(LAPTOP, "trip").contested, is_concurrent);
+    }
+}
+
+#[test]
+fn write_that_is_reported_after_two_restores_contests_only_if_its_author_had_not_seen_the_commit() {
+    for (is_concurrent, is_report_archived) in [(true, false), (true, true), (false, true), (false, false)] {
+        let mut world = prepare_logs();
+        world.sync(PHONE);
+        submit_actions(&mut world);
+        if !is_concurrent {
+            world.sync(PHONE);
+        }
+        world.get_store(PHONE).put("rule/seat", "window").unwrap();
+        world.restore();
+        world.sync(LAPTOP);
+        if is_report_archived {
+            world.advance_archive();
+        }
+        world.put_from_cloud("note/lost", "text");
+        world.sync(LAPTOP);
+        world.restore();
+        let flags = list_contested_flags(&mut world);
+        assert_eq!(flags, [is_concurrent; 2], "is_report_archived is {is_report_archived}");
+    }
 }

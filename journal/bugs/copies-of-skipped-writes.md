@@ -12,5 +12,3 @@ and 126137 with `--kinds device-damage restore-cycle`.
 | A repair ran a second reupload | It had only copies to add | It uploads them as ordinary writes | Seed 960000579 |
 
 **Cost.** The authority looks for skipped writes once for each uploaded batch, from its cache if there are none.
-
-**Not covered.** If a later report shows that the overwrite was forbidden, the skipped value does not return beside it.

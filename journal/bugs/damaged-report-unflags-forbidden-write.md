@@ -12,7 +12,6 @@ then rechecks the uploaded writes against the rules from before the restore that
 
 **Test.** `forbidden_write_stays_flagged_if_damage_destroys_its_marker`, which failed without the fix.
 
-**Cost.** One system item, which fd4c218 ignores, and up to three scans of the log for such a report. After two restores, it may flag a
-write that was accepted before the rule.
+**Cost.** One system item, which fd4c218 ignores, and up to three scans of the log for such a report.
 
 **Limit.** A rule that no store or log has any longer flags nothing. If the replaced value was itself lost, the restored log's value returns.

@@ -10,4 +10,4 @@
 
 **Test.** `settings_of_the_hold_outlast_lost_ones_that_have_a_later_time`.
 
-**Remains.** A budget's definition also merges by time. So does a setting that precedes a second restore, against one that the first restore lost.
+Budgets and second restores have [their own fix](lost-budget-outranks-later-one.md).

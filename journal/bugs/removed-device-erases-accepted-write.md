@@ -15,4 +15,4 @@ misjudged, from the log or the upload. The markers that those puts had caused ar
 
 **Cost.** If the log has a rule after the fork, a report in the hold uploads all its lost writes, and the authority scans the log once more.
 
-**Limit.** The put does not return from a report that arrives after an override, because the log may be compacted by then.
+A report after an override has [its own fix](late-report-loses-accepted-put.md).

@@ -26,3 +26,16 @@ A write whose id the log has, a write without an id, and every write of a device
 **A value that a write of the hold replaces is erased only after the hold.** A store may report a policy or a removal that forbids
 that write, whoever made it, and the value must then return. If it is from before the fork, no report has it.
 [Everything else is compacted and erased](../bugs/hold-suspends-erasure.md).
+
+**After an override, a report cannot undo what the cloud has erased.** The override confirms the hold's writes and resumes compaction, and
+waives the removals and policies that only the missing stores know. A late removal flags its device's writes, but a value that they replaced
+returns only if the log still has it, which excludes a skipped one. A late report [returns a put](../bugs/late-report-loses-accepted-put.md)
+beside the forbidden write that names it. If the policy or a write between the two has been superseded, the compacted log equals that of a
+history in which the put was replaced legitimately, so the put does not return.
+
+**A rule that no log or store has flags nothing.** If a restore loses a policy or a removal and damage destroys its only copy, every replica
+equals that of a history in which the destroyed write was another. The repair reports the loss, and the hold then needs the override.
+
+**A device that an unawaited copy reveals begins the hold again.** This needs a restore without a complete archive. That device may have a
+commit, or the start of a webhook, that the log lacks, and no operator has waived it. So the gate waits and pending webhooks become `unknown`,
+which repeats nothing.

@@ -64,6 +64,7 @@ pub(crate) fn set_quota(context: &mut Context<'_>, quota_bytes: u64) -> Result<(
     if quota_bytes < MIN_QUOTA_BYTES {
         return Err(Error::InvalidInput(format!("quota_bytes is {quota_bytes}; the minimum is {MIN_QUOTA_BYTES}")));
     }
+    crate::restore::LastChange::record_change(context.transaction, QUOTA_KEY, context.now_ms)?;
     system::write_value(context.transaction, QUOTA_KEY, &StoredQuota { set_at_ms: context.now_ms, quota_bytes })
 }
 

@@ -243,6 +243,7 @@ pub(super) fn set_policy(context: &mut Context<'_>, policy: Policy) -> Result<()
     policy.validate()?;
     super::sync_wait::extend_waits(context, &policy)?;
     crate::restore::RuleOrigins::record_rule(context.transaction, context.now_ms)?;
+    crate::restore::LastChange::record_change(context.transaction, POLICY_KEY, context.now_ms)?;
     StoredPolicy { set_at_ms: context.now_ms, policy }.write(context.transaction)
 }
 

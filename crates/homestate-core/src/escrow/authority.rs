@@ -80,6 +80,10 @@ fn update_ledger_in_transaction<T>(
 ) -> Result<T> {
     let holders = Holders::load(context.transaction)?;
     let mut ledger = stored.ledger.clone();
+    if stored.has_outdated_period {
+        let time_ms = context.now_ms.min(ledger.period.end_ms - 1);
+        apply_period_length(context.transaction, &mut ledger, time_ms)?;
+    }
     let mut past_spends = ledger.roll_over(context.now_ms)?;
     ledger.reservations.retain(|reservation| context.now_ms < reservation.deadline_ms + RESERVATION_RETENTION_MS);
     reopen_accounts(context.transaction, &mut ledger, &holders, stored.is_forked)?;
@@ -120,6 +124,27 @@ fn update_ledger_in_transaction<T>(
         store_ledger(context, &ledger)?;
     }
     Ok(output)
+}
+
+/// As [`update_ledger_in_transaction`], for an owner's `change` of the configuration.
+fn configure_ledger(
+    context: &mut Context<'_>,
+    stored: StoredLedger,
+    change: impl FnOnce(&mut Ledger, &mut dyn Transaction) -> Result<()>,
+) -> Result<()> {
+    let now_ms = context.now_ms;
+    update_ledger_in_transaction(context, stored, |ledger, transaction| {
+        change(ledger, transaction)?;
+        ledger.configured_at_ms = now_ms;
+        restore::LastChange::record_change(transaction, &build_budget_key(&ledger.name), now_ms)
+    })
+}
+
+/// Continues the period as the one of the definition's new length that contains `time_ms`.
+fn apply_period_length(transaction: &mut dyn Transaction, ledger: &mut Ledger, time_ms: i64) -> Result<()> {
+    ledger.change_period_length(ledger.definition.period, time_ms)?;
+    ledger.add_missing_charges(&list_past_charges(transaction, ledger)?);
+    Ok(())
 }
 
 pub(super) fn list_enrolled_devices(view: &mut dyn ItemView) -> Result<Vec<DeviceId>> {
@@ -287,18 +312,16 @@ pub(crate) fn set_budget(context: &mut Context<'_>, name: &str, definition: Budg
     let Some(stored) = get_stored_ledger(context.transaction, name)? else {
         return create_budget(context, name, definition);
     };
-    let is_period_changed = definition.period != stored.ledger.definition.period;
-    update_ledger_in_transaction(context, stored, |ledger, transaction| {
+    configure_ledger(context, stored, |ledger, transaction| {
         if definition.currency != ledger.definition.currency {
             let currency = &ledger.definition.currency;
             return Err(Error::InvalidInput(format!("budget {name:?} is in {currency}; a currency cannot change")));
         }
-        ledger.change_period_length(definition.period, now_ms)?;
-        if is_period_changed {
-            ledger.add_missing_charges(&list_past_charges(transaction, ledger)?);
+        let length = definition.period;
+        match std::mem::replace(&mut ledger.definition, definition).period == length {
+            true => ledger.change_period_length(length, now_ms),
+            false => apply_period_length(transaction, ledger, now_ms),
         }
-        (ledger.definition, ledger.configured_at_ms) = (definition, now_ms);
-        Ok(())
     })
 }
 
@@ -324,6 +347,7 @@ fn create_budget(context: &mut Context<'_>, name: &str, definition: BudgetDefini
         reservations: Vec::new(),
         demand_decayed_at_ms: context.now_ms,
     };
+    restore::LastChange::record_change(context.transaction, &build_budget_key(name), context.now_ms)?;
     store_ledger(context, &ledger)
 }
 
@@ -339,20 +363,17 @@ pub(crate) fn split_budget(context: &mut Context<'_>, name: &str, targets: &[(De
     if total > cap {
         return Err(Error::InvalidInput(format!("the target shares total {total}; the escrow cap is {cap}")));
     }
-    let now_ms = context.now_ms;
-    update_ledger(context, stored, |ledger| {
+    configure_ledger(context, stored, |ledger, _| {
         ledger.targets = Some(by_device).filter(|targets| !targets.is_empty());
         ledger.revoked.clear();
-        ledger.configured_at_ms = now_ms;
         Ok(())
     })
 }
 
 pub(crate) fn revoke_share(context: &mut Context<'_>, name: &str, device: DeviceId) -> Result<()> {
-    let (stored, now_ms) = (load_for_owner(context, name, &[device])?, context.now_ms);
-    update_ledger(context, stored, |ledger| {
+    let stored = load_for_owner(context, name, &[device])?;
+    configure_ledger(context, stored, |ledger, _| {
         ledger.revoked.insert(device);
-        ledger.configured_at_ms = now_ms;
         Ok(())
     })
 }

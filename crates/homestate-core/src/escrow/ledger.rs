@@ -10,7 +10,7 @@ use super::{
     past::PastCharges,
     past_spends::SpendRange,
 };
-use crate::{DeviceId, Error, Result, contract::ActionId, system, view::ItemView};
+use crate::{DeviceId, Error, Result, contract::ActionId, item::Item, restore::LastChange, system, view::ItemView};
 
 pub const BUDGET_PREFIX: &str = "\0budget/";
 const DAY_MS: i64 = 24 * 3600 * 1000;
@@ -44,7 +44,7 @@ pub struct Ledger {
     pub name: String,
     pub definition: BudgetDefinition,
     pub time_zone: String,
-    /// The authority's clock at the last change by an owner. The later change wins a merge.
+    /// The authority's clock at the last change by an owner. [`LastChange`] orders the changes in a merge.
     pub configured_at_ms: i64,
     /// `None` selects the automatic split.
     pub targets: Option<BTreeMap<DeviceId, u64>>,
@@ -246,7 +246,7 @@ impl Ledger {
 
     /// Combines versions that a cloud restore made concurrent. `charged` is then an estimate,
     /// which the authority computes again from the action records.
-    fn merge(self, other: Self) -> Self {
+    fn merge(self, other: Self, last_change: LastChange) -> Self {
         let (mut merged, mut older) = if other.period > self.period { (other, self) } else { (self, other) };
         let is_same_period = merged.period.start_ms == older.period.start_ms;
         if is_same_period {
@@ -260,7 +260,7 @@ impl Ledger {
         {
             merged.past_charges = older.past_charges;
         }
-        if older.configured_at_ms > merged.configured_at_ms {
+        if last_change.is_later(older.configured_at_ms, merged.configured_at_ms) {
             merged.configured_at_ms = older.configured_at_ms;
             if is_same_period {
                 (merged.period, merged.counted_from_ms) = (older.period, older.counted_from_ms);
@@ -305,21 +305,40 @@ pub(super) struct StoredLedger {
     pub ledger: Ledger,
     /// The item has concurrent versions.
     pub is_forked: bool,
+    /// The period is from a version with another period length than the merged definition.
+    pub has_outdated_period: bool,
 }
 
 pub(super) fn get_stored_ledger(view: &mut dyn ItemView, name: &str) -> Result<Option<StoredLedger>> {
-    system::with_item(view, &build_budget_key(name), decode_ledger)
+    let versions = system::with_item(view, &build_budget_key(name), decode_versions)?;
+    merge_versions(view, versions)
 }
 
 pub(super) fn list_stored_ledgers(view: &mut dyn ItemView) -> Result<Vec<StoredLedger>> {
-    let items = view.list_items(BUDGET_PREFIX, None, usize::MAX)?;
-    items.iter().filter_map(|item| decode_ledger(view, item).transpose()).collect()
+    let mut ledgers = Vec::new();
+    for item in view.list_items(BUDGET_PREFIX, None, usize::MAX)? {
+        let versions = decode_versions(view, &item)?;
+        ledgers.extend(merge_versions(view, versions)?);
+    }
+    Ok(ledgers)
 }
 
-fn decode_ledger<V: ItemView + ?Sized>(view: &V, item: &crate::item::Item) -> Result<Option<StoredLedger>> {
-    if let Some(value) = view.find_early_ledger(&item.key).filter(|_| !item.is_absent()) {
-        return Ok(Some(StoredLedger { ledger: system::decode_value(value)?, is_forked: false }));
+fn decode_versions<V: ItemView + ?Sized>(view: &V, item: &Item) -> Result<Vec<Ledger>> {
+    match view.find_early_ledger(&item.key).filter(|_| !item.is_absent()) {
+        Some(value) => Ok(vec![system::decode_value(value)?]),
+        None => item.iter_values().map(|value| system::decode_value(value)).collect(),
     }
-    let is_forked = item.iter_values().nth(1).is_some();
-    Ok(system::decode_item(item, Ledger::merge)?.map(|ledger| StoredLedger { ledger, is_forked }))
+}
+
+fn merge_versions(view: &mut dyn ItemView, mut versions: Vec<Ledger>) -> Result<Option<StoredLedger>> {
+    if versions.len() < 2 {
+        return Ok(versions.pop().map(|ledger| StoredLedger { ledger, is_forked: false, has_outdated_period: false }));
+    }
+    let last_change = LastChange::load(view, &build_budget_key(&versions[0].name))?;
+    let get_period = |ledger: &Ledger| (ledger.period, ledger.definition.period);
+    let periods = Vec::from_iter(versions.iter().map(get_period));
+    Ok(versions.into_iter().reduce(|left, right| left.merge(right, last_change)).map(|ledger| {
+        let has_outdated_period = !periods.contains(&get_period(&ledger));
+        StoredLedger { ledger, is_forked: true, has_outdated_period }
+    }))
 }

@@ -129,7 +129,7 @@ pub fn handle_request(context: &mut Context<'_>, request: Request) -> Result<Res
 }
 
 /// Returns the item that holds the record of `device`.
-pub(crate) fn get_device_item(view: &mut dyn ItemView, device: DeviceId) -> Result<Item> {
+pub fn get_device_item(view: &mut dyn ItemView, device: DeviceId) -> Result<Item> {
     view.get_item(&build_device_key(device))
 }
 

@@ -16,6 +16,8 @@
 //! | `\0reuploads` | [`Reuploads`] |
 //! | `\0skipped/<actor>` | That actor's part of the [`SkippedWrites`] |
 //! | `\0copied/<actor>/<sequence>` | The versions under which repairs have [copied](record_copy) that write |
+//! | `\0former-knowledge` | [`FormerKnowledge`] |
+//! | `\0last-change/<setting>` | [`LastChange`] |
 //! | `\0rule-origins` | [`RuleOrigins`] |
 //! | `\0rule-markers/<actor>` | That actor's part of the [`RuleMarkers`] |
 //! | `\0positioned/<epoch>/<position>` | The writes that a rewound store had downloaded, and the last restore that it had seen |
@@ -25,6 +27,8 @@ mod archive;
 mod copied;
 mod history;
 mod incomplete;
+mod last_change;
+mod repaired;
 mod reuploads;
 mod rule_history;
 mod skipped;
@@ -37,6 +41,7 @@ pub(crate) use self::{
     activation::{
         ACTIVATIONS_KEY, Activation, Activations, Observation, REPLACED_STORES_KEY, ReplacedStores, read_activations,
     },
+    last_change::LastChange,
     rule_history::{RuleMarkers, RuleOrigins},
     state::RestoreState,
 };
@@ -46,6 +51,7 @@ pub use self::{
     copied::record_copy,
     history::list_retained_positions,
     incomplete::{list_incomplete_reports, record_incomplete_report},
+    repaired::FormerKnowledge,
     reuploads::Reuploads,
     skipped::{SkippedWrites, get_copy_version, get_relinked_copy_version, may_be_copy_version},
     state::{Generation, Input, RestoreId, RestoreSource, StoreId},

@@ -1,4 +1,4 @@
-//! Keeps a policy or a quota that was set since the restore from losing to a reuploaded one.
+//! Keeps a policy or a quota that was set after a restore from losing to one of an earlier log.
 //!
 //! Their concurrent versions merge by time, and the restored cluster's clock may be behind that of the lost log.
 
@@ -9,7 +9,7 @@ use crate::{
     authority::overlay::Overlay,
     contract::{POLICY_KEY, StoredPolicy},
     quota::{QUOTA_KEY, StoredQuota},
-    restore::Reuploads,
+    restore::{LastChange, Reuploads},
     system::{self, SystemValue},
     view::ItemView,
 };
@@ -26,7 +26,8 @@ pub(super) fn rewrite_later_settings(overlay: &mut Overlay<'_>, positions: Range
     Ok(())
 }
 
-/// Returns the value of `key` that this log has set within `positions`, if another live value has no earlier time.
+/// Returns the value of `key` that was set last, if another live value has no earlier time. An earlier release records
+/// no [`LastChange`], so without a match that is the value which this log has set within `positions`.
 fn find_outranked<T: SystemValue>(
     overlay: &mut Overlay<'_>,
     key: &str,
@@ -37,15 +38,14 @@ fn find_outranked<T: SystemValue>(
     if versions.len() < 2 {
         return Ok(None);
     }
-    let (reuploads, mut own_value, mut other_time_ms) = (Reuploads::load(overlay)?, None, None);
+    let (reuploads, last_change) = (Reuploads::load(overlay)?, LastChange::load(overlay, key)?);
     let is_own = |position| positions.contains(&position) && reuploads.find_fork(position).is_none();
-    for live in versions {
+    let mut values = Vec::from_iter(versions.into_iter().filter_map(|live| {
         // A decoding error would repeat in each round of a reupload, and block the household.
-        let Some(value) = live.value.and_then(|bytes| system::decode_value(&bytes).ok()) else { continue };
-        match live.position.is_some_and(is_own) {
-            true => own_value = Some(value),
-            false => other_time_ms = other_time_ms.max(Some(get_time_ms(&value))),
-        }
-    }
-    Ok(own_value.filter(|value| other_time_ms >= Some(get_time_ms(value))))
+        let value = system::decode_value(&live.value?).ok()?;
+        Some(((last_change.has_time(get_time_ms(&value)), live.position.is_some_and(is_own)), value))
+    }));
+    values.sort_by_key(|(rank, _)| *rank);
+    let last = values.pop().filter(|((is_last, is_own), _)| *is_last || *is_own).map(|(_, value)| value);
+    Ok(last.filter(|last| values.iter().any(|(_, other)| get_time_ms(other) >= get_time_ms(last))))
 }

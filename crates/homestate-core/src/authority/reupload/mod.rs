@@ -28,10 +28,10 @@ pub(super) use self::repair::Repair;
 use self::{accepted::AcceptedWrites, upload::Upload};
 use super::{ingest, overlay::Overlay, round::Evaluator};
 use crate::{
-    DeviceId, Error, Position, Principal, Result, Role,
+    DeviceId, Error, Position, Principal, Result, Role, Version,
     batch::Batch,
     contract, membership,
-    restore::{Input, Reuploads},
+    restore::{FormerKnowledge, Input, Reuploads},
     system::{self, PURGE_HORIZON_KEY, REPAIR_HORIZON_KEY},
     view::ItemView,
 };
@@ -57,6 +57,12 @@ struct Reupload {
 impl system::SystemValue for Reupload {}
 
 impl Reupload {
+    fn load_former_knowledge(&self, overlay: &mut Overlay<'_>) -> Result<Option<FormerKnowledge>> {
+        let actors = upload::read_actors(overlay, self.principal.device)?;
+        let positioned = actors.iter().map(|entry| Version { actor: entry.actor, sequence: entry.positioned_sequence });
+        FormerKnowledge::load(overlay, &positioned.collect(), self.start_position)
+    }
+
     /// Whatever their read positions, the writers saw this log only through the fork.
     fn get_purge_horizon(&self) -> Position {
         if self.fork < self.initial_purge_horizon { Position::MAX } else { self.initial_purge_horizon }
@@ -189,7 +195,7 @@ impl Evaluator<'_> {
                 break;
             }
             // The recheck may need a value of which the log has only the version.
-            if !self.household.restore.is_held() {
+            if !self.household.restore.is_held() && !later_rules::has_rule_after(&mut self.overlay, reupload.fork)? {
                 upload::delete_batch(&mut self.overlay, device, index)?;
             }
             reupload.appended_batch_count += 1;

@@ -15,7 +15,7 @@ use super::{
     Repair, Reupload,
     accepted::AcceptedWrites,
     later_rules::{LaterRules, ReturnedPuts, has_rule_after},
-    lost_markers,
+    lost_markers::DamagedReport,
     removed_reports::RemovedReports,
     repair::STEP_BYTES,
     upload,
@@ -23,7 +23,7 @@ use super::{
 use crate::{
     Cursor, DeviceId, EpochId, Error, Position, Principal, Result, Role, Version,
     authority::{markers::record_rule_markers, overlay::Overlay},
-    batch::{Entry, Operation, WriteHeader},
+    batch::{Batch, Entry, Operation, WriteHeader},
     contract::{ACTION_PREFIX, POLICY_KEY, Policy, StoredPolicy},
     delegation::{Delegation, DelegationScope},
     item::LiveVersion,
@@ -106,14 +106,15 @@ impl Recheck {
         reupload: &Reupload,
         restore: &RestoreState,
     ) -> Result<Option<Self>> {
-        if !restore.is_held() || !has_rule_after(overlay, reupload.fork)? {
+        if !has_rule_after(overlay, reupload.fork)? {
             return Ok(None);
         }
         Ok(Some(Self {
             policy: Some(build_empty_policy()),
             removal_positions: list_removal_positions(overlay, |position, _| position > reupload.fork)?,
             scanned_position: reupload.fork,
-            later_rules: Some(LaterRules::load(overlay, reupload.start_position)?),
+            batch_count: reupload.batch_count,
+            later_rules: Some(LaterRules::load(overlay, reupload.start_position, restore.is_held())?),
             ..Self::create(overlay, reupload, restore, true)?
         }))
     }
@@ -124,13 +125,13 @@ impl Recheck {
         reupload: &Reupload,
         restore: &RestoreState,
     ) -> Result<Option<Self>> {
-        if !lost_markers::is_report_damaged(overlay, reupload.start_position)? {
-            return Ok(None);
-        }
-        let policy = lost_markers::find_initial_policy(overlay, reupload.start_position, restore.start_time_ms)?;
+        let Some(report) = DamagedReport::load(overlay, reupload, restore)? else { return Ok(None) };
+        let policy = report.find_initial_policy(overlay)?;
         Ok(Some(Self {
             policy: Some(policy.unwrap_or_else(build_empty_policy)),
-            removal_positions: list_removal_positions(overlay, |_, time_ms| time_ms <= restore.start_time_ms)?,
+            removal_positions: list_removal_positions(overlay, |position, time_ms| {
+                report.has_rule(Some(position), time_ms)
+            })?,
             unflagged_keys: Some(BTreeSet::new()),
             ..Self::create(overlay, reupload, restore, false)?
         }))
@@ -180,9 +181,13 @@ impl Recheck {
         };
         let records = match pass {
             Pass::CopyUploadedValues { batch_index } => {
-                let batch = upload::read_batch(overlay, self.reupload.principal.device, batch_index)?;
-                self.end_position = batch.get_write_count() as Position;
-                vec![Record { positions: Positions::new_contiguous(1, batch.get_write_count()), batch }]
+                // An earlier release has deleted the batches that it appended.
+                let batch = upload::find_batch(overlay, self.reupload.principal.device, batch_index)?;
+                let write_count = batch.as_ref().map_or(0, Batch::get_write_count);
+                self.end_position = write_count as Position;
+                Vec::from_iter(
+                    batch.map(|batch| Record { positions: Positions::new_contiguous(1, write_count), batch }),
+                )
             }
             _ => overlay.log.read_records(self.scanned_position, STEP_BYTES)?,
         };
@@ -224,7 +229,7 @@ impl Recheck {
                 && header.key.starts_with(ACTION_PREFIX)
                 // After the hold, the cloud's version has the credit and any refund.
                 && (self.is_held || header.device != DeviceId::CLOUD)
-                && !repair.was_positioned_on_device(header.version)
+                && !repair.was_checked_by_lost_log(header.version)
         };
         visit_values(records, is_selected, |_, header, value| {
             self.reports.add_write(header, value, &self.removed_devices);
@@ -247,7 +252,9 @@ impl Recheck {
         let (after, mut policies) = (self.scanned_position, read_policies(records)?);
         let entries = records.iter().flat_map(Record::iter_entries);
         for (position, Entry { header, .. }) in entries.filter(|(position, _)| *position > after) {
-            if let Some(other) = policies.remove(&position) {
+            if let Some(other) = policies.remove(&position)
+                && self.later_rules.as_ref().is_none_or(|rules| rules.is_policy_usable(position))
+            {
                 self.policy = self.policy.take().map(|policy| policy.merge(other));
             }
             let delegation = self.scope.visit_write(&header);
@@ -256,7 +263,7 @@ impl Recheck {
                 is_forbidden = rules.record_violation(header.version, position);
             }
             // The log that had the policy or the removal has itself checked the writes to which it gave a position.
-            if !is_forbidden || (self.is_reported && repair.was_positioned_on_device(header.version)) {
+            if !is_forbidden || (self.is_reported && repair.was_checked_by_lost_log(header.version)) {
                 continue;
             }
             let mut replaced = Vec::new();
@@ -270,9 +277,7 @@ impl Recheck {
             replaced.sort_unstable();
             replaced.dedup();
             if let Some(rules) = &mut self.later_rules {
-                let is_misjudged = |version: &&Version| {
-                    rules.misjudged_versions.contains(version) && repair.was_positioned_on_device(**version)
-                };
+                let is_misjudged = |version: &&Version| rules.may_be_misjudged(**version, repair);
                 let puts = Vec::from_iter(replaced.iter().filter(is_misjudged).copied());
                 if repair.was_live(position) && !puts.is_empty() {
                     self.keys.insert(header.key.to_owned());

@@ -28,7 +28,7 @@ use crate::{
     batch::{Batch, BatchBuilder, Operation, WriteHeader},
     contract::ReuploadWatches,
     item::{Item, LiveVersion},
-    restore::{RestoreState, Reuploads, SkippedWrites},
+    restore::{FormerKnowledge, RestoreState, Reuploads, SkippedWrites},
     system::{self, PURGE_HORIZON_KEY, is_system_key},
     view::ItemView,
     wire::{ReuploadActor, decode_positions},
@@ -55,6 +55,7 @@ impl DeviceActor {
 #[derive(Debug)]
 pub struct Repair {
     actors: FxHashMap<ActorId, DeviceActor>,
+    former_knowledge: Option<FormerKnowledge>,
     fork: Position,
     start_position: Position,
     /// In the positions of the lost log. Present if the upload brought a purge that this log lacked.
@@ -120,6 +121,7 @@ impl Repair {
         ];
         Ok(Self {
             actors,
+            former_knowledge: reupload.load_former_knowledge(overlay)?,
             fork,
             start_position,
             lost_purge_horizon: system::decode_item(&uploaded_purge, Position::max)?,
@@ -226,6 +228,12 @@ impl Repair {
 
     pub(super) fn was_positioned_on_device(&self, version: Version) -> bool {
         self.find_seen(version).is_some_and(|actor| version.sequence <= actor.positioned_sequence)
+    }
+
+    /// Reports whether `version` had a position in the log whose rules the upload brings.
+    pub(super) fn was_checked_by_lost_log(&self, version: Version) -> bool {
+        self.was_positioned_on_device(version)
+            && !self.former_knowledge.as_ref().is_some_and(|former| former.is_downloaded_later(version))
     }
 
     /// Reports whether the write at `position` was live when the scan began.

@@ -104,9 +104,8 @@ impl Upload {
             progress.fork = progress.fork.min(fork);
         }
         let progress_versions = overlay.get_item(&build_progress_key(device))?.get_version_ids();
-        let mut includes_duplicates = false;
+        let mut includes_duplicates = super::later_rules::has_rule_after(overlay, fork)?;
         if crate::restore::get_state(overlay)?.is_held() {
-            includes_duplicates = super::later_rules::has_rule_after(overlay, fork)?;
             for entry in actors.iter().filter(|entry| entry.device == DeviceId::CLOUD) {
                 includes_duplicates |= entry.sequence > overlay.get_highest_sequence(entry.actor)?;
             }
@@ -186,6 +185,10 @@ impl Upload {
 
 pub(super) fn read_batch(overlay: &mut Overlay<'_>, device: DeviceId, index: u64) -> Result<Batch> {
     require_private(overlay, &build_batch_key(device, index))
+}
+
+pub(super) fn find_batch(overlay: &mut Overlay<'_>, device: DeviceId, index: u64) -> Result<Option<Batch>> {
+    read_private(overlay, &build_batch_key(device, index))
 }
 
 pub(super) fn delete_batch(overlay: &mut Overlay<'_>, device: DeviceId, index: u64) -> Result<()> {

@@ -482,6 +482,7 @@ impl StoreTransaction<'_> {
 
     /// Rewinds the store to `fork`, and adds `lost` to what it uploads again.
     pub(super) fn start_reupload(&mut self, log: &FormerLog, lost: &LostLog, fork: Position) -> Result<()> {
+        let knowledge = self.read_former_knowledge(log, fork)?;
         let has_purged_since_fork = self.state.purge_horizon > fork;
         self.rewrite_index(|row| row.entries.retain(|entry| !lost.superseded_versions.contains(&entry.version)))?;
         self.rewind(fork)?;
@@ -514,6 +515,7 @@ impl StoreTransaction<'_> {
             sequence,
             position,
         }))?;
+        self.report_former_rules(log, &knowledge, lost.may_lack_marker)?;
         // The authority flags the puts that may hide a purged delete only if the reupload has this item.
         if let Some(horizon) = lost.purge_horizon.map(|horizon| horizon.max(self.state.purge_horizon)) {
             system::write_value(self, PURGE_HORIZON_KEY, &horizon)?;

@@ -25,6 +25,7 @@ mod read_errors;
 mod recovery;
 mod repair;
 mod replay;
+mod reported_rules;
 mod salvage;
 mod salvaged_items;
 mod skipped_writes;

@@ -8,6 +8,7 @@ mod membership_changes;
 mod overrides;
 mod reports;
 mod round_sizes;
+mod settings;
 
 use homestate::{
     CloseReason, Error, Role, Version,

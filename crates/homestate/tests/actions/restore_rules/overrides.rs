@@ -6,7 +6,7 @@ fn build_webhook() -> Action {
     Action { executor: Executor::Cloud, ..build_payment("webhook") }
 }
 
-fn restore_and_override(world: &mut ArchivedWorld) {
+pub(super) fn restore_and_override(world: &mut ArchivedWorld) {
     world.restore();
     world.sync(LAPTOP);
     world.start_call(OVERRIDE);

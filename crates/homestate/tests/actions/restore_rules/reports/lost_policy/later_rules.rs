@@ -212,3 +212,57 @@ fn returned_put_keeps_the_copy_of_a_predecessor_that_a_lost_rule_protects() {
     [PHONE, WATCH, LAPTOP].into_iter().for_each(|index| world.sync(index));
     assert!(list_values(&mut world, "rule/seat").contains(&"owner".to_owned()));
 }
+
+#[test]
+fn report_after_an_override_returns_an_accepted_put_that_arrived_with_its_forbidden_delete() {
+    for (value, is_compacted) in [("accepted", false), ("accepted", true), (&"a".repeat(20_000), false)] {
+        for rule in [Rule::Policy, Rule::Removal] {
+            let mut world = lose_relayed_put(value, false);
+            world.sync_peers(WATCH, PHONE);
+            set_rule(&mut world, rule);
+            world.sync(PHONE);
+            world.start_call(OVERRIDE);
+            if is_compacted {
+                world.log.compact().unwrap();
+            }
+            world.activate(LAPTOP);
+            assert_eq!(
+                list_values(&mut world, "rule/seat"),
+                ["<deleted>", value],
+                "{rule:?}, compacted {is_compacted}"
+            );
+        }
+    }
+}
+
+#[test]
+fn report_after_an_override_returns_no_put_whose_delete_was_allowed() {
+    for rule in [Rule::Policy, Rule::Removal] {
+        let mut world = lose_relayed_put("accepted", false);
+        world.sync(WATCH);
+        set_rule(&mut world, rule);
+        world.sync(PHONE);
+        world.start_call(OVERRIDE);
+        world.log.compact().unwrap();
+        world.activate(LAPTOP);
+        assert_eq!(list_values(&mut world, "rule/seat"), ["<deleted>"], "{rule:?}");
+    }
+}
+
+#[test]
+fn report_after_an_override_changes_no_item_that_is_flagged_or_resolved() {
+    let mut world = create_world(&KEYS[..2], "owner");
+    world.get_store(LAPTOP).put("note", "lost").unwrap();
+    world.sync(LAPTOP);
+    save_member_writes(&mut world);
+    world.restore();
+    set_rule(&mut world, Rule::Policy);
+    [WATCH, PHONE].into_iter().for_each(|index| world.sync(index));
+    let store = world.get_store(PHONE);
+    store.get(KEYS[0]).and_then(|_| store.delete(KEYS[0])).unwrap();
+    world.sync(PHONE);
+    world.start_call(OVERRIDE);
+    world.log.compact().unwrap();
+    world.activate(LAPTOP);
+    assert_values(&mut world, [&["<deleted>"], FLAGGED[1], FLAGGED[2]], Rule::Policy);
+}

@@ -1,0 +1,135 @@
+//! The last change of a budget, the policy or the quota applies, whatever the clocks and the order of the reports.
+
+use homestate::core::{
+    escrow::{self, BudgetDefinition, Period, PeriodLength},
+    quota::get_quota_bytes,
+};
+
+use super::*;
+
+const DAY_MS: i64 = 24 * 3600 * 1000;
+
+fn create_world() -> ArchivedWorld {
+    let mut world = ArchivedWorld::create();
+    world.set_budget(500, 0);
+    world.advance_archive();
+    world.advance_time(60_000);
+    world
+}
+
+/// Only the phone has the lost log, and the restored cluster's clock is behind that log's.
+fn restore_with_slow_clock(world: &mut ArchivedWorld) {
+    world.sync(PHONE);
+    world.now_ms -= 30_000;
+    overrides::restore_and_override(world);
+}
+
+fn set_period(world: &mut ArchivedWorld, period: PeriodLength) {
+    world.advance_time(1);
+    let definition = BudgetDefinition { limit: 1000, currency: "EUR".into(), period, escrow: 0 };
+    world.send_request(contract::Request::SetBudget { name: BUDGET.into(), definition }).unwrap();
+}
+
+fn advance_to_next_month(world: &mut ArchivedWorld) {
+    let duration_ms = Period::find_containing(world.now_ms, PeriodLength::Month, "UTC").unwrap().end_ms - world.now_ms;
+    world.advance_time(duration_ms + DAY_MS / 2);
+}
+
+/// The restore loses a change from `old_period` to `new_period`, and a spend of 400, on the first day of a month.
+fn lose_period_change(old_period: PeriodLength, new_period: PeriodLength) -> ArchivedWorld {
+    let mut world = ArchivedWorld::create();
+    advance_to_next_month(&mut world);
+    set_period(&mut world, old_period);
+    [LAPTOP, PHONE].into_iter().for_each(|index| world.activate(index));
+    set_period(&mut world, new_period);
+    assert_committed(&world.submit_and_sync(PHONE, build_booking("lost", 400)));
+    overrides::restore_and_override(&mut world);
+    world
+}
+
+#[test]
+fn limit_that_follows_an_override_outlasts_a_lost_one_with_a_later_time() {
+    let mut world = create_world();
+    world.set_budget(1000, 0);
+    restore_with_slow_clock(&mut world);
+    world.set_budget(100, 0);
+    world.activate(PHONE);
+    assert_refused(&world.submit_and_sync(LAPTOP, build_booking("trip", 300)), Reason::OverBudget);
+}
+
+#[test]
+fn revocation_that_follows_an_override_outlasts_a_lost_split_with_a_later_time() {
+    let (mut world, device) = (create_world(), get_device_id(LAPTOP));
+    world.split_budget([0, 0]);
+    restore_with_slow_clock(&mut world);
+    world.send_request(contract::Request::RevokeShare { name: BUDGET.into(), device }).unwrap();
+    world.activate(PHONE);
+    assert!(escrow::list_ledgers(&mut world.log).unwrap()[0].revoked.contains(&device));
+}
+
+#[test]
+fn last_settings_apply_after_a_second_restore() {
+    let policies = [r#"{"kinds": {"*": {}}}"#, r#"{"kinds": {"book": {}}}"#];
+    let [lost_policy, last_policy] = policies.map(|json| serde_json::from_str::<contract::Policy>(json).unwrap());
+    let set_settings = |world: &mut ArchivedWorld, policy: &contract::Policy, quota_bytes, limit| {
+        world.send_request(contract::Request::SetPolicy(policy.clone())).unwrap();
+        world.send_as_operator(Request::SetQuota { quota_bytes }).unwrap();
+        world.set_budget(limit, 0);
+    };
+    for (is_archived, order) in [(true, [LAPTOP, PHONE]), (false, [LAPTOP, PHONE]), (false, [PHONE, LAPTOP])] {
+        let mut world = create_world();
+        set_settings(&mut world, &lost_policy, 8 << 20, 1000);
+        restore_with_slow_clock(&mut world);
+        set_settings(&mut world, &last_policy, 4 << 20, 100);
+        world.sync(LAPTOP);
+        if is_archived {
+            world.advance_archive();
+        }
+        world.restore();
+        order.into_iter().for_each(|index| world.activate(index));
+        let log = &mut world.log;
+        let limit = escrow::list_ledgers(log).unwrap()[0].definition.limit;
+        assert_eq!(
+            (contract::get_policy(log).unwrap() == last_policy, get_quota_bytes(log).unwrap(), limit),
+            (true, 4 << 20, 100),
+            "archived {is_archived}, order {order:?}"
+        );
+    }
+}
+
+#[test]
+fn lost_change_of_a_restored_log_replaces_its_archived_one() {
+    let mut world = create_world();
+    restore_with_slow_clock(&mut world);
+    world.set_budget(1000, 0);
+    world.activate(PHONE);
+    world.advance_time(1);
+    world.set_budget(100, 0);
+    restore_with_slow_clock(&mut world);
+    world.activate(PHONE);
+    assert_refused(&world.submit_and_sync(LAPTOP, build_booking("trip", 300)), Reason::OverBudget);
+}
+
+#[test]
+fn longer_period_that_is_reported_in_the_next_period_counts_all_its_spends() {
+    let mut world = lose_period_change(PeriodLength::Day, PeriodLength::Month);
+    world.advance_time(DAY_MS);
+    assert_committed(&world.submit_and_sync(LAPTOP, build_booking("second", 500)));
+    world.activate(PHONE);
+    assert_eq!(world.get_budget().spent, 900);
+    world.advance_time(DAY_MS);
+    assert_refused(&world.submit_and_sync(LAPTOP, build_booking("third", 200)), Reason::OverBudget);
+}
+
+#[test]
+fn shorter_period_that_is_reported_in_the_next_period_ends_on_time() {
+    let mut world = lose_period_change(PeriodLength::Month, PeriodLength::Day);
+    advance_to_next_month(&mut world);
+    world.advance_time(2 * DAY_MS);
+    world.activate(LAPTOP);
+    assert_committed(&world.submit_and_sync(LAPTOP, build_booking("second", 900)));
+    world.activate(PHONE);
+    assert_eq!(world.get_budget().spent, 900);
+    world.advance_time(DAY_MS);
+    assert_committed(&world.submit_and_sync(LAPTOP, build_booking("third", 900)));
+}

@@ -31,15 +31,7 @@ known issues, and `../bugs/` the limits of each fix.
 - Seen, not traced: some `restore --household` calls returned 404. One export under S3 faults omitted a delete, and [two causes that fit](../bugs/export-trusts-deposed-leader.md) are fixed.
 
 ## Restore hold
-- A damaged store's report [flags nothing](../bugs/damaged-report-unflags-forbidden-write.md) for a rule that no store or log has. After two restores it may flag an accepted write.
-- A put that arrived together with its forbidden delete [does not return](../bugs/removed-device-erases-accepted-write.md) if the report of its position follows an override.
-- Large cloud actions may skip the content recheck after a hold.
-- If a later report shows that the overwrite of a skipped write was forbidden, the skipped value does not return beside it.
-- A budget's definition merges by time, so one that is set after an override, under a clock that is behind, may lose to a lost one.
-- An unawaited copy of a store that reveals a device begins an ended hold again, and pending webhooks become `unknown`. This is deliberate.
-- A reupload's last round deletes one key for each batch that a hold has kept, which matters only for tens of GiB.
-- `contested` misses a copy's write that arrives in a reupload, and a write that read the log between a store's cursor and that store's upload of the commit.
-- After two restores, `contested` counts a write as concurrent if its author's log and the submitter's left the restored one at different forks.
+- A reupload's last round deletes one key for each batch that it has kept. That would exceed a Raft entry from about half a million batches, which takes tens of GiB.
 
 ## Missing tests
 - No tester has lately injected power loss or partitions between nodes. Not tried on the real programs: tombstone purges, Kotlin and Swift under faults.

@@ -68,7 +68,12 @@ impl Device {
         self.context.shutdown.cancel();
         self.context.tasks.close();
         self.context.tasks.wait().await;
-        network::run_blocking(move || self.finish_maintenance()).await;
+        network::run_blocking(move || {
+            // A cancelled step may have outlived its link.
+            self.refuse_unsent_actions();
+            self.finish_maintenance()
+        })
+        .await;
     }
 
     pub fn get_device_id(&self) -> DeviceId {

@@ -21,6 +21,11 @@ impl SendDeadline {
         Self { uptime_ms, resolution: Arc::default() }
     }
 
+    /// Makes this copy of the deadline due.
+    pub fn expire_now(&mut self) {
+        self.uptime_ms = 0;
+    }
+
     /// Returns the deadline, unless the submission was released or withdrawn.
     pub fn get_pending_uptime_ms(&self) -> Option<u64> {
         self.resolution.get().is_none().then_some(self.uptime_ms)

@@ -122,8 +122,10 @@ pub struct Session {
     /// Kept for sending again after a rewind, since the authority ignores a diverged session.
     unanswered: BTreeMap<u64, Message>,
     submission_ages: SubmissionAges,
-    /// By the id of each queued submission that has one.
-    send_deadlines: BTreeMap<u64, SendDeadline>,
+    /// By the id of each queued submission that has one, with `answered_bytes` at its queueing.
+    send_deadlines: BTreeMap<u64, (SendDeadline, u64)>,
+    /// The size of the requests that were answered while a submission had a deadline.
+    answered_bytes: u64,
     events: VecDeque<Event>,
     /// Events that wait for the replica's head to reach a position.
     deferred_events: Vec<(Position, Event)>,
@@ -163,6 +165,7 @@ impl Session {
             unanswered: BTreeMap::new(),
             submission_ages: SubmissionAges::default(),
             send_deadlines: BTreeMap::new(),
+            answered_bytes: 0,
             events: VecDeque::new(),
             deferred_events: Vec::new(),
             open_backlog_count: if kind == SessionKind::Peer { 2 } else { 1 },
@@ -256,7 +259,7 @@ impl Session {
     /// Until `deadline`, keeps the queued submission `id` from leaving behind unconfirmed bytes, so that it can still be
     /// withdrawn. Call it before the next poll.
     pub fn set_send_deadline(&mut self, id: u64, deadline: SendDeadline) {
-        self.send_deadlines.insert(id, deadline);
+        self.send_deadlines.insert(id, (deadline, self.answered_bytes));
     }
 
     /// Returns the lowest id of a request that has yet to leave. Requests leave in the order of their ids.
@@ -467,13 +470,14 @@ impl Session {
         let Some(Queued { message: Message::Request { id, request }, .. }) = self.queued_requests.front() else {
             return true;
         };
-        let (Some(deadline), Request::Contract(contract::Request::Submit { submission, .. })) =
+        let (Some((deadline, initial_bytes)), Request::Contract(contract::Request::Submit { submission, .. })) =
             (self.send_deadlines.get(id), request)
         else {
             return true;
         };
-        if deadline.get_pending_uptime_ms() > Some(self.now_ms)
-            && self.count_unconfirmed_bytes(*id) > MAX_BUFFERED_BYTES
+        // What the link has carried during this wait shows its present throughput.
+        let max_bytes = MAX_BUFFERED_BYTES as u64 + 2 * (self.answered_bytes - initial_bytes);
+        if deadline.get_pending_uptime_ms() > Some(self.now_ms) && self.count_unconfirmed_bytes(*id) as u64 > max_bytes
         {
             // Later writes wait for this request, and not for the link.
             self.exchange.iter_mut().for_each(|exchange| exchange.is_upload_exhausted = true);
@@ -491,10 +495,12 @@ impl Session {
 
     /// Returns the size of the unacknowledged writes and of the unanswered requests below `first_queued_id`.
     fn count_unconfirmed_bytes(&self, first_queued_id: u64) -> usize {
-        let count_bytes =
-            |(_, message)| postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default());
         let upload_bytes = self.exchange.iter().map(|exchange| exchange.uploader.count_unacknowledged_bytes());
-        self.unanswered.range(..first_queued_id).flat_map(count_bytes).chain(upload_bytes).sum()
+        self.unanswered
+            .range(..first_queued_id)
+            .map(|(_, message)| count_encoded_bytes(message))
+            .chain(upload_bytes)
+            .sum()
     }
 
     fn finalize_request(&self, message: Message) -> Message {
@@ -588,7 +594,9 @@ impl Session {
             }
             Message::BacklogConfirmed { head } => self.close_backlog(head),
             Message::Response { id, result } if !is_peer => {
-                self.unanswered.remove(&id);
+                if let Some(request) = self.unanswered.remove(&id).filter(|_| !self.send_deadlines.is_empty()) {
+                    self.answered_bytes += count_encoded_bytes(&request) as u64;
+                }
                 self.submission_ages.record_response(id, &result, self.now_ms);
                 self.events.push_back(Event::Response { id, result });
             }
@@ -765,6 +773,10 @@ impl Session {
         }
         self.open_backlog_count = self.open_backlog_count.saturating_sub(1);
     }
+}
+
+fn count_encoded_bytes(message: &Message) -> usize {
+    postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default()).unwrap_or(0)
 }
 
 fn count_user_writes(message: &Message) -> u64 {

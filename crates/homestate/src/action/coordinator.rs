@@ -213,6 +213,10 @@ impl Coordinator {
         entry.and_then(|entry| self.get_entry_wait(entry))
     }
 
+    pub fn has_send_deadline(&self) -> bool {
+        self.iterate_entries().any(|entry| entry.get_send_deadline_ms().is_some())
+    }
+
     pub fn list_permit_requests(&self) -> BTreeSet<String> {
         let entries = self.iterate_entries().filter(|entry| entry.permit_request.strong_count() > 0);
         entries.map(|entry| entry.submission.request_id.clone()).collect()

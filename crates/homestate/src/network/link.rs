@@ -82,6 +82,19 @@ pub(super) struct Link {
     /// When the other side accepted the session.
     welcome_time: Option<Instant>,
     has_made_progress: bool,
+    /// Is dropped after `exchange`.
+    _disconnect_guard: Option<DisconnectGuard>,
+}
+
+/// Calls [`crate::Store::refuse_unsent_actions`], however a link to the cloud ends.
+struct DisconnectGuard(Arc<Context>);
+
+impl Drop for DisconnectGuard {
+    fn drop(&mut self) {
+        if tokio::runtime::Handle::try_current().is_ok() {
+            drop(self.0.spawn_blocking(|context| context.store.refuse_unsent_actions()));
+        }
+    }
 }
 
 impl Link {
@@ -96,6 +109,7 @@ impl Link {
         let mut address_lists = (!exchange.is_cloud()).then(|| context.routing.lock().shared_list.subscribe());
         address_lists.iter_mut().for_each(watch::Receiver::mark_changed);
         Self {
+            _disconnect_guard: exchange.is_cloud().then(|| DisconnectGuard(context.clone())),
             address_lists,
             welcome_time: None,
             has_made_progress: false,

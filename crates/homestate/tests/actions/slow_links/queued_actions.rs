@@ -214,6 +214,20 @@ fn action_that_must_not_be_held_is_refused_after_a_disconnect_only_if_it_has_not
 }
 
 #[test]
+fn action_that_has_not_left_at_a_disconnect_stays_refused_after_a_restart() {
+    for (load_link, expected) in [(LINK_LOADS[1], Some(Reason::Unavailable)), (|_| {}, None)] {
+        let mut world = submit_behind_load(load_link);
+        world.get_store(PHONE).refuse_unsent_actions();
+        assert_held(&world.get_status(PHONE, "door"), Reason::NeedsGate);
+        world.disconnect(PHONE);
+        world.get_store(PHONE).refuse_unsent_actions();
+        world.restart_device(PHONE);
+        world.sync(PHONE);
+        assert_eq!(world.get_status(PHONE, "door").reason, expected);
+    }
+}
+
+#[test]
 fn sync_completes_after_the_refusal_of_an_action_that_its_hello_announced() {
     let mut world = submit_behind_load(LINK_LOADS[2]);
     world.put_from_cloud("note", "new");
@@ -256,6 +270,22 @@ fn actions_that_must_not_be_held_commit_during_a_steady_upload() {
         }
         request_ids.iter().for_each(|request_id| assert_committed(&world.get_status(PHONE, request_id)));
     }
+}
+
+#[test]
+fn large_actions_that_must_not_be_held_share_round_trips() {
+    let mut world = World::create();
+    world.connect(PHONE);
+    let request_ids = Vec::from_iter((0..60).map(|index| format!("letter-{index}")));
+    for request_id in &request_ids {
+        let writes = vec![ActionWrite { key: request_id.clone(), value: Some("x".repeat(140_000).into()) }];
+        world.get_store(PHONE).submit_action(Action { writes, ..build_immediate_action(request_id) }).unwrap();
+    }
+    for _ in 0..12 {
+        run_round_trips(&mut world, PHONE, 1);
+        world.advance_time(600);
+    }
+    request_ids.iter().for_each(|request_id| assert_committed(&world.get_status(PHONE, request_id)));
 }
 
 fn submit_large_effect(world: &World, request_id: &str) {

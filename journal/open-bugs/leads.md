@@ -30,9 +30,6 @@ known issues, and `../bugs/` the limits of each fix.
 - A leader that dies between `StartArchive` and the first manifest leaves a session that an fd4c218 successor never completes. One run of five lacked a new shard's backup after 8 s.
 - Seen, not traced: some `restore --household` calls returned 404. One export under S3 faults omitted a delete, and [two causes that fit](../bugs/export-trusts-deposed-leader.md) are fixed.
 
-## Restore hold
-- A reupload's last round deletes one key for each batch that it has kept. That would exceed a Raft entry from about half a million batches, which takes tens of GiB.
-
 ## Missing tests
 - No tester has lately injected power loss or partitions between nodes. Not tried on the real programs: tombstone purges, Kotlin and Swift under faults.
 - The record checker has no named check for many promises.

@@ -127,7 +127,8 @@ impl Evaluator<'_> {
         let is_repaired = current.run_step(&mut self.overlay)?
             && self.overlay.run_transaction(DeviceId::CLOUD, |overlay| {
                 duplicates::retire_duplicate_writes(overlay, &current, restore_position, reupload.start_position)
-            })?;
+            })?
+            && upload::delete_batches(&mut self.overlay, reupload.principal.device, reupload.batch_count)?;
         if !is_repaired {
             *repair = Some(current);
             return Ok(());

@@ -181,7 +181,7 @@ impl Recheck {
         };
         let records = match pass {
             Pass::CopyUploadedValues { batch_index } => {
-                // An earlier release has deleted the batches that it appended.
+                // An earlier release, or a leader whose recheck had ended, may have deleted the batch.
                 let batch = upload::find_batch(overlay, self.reupload.principal.device, batch_index)?;
                 let write_count = batch.as_ref().map_or(0, Batch::get_write_count);
                 self.end_position = write_count as Position;

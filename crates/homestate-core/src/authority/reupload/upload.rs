@@ -195,6 +195,18 @@ pub(super) fn delete_batch(overlay: &mut Overlay<'_>, device: DeviceId, index: u
     overlay.replace_private_item(&build_batch_key(device, index), None)
 }
 
+/// Deletes the remaining batches while the round has room, and returns whether none is left.
+pub(super) fn delete_batches(overlay: &mut Overlay<'_>, device: DeviceId, batch_count: u64) -> Result<bool> {
+    for index in 0..batch_count {
+        if overlay.has_room() {
+            delete_batch(overlay, device, index)?;
+        } else if !overlay.get_item(&build_batch_key(device, index))?.is_absent() {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
 /// Returns the actor table of a finished upload.
 pub(super) fn read_actors(overlay: &mut Overlay<'_>, device: DeviceId) -> Result<Vec<ReuploadActor>> {
     let progress: Progress = require_private(overlay, &build_progress_key(device))?;

@@ -143,3 +143,32 @@ fn actions_that_remain_to_be_contested_take_a_few_bytes_each() {
         assert!(contract::get_action_status(&mut world.log, request_id, DeviceId::CLOUD).unwrap().contested);
     }
 }
+
+#[test]
+fn deletion_of_the_batches_that_a_hold_has_kept_may_exceed_a_round() {
+    let mut world = ArchivedWorld::create();
+    (0..24).for_each(|index| _ = world.get_store(PHONE).put(&format!("note/{index}"), [0; 250_000]).unwrap());
+    world.sync(PHONE);
+    world.restore();
+    world.authority.set_max_round_bytes(1);
+    world.open_link(PHONE);
+    let (mut deletion_counts, mut messages) = (Vec::new(), Vec::new());
+    while world.list_awaited().contains(&PHONE) {
+        world.step_device(PHONE, messages);
+        let World { authority, log, now_ms, .. } = &mut *world;
+        while let Some(round) = authority.prepare_round(log, *now_ms).unwrap() {
+            if let Round::Append(append) = round {
+                assert!(log.apply(&append).unwrap());
+                let headers =
+                    append.records.iter().flat_map(|record| record.batch.iter_entries()).map(|entry| entry.header);
+                let deletions = headers.filter(|header| header.operation == core::batch::Operation::Retire);
+                deletion_counts.push(deletions.filter(|header| header.key.contains("/writes/")).count());
+            }
+            authority.finish_round(log).unwrap();
+        }
+        messages = world.take_cloud_messages(PHONE);
+    }
+    deletion_counts.retain(|count| *count > 0);
+    assert!(deletion_counts.len() > 1 && deletion_counts.iter().all(|count| *count == 1), "{deletion_counts:?}");
+    assert_eq!(world.log.list_items("note/", None, usize::MAX).unwrap().len(), 24);
+}

@@ -154,6 +154,14 @@ fn seeds_that_once_failed_with_damage_and_repeated_restores_pass() {
 }
 
 #[test]
+fn seeds_with_a_third_restart_or_a_lost_submitter_pass() {
+    let options = Options { kinds: Some(vec![Kind::DeviceDamage, Kind::RestoreCycle]), ..Options::default() };
+    for seed in [7791, 8515, 8538, 134777, 325487, 327698] {
+        assert_eq!(run_seeds(seed, 1, 1, &options).failures, [].into());
+    }
+}
+
+#[test]
 fn repair_may_lose_the_first_version_of_a_reapplied_write() {
     let options = Options { kinds: Some(vec![Kind::DeviceDamage, Kind::RestoreCycle]), ..Options::default() };
     assert_eq!(run_seeds(201885, 1, 1, &options).failures, [].into());

@@ -143,6 +143,9 @@ pub enum Operation {
     /// Damage at `start_ns` destroyed the local record of the unfinished `action`, and the repair reported that. Until a
     /// resubmission, its store cannot tell which caller it was from.
     SubmitterLost { action: ActionId },
+    /// Narrows the [`Operation::DeviceRepaired`] with the same `start_ns`: its report did not name these of its lost writes,
+    /// and the final log has them. A store may lack one only until it claims that version, and no final state may.
+    WritesReturned { versions: Vec<Version> },
 }
 
 /// A put or a delete.

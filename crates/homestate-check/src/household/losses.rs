@@ -6,13 +6,23 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Author, Household, Status};
 use crate::connectivity::NEVER;
-use crate::history::{Operation, Replica, SyncDirection, Version};
+use crate::history::{Event, Operation, Replica, SyncDirection, Version};
 
 /// One repair's permission to omit a write.
 struct Absence {
     damage_ns: u64,
     /// Another store that wrote it, or an intact one that had it. That store keeps it, and so does every final state.
     holder: Option<Replica>,
+    /// For a write of [`Operation::WritesReturned`]: each replica that claimed it after the repair, with the time.
+    claims: Option<Vec<(Replica, u64)>>,
+}
+
+impl Absence {
+    fn has_ended(&self, reader: Author, time_ns: u64) -> bool {
+        let is_earlier_claim =
+            |&(replica, claim_ns): &(Replica, u64)| reader == Author::Replica(replica) && claim_ns <= time_ns;
+        self.claims.as_ref().is_some_and(|claims| time_ns == NEVER || claims.iter().any(is_earlier_claim))
+    }
 }
 
 #[derive(Default)]
@@ -32,7 +42,7 @@ impl Losses {
         let mut losses = Self::default();
         for event in household.events {
             if let Operation::DeviceRepaired { device, lost } = &event.operation {
-                losses.add_repair(household, Replica::Device(*device), lost, event.start_ns);
+                losses.add_repair(household, Replica::Device(*device), lost, event);
                 losses.repairs.push((Replica::Device(*device), event.start_ns, !lost.is_empty()));
             }
         }
@@ -40,7 +50,8 @@ impl Losses {
     }
 
     /// Any unsent write of the device may follow a lost one, and so get a new version.
-    fn add_repair(&mut self, household: &Household, store: Replica, lost: &[Version], damage_ns: u64) {
+    fn add_repair(&mut self, household: &Household, store: Replica, lost: &[Version], repair: &Event) {
+        let damage_ns = repair.start_ns;
         let upload_ns = find_last_upload(household, store, damage_ns);
         let has_unknown_version =
             lost.iter().any(|lost| household.writes.iter().all(|write| write.version != Some(*lost)));
@@ -62,7 +73,8 @@ impl Losses {
                 let holder = Some(transaction.client)
                     .filter(|&client| !is_own && !is_lost_by_gate && !household.is_retired(client))
                     .or_else(|| find_intact_holder(household, write.version?, damage_ns));
-                self.absences.entry(index).or_default().push(Absence { damage_ns, holder });
+                let claims = write.version.and_then(|version| list_later_claims(household, version, repair));
+                self.absences.entry(index).or_default().push(Absence { damage_ns, holder, claims });
             } else if is_own && transaction.status != Status::Rejected && transaction.start_ns < damage_ns {
                 self.rewritten.insert(index);
             } else {
@@ -77,6 +89,7 @@ impl Losses {
     pub fn may_be_absent(&self, write: usize, reader: Author, time_ns: u64) -> bool {
         self.absences.get(&write).into_iter().flatten().any(|absence| {
             absence.damage_ns <= time_ns
+                && !absence.has_ended(reader, time_ns)
                 && absence.holder.is_none_or(|holder| time_ns != NEVER && reader != Author::Replica(holder))
         })
     }
@@ -103,6 +116,27 @@ impl Losses {
     }
 }
 
+/// Returns the store and the time of each [`Operation::Progress`] that covers `version`.
+fn iter_claims(events: &[Event], version: Version) -> impl Iterator<Item = (Replica, u64)> {
+    let covers_version = move |last: &Version| last.actor == version.actor && last.sequence >= version.sequence;
+    events.iter().filter_map(move |event| match &event.operation {
+        Operation::Progress { replica: store @ Replica::Device(_), versions } => {
+            versions.iter().any(covers_version).then_some((*store, event.end_ns))
+        }
+        _ => None,
+    })
+}
+
+/// Returns the claims of `version` that follow `repair`, or `None` unless an [`Operation::WritesReturned`] names both.
+fn list_later_claims(household: &Household, version: Version, repair: &Event) -> Option<Vec<(Replica, u64)>> {
+    let is_returned = household.events.iter().any(|event| {
+        matches!(&event.operation, Operation::WritesReturned { versions }
+            if event.start_ns == repair.start_ns && versions.contains(&version))
+    });
+    is_returned
+        .then(|| iter_claims(household.events, version).filter(|(_, claim_ns)| *claim_ns > repair.end_ns).collect())
+}
+
 /// Returns a store that had claimed `version` by `time_ns`, and that never loses data and is never retired.
 fn find_intact_holder(household: &Household, version: Version, time_ns: u64) -> Option<Replica> {
     let is_repaired = |store| {
@@ -110,14 +144,8 @@ fn find_intact_holder(household: &Household, version: Version, time_ns: u64) -> 
             |event| matches!(event.operation, Operation::DeviceRepaired { device, .. } if Replica::Device(device) == store),
         )
     };
-    let covers_version = |last: &Version| last.actor == version.actor && last.sequence >= version.sequence;
-    let mut holders = household.events.iter().filter_map(|event| match &event.operation {
-        Operation::Progress { replica: store @ Replica::Device(_), versions } if event.end_ns <= time_ns => {
-            versions.iter().any(covers_version).then_some(*store)
-        }
-        _ => None,
-    });
-    holders.find(|&store| !household.is_retired(store) && !is_repaired(store))
+    let claims = iter_claims(household.events, version).filter(|(_, claim_ns)| *claim_ns <= time_ns);
+    claims.map(|(store, _)| store).find(|&store| !household.is_retired(store) && !is_repaired(store))
 }
 
 /// Returns the start of the last upload of `store` that completed before `time_ns`, or 0 if a restore may have lost it.

@@ -59,6 +59,27 @@ fn author_keeps_a_write_that_a_relaying_store_has_lost() {
 }
 
 #[test]
+fn returned_write_may_be_missing_only_until_its_download() {
+    let run = |is_returned: bool, claimant: DeviceIndex, is_in_final_state: bool| {
+        let mut scenario = Scenario::new();
+        let write = scenario.put(LAPTOP, "a", None);
+        let (damage_ns, versions) = (scenario.advance_time(), vec![write.version]);
+        scenario.record_since(damage_ns, Operation::DeviceRepaired { device: LAPTOP, lost: versions.clone() });
+        if is_returned {
+            scenario.record_since(damage_ns, Operation::WritesReturned { versions: versions.clone() });
+        }
+        scenario.record(Operation::Progress { replica: Replica::Device(claimant), versions });
+        scenario.get(LAPTOP, "a", &[]);
+        scenario.record_final_states(&[LAPTOP, PHONE], &[&write][..usize::from(is_in_final_state)]);
+        scenario.check_complete()
+    };
+    assert_eq!(run(false, LAPTOP, false), []);
+    assert_eq!(run(true, PHONE, true), []);
+    assert_eq!(run(true, PHONE, false), [P1]);
+    assert_eq!(run(true, LAPTOP, true), [P2]);
+}
+
+#[test]
 fn write_is_not_missing_before_the_damage() {
     let mut scenario = Scenario::new();
     let write = scenario.put(LAPTOP, "a", None);

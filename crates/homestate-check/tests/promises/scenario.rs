@@ -44,6 +44,11 @@ impl Scenario {
         self.writer.record(start_ns, start_ns + 1, operation);
     }
 
+    pub fn record_since(&mut self, start_ns: u64, operation: Operation) {
+        let end_ns = self.advance_time();
+        self.writer.record(start_ns, end_ns, operation);
+    }
+
     pub fn create_version(&mut self, key: &str, is_put: bool) -> Stored {
         let sequence = self.advance_time();
         Stored { key: key.into(), version: Version { actor: 7, sequence }, value: is_put.then_some(sequence) }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Result, anyhow, ensure};
 use homestate::{Error, action::ActionState::Refused};
 use homestate_check::history::Operation;
-use homestate_core::{Error::NotFound, restore::may_be_copy_version};
+use homestate_core::{Error::NotFound, contract, restore::may_be_copy_version};
 use rand::{Rng as _, rngs::SmallRng, seq::IndexedRandom};
 
 use super::{
@@ -75,7 +75,10 @@ impl Household {
         let held = device.held.keys().filter(|id| device.damage_ns.is_none() && device.forgotten_actions.contains(id));
         for id in Vec::from_iter(held.copied()) {
             let status = self.devices[index].store.get_action_status(&id.to_string());
-            if status.is_ok_and(|status| status.detail.is_some_and(|detail| detail.ends_with("submit it again"))) {
+            let Ok(status) = status else { continue };
+            let logged_id = contract::ActionId::new(&status.request_id, self.devices[index].get_id());
+            let content = contract::get_held_submission(cloud.cluster.reference.get_log(self.id), &logged_id)?;
+            if self.history.outcomes.needs_resubmission(&status, cloud.was_restored(), content.is_some())? {
                 self.history.count_event("device.requested_resubmission");
                 self.build_client(cloud, index, None).resubmit_action(id)?;
             }
@@ -100,17 +103,25 @@ impl Household {
         let action_versions =
             BTreeSet::from_iter(destroyed_actions.flat_map(|id| self.history.outcomes.get_write_versions(id)));
         // A report names an action in place of its writes.
-        versions.extend(unrecovered.into_iter().filter_map(|version| {
+        let mut returned_versions = Vec::new();
+        for (version, is_returned) in unrecovered {
             let is_unlisted = losses.is_incomplete && device.damage.destroyed_versions.contains(&version);
             let converted = convert_version(version);
-            (is_unlisted || action_versions.contains(&converted)).then_some(converted)
-        }));
+            if (is_unlisted || action_versions.contains(&converted)) && !versions.contains(&converted) {
+                versions.push(converted);
+                returned_versions.extend(is_returned.then_some(converted));
+            }
+        }
+        if !returned_versions.is_empty() {
+            self.history.record_between([damage_ns; 2], Operation::WritesReturned { versions: returned_versions });
+        }
         if !losses.is_empty() || !versions.is_empty() {
             self.history
                 .record_since(damage_ns, Operation::DeviceRepaired { device: device.history_index, lost: versions });
         }
         for action in device.damage.destroyed_actions.list_reported_documents(&losses) {
             self.history.record_since(damage_ns, Operation::SubmitterLost { action });
+            self.history.outcomes.record_destroyed_document(action);
         }
         if losses.write_count > 0 {
             self.history.count_event("device.lost_writes");

@@ -144,12 +144,17 @@ impl History {
         let reapplied = self.outcomes.iter_reapplied_versions();
         let last_versions = BTreeMap::from_iter(reapplied.filter(|(_, last)| self.logged_versions.contains(last)));
         let shown_versions = resolve_copies(&mut events, &self.original_versions);
+        let mut returned_events = Vec::new();
         for event in &mut events {
             if let Operation::Submit(action) = &mut event.operation {
                 self.outcomes.complete_submission(action);
+            } else if let Operation::WritesReturned { versions } = &mut event.operation {
+                // A later restore may have lost one again.
+                versions.retain(|version| self.logged_versions.contains(version));
             } else if let Operation::DeviceRepaired { lost, .. } = &mut event.operation {
                 // A report names the version under which its store had the write.
                 let mut reported = std::mem::take(lost);
+                let mut named_versions = BTreeSet::new();
                 while let Some(version) = reported.pop().map(|version| find_original(version, &self.original_versions))
                 {
                     if let Some(originals) = self.rewritten_versions.get(&version) {
@@ -158,11 +163,17 @@ impl History {
                     }
                     // The checker knows an action's write by its last version, and by those that a read has shown.
                     let last_version = *last_versions.get(&version).unwrap_or(&version);
+                    named_versions.insert(version);
                     lost.push(last_version);
                     lost.extend(shown_versions.get(&version).filter(|shown| **shown != last_version));
                 }
+                let versions = Vec::from_iter(lost.iter().copied().filter(|version| !named_versions.contains(version)));
+                if !versions.is_empty() {
+                    returned_events.push(Event { operation: Operation::WritesReturned { versions }, ..*event });
+                }
             }
         }
+        events.append(&mut returned_events);
         self.trace.write(&postcard::to_stdvec(&events)?);
         let report = homestate_check::check_events("household", &events);
         if let Some(finding) = report.findings.first() {
@@ -172,5 +183,52 @@ impl History {
             self.counts.insert(format!("checked.{name}"), count.as_u64().unwrap_or(0));
         }
         Ok((self.trace.finish(), self.counts))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use homestate::{
+        DeviceId,
+        action::{Action, ActionStatus},
+    };
+    use homestate_check::history::{self, ActionState, Consistency, Write};
+    use homestate_core::{ActorId, contract};
+
+    use super::*;
+    use crate::fleet::household::convert_version;
+
+    const FIRST: homestate::Version = homestate::Version { actor: ActorId(1), sequence: 1 };
+    const LAST: homestate::Version = homestate::Version { actor: ActorId(2), sequence: 1 };
+
+    /// An action's write has the versions [`FIRST`] and [`LAST`]. A repair reports `lost`, and its store then lacks the write.
+    fn check_reapplied_write(lost: homestate::Version, is_logged: bool, is_in_final_state: bool) -> Option<String> {
+        let (mut recorded, replica, last) = (History::new(None), Replica::Device(0), convert_version(LAST));
+        recorded.outcomes.add_action(&Action { expires_in_s: Some(1), ..Action::new("1", "book") }, DeviceId(1), true);
+        for version in [FIRST, LAST] {
+            let status = ActionStatus::for_lost_commit(&contract::ActionId::new("1", DeviceId(1)), "book");
+            recorded.outcomes.record_write_versions(&ActionStatus { write_versions: vec![version], ..status });
+        }
+        recorded.logged_versions.extend(is_logged.then_some(last));
+        let writes = vec![Write { key: "note".into(), value: Some(1), version: None, replaces: None }];
+        let action = history::Action { id: 1, consistency: Consistency::Local, writes, ..Default::default() };
+        recorded.record(Operation::Submit(action.into()));
+        recorded.record(Operation::Reply { action: 1, state: ActionState::Committed });
+        recorded.record(Operation::DeviceRepaired { device: 0, lost: vec![convert_version(lost)] });
+        recorded.record_read(replica, Selector::Key("note".into()), &[]);
+        let item = history::Item { key: "note".into(), conflict: false, versions: vec![(last, Some(1))] };
+        let items = Some(Vec::from_iter(is_in_final_state.then_some(item)));
+        recorded.record(Operation::FinalState { replica, digest: 0, items });
+        recorded.check().err().map(|error| error.to_string())
+    }
+
+    #[test]
+    fn report_of_an_earlier_version_excuses_a_read_and_no_final_state() {
+        assert_eq!(check_reapplied_write(FIRST, true, true), None);
+        assert_eq!(check_reapplied_write(LAST, true, false), None);
+        assert!(check_reapplied_write(FIRST, true, false).unwrap().starts_with("P1"));
+        assert!(check_reapplied_write(FIRST, false, true).unwrap().starts_with("P2"));
+        let other = homestate::Version { sequence: 2, ..FIRST };
+        assert!(check_reapplied_write(other, true, true).unwrap().starts_with("P2"));
     }
 }

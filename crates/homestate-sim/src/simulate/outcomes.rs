@@ -40,6 +40,8 @@ struct TrackedAction {
     is_refused_for_deletion: bool,
     /// Its device had a link to the cloud between the submission and the expiry.
     had_link: bool,
+    /// Damage destroyed one of its local documents, and the repair reported that.
+    has_destroyed_document: bool,
     is_cancelled: bool,
     has_effect: bool,
     /// From the last status that was seen.
@@ -78,6 +80,7 @@ impl OutcomeChecker {
             has_forgotten_decision: false,
             is_refused_for_deletion: false,
             had_link: has_link,
+            has_destroyed_document: false,
             is_cancelled: false,
             has_effect: false,
             write_versions: Vec::new(),
@@ -122,6 +125,29 @@ impl OutcomeChecker {
     /// A store that has lost the action counts its expiry from this submission.
     pub fn record_resubmission(&mut self, id: ActionId) {
         self.actions.entry(id).and_modify(|action| action.had_link = true);
+    }
+
+    pub fn record_destroyed_document(&mut self, id: ActionId) {
+        self.actions.entry(id).and_modify(|action| action.has_destroyed_document = true);
+    }
+
+    /// Returns whether `status` asks for content that the gate still lacks. Fails unless faults have lost both copies.
+    pub fn needs_resubmission(
+        &self,
+        status: &ActionStatus,
+        was_restored: bool,
+        has_gate_content: bool,
+    ) -> Result<bool> {
+        if status.detail.as_deref() != Some(&*contract::build_missing_content_cause().detail) {
+            return Ok(false);
+        }
+        let has_destroyed_document = self.actions[&parse_action_id(&status.request_id)].has_destroyed_document;
+        ensure!(
+            was_restored && has_destroyed_document,
+            "an action lost its content with was_restored {was_restored} and has_destroyed_document \
+             {has_destroyed_document}: {status:?}"
+        );
+        Ok(!has_gate_content)
     }
 
     pub fn record_cancellation(&mut self, id: ActionId) {
@@ -285,6 +311,24 @@ mod tests {
     use homestate_core::contract;
 
     use super::*;
+
+    #[test]
+    fn request_for_a_resubmission_needs_the_loss_of_both_copies() {
+        let mut checker = OutcomeChecker::default();
+        checker.add_action(&Action { expires_in_s: Some(1), ..Action::new("1", "book") }, DeviceId(1), true);
+        let build_status = |detail: &str| ActionStatus {
+            state: ActionState::Held,
+            detail: Some(detail.into()),
+            ..ActionStatus::for_lost_commit(&contract::ActionId::new("1", DeviceId(1)), "book")
+        };
+        let status = build_status(&contract::build_missing_content_cause().detail);
+        assert!(checker.needs_resubmission(&status, true, false).is_err());
+        checker.record_destroyed_document(1);
+        assert!(checker.needs_resubmission(&status, true, false).unwrap());
+        assert!(checker.needs_resubmission(&status, false, false).is_err());
+        assert!(!checker.needs_resubmission(&status, true, true).unwrap());
+        assert!(!checker.needs_resubmission(&build_status("submit it again"), true, false).unwrap());
+    }
 
     #[test]
     fn refund_is_excused_only_by_the_loss_of_the_record_that_its_answer_relied_on() {

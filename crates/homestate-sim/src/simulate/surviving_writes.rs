@@ -142,8 +142,8 @@ impl LoggedWrites {
         Ok(logged)
     }
 
-    /// Returns the writes that a restore has lost and that `store` lacks. Another store may just have brought one back.
-    pub fn list_unrecovered(cloud: &Cloud, household: HouseholdId, store: &Store) -> Result<BTreeSet<Version>> {
+    /// Returns the writes that a restore has lost and that `store` lacks. Each has `true` if another store has brought it back.
+    pub fn list_unrecovered(cloud: &Cloud, household: HouseholdId, store: &Store) -> Result<BTreeMap<Version, bool>> {
         let (mut logged, seen) = (Self::read(cloud, household)?, store.get_version_summary()?.visible);
         let mut versions = BTreeSet::from_iter(logged.missing.keys().copied());
         for logs in cloud.lost_logs.values() {
@@ -152,7 +152,7 @@ impl LoggedWrites {
             versions
                 .extend(replaced.into_keys().filter(|version| !kept.contains_key(version) && !seen.contains(*version)));
         }
-        Ok(versions)
+        Ok(versions.into_iter().map(|version| (version, logged.current.contains_key(&version))).collect())
     }
 
     fn read_log(&mut self, logs: &Reference, household: HouseholdId) -> Result<BTreeMap<Version, Content>> {

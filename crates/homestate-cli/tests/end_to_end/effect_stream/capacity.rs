@@ -119,7 +119,9 @@ fn an_action_without_capacity_is_refused_if_it_must_not_be_held_and_is_otherwise
         action["on_unavailable"] = on_unavailable.into();
         client.post("action/submit", json!({ "action": action, "timeout_s": timeout_s }))
     };
+    let started_at = std::time::Instant::now();
     let status = submit_action("unlock", "refuse", 1);
+    assert!(started_at.elapsed().as_secs() >= 1, "the refusal preceded timeout_s: {status}");
     assert_eq!([&status["state"], &status["reason"]], ["refused", "unavailable"]);
 
     assert_eq!(submit_action("mail", "hold", 1)["state"], "held");

@@ -158,15 +158,15 @@ or move support code are omitted.
 | Test | Change and reason | Verdict |
 |---|---|---|
 | `effect_whose_permit_expires_after_its_start_record_runs_only_with_a_new_one` | It expected `not_run`. The permit is now [renewed](bugs/slow-guard-sync-drops-effects.md), so it expects `succeeded`, and still fails if the handler runs under the expired permit | As strict: the outcome is exact, and a run under the first permit panics |
-| `simultaneous_actions_that_must_not_be_held_each_wait_for_capacity` | It asserted that a refusal takes 3 s. It runs the library on a paused clock, in place of the daemon, and requires that five actions wait and all six succeed. `an_action_without_capacity_is_refused_if_it_must_not_be_held_and_is_otherwise_unsent` has the refusal | Stricter on the result. **Weaker in scope:** it bypasses the daemon, and neither test requires that a refusal waits until its deadline |
-| `write_supersedes_its_callers_commit_that_is_not_downloaded` | Removed with [its fix](bugs/peer-shows-superseded-action-write.md). The expected failure `gate/report-conflicts-with-own-action-write` shows the bug | **Weaker:** a passing test became an expected failure. 74af8de8 had neither the test nor the fix |
+| `simultaneous_actions_that_must_not_be_held_each_wait_for_capacity` | It asserted that a refusal takes 3 s. It runs the library on a paused clock, in place of the daemon, and requires that five actions wait and all six succeed. `an_action_without_capacity_is_refused_if_it_must_not_be_held_and_is_otherwise_unsent` has the refusal | Stricter on the result. **Weaker in scope:** it bypasses the daemon, and neither test requires that a refusal waits until its deadline. Partly restored: the second test requires that again, for one action |
+| `write_supersedes_its_callers_commit_that_is_not_downloaded` | Removed with [its fix](bugs/peer-shows-superseded-action-write.md). The expected failure `gate/report-conflicts-with-own-action-write` shows the bug | **Weaker:** a passing test became an expected failure. 74af8de8 had neither the test nor the fix. Restored with a new fix: `write_that_precedes_the_download_of_its_callers_commit_replaces_that_commits_write` |
 | `new_shards_whose_initial_voter_died_are_started_by_a_shard_restore` | It asserted the stall. As `new_shards_start_although_an_initial_voter_died` it requires leaders without a restore, and keeps its other steps | Stricter. It no longer restores a shard that never started |
 | `former_members_that_return_with_their_disks_rejoin_the_recreated_group` | The restarted sole voter gets `ConfirmDisk`, because leading without it [was a bug](bugs/old-disk-of-sole-voter.md). Same assertions | Same assertions, but **weaker on availability:** the voter no longer has to lead by itself, which is that fix's cost |
 | `create_killed_store` | Undeclared. It clears [the previous case's read fault](bugs/read-fault-test-hits-reused-inode.md) | As strict: same faults and assertions |
 | `MemoryStateMachine::open_snapshot` | Undeclared. The test double sends the parts that the leader declares damaged | Accepted: it follows the product, and refuses any other damage |
 | The script `repair-reuploads-twice` | Undeclared. Its seed 133357 became 134777, and then 4903 | As strict: same violation, and the limit is still 2. Seed 4903 was not traced |
 | The scripts `restored-store-leaves-effect-unclaimed`, `relay-after-large-backlog-refuses` | Undeclared. Replaced by scripts for what their fixes left | Accepted: still expected failures, and Rust tests have the fixed cases |
-| `restored_store_watches_a_commit_that_is_not_resubmitted`, two tests of recovered watches, `summary_pass_retires_the_reads_of_commits` | Undeclared. Removed with a fix that was [undone](open-bugs/restored-store-forgets-watch.md) | **Weaker:** the case is an expected failure again, with the script of 74af8de8 |
+| `restored_store_watches_a_commit_that_is_not_resubmitted`, two tests of recovered watches, `summary_pass_retires_the_reads_of_commits` | Undeclared. Removed with a fix that was [undone](open-bugs/restored-store-forgets-watch.md) | **Weaker:** the case is an expected failure again, with the script of 74af8de8. Restored with a new fix, for a store that keeps its guard |
 | `FleetDevice::destroy`, the S3 test double | Undeclared. The first waits until the store is closed. The second gains deletes and an optional delay | As strict: no assertion changed |
 | Four scripts in `simulator/` | Undeclared. Seeds 132655, 134963, 133533 and 1469049 must now pass in the Rust suite | Stricter for the first two. The last two depend on the weaker checks below |
 | The other removed scripts | Their bugs are fixed, and each has a file in `bugs/` that names a Rust test | Not compared assertion by assertion |
@@ -176,10 +176,10 @@ or move support code are omitted.
 | Check | Change and reason | Verdict |
 |---|---|---|
 | `is_write_waived` | The search for a serial order lets a commit miss a [reapplied write that an override waived](bugs/checker-orders-waived-write.md) | **Weaker:** a new exemption, which makes seed 1469049 pass with no change of the product. Accepted: the guarantees already waived that case, and a test requires the finding in three similar histories |
-| `resubmit_destroyed_actions` | After the faults the application resubmits a held action [whose status asks for it](bugs/held-action-names-ended-hold.md) | **Weaker:** the workload changed, and such an action need no longer be decided without a resubmission. It applies only to an action that the store has forgotten, and trusts the status that the gate lacks the content too |
-| `list_unrecovered` | A repair with an incomplete report may also lack a destroyed write that a restore had lost, if another store brought it back and this one has yet to download it | **Weaker:** it waives writes that the current log has, and so seed 133403 passes. Undeclared: it also does so for the writes of an action that a complete report names. No test bounds it |
+| `resubmit_destroyed_actions` | After the faults the application resubmits a held action [whose status asks for it](bugs/held-action-names-ended-hold.md) | **Weaker:** the workload changed, and such an action need no longer be decided without a resubmission. It applies only to an action that the store has forgotten, and trusts the status that the gate lacks the content too. Narrowed, see [below](#narrowed-waivers) |
+| `list_unrecovered` | A repair with an incomplete report may also lack a destroyed write that a restore had lost, if another store brought it back and this one has yet to download it | **Weaker:** it waives writes that the current log has, and so seed 133403 passes. Undeclared: it also does so for the writes of an action that a complete report names. No test bounds it. Narrowed, see [below](#narrowed-waivers) |
 | `check_pending_effects` | It reads the log that the household's last restore kept, not that of a later restore of another shard | As strict: it differs only after another shard's restore, where it read the wrong log. No test shows the difference |
-| `History::check` | A repair's report of a write's [earlier version](bugs/checker-misses-loss-of-reapplied-write.md) counts for the reapplied one, if the final log has that | **Weaker:** the waiver now covers a version that the log has and that no repair listed. Only seed 201885 tests it, and no test bounds it |
+| `History::check` | A repair's report of a write's [earlier version](bugs/checker-misses-loss-of-reapplied-write.md) counts for the reapplied one, if the final log has that | **Weaker:** the waiver now covers a version that the log has and that no repair listed. Only seed 201885 tests it, and no test bounds it. Narrowed, see [below](#narrowed-waivers) |
 | `check_protected_writes` | It checks accepted writes also in the seeds that change a policy during a hold | Stricter: it restores the check that b4c29d54 had skipped in those seeds. The other seeds still change no policy in a hold |
 
 ## Second locations
@@ -193,20 +193,42 @@ These tests restored from a second location beside a readable, later archive, wh
 
 ## Tests since 52c745d8
 
-| Test | Change and reason | Verdict |
+The verdicts come from the diff up to 225c0eee. Changes that only add tests or cases, pass a new argument or move support code are omitted.
+
+| Test or script | Change and reason | Verdict |
 |---|---|---|
-| `reads_are_repeated_at_the_next_leader_when_their_replica_moves` | Its FIFO [no longer blocks a snapshot](bugs/replica-move-test-blocks-snapshot.md), and it waits until a read is blocked | Awaits a second check |
+| `reads_are_repeated_at_the_next_leader_when_their_replica_moves` | Its FIFO [no longer blocks a snapshot](bugs/replica-move-test-blocks-snapshot.md), and it waits until a read is blocked | As strict: same assertion, and one read is now certain to span the move. The other three may pass the FIFO |
+| `read_response` in `service_reads.rs` | Undeclared. It joins a chunked body | Stricter: it requires the last chunk |
+| `held_submission_is_not_answered_with_the_reported_commit_of_other_content` | Undeclared. Its action gained a write of one byte, to share the setup with a test of large actions | As strict: same status. It no longer has an action without writes |
+| `DeviceTest.kt` | Undeclared. It also stalls a callback beyond its permit | Stricter |
+| The script `restored-store-forgets-watch` | It deletes the guard, to show what its fix left | Accepted: still an expected failure. `restored_store_watches_a_commit_that_is_not_resubmitted` has the fixed case |
+| The script `copied-peer-contests-received-commit` | It became `fd4c218-peer-contests-received-commit` | Accepted: still an expected failure. A Rust test has the fixed case, with the exact flags of 20 commits |
+| The script `positioned-relay-after-backlog-refuses` | Undeclared. As `large-backlog-refuses-fd4c218-device`, its new device runs fd4c218 | Accepted: same workload and check, and still an expected failure |
+| The scripts `export-misses-unarchived-removal`, `unmounted-interim-location-is-no-gap` | Undeclared. Removed with their fixes | As strict: Rust tests run the commands on real nodes, and require the refusal. The second does not go on to restore from the remounted location |
+| The scripts `large-conflict-exceeds-http-memory`, `uploads-exceed-bulk-limit` | Undeclared. Removed with their fixes | Stricter limits on real nodes: 300 versions and not 200, and `max_bulk_bytes` and not twice that. The first takes its baseline without a restart. The second uploads 20 times 0.5 MB with a delay of 100 ms, and not 16 times 1 MB with 1 s |
+| The scripts `refuse-action-held-after-link-slows`, `refuse-action-held-behind-large-action`, `report-conflicts-with-own-action-write`, `submitters-lock-out-http-handler` | Undeclared. Removed with their fixes | Stricter on the results, which are exact. **Weaker in scope:** the Rust tests run in one process, without a slow proxy or a real descriptor limit |
+| The scripts `final-state-lacks-put`, `repair-reuploads-twice`, `repairs-keep-superseded-put` | Undeclared. Removed, and only seed 990026763 joined the suite | Restored: seeds 134777 and 7791 must pass too. The first two scripts' seeds pass because the checks below changed, not the product |
 
-## Simulator since 72a7d44
+## Simulator and checker since 52c745d8
 
-| Check | Change | Verdict |
+| Check | Change and reason | Verdict |
 |---|---|---|
-| `History::check` | A repair's report counts for a write under [any of its versions](bugs/simulator-misreads-versions-of-a-report.md) | Awaiting a second check |
-| `RepairRestarts` | A download counts for the restore of its reupload. A [third restart](bugs/repair-reuploads-twice.md) is allowed if it retires a version of an item whose write the first plan lacked | Awaiting a second check |
-| `Registers::add_earlier_actions` | An action need not supersede one whose [local record is destroyed](limits/destroyed-copies.md), reported and not resubmitted, as in seeds 8515 and 8538. `lost_submitter_excuses_a_conflict_only_until_the_resubmission` bounds it | Awaiting a second check |
+| `History::check`, `record_rewritten_writes` | A repair's report counts for a write under [any of its versions](bugs/simulator-misreads-versions-of-a-report.md) | **Weaker.** Accepted: the report must name the same write, and `report_of_another_version_excuses_only_its_own_write` rejects three neighbours. A reported rewritten delete excuses each lost pending delete of its key and author |
+| `RepairRestarts` | A download counts for the restore of its reupload. A [third restart](bugs/repair-reuploads-twice.md) is allowed if it retires a version of an item whose write the first plan lacked | **Weaker:** it raises a limit that seeds 134777 and 327698 exceeded. Two tests bound it, but it is wider than its reason: any later write of the item suffices, destroyed or not |
+| `Registers::add_earlier_actions` | An action need not supersede one whose [local record is destroyed](limits/destroyed-copies.md), reported and not resubmitted | **Weaker.** Accepted: it admits only a conflict, and no lost value. `lost_submitter_excuses_a_conflict_only_until_the_resubmission` rejects four neighbours. Seeds 8515 and 8538 are now in the suite |
+| `max_batch_bytes`, `max_entry_bytes` | Undeclared. New options, and a check of an entry's size | Stricter: the defaults set no limit |
 
-## Gate since 52c745d8
+## Narrowed waivers
 
-| Check | Change | Verdict |
+The model that gave the verdicts since 52c745d8 wrote these, and no second model has checked them. Each only adds a condition.
+
+| Waiver | Now | Test |
 |---|---|---|
-| The scripts `restored-store-forgets-watch`, `copied-peer-contests-received-commit` | They passed, and Rust tests have their cases. The first now deletes the guard, and the second became `fd4c218-peer-contests-received-commit` | Awaiting a second check |
+| `list_unrecovered` | A write that the log had at the repair, and has at the end, may be absent from a store only until that claims its version. Every final state must show or supersede it | `returned_write_may_be_missing_only_until_its_download` |
+| `History::check`, for a reapplied write | The same rule, unless the report names the last version | `report_of_an_earlier_version_excuses_a_read_and_no_final_state` |
+| `resubmit_destroyed_actions` | The detail must be exact, and the reference log must lack the content. The request is a violation without both a restore and a reported destroyed document | `request_for_a_resubmission_needs_the_loss_of_both_copies` |
+
+The first two still suspend the check for superseded values of the write's key. Seed 133533 no longer reaches the third.
+
+Of seeds 400000 to 400599 and 401000 to 406999 with `--kinds device-damage restore-cycle`, none reaches the third. Only 406362 failed,
+as it did before: its repair named a version of an action's write that no status had shown.

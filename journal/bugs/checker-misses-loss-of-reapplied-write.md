@@ -7,7 +7,7 @@
 **Cause.** A restore lost the commit, and damage destroyed the only copy of its write, which the repair listed. When the hold ended, the gate
 applied the write again under a new version, and every final state had it. The history named the write only by that version.
 
-**Fix.** A repair's report of an earlier version counts for the last one, if the final log has that.
+**Fix.** A repair's report of an earlier version counts for the last one, if the final log has that. It excuses no final state.
 
 **Test.** `repair_may_lose_the_first_version_of_a_reapplied_write`, which failed without the fix.
 

@@ -14,3 +14,4 @@
   Without the flag, a node that had never stored anything passed for emptied, which stalled 9 of 1,200.
 - **Limits:** A voter that had no committed map at the addition, or that the metadata leader had not heard, still counts as
   late.
+  [A later fix](added-shard-records-wrong-boot.md) replaced the flag and the record.

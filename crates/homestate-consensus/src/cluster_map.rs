@@ -109,6 +109,13 @@ pub enum ClusterChange {
     Command(CommandId, Box<ClusterChange>),
     /// Sent by the leaders of added shards, once each initial voter has created its replica or has been removed.
     MarkReplicated(Vec<ShardId>),
+    /// Sent by an initial voter of added shards below `shard_count`, before it creates their replicas.
+    RegisterVoter {
+        node: NodeId,
+        shard_count: u32,
+        disk_id: u64,
+        boot_id: u64,
+    },
 }
 
 impl ClusterChange {
@@ -120,16 +127,9 @@ impl ClusterChange {
             | Self::RaiseGeneration(..)
             | Self::RaiseGroupCounters { .. }
             | Self::Command(..)
-            | Self::MarkReplicated(_) => 3,
+            | Self::MarkReplicated(_)
+            | Self::RegisterVoter { .. } => 3,
             _ => 2,
-        }
-    }
-
-    pub(crate) fn adds_shards(&self, map: &ClusterMap) -> bool {
-        match self {
-            Self::SetShardCount(count) => *count > map.shard_count,
-            Self::Command(_, change) => change.adds_shards(map),
-            _ => false,
         }
     }
 }
@@ -244,6 +244,9 @@ impl ClusterMap {
             }
             ClusterChange::Command(command, ref change) => return self.apply_command(command, change),
             ClusterChange::MarkReplicated(ref shards) => self.remove_added_shards(shards),
+            ClusterChange::RegisterVoter { node, shard_count, disk_id, boot_id } => {
+                self.register_voter(node, shard_count, disk_id, boot_id);
+            }
             ClusterChange::Read => {}
             ClusterChange::InsertRecord { ref key, .. } if self.records.contains_key(key) => {}
             ClusterChange::InsertRecord { ref key, ref value } => {

@@ -21,21 +21,23 @@ const GENERATIONS_RECORD: &str = "node_generations";
 /// Only in the copy that a node stores in its WAL.
 const HEARD_GENERATIONS_RECORD: &str = "heard_generations";
 /// Only in that copy too.
-const FORGOTTEN_SHARDS_RECORD: &str = "forgotten_shard_count";
+const DISK_ID_RECORD: &str = "disk_id";
 const GROUP_COUNTERS_RECORD: &str = "group_counters";
 
 /// 0 stands for the default settings, with which a cluster starts.
 pub type SettingsDigest = u128;
 
-pub(crate) type InitialVoters = Vec<(NodeId, VoterBoot)>;
+pub(crate) type InitialVoters = Vec<(NodeId, VoterRegistration)>;
 
-/// A boot of a node that began before an added shard existed.
+/// Where an initial voter of an added shard may have created its replica.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(crate) struct VoterBoot {
-    /// 0 if none is known.
-    pub id: u64,
-    /// Without a committed map, the node's disk may be empty although it has lost nothing.
-    pub has_map: bool,
+pub(crate) enum VoterRegistration {
+    /// Nowhere, unless it speaks Raft protocol 2, which has no registration.
+    Pending { may_speak_protocol_2: bool },
+    /// Only on that disk, and in no boot before `boot_id`. That is 0 if no such boot is known.
+    Complete { disk_id: u64, boot_id: u64 },
+    /// On any disk: a lost metadata group may have committed a registration.
+    Lost,
 }
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
@@ -66,20 +68,47 @@ impl ClusterMap {
     }
 
     /// Records the shards from `first_shard` on, which no committed map may have.
-    pub(crate) fn record_added_shards(&mut self, first_shard: ShardId, get_boot: impl Fn(NodeId) -> VoterBoot) {
+    pub(crate) fn record_added_shards(
+        &mut self,
+        first_shard: ShardId,
+        get_registration: impl Fn(NodeId) -> VoterRegistration,
+    ) {
         let mut added_shards = self.list_added_shards();
         for (shard, voters) in self.new_shards.range(first_shard..self.shard_count) {
-            added_shards.insert(*shard, voters.iter().map(|node| (*node, get_boot(*node))).collect());
+            added_shards.insert(*shard, voters.iter().map(|node| (*node, get_registration(*node))).collect());
         }
         self.write_record(ADDED_SHARDS_RECORD, &added_shards);
     }
 
-    /// Returns a number above each added shard for which another boot of `node` than `boot_id` had a map, or 0.
-    pub(crate) fn count_shards_before_boot(&self, node: NodeId, boot_id: u64) -> u32 {
-        let is_other_boot =
-            |(voter, other): &(NodeId, VoterBoot)| *voter == node && other.has_map && other.id != boot_id;
-        let last = self.list_added_shards().into_iter().rfind(|(_, voters)| voters.iter().any(is_other_boot));
-        last.map_or(0, |(shard, _)| shard + 1)
+    /// Returns the added shards of which `node` is an initial voter.
+    pub(crate) fn list_registrations(&self, node: NodeId) -> BTreeMap<ShardId, VoterRegistration> {
+        let find_own =
+            |(shard, voters): (_, InitialVoters)| Some((shard, voters.iter().find(|voter| voter.0 == node)?.1));
+        self.list_added_shards().into_iter().filter_map(find_own).collect()
+    }
+
+    /// Completes the pending registrations of `node` in the shards below `shard_count`.
+    pub(crate) fn register_voter(&mut self, node: NodeId, shard_count: u32, disk_id: u64, boot_id: u64) {
+        let mut added_shards = self.list_added_shards();
+        let voters = added_shards.range_mut(..shard_count).flat_map(|(_, voters)| voters);
+        for (_, registration) in voters.filter(|(voter, _)| *voter == node) {
+            if let VoterRegistration::Pending { may_speak_protocol_2 } = *registration {
+                let boot_id = if may_speak_protocol_2 { 0 } else { boot_id };
+                *registration = VoterRegistration::Complete { disk_id, boot_id };
+            }
+        }
+        self.write_record(ADDED_SHARDS_RECORD, &added_shards);
+    }
+
+    /// For the first map of a recreated metadata group.
+    pub(crate) fn mark_registrations_lost(&mut self) {
+        let mut added_shards = self.list_added_shards();
+        for (_, registration) in added_shards.values_mut().flatten() {
+            if matches!(registration, VoterRegistration::Pending { .. }) {
+                *registration = VoterRegistration::Lost;
+            }
+        }
+        self.write_record(ADDED_SHARDS_RECORD, &added_shards);
     }
 
     pub(crate) fn remove_added_shards(&mut self, shards: &[ShardId]) {
@@ -124,19 +153,15 @@ impl ClusterMap {
         self.read_record(HEARD_GENERATIONS_RECORD)
     }
 
-    pub(crate) fn copy_with_local_records(
-        &self,
-        generations: &BTreeMap<NodeId, u64>,
-        forgotten_shard_count: u32,
-    ) -> Self {
+    pub(crate) fn copy_with_local_records(&self, generations: &BTreeMap<NodeId, u64>, disk_id: u64) -> Self {
         let mut map = self.clone();
         map.write_record(HEARD_GENERATIONS_RECORD, generations);
-        map.write_record(FORGOTTEN_SHARDS_RECORD, &forgotten_shard_count);
+        map.write_record(DISK_ID_RECORD, &disk_id);
         map
     }
 
-    pub(crate) fn get_forgotten_shard_count(&self) -> u32 {
-        self.read_record(FORGOTTEN_SHARDS_RECORD)
+    pub(crate) fn get_disk_id(&self) -> u64 {
+        self.read_record(DISK_ID_RECORD)
     }
 
     /// The highest term and the highest membership version that any group has reported.

@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     ClusterMap, Leader, METADATA_SHARD, NodeId, NodeState, Options, Result, ShardId, StateMachineHealth,
-    peer_filter::PeerFilter, placement::Placement,
+    map_records::VoterRegistration, peer_filter::PeerFilter, placement::Placement,
 };
 
 /// The sync latency is the minimum of this many writes, so that only sustained slowness counts.
@@ -100,8 +100,8 @@ pub(super) struct Context {
     pub peers: Peers,
     pub filter: PeerFilter,
     pub has_booted_empty: bool,
-    /// A lost disk of this node may have had the initial replica of an added shard below this.
-    pub forgotten_shard_count: u32,
+    /// Identifies this disk in a [`VoterRegistration`]. It is 0 until one needs it, and so on a disk of Raft protocol 2.
+    pub disk_id: u64,
     pub foreign_peers: BTreeMap<NodeId, ForeignPeer>,
     pub wal: WalQueue,
     pub bulk: BulkBudget,
@@ -171,11 +171,13 @@ impl Context {
 
     /// Returns the sequence number of the write, which also stores the generations that `map` lacks.
     pub fn store_map(&mut self, map: &ClusterMap) -> u64 {
-        if self.has_booted_empty {
-            self.forgotten_shard_count = map.count_shards_before_boot(self.node, self.boot_id);
+        let needs_disk_id =
+            |registration| self.has_booted_empty || matches!(registration, VoterRegistration::Pending { .. });
+        if self.disk_id == 0 && map.list_registrations(self.node).into_values().any(needs_disk_id) {
+            self.disk_id = self.boot_id;
         }
         let generations = self.filter.list_uncommitted_generations(map);
-        let stored = map.copy_with_local_records(&generations, self.forgotten_shard_count);
+        let stored = map.copy_with_local_records(&generations, self.disk_id);
         self.wal.push_operation(WalOperation::SetMap(Arc::new(stored)))
     }
 

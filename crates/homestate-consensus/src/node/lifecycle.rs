@@ -7,24 +7,27 @@
 //! have shown that they have no later one. It does not know the added nodes, so it gives them time to connect, and then
 //! creates only the metadata group. That group's first map has a lineage, which keeps its shards apart from theirs.
 //!
-//! A shard that is added to a running cluster needs only a quorum. The map names a boot of each initial voter that began
-//! before the shard existed. A node in that boot has forgotten no promise, so it creates its replica and skips recovery.
-//! A node in another boot may have missed the start. It creates its replica once the group has left term 0, and recovers
-//! as an old disk does. A node whose disk has been empty since does not, because two of those would form a quorum with an
-//! outdated replica.
+//! A shard that is added to a running cluster needs only a quorum. Each initial voter registers its disk and its boot in the
+//! map before it creates its replica. In that boot it has forgotten no promise, so it skips recovery. In a later boot it may
+//! have missed the start. It then creates its replica once the group has left term 0, and recovers as an old disk does. On
+//! another disk it does not, because two of those would form a quorum with an outdated replica.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     LogPosition, Membership, Message, Node, Output, ReplicaRecord, ReplicaState, Task, Tombstone, WalOperation,
-    adapter::Role, replica::Replica,
+    adapter::Role, context::Context, replica::Replica,
 };
-use crate::{ClusterChange, ClusterMap, Leader, METADATA_SHARD, NodeId, ReplicaId, ShardId};
+use crate::{
+    ClusterChange, ClusterMap, Leader, METADATA_SHARD, NodeId, ReplicaId, ShardId, map_records::VoterRegistration,
+};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Origin {
     /// The group is from the initial map, or from a metadata leader of Raft protocol 2.
     Unrecorded,
+    /// The node creates no replica before it is registered.
+    Unregistered,
     AddedInThisBoot,
     /// `has_started`: the group has left term 0, with this node's initial replica as a voter.
     AddedEarlier {
@@ -52,15 +55,23 @@ impl Node {
         let mut groups: BTreeMap<_, _> =
             map.new_shards.iter().map(|(shard, voters)| (*shard, (voters.clone(), Origin::Unrecorded))).collect();
         for (shard, voters) in map.list_added_shards() {
-            let origin = match voters.iter().any(|(voter, boot)| (*voter, boot.id) == (node, self.context.boot_id)) {
-                true => Origin::AddedInThisBoot,
-                false if shard < self.context.forgotten_shard_count => Origin::AddedBeforeDiskLoss,
-                false => Origin::AddedEarlier { has_started: false },
+            let Some((_, registration)) = voters.iter().find(|(voter, _)| *voter == node) else { continue };
+            let origin = match *registration {
+                VoterRegistration::Pending { .. } => Origin::Unregistered,
+                VoterRegistration::Complete { boot_id, .. } if boot_id == self.context.boot_id => {
+                    Origin::AddedInThisBoot
+                }
+                VoterRegistration::Complete { disk_id, .. } if disk_id == self.context.disk_id => {
+                    Origin::AddedEarlier { has_started: false }
+                }
+                _ => Origin::AddedBeforeDiskLoss,
             };
             groups.insert(shard, (voters.into_iter().map(|(voter, _)| voter).collect(), origin));
         }
-        self.bootstraps
-            .retain(|shard, bootstrap| groups.get(shard).is_some_and(|(voters, _)| *voters == bootstrap.voters));
+        self.bootstraps.retain(|shard, bootstrap| {
+            let is_current = |origin: Origin| bootstrap.origin != Origin::Unregistered || origin == bootstrap.origin;
+            groups.get(shard).is_some_and(|(voters, origin)| *voters == bootstrap.voters && is_current(*origin))
+        });
         for (shard, (voters, origin)) in groups.into_iter().filter(|(_, (voters, _))| voters.contains(&node)) {
             if !self.replicas.contains_key(&shard) && !self.tombstones.contains_key(&shard) {
                 let unanswered = voters.iter().copied().filter(|voter| *voter != self.context.node).collect();
@@ -74,6 +85,15 @@ impl Node {
                     is_empty: false,
                 });
             }
+        }
+    }
+
+    /// The disk id is stored with the map.
+    pub(super) fn request_registration(&mut self) {
+        if self.is_map_durable() && self.bootstraps.values().any(|bootstrap| bootstrap.origin == Origin::Unregistered) {
+            let Context { node, disk_id, boot_id, .. } = self.context;
+            let shard_count = self.context.map.shard_count;
+            self.request_change_once(ClusterChange::RegisterVoter { node, shard_count, disk_id, boot_id });
         }
     }
 
@@ -131,6 +151,7 @@ impl Node {
         let may_create =
             matches!(bootstrap.origin, Origin::AddedInThisBoot | Origin::AddedEarlier { has_started: true })
                 || bootstrap.unanswered.is_empty()
+                    && bootstrap.origin != Origin::Unregistered
                     && self.context.map.new_shards.contains_key(&shard)
                     && !self.may_have_outdated_initial_map()
                     && !self.awaits_added_nodes(shard);
@@ -170,7 +191,10 @@ impl Node {
         if let Origin::AddedEarlier { has_started } = &mut bootstrap.origin {
             *has_started = true;
         }
+        let metadata_leader = self.context.leaders.get(&METADATA_SHARD);
+        let may_register = metadata_leader.is_none_or(|leader| !self.context.peers.speaks_protocol_2(leader.node));
         matches!(bootstrap.origin, Origin::AddedInThisBoot | Origin::AddedEarlier { .. })
+            || bootstrap.origin == Origin::Unregistered && may_register
     }
 
     /// After this report, an initial voter without a replica has lost its disk.

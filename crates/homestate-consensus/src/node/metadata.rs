@@ -9,10 +9,10 @@ use std::{
     sync::Arc,
 };
 
-use super::{Message, Node, Output, Reply, RequestId, durable::encode_payload, peers::EXPIRY_TIMEOUT_COUNT};
+use super::{Message, Node, Output, Reply, RequestId, durable::encode_payload};
 use crate::{
     ClusterChange, ClusterMap, DiskIdentity, Error, METADATA_SHARD, NodeId, NodeState, Priority, Result,
-    map_records::VoterBoot,
+    map_records::VoterRegistration,
 };
 
 const CHANGE_TIMEOUT_MS: u64 = 10_000;
@@ -38,8 +38,6 @@ pub(super) struct Metadata {
     proposed: Option<(u64, Vec<(NodeId, u64)>)>,
     /// On the leader: nodes that others report as silent, with the time until which each is monitored.
     pub suspects: BTreeMap<NodeId, u64>,
-    /// On the leader: when it may next ask all nodes for their boot ids.
-    next_boot_query_ms: u64,
     next_map_request_ms: u64,
     /// The peers that have not answered a map request.
     queried_peers: BTreeSet<NodeId>,
@@ -77,8 +75,11 @@ impl Node {
 
     /// Returns a map version that this node keeps through a power loss.
     pub(super) fn get_durable_map_version(&self) -> u64 {
-        let is_durable = self.metadata.map_write_sequence <= self.context.wal.durable_sequence;
-        if is_durable { self.context.map.version } else { self.metadata.stored_map_version }
+        if self.is_map_durable() { self.context.map.version } else { self.metadata.stored_map_version }
+    }
+
+    pub(super) fn is_map_durable(&self) -> bool {
+        self.metadata.map_write_sequence <= self.context.wal.durable_sequence
     }
 
     pub(super) fn adopt_map(&mut self, map: Arc<ClusterMap>) {
@@ -135,10 +136,8 @@ impl Node {
                 needs_lookup |= leader.is_none() || pending.next_attempt_ms > 0;
                 if let Some(leader) = leader {
                     pending.next_attempt_ms = now_ms + 2 * context.options.peer_timeout_ms;
-                    let header = context.peers.get_header(leader.node);
-                    let speaks_protocol_2 = header.boot_id != 0 && header.extension.disk == DiskIdentity::Unknown;
                     let change = match &pending.change {
-                        ClusterChange::Command(_, change) if speaks_protocol_2 => change,
+                        ClusterChange::Command(_, change) if context.peers.speaks_protocol_2(leader.node) => change,
                         change => change,
                     };
                     context.send(leader.node, Message::ChangeRequest { change_id, change: change.clone() });
@@ -174,26 +173,7 @@ impl Node {
                 return;
             }
         }
-        // The requester retries, by when the replies have arrived.
-        if change.adds_shards(&self.context.map) && self.query_boot_ids() {
-            return;
-        }
         self.metadata.queued.push((from, change_id, change));
-    }
-
-    /// Requests a packet from each node that sends no heartbeats to this one. Returns whether it has sent a request.
-    fn query_boot_ids(&mut self) -> bool {
-        let context = &mut self.context;
-        if context.get_now_ms() < self.metadata.next_boot_query_ms {
-            return false;
-        }
-        self.metadata.next_boot_query_ms =
-            context.get_now_ms() + EXPIRY_TIMEOUT_COUNT * context.options.peer_timeout_ms;
-        let (mut nodes, monitored) =
-            (Vec::from_iter(context.map.nodes.keys().copied()), context.peers.list_monitored());
-        nodes.retain(|node| *node != context.node && !monitored.contains(node));
-        nodes.iter().for_each(|node| context.send(*node, Message::Query { shard: METADATA_SHARD, nonce: 1 }));
-        !nodes.is_empty()
     }
 
     /// On the leader: answers the committed changes, and proposes the queued ones as one entry.
@@ -232,11 +212,15 @@ impl Node {
             }
         }
         map.update_layout(&context.map);
+        let unmarked_nodes = map.get_lineage().unmarked_nodes;
         map.record_added_shards(context.map.shard_count, |node| {
             let header = context.peers.get_header(node);
-            match node == context.node {
-                true => VoterBoot { id: context.boot_id, has_map: context.map.version > 0 },
-                false => VoterBoot { id: header.boot_id, has_map: header.map_version > 0 },
+            let may_speak_protocol_2 = node != context.node
+                && unmarked_nodes.contains(&node)
+                && header.extension.disk == DiskIdentity::Unknown;
+            match may_speak_protocol_2 && context.peers.speaks_protocol_2(node) {
+                true => VoterRegistration::Complete { disk_id: 0, boot_id: 0 },
+                false => VoterRegistration::Pending { may_speak_protocol_2 },
             }
         });
         // An unchanged map is proposed too: its commit proves that this node still leads.
@@ -253,11 +237,10 @@ impl Node {
     pub(super) fn request_fencing_changes(&mut self) {
         let (map, node, filter) = (&self.context.map, self.context.node, &self.context.filter);
         let mut changes = Vec::from_iter(self.build_group_counters_change());
-        let is_map_durable = self.metadata.map_write_sequence <= self.context.wal.durable_sequence;
         if !map.has_lineage() {
             let is_leader = self.replicas.get(&METADATA_SHARD).is_some_and(|replica| replica.is_ready_leader());
             changes.extend(is_leader.then_some(ClusterChange::Read));
-        } else if filter.lineage.unmarked_nodes.contains(&node) && is_map_durable {
+        } else if filter.lineage.unmarked_nodes.contains(&node) && self.is_map_durable() {
             changes.push(ClusterChange::ReportMarkedDisk(node));
         }
         if filter.generation > map.list_node_generations().get(&node).copied().unwrap_or(0) {

@@ -120,7 +120,7 @@ impl Node {
             peers: Peers::new(config.options.peer_timeout_ms),
             filter: PeerFilter::new(config.generation, &stored_map),
             has_booted_empty,
-            forgotten_shard_count: stored_map.get_forgotten_shard_count(),
+            disk_id: stored_map.get_disk_id(),
             foreign_peers: BTreeMap::new(),
             options: config.options,
             wal: Default::default(),
@@ -214,6 +214,7 @@ impl Node {
             }
         }
         let get_durable_index = |shard| state_machine.get_durable_index(shard);
+        self.request_registration();
         self.tick_bootstraps(&get_durable_index);
         self.tick_snapshots(elapsed_ms);
         self.tick_repairs();

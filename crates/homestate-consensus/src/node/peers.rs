@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Header, Time, round_trip::RoundTrip};
-use crate::{ClusterMap, NodeId, options::RECONNECT_TIMEOUT_COUNT};
+use crate::{ClusterMap, DiskIdentity, NodeId, options::RECONNECT_TIMEOUT_COUNT};
 
 /// A peer that is not needed is forgotten after this many peer timeouts of silence.
-pub(super) const EXPIRY_TIMEOUT_COUNT: u64 = 10;
+const EXPIRY_TIMEOUT_COUNT: u64 = 10;
 /// A peer that has been unreachable for this many peer timeouts is lost to every other node too, unless a link is cut.
 const LOST_TIMEOUT_COUNT: u64 = 2;
 /// Long enough for the peers to report a delay that affects them too.
@@ -91,6 +91,12 @@ impl Peers {
 
     pub fn get_header(&self, node: NodeId) -> Header {
         self.table.get(&node).map(|peer| peer.header).unwrap_or_default()
+    }
+
+    /// False for a node that has not been heard.
+    pub fn speaks_protocol_2(&self, node: NodeId) -> bool {
+        let header = self.get_header(node);
+        header.boot_id != 0 && header.extension.disk == DiskIdentity::Unknown
     }
 
     /// The clock offset of each member that is not revoked, or `None` if it has not been heard.

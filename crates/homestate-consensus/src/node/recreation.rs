@@ -85,6 +85,7 @@ impl Replica {
         let latest = logged_maps.rfind(|map| map.is_successor_of(&context.map, context.node));
         let mut map = latest.unwrap_or_else(|| ClusterMap::clone(&context.map));
         map.add_incarnation(context.generate_nonce(), self.get_term());
+        map.mark_registrations_lost();
         map.raise_group_counters(self.get_term(), self.membership.version);
         map
     }

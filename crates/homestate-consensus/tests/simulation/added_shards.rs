@@ -1,7 +1,7 @@
 //! Shards that are added while one of their initial voters fails.
 
 use homestate_consensus::{
-    ClusterChange, METADATA_SHARD, NodeId, Options,
+    ClusterChange, ClusterMap, METADATA_SHARD, NodeId, Options,
     node::Request,
     simulation::{Disk, World},
 };
@@ -97,4 +97,67 @@ fn empty_disks_form_no_quorum_with_a_voter_that_stopped_during_the_addition() {
         }
         assert_eq!(world.list_leaders(1), [], "has_started={has_started}, restarts={restarts_empty_nodes}");
     }
+}
+
+/// Returns a cluster with one shard, and the voters of the next one. Only the first of them has other replicas.
+fn start_world_with_idle_voters() -> (World, [NodeId; 3]) {
+    let mut world = World::start(1, 5, 1, Options::default());
+    world.run_for(5_000);
+    let mut map = ClusterMap::clone(&world.map);
+    map.apply_change(&ClusterChange::SetShardCount(2)).unwrap();
+    let mut voters = map.new_shards[&1].clone();
+    voters.sort_by_key(|node| world.get_replica(*node, METADATA_SHARD).is_none());
+    (world, voters.try_into().unwrap())
+}
+
+#[test]
+fn voter_that_was_safe_to_restart_starts_a_shard_that_is_added_during_its_restart() {
+    let (mut world, [dead, restarted, _]) = start_world_with_idle_voters();
+    world.cut_power(dead);
+    world.run_for(2_000);
+    let leader = world.get_leader(METADATA_SHARD).node;
+    let get_last_index = |world: &mut World| world.get_replica(leader, METADATA_SHARD).unwrap().last_index;
+    let last_index = get_last_index(&mut world);
+    world.submit_request(leader, Request::ChangeCluster(ClusterChange::SetShardCount(2)));
+    while get_last_index(&mut world) == last_index {
+        world.run_for(1);
+    }
+    assert!(world.get_status().nodes[restarted as usize - 1].safe_to_stop);
+    world.kill_node(restarted);
+    world.start_node(restarted);
+    world.commit_entry(1, 8);
+}
+
+#[test]
+fn emptied_voter_that_was_not_heard_at_the_addition_revives_no_outdated_replica() {
+    let (mut world, [survivor, late, _]) = start_world_with_idle_voters();
+    (1..=5).for_each(|node| world.cut_power(node));
+    world.run_for(1_000);
+    (1..=5).filter(|node| *node != late).for_each(|node| world.start_node(node));
+    world.run_for(5_000);
+    let leader = world.get_leader(METADATA_SHARD).node;
+    world.call(leader, Request::ChangeCluster(ClusterChange::SetShardCount(2))).unwrap();
+    world.commit_entry(1, 8);
+    world.run_for(2_000);
+    world.network.query_only.extend((1..=5).flat_map(|node| [(node, survivor), (survivor, node)]));
+    world.restart_with_disk(survivor, &world.machines[&survivor].disk.clone());
+    world.start_node(late);
+    world.run_for(5_000);
+    world.commit_entry(1, 8);
+
+    let others = Vec::from_iter((1..=5).filter(|node| *node != survivor));
+    others.iter().for_each(|node| world.cut_power(*node));
+    world.run_for(1_000);
+    world.network.query_only.clear();
+    others.iter().for_each(|node| world.restart_with_disk(*node, &Disk::default()));
+    world.run_for(20_000);
+    assert_eq!(world.list_leaders(1), []);
+
+    // The survivor's map has no registration of the late voter, and a recreated metadata group continues from that map.
+    world.cut_power(late);
+    world.start_node(late);
+    let request = Request::RecreateGroup { shard: METADATA_SHARD, first_entry: Default::default() };
+    world.call(survivor, request).unwrap();
+    world.run_for(20_000);
+    assert_eq!(world.get_status().stalled_shards, [0, 1]);
 }

@@ -214,6 +214,7 @@ The verdicts come from the diff up to 225c0eee. Changes that only add tests or c
 | Check | Change and reason | Verdict |
 |---|---|---|
 | `History::check`, `record_rewritten_writes` | A repair's report counts for a write under [any of its versions](bugs/simulator-misreads-versions-of-a-report.md) | **Weaker.** Accepted: the report must name the same write, and `report_of_another_version_excuses_only_its_own_write` rejects three neighbours. A reported rewritten delete excuses each lost pending delete of its key and author |
+| `record_lost_write_versions` | The versions of a lost commit count as earlier ones also if only the lost log shows them | Awaiting a second check |
 | `RepairRestarts` | A download counts for the restore of its reupload. A [third restart](bugs/repair-reuploads-twice.md) is allowed if it retires a version of an item whose write the first plan lacked | **Weaker:** it raises a limit that seeds 134777 and 327698 exceeded. Two tests bound it, but it is wider than its reason: any later write of the item suffices, destroyed or not |
 | `Registers::add_earlier_actions` | An action need not supersede one whose [local record is destroyed](limits/destroyed-copies.md), reported and not resubmitted | **Weaker.** Accepted: it admits only a conflict, and no lost value. `lost_submitter_excuses_a_conflict_only_until_the_resubmission` rejects four neighbours. Seeds 8515 and 8538 are now in the suite |
 | `max_batch_bytes`, `max_entry_bytes` | Undeclared. New options, and a check of an entry's size | Stricter: the defaults set no limit |

@@ -12,3 +12,6 @@ reported the put as lost, so the product kept its promise.
 **Fix.** The simulator translates a report's versions as it does those of reads.
 
 **Test.** `report_of_another_version_excuses_only_its_own_write` covers the first two, and shows that a report of another write excuses nothing.
+
+In seed 406362 with `--kinds device-damage restore-cycle`, the report named the write of a lost commit whose reply never arrived. The
+simulator now takes that version from the lost log. Only the seed tests this.

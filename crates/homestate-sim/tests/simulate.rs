@@ -147,7 +147,8 @@ fn seeds_that_once_failed_pass() {
 #[test]
 fn seeds_that_once_failed_with_damage_and_repeated_restores_pass() {
     let options = Options { kinds: Some(vec![Kind::DeviceDamage, Kind::RestoreCycle]), ..Options::default() };
-    for seed in [108210, 115384, 117792, 119047, 119155, 121477, 123292, 123891, 126137, 132655, 133403, 133533, 134963]
+    for seed in
+        [108210, 115384, 117792, 119047, 119155, 121477, 123292, 123891, 126137, 132655, 133403, 133533, 134963, 406362]
     {
         assert_eq!(run_seeds(seed, 1, 1, &options).failures, [].into());
     }

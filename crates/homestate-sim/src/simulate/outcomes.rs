@@ -213,12 +213,13 @@ impl OutcomeChecker {
         self.actions.get(&id).map(|action| action.write_versions.clone()).unwrap_or_default()
     }
 
-    /// Takes the versions from `status`, which a restore has lost, if no other status has shown any.
+    /// Takes the versions from `status`, which a restore has lost. They count as earlier ones if another status has shown any.
     pub fn record_lost_write_versions(&mut self, status: &ActionStatus) {
-        let action = self.actions.get(&parse_action_id(&status.request_id));
-        if action.is_some_and(|action| action.write_versions.is_empty()) {
-            self.record_write_versions(status);
+        let Some(action) = self.actions.get_mut(&parse_action_id(&status.request_id)) else { return };
+        if action.write_versions.is_empty() {
+            return self.record_write_versions(status);
         }
+        action.earlier_write_versions.extend(status.write_versions.iter().copied().map(convert_version).enumerate());
     }
 
     /// Checks the decision of an action that was held.

@@ -40,8 +40,6 @@ pub struct Framed<S> {
     needs_flush: bool,
     sent_bytes: u64,
     received_bytes: u64,
-    received_frame_count: u64,
-    max_read_ahead_bytes: usize,
     previewer: Option<Previewer>,
 }
 
@@ -55,8 +53,6 @@ impl<S> Framed<S> {
             needs_flush: false,
             sent_bytes: 0,
             received_bytes: 0,
-            received_frame_count: 0,
-            max_read_ahead_bytes: usize::MAX,
             previewer: None,
         }
     }
@@ -76,11 +72,6 @@ impl<S> Framed<S> {
         (self.stream, self.input.into_bytes())
     }
 
-    /// Frees the buffered input. No further frame can be received.
-    pub fn discard_input(&mut self) {
-        self.input = InputBuffer::default();
-    }
-
     /// The frame bytes written so far, without TLS overhead.
     pub fn sent_bytes(&self) -> u64 {
         self.sent_bytes
@@ -89,16 +80,6 @@ impl<S> Framed<S> {
     /// The frame bytes read so far, without TLS overhead.
     pub fn received_bytes(&self) -> u64 {
         self.received_bytes
-    }
-
-    /// Returns the number of whole frames returned so far, which excludes previews.
-    pub fn get_received_frame_count(&self) -> u64 {
-        self.received_frame_count
-    }
-
-    /// Limits each read to `byte_count` bytes, which must be positive, beyond the end of the current frame.
-    pub fn set_max_read_ahead_bytes(&mut self, byte_count: usize) {
-        self.max_read_ahead_bytes = byte_count;
     }
 
     /// The bytes that are queued and not yet written. The caller bounds it.
@@ -161,39 +142,28 @@ impl<S: AsyncRead + Unpin> Framed<S> {
         }
     }
 
-    /// Reads until the header of the next frame has arrived, and returns the length of its body.
-    pub fn poll_frame_length(&mut self, context: &mut Context<'_>) -> Poll<Result<usize>> {
-        let limit = self.max_frame_bytes;
-        loop {
-            match self.input.get_next_body() {
-                Some((byte_count, _)) if byte_count > limit => {
-                    return Poll::Ready(Err(Error::FrameTooLarge { byte_count, limit }));
-                }
-                Some((byte_count, _)) => return Poll::Ready(Ok(byte_count)),
-                None => ready!(self.poll_read_input(context))?,
-            }
-        }
-    }
-
     fn poll_whole_frame(&mut self, context: &mut Context<'_>) -> Poll<Result<Bytes>> {
-        ready!(self.poll_frame_length(context))?;
         loop {
+            let limit = self.max_frame_bytes;
+            if let Some((byte_count, _)) = self.input.get_next_body().filter(|(byte_count, _)| *byte_count > limit) {
+                return Poll::Ready(Err(Error::FrameTooLarge { byte_count, limit }));
+            }
             if let Some(body) = self.input.take_body() {
-                self.received_frame_count += 1;
                 return Poll::Ready(Ok(body));
             }
-            ready!(self.poll_read_input(context))?;
+            match ready!(self.poll_read_input(context))? {
+                0 => return Poll::Ready(Err(Error::Closed)),
+                byte_count => self.received_bytes += byte_count as u64,
+            }
         }
     }
 
-    fn poll_read_input(&mut self, context: &mut Context<'_>) -> Poll<Result<()>> {
-        let max_bytes = self.get_missing_bytes().saturating_add(self.max_read_ahead_bytes).min(MAX_READ_BYTES);
+    fn poll_read_input(&mut self, context: &mut Context<'_>) -> Poll<std::io::Result<usize>> {
         with_thread_buffer(|buffer| {
-            let mut buffer = ReadBuf::new(&mut buffer[..max_bytes]);
+            let mut buffer = ReadBuf::new(&mut buffer[..MAX_READ_BYTES]);
             ready!(Pin::new(&mut self.stream).poll_read(context, &mut buffer))?;
             self.input.push_bytes(buffer.filled());
-            self.received_bytes += buffer.filled().len() as u64;
-            Poll::Ready(if buffer.filled().is_empty() { Err(Error::Closed) } else { Ok(()) })
+            Poll::Ready(Ok(buffer.filled().len()))
         })
     }
 }

@@ -14,13 +14,8 @@ use std::{collections::VecDeque, sync::Arc};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
-use crate::{
-    config::AdmissionConfig,
-    upload_budget::{UploadBudget, UploadReservation},
-};
+use crate::config::AdmissionConfig;
 
-/// `max_bulk_bytes` has equal parts for the frames of led households, their Raft entries, and relayed frames.
-const UPLOAD_BUDGET_DIVISOR: usize = 3;
 /// One grant in this many serves the classes in reverse order, so that none starves.
 const REVERSE_GRANT_INTERVAL: u64 = 4;
 /// Under overload, one grant in this many starts a handshake.
@@ -77,9 +72,6 @@ impl State {
 pub struct Admission {
     config: AdmissionConfig,
     state: Mutex<State>,
-    pub(crate) led_uploads: Arc<UploadBudget>,
-    /// Separate, so that two nodes never wait for each other.
-    pub(crate) relayed_uploads: Arc<UploadBudget>,
 }
 
 /// The right to run one step.
@@ -89,14 +81,11 @@ pub struct Permit(Arc<Admission>);
 pub struct Charge {
     admission: Arc<Admission>,
     byte_count: usize,
-    reservation: Option<UploadReservation>,
 }
 
 impl Admission {
     pub fn new(config: AdmissionConfig, permit_count: usize) -> Arc<Self> {
-        let build_budget = || UploadBudget::new(config.max_bulk_bytes.div_ceil(UPLOAD_BUDGET_DIVISOR));
-        let state = Mutex::new(State { free_permit_count: permit_count, ..State::default() });
-        Arc::new(Self { led_uploads: build_budget(), relayed_uploads: build_budget(), config, state })
+        Arc::new(Self { config, state: Mutex::new(State { free_permit_count: permit_count, ..State::default() }) })
     }
 
     /// Queues at once. Resolves to `None` only for the start of a handshake that was displaced.
@@ -126,7 +115,7 @@ impl Admission {
     /// Always succeeds. Past the limit, no download gets a permit.
     pub fn charge_bytes(self: &Arc<Self>, byte_count: usize) -> Charge {
         self.state.lock().byte_count += byte_count;
-        Charge { admission: self.clone(), byte_count, reservation: None }
+        Charge { admission: self.clone(), byte_count }
     }
 
     /// Reports whether a new session that needs bulk work should be refused.
@@ -198,20 +187,6 @@ impl Drop for Permit {
         let mut state = self.0.state.lock();
         state.free_permit_count += 1;
         self.0.grant_permits(state);
-    }
-}
-
-impl Charge {
-    pub(crate) fn with_reservation(mut self, reservation: UploadReservation) -> Self {
-        self.reservation = Some(reservation);
-        self
-    }
-
-    /// Returns the charge of a whole frame of `byte_count` bytes that waits only for its household's next rounds.
-    pub(crate) fn queue_for_round(mut self, byte_count: usize) -> Self {
-        self.reservation.iter().for_each(UploadReservation::mark_queued_for_round);
-        self.admission.state.lock().byte_count += byte_count - std::mem::replace(&mut self.byte_count, byte_count);
-        self
     }
 }
 

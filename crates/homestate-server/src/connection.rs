@@ -11,7 +11,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use tokio::{net::TcpStream, time::timeout};
 use tokio_util::either::Either;
 
-use crate::{Node, admission::Charge, forward::RelayStream, upload_reader::UploadReader};
+use crate::{Node, forward::RelayStream};
 
 pub(crate) type Stream = TlsStream<TcpStream>;
 
@@ -41,9 +41,6 @@ pub(crate) struct Connection {
     pub direct_identity: Option<DeviceIdentity>,
     /// Of the device issuer that authenticated the device.
     pub issuer_number: u32,
-    pub reader: UploadReader,
-    /// Of the frame that the host has just received, until the host takes it.
-    pub last_charge: Option<Charge>,
     _count: GaugeGuard,
 }
 
@@ -63,26 +60,16 @@ impl Connection {
         let framed = Framed::new(stream, MAX_MESSAGE_BYTES);
         // A relaying node forwards the previews of its own connection.
         let framed = if direct_identity.is_some() { framed.with_previews() } else { framed };
-        Box::new(Self {
-            framed,
-            direct_identity,
-            issuer_number: 0,
-            reader: UploadReader::default(),
-            last_charge: None,
-            _count,
-        })
+        Box::new(Self { framed, direct_identity, issuer_number: 0, _count })
     }
 
     /// Sends what is queued and `reason`, and discards input until the other side closes. Closing a
     /// socket that has unread input would reset it, and the device could lose the reason.
-    pub async fn close(self: Box<Self>, reason: Option<CloseReason>) {
-        let Self { mut framed, reader, _count, .. } = *self;
-        framed.discard_input();
-        drop(reader);
+    pub async fn close(mut self: Box<Self>, reason: Option<CloseReason>) {
         let exchange = async {
-            reason.map(|reason| framed.queue(&Message::Close(reason))).transpose()?;
-            framed.shutdown().await?;
-            tokio::io::copy(&mut framed.into_parts().0, &mut tokio::io::sink()).await?;
+            reason.map(|reason| self.framed.queue(&Message::Close(reason))).transpose()?;
+            self.framed.shutdown().await?;
+            while self.framed.receive_frame().await.is_ok() {}
             Ok::<_, homestate_net::Error>(())
         };
         let _ = timeout(CLOSE_TIMEOUT, exchange).await;

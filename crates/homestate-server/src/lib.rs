@@ -38,8 +38,6 @@ mod simulation;
 pub mod state_machine;
 pub mod test_controls;
 mod trust;
-mod upload_budget;
-mod upload_reader;
 
 pub use homestate_consensus::NodeId;
 

@@ -10,21 +10,16 @@ use std::{
     time::Duration,
 };
 
-use homestate_consensus::Leader;
-use homestate_core::{
-    HouseholdId,
-    wire::{CloseReason, Message},
-};
+use homestate_consensus::{Leader, ShardId};
+use homestate_core::wire::{CloseReason, Message};
 use homestate_net::DeviceIdentity;
 use tokio::time::timeout;
 
 use super::{LeaderSearch, RelayStream, wait_for_leader_change};
 use crate::{
     Node,
-    admission::Charge,
     connection::{Connection, GaugeGuard, SessionFrames},
     household::{Command, SendError},
-    upload_reader::ReservedFrame,
 };
 
 /// Small frames are combined into one write up to this size.
@@ -57,9 +52,7 @@ pub(crate) async fn route_session(node: Arc<Node>, identity: DeviceIdentity, mut
                 }
                 let upstream = Connection::from_node(&node, upstream);
                 // A task of its own holds only the relay's state for the life of the connection.
-                node.executor
-                    .spawn(relay_session(node.clone(), identity.household, leader, connection, upstream))
-                    .detach();
+                node.executor.spawn(relay_session(node.clone(), shard, leader, connection, upstream)).detach();
                 return;
             }
             node.http_forwarder.port_probes.start_probe(&node, leader.node);
@@ -83,9 +76,7 @@ pub(crate) fn restart_session(node: Arc<Node>, mut connection: Box<Connection>) 
     let restart = async move {
         // Dropping a relayed stream resets it, and the relaying node then restarts the session.
         let Some(identity) = connection.direct_identity.clone() else { return };
-        if let Ok(Ok(())) =
-            timeout(RESTART_TIMEOUT, exchange_restarts(&node, identity.household, &mut connection)).await
-        {
+        if let Ok(Ok(())) = timeout(RESTART_TIMEOUT, exchange_restarts(&mut connection.framed)).await {
             node.metrics.restarted_sessions.inc();
             route_session(node, identity, connection).await;
         }
@@ -94,30 +85,10 @@ pub(crate) fn restart_session(node: Arc<Node>, mut connection: Box<Connection>) 
 }
 
 /// Discards the rest of the previous session's input.
-async fn exchange_restarts(node: &Node, household: HouseholdId, device: &mut Connection) -> homestate_net::Result<()> {
-    device.framed.queue(&Message::Restart)?;
-    poll_fn(|context| {
-        if device.reader.poll_revocation(context).is_ready() {
-            return Poll::Ready(Err(homestate_net::Error::Closed));
-        }
-        let _ = device.framed.poll_flush(context)?;
-        loop {
-            let (frame, _) = ready!(poll_device_frame(context, node, household, device))?;
-            if matches!(homestate_net::decode_frame(&frame)?, Message::Restart) {
-                return Poll::Ready(Ok(()));
-            }
-        }
-    })
-    .await
-}
-
-fn poll_device_frame(
-    context: &mut Context<'_>,
-    node: &Node,
-    household: HouseholdId,
-    device: &mut Connection,
-) -> Poll<homestate_net::Result<ReservedFrame>> {
-    device.reader.poll_frame(context, &mut device.framed, &node.admission, &node.admission.relayed_uploads, household)
+async fn exchange_restarts(framed: &mut SessionFrames) -> homestate_net::Result<()> {
+    framed.queue(&Message::Restart)?;
+    while !matches!(framed.receive_or_flush().await?, Some(Message::Restart)) {}
+    Ok(())
 }
 
 /// Returns the connection if this node does not lead the household's shard.
@@ -147,40 +118,29 @@ fn open_session(node: &Arc<Node>, identity: DeviceIdentity, connection: Box<Conn
 /// Copies whole frames in both directions until either side closes or the leader changes.
 async fn relay_session(
     node: Arc<Node>,
-    household: HouseholdId,
+    shard: ShardId,
     leader: Leader,
     mut device: Box<Connection>,
     mut upstream: Box<Connection>,
 ) {
     node.metrics.proxied_sessions.inc();
     let _count = GaugeGuard::new(&node.metrics.proxied_connections);
-    // `charges` are those of the large frames in the output of `upstream`.
-    let (mut charges, mut is_revoked) = (Vec::new(), false);
-    let relay = poll_fn(|context| {
-        is_revoked = device.reader.poll_revocation(context).is_ready();
-        if is_revoked {
-            return Poll::Ready(false);
+    let relay = poll_fn(|context| match poll_relay(context, &mut upstream.framed, &mut device.framed) {
+        Poll::Ready(end) => Poll::Ready(end == RelayEnd::SourceFailed),
+        Poll::Pending => {
+            poll_relay(context, &mut device.framed, &mut upstream.framed).map(|end| end == RelayEnd::TargetFailed)
         }
-        let poll_download =
-            |context: &mut Context<'_>| upstream.framed.poll_receive_frame(context).map_ok(|frame| (frame, None));
-        if let Poll::Ready(end) = poll_relay(context, poll_download, &mut device.framed, &mut Vec::new()) {
-            return Poll::Ready(end == RelayEnd::SourceFailed);
-        }
-        let poll_upload = |context: &mut Context<'_>| poll_device_frame(context, &node, household, &mut device);
-        poll_relay(context, poll_upload, &mut upstream.framed, &mut charges).map(|end| end == RelayEnd::TargetFailed)
     });
     let is_leader_lost = tokio::select! {
         biased;
         has_upstream_failed = relay => has_upstream_failed,
-        () = wait_for_leader_change(&node, household.shard, leader) => true,
+        () = wait_for_leader_change(&node, shard, leader) => true,
     };
-    if is_revoked {
-        node.executor.spawn(device.close(Some(node.refuse_for_overload()))).detach();
-    } else if is_leader_lost {
+    if is_leader_lost {
         restart_session(node.clone(), device);
     } else {
         node.executor.spawn(device.close(None)).detach();
-        Box::pin(upstream.close(None)).await;
+        node.executor.spawn(upstream.close(None)).detach();
     }
 }
 
@@ -192,17 +152,12 @@ enum RelayEnd {
 }
 
 /// Resolves when either side has closed or failed.
-fn poll_relay(
-    context: &mut Context<'_>,
-    mut poll_source: impl FnMut(&mut Context<'_>) -> Poll<homestate_net::Result<ReservedFrame>>,
-    target: &mut SessionFrames,
-    charges: &mut Vec<Charge>,
-) -> Poll<RelayEnd> {
+fn poll_relay(context: &mut Context<'_>, source: &mut SessionFrames, target: &mut SessionFrames) -> Poll<RelayEnd> {
     loop {
         let mut is_drained = false;
         while !is_drained && target.queued_bytes() < MAX_RELAY_BATCH_BYTES {
-            match poll_source(context) {
-                Poll::Ready(Ok((frame, charge))) if target.queue_frame(&frame).is_ok() => charges.extend(charge),
+            match source.poll_receive_frame(context) {
+                Poll::Ready(Ok(frame)) if target.queue_frame(&frame).is_ok() => {}
                 Poll::Ready(Err(homestate_net::Error::Closed)) => return Poll::Ready(RelayEnd::SourceClosed),
                 Poll::Ready(_) => return Poll::Ready(RelayEnd::SourceFailed),
                 Poll::Pending => is_drained = true,
@@ -211,7 +166,6 @@ fn poll_relay(
         if ready!(target.poll_flush(context)).is_err() {
             return Poll::Ready(RelayEnd::TargetFailed);
         }
-        *charges = Vec::new();
         if is_drained {
             return Poll::Pending;
         }

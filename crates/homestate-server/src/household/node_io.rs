@@ -96,22 +96,11 @@ impl HostIo for NodeIo<'_> {
         crate::outbox::observe_append(self.node, self.household, append);
     }
 
-    fn check_revocation(&self, connection: &Box<Connection>) -> Result<(), Ending> {
-        match connection.reader.poll_revocation(&mut Context::from_waker(self.waker)) {
-            Poll::Ready(()) => Err(Ending::Close(self.node.refuse_for_overload())),
-            Poll::Pending => Ok(()),
-        }
-    }
-
     fn receive_message(&self, connection: &mut Box<Connection>) -> Result<Option<(Message, usize)>, Ending> {
-        let (context, admission) = (&mut Context::from_waker(self.waker), &self.node.admission);
-        let Connection { reader, framed, .. } = &mut **connection;
-        let Poll::Ready(result) = reader.poll_frame(context, framed, admission, &admission.led_uploads, self.household)
-        else {
+        let Poll::Ready(frame) = connection.framed.poll_receive_frame(&mut Context::from_waker(self.waker)) else {
             return Ok(None);
         };
-        let (frame, charge) = result.map_err(convert_error)?;
-        connection.last_charge = charge;
+        let frame = frame.map_err(convert_error)?;
         self.node.metrics.received_bytes.inc_by(frame.len() as u64);
         Ok(Some((homestate_net::decode_frame(&frame).map_err(convert_error)?, frame.len())))
     }
@@ -123,7 +112,6 @@ impl HostIo for NodeIo<'_> {
                 return Err(Ending::Reset);
             }
         }
-        connection.reader.record_reply(&message);
         let previous_bytes = connection.framed.queued_bytes();
         connection.framed.queue(&message).map_err(convert_error)?;
         self.node.metrics.sent_bytes.inc_by((connection.framed.queued_bytes() - previous_bytes) as u64);
@@ -155,13 +143,6 @@ impl HostIo for NodeIo<'_> {
 
     fn charge_bytes(&self, byte_count: usize) -> Charge {
         self.node.admission.charge_bytes(byte_count)
-    }
-
-    fn charge_upload(&self, connection: &mut Box<Connection>, byte_count: usize) -> Charge {
-        match connection.last_charge.take() {
-            Some(charge) => charge.queue_for_round(byte_count),
-            None => self.charge_bytes(byte_count),
-        }
     }
 
     fn check_overload(&self) -> Option<CloseReason> {

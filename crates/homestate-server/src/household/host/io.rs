@@ -71,11 +71,6 @@ pub trait HostIo {
     /// Called with each append before it is proposed.
     fn observe_append(&self, append: &Append);
 
-    /// Fails if the node needs the memory of the session's uploads for others.
-    fn check_revocation(&self, _connection: &Self::Connection) -> Result<(), Ending> {
-        Ok(())
-    }
-
     /// Returns the next message and its encoded length, or `None` if no whole frame has arrived.
     fn receive_message(&self, connection: &mut Self::Connection) -> Result<Option<(Message, usize)>, Ending>;
 
@@ -89,11 +84,6 @@ pub trait HostIo {
     fn answer_call(&self, caller: Self::Caller, result: NodeResult<Response>);
 
     fn charge_bytes(&self, byte_count: usize) -> Self::Charge;
-
-    /// As [`Self::charge_bytes`], for the message that [`Self::receive_message`] has just returned.
-    fn charge_upload(&self, _connection: &mut Self::Connection, byte_count: usize) -> Self::Charge {
-        self.charge_bytes(byte_count)
-    }
 
     /// Returns the reason to refuse a new session that needs bulk work, if the node is overloaded.
     fn check_overload(&self) -> Option<CloseReason>;

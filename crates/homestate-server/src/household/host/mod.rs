@@ -98,7 +98,7 @@ struct Call<Caller> {
 
 enum RoundState<Charge> {
     Idle,
-    InFlight { _charges: Vec<Charge> },
+    InFlight { _charge: Option<Charge> },
 }
 
 /// Times in `Option<u64>` fields are monotonic.

@@ -32,8 +32,7 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
             return Ok(());
         }
         let round = io.with_log(|log| self.authority.prepare_round(log, shard_time_ms))?;
-        let mut charges: Vec<_> =
-            self.sessions.iter_mut().filter_map(|session| session.release_inbox(&self.authority)).collect();
+        self.sessions.iter_mut().for_each(|session| session.release_inbox(&self.authority));
         step.has_more |= round.is_none();
         let (proposal, charge) = match round {
             None => return self.queue_replies(io, false),
@@ -48,8 +47,7 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
         };
         // The next upload is read during a bulk round. Other input is read at the round's end at the latest.
         step.has_more |= charge.is_some();
-        charges.extend(charge);
-        (step.proposal, self.round) = (Some(proposal), RoundState::InFlight { _charges: charges });
+        (step.proposal, self.round) = (Some(proposal), RoundState::InFlight { _charge: charge });
         Ok(())
     }
 

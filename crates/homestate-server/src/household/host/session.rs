@@ -63,7 +63,6 @@ impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
         has_permit: bool,
     ) {
         let limits = io.get_limits();
-        self.ending = self.ending.take().or_else(|| io.check_revocation(&self.connection).err());
         while self.ending.is_none()
             && self.held_upload.is_none()
             && self.inbox_bytes < limits.max_inbox_bytes
@@ -77,7 +76,7 @@ impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
             self.backlog_bytes = self.backlog_bytes.map(|backlog_bytes| backlog_bytes.saturating_add(byte_count));
             let is_bulk_backlog = self.backlog_bytes > Some(limits.max_live_backlog_bytes);
             if byte_count > limits.max_live_bytes || (!has_permit && is_bulk_backlog) {
-                self.held_upload = Some(Box::new((message, io.charge_upload(&mut self.connection, byte_count))));
+                self.held_upload = Some(Box::new((message, io.charge_bytes(byte_count))));
             } else {
                 self.inbox_bytes += byte_count + FRAME_OVERHEAD_BYTES;
                 authority.receive(self.id, message);
@@ -101,13 +100,11 @@ impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
         (self.queued_upload, self.is_admitted) = (Some(charge), true);
     }
 
-    /// Reopens the input once a round has taken the whole inbox, and returns the charge of the upload in it.
-    pub fn release_inbox(&mut self, authority: &Authority) -> Option<Charge> {
-        if authority.get_queued_count(self.id) > 0 {
-            return None;
+    /// Reopens the input once a round has taken the whole inbox.
+    pub fn release_inbox(&mut self, authority: &Authority) {
+        if authority.get_queued_count(self.id) == 0 {
+            (self.inbox_bytes, self.queued_upload) = (0, None);
         }
-        self.inbox_bytes = 0;
-        self.queued_upload.take()
     }
 
     /// Returns how many writes the device lacks, if its socket has room for the next of them.

@@ -8,9 +8,13 @@ use futures::{
     future::BoxFuture,
     stream::{self, BoxStream},
 };
-use homestate_core::Version;
+use homestate_core::{Version, limits::MAX_VALUE_BYTES};
 
+use super::MemoryReservation;
 use crate::{Item, ItemVersion, Result, encode_value};
+
+/// The JSON escape of a control character has six bytes.
+const MAX_ENCODED_VALUE_BYTES: usize = 6 * MAX_VALUE_BYTES;
 
 /// Each of these versions has an empty value in its response, and a future that loads the real one.
 pub type DeferredValues = HashMap<Version, BoxFuture<'static, Result<Bytes>>>;
@@ -20,11 +24,16 @@ pub(super) fn encode_json(data: &impl serde::Serialize) -> Bytes {
 }
 
 /// Returns `text`, which has the JSON of `items` in their order, with the deferred `values` inserted.
+/// Shrinks `reservation` to what the stream has in memory at one time.
 pub(super) fn insert_values(
     mut text: Bytes,
     items: Vec<Item>,
     mut values: DeferredValues,
+    reservation: &MemoryReservation,
 ) -> BoxStream<'static, Result<Bytes>> {
+    // A chunk has one value, and a copy of the part of `text` before it.
+    let max_chunk_bytes = if values.is_empty() { 0 } else { text.len() + MAX_ENCODED_VALUE_BYTES };
+    reservation.shrink_to(text.len() + max_chunk_bytes);
     let mut parts = Vec::with_capacity(values.len());
     for version in items.into_iter().flat_map(|item| item.versions) {
         let Some(load) = values.remove(&version.version) else { continue };

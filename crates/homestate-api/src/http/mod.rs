@@ -87,17 +87,12 @@ pub async fn serve_operation(
 ) -> Result<HttpResponse> {
     let (parts, body) = request.into_parts();
     let query = parts.uri.query().unwrap_or("");
+    let reservation = MemoryReservation::from_extensions(&parts.extensions);
     if name == CHANGE_STREAM_PATH {
         if parts.method != http::Method::GET {
             return Ok(reject_method(name, &parts.method, "GET"));
         }
-        return stream::stream_changes(
-            backend,
-            query,
-            &parts.headers,
-            MemoryReservation::from_extensions(&parts.extensions),
-        )
-        .await;
+        return stream::stream_changes(backend, query, &parts.headers, reservation).await;
     }
     let descriptor = OPERATIONS
         .iter()
@@ -126,7 +121,7 @@ pub async fn serve_operation(
     let body = serde_json::to_vec(&response).map_err(|error| Error::new(ErrorCode::Internal, error))?;
     let body = match values.is_empty() {
         true => Body::from(body),
-        false => Body::from_stream(deferred::insert_values(body.into(), take_items(response), values)),
+        false => Body::from_stream(deferred::insert_values(body.into(), take_items(response), values, &reservation)),
     };
     Ok(([(header::CONTENT_TYPE, "application/json"), (header::CACHE_CONTROL, "no-store")], body).into_response())
 }

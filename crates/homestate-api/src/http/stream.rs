@@ -83,7 +83,7 @@ struct Feed<B> {
 }
 
 impl<B: Backend> Feed<B> {
-    /// Leaves the size of the events reserved, or what the backend has reserved for deferred values.
+    /// Leaves the size of the events reserved, with room for one of their deferred values.
     async fn read_page(&mut self) -> Result<Chunks> {
         self.reservation.reserve_bytes(PAGE_BYTES).await?;
         let (response, values) = self.backend.execute_deferred(self.request.clone().into()).await?;
@@ -93,11 +93,8 @@ impl<B: Backend> Feed<B> {
         page.items.iter().for_each(|item| text.extend(encode_event("item", item, None)));
         text.extend(encode_event(name, &serde_json::json!({ "has_more": page.has_more }), Some(&page.cursor)));
         text.shrink_to_fit();
-        if values.is_empty() {
-            self.reservation.shrink_to(text.len());
-        }
         (self.request.after, self.has_more) = (Some(page.cursor), page.has_more);
-        Ok(insert_values(text.into(), page.items, values))
+        Ok(insert_values(text.into(), page.items, values, &self.reservation))
     }
 }
 

@@ -293,6 +293,29 @@ async fn item_larger_than_the_memory_budget_is_read_and_resolved_within_it() {
     }
 }
 
+#[tokio::test]
+async fn unread_responses_with_deferred_values_leave_memory_for_a_list() {
+    let cluster = Cluster::start().await;
+    let service = Service::create(&cluster).await;
+    let cursor = service.call("changes", json!({})).await["cursor"].as_str().unwrap().to_owned();
+    let token = service.call("get", json!({ "key": "key" })).await["token"].clone();
+    // The socket buffers cannot take a whole response.
+    for index in 0..24 {
+        let (value, id) = (format!("{index:04}").repeat(250_000), index.to_string());
+        service.call("put", json!({ "key": "key", "value": value, "replaces": token, "request_id": id })).await;
+    }
+    let mut unread_streams = Vec::new();
+    for path in ["get?key=key", "list", &format!("changes?after={cursor}"), &format!("changes/stream?after={cursor}")] {
+        for _ in 0..3 {
+            let mut stream = service.send_request("GET", path, "").await;
+            assert_eq!(read_status(&mut stream).await, 200, "{path}");
+            unread_streams.push(stream);
+        }
+        let (status, body) = read_response(service.send_request("GET", "list?prefix=rule/", "").await).await;
+        assert_eq!(status, 200, "a list beside {path}: {body}");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn large_actions_wait_for_their_decisions_without_memory() {
     let (cluster, root) =

@@ -206,6 +206,7 @@ The verdicts come from the diff up to 225c0eee. Changes that only add tests or c
 | The script `positioned-relay-after-backlog-refuses` | Undeclared. As `large-backlog-refuses-fd4c218-device`, its new device runs fd4c218 | Accepted: same workload and check, and still an expected failure |
 | The scripts `export-misses-unarchived-removal`, `unmounted-interim-location-is-no-gap` | Undeclared. Removed with their fixes | As strict: Rust tests run the commands on real nodes, and require the refusal. The second does not go on to restore from the remounted location |
 | The scripts `large-conflict-exceeds-http-memory`, `uploads-exceed-bulk-limit` | Undeclared. Removed with their fixes | Stricter limits on real nodes: 300 versions and not 200, and `max_bulk_bytes` and not twice that. The first takes its baseline without a restart. The second uploads 20 times 0.5 MB with a delay of 100 ms, and not 16 times 1 MB with 1 s |
+| `uploads_of_online_devices_to_a_slow_disk_stay_within_the_bulk_limit`, `stalled_frame_is_counted_and_gives_way_to_another_household`, the tests in `upload_budget.rs` | Removed with the [reverted fix](bugs/slow-uploads-refuse-other-households-action.md). The script `uploads-exceed-bulk-limit` is an expected failure again, unchanged | Awaiting a second check |
 | The scripts `refuse-action-held-after-link-slows`, `refuse-action-held-behind-large-action`, `report-conflicts-with-own-action-write`, `submitters-lock-out-http-handler` | Undeclared. Removed with their fixes | Stricter on the results, which are exact. **Weaker in scope:** the Rust tests run in one process, without a slow proxy or a real descriptor limit |
 | The scripts `final-state-lacks-put`, `repair-reuploads-twice`, `repairs-keep-superseded-put` | Undeclared. Removed, and only seed 990026763 joined the suite | Restored: seeds 134777 and 7791 must pass too. The first two scripts' seeds pass because the checks below changed, not the product |
 

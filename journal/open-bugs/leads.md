@@ -13,7 +13,8 @@ known issues, and `../bugs/` the limits of each fix.
 - A daemon whose disk is full downloads again after each `max_backoff`. `File::try_lock` is unsupported on Android. mDNS drops the IPv6 scope id.
 
 ## Cluster and nodes
-- An emptied voter that had no committed map when a shard was added, or was not heard then, [may still help to revive that shard](../bugs/added-shard-skips-restore.md) from an outdated replica.
+- A voter that runs fd4c218 when a shard is added, and is then emptied, [may still help to revive that shard](../bugs/added-shard-records-wrong-boot.md) from an outdated replica.
+- Simulator seed 994006787 never settled on f16481aa: a draining node kept one dependent group. It passes on 01fdd4cd, and was not traced.
 - A dead voter [still stalls](../bugs/node-death-stalls-new-shard.md) the shards of a new cluster, and those that an fd4c218 leader adds.
 - A snapshot with a damaged household [can replace a copy](../bugs/snapshot-replaces-repaired-copy.md) that was repaired seconds earlier. A follower with the only intact copy does not catch up from behind the truncated log.
 - A node that was safe to stop [may be a voter](../bugs/stopped-learner-is-promoted.md) by the time of a late stop.

@@ -5,5 +5,4 @@ A change can shift a seed's random stream, so a pass proves no fix. The scripts 
 
 | Violation on 72a7d44 | Seed |
 |---|---|
-| A shard has no leader after restarts | 990058052 |
 | A shard stays stalled beside a draining node, with every node up. Not traced | 994006787 |

@@ -14,7 +14,7 @@ known issues, and `../bugs/` the limits of each fix.
 
 ## Cluster and nodes
 - A voter that runs fd4c218 when a shard is added, and is then emptied, [may still help to revive that shard](../bugs/added-shard-records-wrong-boot.md) from an outdated replica.
-- Simulator seed 994006787 never settled on f16481aa: a draining node kept one dependent group. It passes on 01fdd4cd, and was not traced.
+- In simulator seed 994006787 on 72a7d44c, two of five voters never created an added shard. One may have announced a map that a power loss then undid, which [registration](../bugs/added-shard-records-wrong-boot.md) excludes. The seed passes since, but that cause is not confirmed.
 - A dead voter [still stalls](../bugs/node-death-stalls-new-shard.md) the shards of a new cluster, and those that an fd4c218 leader adds.
 - A snapshot with a damaged household [can replace a copy](../bugs/snapshot-replaces-repaired-copy.md) that was repaired seconds earlier. A follower with the only intact copy does not catch up from behind the truncated log.
 - A node that was safe to stop [may be a voter](../bugs/stopped-learner-is-promoted.md) by the time of a late stop.

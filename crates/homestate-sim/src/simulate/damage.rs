@@ -89,7 +89,11 @@ impl Household {
     /// Records what a completed repair has lost, and submits each action that the store has forgotten again.
     pub(super) fn check_repair(&mut self, cloud: &mut Cloud, index: usize) -> Result<()> {
         let device = &mut self.devices[index];
-        let result = device.repair_restarts.check_limit(cloud.cluster.reference.get_log(self.id));
+        let may_be_destroyed = |version| {
+            device.damage.destroyed_versions.contains(&version)
+                || self.damaged_pending_writes.values().any(|pending| *pending == version)
+        };
+        let result = device.repair_restarts.check_limit(cloud.cluster.reference.get_log(self.id), may_be_destroyed);
         result.map_err(|error| anyhow!("the repair of store {} {error}", device.history_index))?;
         let Some(damage_ns) = device.damage_ns.take_if(|_| !device.store.is_repairing()) else { return Ok(()) };
         // The first call on actions completes the report.

@@ -73,20 +73,21 @@ impl RepairRestarts {
     }
 
     /// Checks a restart of the current step against the cloud's `log`.
-    pub fn check_limit(&mut self, log: &mut MemoryLog) -> Result<()> {
+    pub fn check_limit(&mut self, log: &mut MemoryLog, may_be_destroyed: impl Fn(Version) -> bool) -> Result<()> {
         if std::mem::replace(&mut self.checked_count, self.restarts.len()) == self.restarts.len() {
             return Ok(());
         }
         let (live_positions, records) = (log.get_live_positions()?, log.read_records(0, usize::MAX)?);
         let entries = records.iter().flat_map(|record| record.iter_entries());
         let writes = entries.map(|(position, entry)| (position, entry.header.key, entry.header.version));
-        self.check_last_restart(&Vec::from_iter(writes), |position| live_positions.contains(position))
+        self.check_last_restart(&Vec::from_iter(writes), |position| live_positions.contains(position), may_be_destroyed)
     }
 
     fn check_last_restart(
         &mut self,
         writes: &[(Position, &str, Version)],
         is_live: impl Fn(Position) -> bool,
+        may_be_destroyed: impl Fn(Version) -> bool,
     ) -> Result<()> {
         let Some((last, earlier)) = self.restarts.split_last_mut() else { return Ok(()) };
         let generation = last.generation;
@@ -95,6 +96,7 @@ impl RepairRestarts {
         last.follows_delivery = last.plan.as_ref().zip(previous).is_some_and(|(plan, previous)| {
             let delivered = writes.iter().filter(|&&(position, _, version)| {
                 position > previous.fork
+                    && may_be_destroyed(version)
                     && !previous.pending_versions.contains(&version)
                     && !previous.is_superseded(version)
             });
@@ -128,10 +130,14 @@ mod tests {
 
     /// The log has [`VERSION`] live at position 5.
     fn is_accepted(steps: Vec<(u64, Option<Plan>)>) -> bool {
+        is_accepted_after_damage(steps, true)
+    }
+
+    fn is_accepted_after_damage(steps: Vec<(u64, Option<Plan>)>, is_destroyed: bool) -> bool {
         let mut restarts = RepairRestarts::default();
         steps.into_iter().all(|(generation, plan)| {
             restarts.add_restart(plan, generation, 0);
-            restarts.check_last_restart(&[(5, "note", VERSION)], |_| true).is_ok()
+            restarts.check_last_restart(&[(5, "note", VERSION)], |_| true, |_| is_destroyed).is_ok()
         })
     }
 
@@ -140,6 +146,7 @@ mod tests {
         let build_steps = |first, second| vec![(1, Some(first)), (1, None), (1, Some(second))];
         assert!(is_accepted(build_steps(Plan::default(), build_retiring_plan())));
         assert!(!is_accepted(build_steps(Plan::default(), Plan::default())));
+        assert!(!is_accepted_after_damage(build_steps(Plan::default(), build_retiring_plan()), false));
         let with_pending_write = Plan { pending_versions: [VERSION].into(), ..Plan::default() };
         for first in [Plan { fork: 5, ..Plan::default() }, with_pending_write, build_retiring_plan()] {
             assert!(!is_accepted(build_steps(first, build_retiring_plan())));

@@ -5,4 +5,4 @@ A change can shift a seed's random stream, so a pass proves no fix. The scripts 
 
 | Violation on 72a7d44 | Seed |
 |---|---|
-| A shard stays stalled beside a draining node, with every node up. Not traced | 994006787 |
+| A shard stays stalled beside a draining node, with every node up. It passes since 01fdd4cd, and remains a [lead](leads.md) | 994006787 |

@@ -193,7 +193,7 @@ These tests restored from a second location beside a readable, later archive, wh
 
 ## Tests since 52c745d8
 
-The verdicts come from the diff up to 225c0eee. Changes that only add tests or cases, pass a new argument or move support code are omitted.
+The verdicts come from the diff up to b71e12ab. Changes that only add tests or cases, pass a new argument or move support code are omitted.
 
 | Test or script | Change and reason | Verdict |
 |---|---|---|
@@ -205,8 +205,9 @@ The verdicts come from the diff up to 225c0eee. Changes that only add tests or c
 | The script `copied-peer-contests-received-commit` | It became `fd4c218-peer-contests-received-commit` | Accepted: still an expected failure. A Rust test has the fixed case, with the exact flags of 20 commits |
 | The script `positioned-relay-after-backlog-refuses` | Undeclared. As `large-backlog-refuses-fd4c218-device`, its new device runs fd4c218 | Accepted: same workload and check, and still an expected failure |
 | The scripts `export-misses-unarchived-removal`, `unmounted-interim-location-is-no-gap` | Undeclared. Removed with their fixes | As strict: Rust tests run the commands on real nodes, and require the refusal. The second does not go on to restore from the remounted location |
-| The scripts `large-conflict-exceeds-http-memory`, `uploads-exceed-bulk-limit` | Undeclared. Removed with their fixes | Stricter limits on real nodes: 300 versions and not 200, and `max_bulk_bytes` and not twice that. The first takes its baseline without a restart. The second uploads 20 times 0.5 MB with a delay of 100 ms, and not 16 times 1 MB with 1 s |
-| `uploads_of_online_devices_to_a_slow_disk_stay_within_the_bulk_limit`, `stalled_frame_is_counted_and_gives_way_to_another_household`, the tests in `upload_budget.rs` | Removed with the [reverted fix](bugs/slow-uploads-refuse-other-households-action.md). The script `uploads-exceed-bulk-limit` is an expected failure again, unchanged | Awaiting a second check |
+| The script `large-conflict-exceeds-http-memory` | Undeclared. Removed with its fix | Stricter: a Rust test has 300 versions and not 200, on real nodes. It takes its baseline without a restart |
+| `uploads_of_online_devices_to_a_slow_disk_stay_within_the_bulk_limit`, `stalled_frame_is_counted_and_gives_way_to_another_household`, the tests in `upload_budget.rs` | Removed with the [reverted fix](bugs/slow-uploads-refuse-other-households-action.md). The script `uploads-exceed-bulk-limit` is an expected failure again, unchanged | **Weaker:** passing tests became an expected failure. Accepted: 52c745d8 had neither them nor the fix, and has the identical script |
+| The scripts `restarts-leave-shard-without-leader`, `shard-stays-stalled` | Undeclared. Removed, and their seeds did not join the suite | Restored: seeds 990058052 and 994006787 must pass. The second has no confirmed cause, so a shifted random stream may be why it passes |
 | The scripts `refuse-action-held-after-link-slows`, `refuse-action-held-behind-large-action`, `report-conflicts-with-own-action-write`, `submitters-lock-out-http-handler` | Undeclared. Removed with their fixes | Stricter on the results, which are exact. **Weaker in scope:** the Rust tests run in one process, without a slow proxy or a real descriptor limit |
 | The scripts `final-state-lacks-put`, `repair-reuploads-twice`, `repairs-keep-superseded-put` | Undeclared. Removed, and only seed 990026763 joined the suite | Restored: seeds 134777 and 7791 must pass too. The first two scripts' seeds pass because the checks below changed, not the product |
 
@@ -215,8 +216,8 @@ The verdicts come from the diff up to 225c0eee. Changes that only add tests or c
 | Check | Change and reason | Verdict |
 |---|---|---|
 | `History::check`, `record_rewritten_writes` | A repair's report counts for a write under [any of its versions](bugs/simulator-misreads-versions-of-a-report.md) | **Weaker.** Accepted: the report must name the same write, and `report_of_another_version_excuses_only_its_own_write` rejects three neighbours. A reported rewritten delete excuses each lost pending delete of its key and author |
-| `record_lost_write_versions` | The versions of a lost commit count as earlier ones also if only the lost log shows them | Awaiting a second check |
-| `RepairRestarts` | A download counts for the restore of its reupload. A [third restart](bugs/repair-reuploads-twice.md) is allowed if it retires a version of an item whose write the first plan lacked | **Weaker:** it raises a limit that seeds 134777 and 327698 exceeded. Two tests bound it, but it is wider than its reason: any later write of the item suffices, destroyed or not |
+| `record_lost_write_versions` | The versions of a lost commit count as earlier ones also if only the lost log shows them | **Weaker:** seed 406362 passes with no change of the product. Accepted: its trace shows that the repair named that version. The narrowed rule below applies, so it excuses no final state |
+| `RepairRestarts` | A download counts for the restore of its reupload. A [third restart](bugs/repair-reuploads-twice.md) is allowed if it retires a version of an item whose write the first plan lacked | **Weaker:** it raises a limit that seeds 134777 and 327698 exceeded. Two tests bound it, but it is wider than its reason: any later write of the item suffices, destroyed or not. Narrowed, see below |
 | `Registers::add_earlier_actions` | An action need not supersede one whose [local record is destroyed](limits/destroyed-copies.md), reported and not resubmitted | **Weaker.** Accepted: it admits only a conflict, and no lost value. `lost_submitter_excuses_a_conflict_only_until_the_resubmission` rejects four neighbours. Seeds 8515 and 8538 are now in the suite |
 | `max_batch_bytes`, `max_entry_bytes` | Undeclared. New options, and a check of an entry's size | Stricter: the defaults set no limit |
 
@@ -229,8 +230,9 @@ The model that gave the verdicts since 52c745d8 wrote these, and no second model
 | `list_unrecovered` | A write that the log had at the repair, and has at the end, may be absent from a store only until that claims its version. Every final state must show or supersede it | `returned_write_may_be_missing_only_until_its_download` |
 | `History::check`, for a reapplied write | The same rule, unless the report names the last version | `report_of_an_earlier_version_excuses_a_read_and_no_final_state` |
 | `resubmit_destroyed_actions` | The detail must be exact, and the reference log must lack the content. The request is a violation without both a restore and a reported destroyed document | `request_for_a_resubmission_needs_the_loss_of_both_copies` |
+| `RepairRestarts` | The delivered write must have been destroyed in this store, or pending in a damaged one | `third_restart_needs_a_write_that_the_first_reupload_lacked` |
 
 The first two still suspend the check for superseded values of the write's key. Seed 133533 no longer reaches the third.
 
 Of seeds 400000 to 400599 and 401000 to 406999 with `--kinds device-damage restore-cycle`, none reaches the third. Only 406362 failed,
-as it did before: its repair named a version of an action's write that no status had shown.
+as it did before: its repair named a version of an action's write that no status had shown. That run preceded the fourth row.

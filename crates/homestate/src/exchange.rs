@@ -91,7 +91,7 @@ pub struct Exchange {
     /// How often the store had been rebuilt at the first step.
     rebuild_count: u64,
     /// Present while the store's rebuild waits for the other side's answer. See [`admission`].
-    messages_before_rebuild: Option<Vec<Message>>,
+    admission: Option<Box<admission::Admission>>,
     /// Present while salvaged writes may wait. See [`Store::finish_repair`].
     repair_knowledge: Option<Knowledge>,
     comparison: Comparison,
@@ -139,7 +139,7 @@ impl Exchange {
             started_at: None,
             is_restored: false,
             rebuild_count: 0,
-            messages_before_rebuild: None,
+            admission: None,
             repair_knowledge: None,
             comparison: Comparison::default(),
             overwrites: OverwriteSender::default(),

@@ -628,11 +628,11 @@ impl Session {
                 !bytes.is_empty()
             }
             Message::Seen(versions) | Message::Staged(versions) => !versions.is_empty(),
+            Message::Writes(writes) => !writes.batch.versions.get_actors().is_empty(),
             Message::Fragment(_)
             | Message::FrameProgress
             | Message::Manifest(ManifestMessage::Part(_))
             | Message::Log(_)
-            | Message::Writes(_)
             | Message::CatchUpEnd(CatchUpEnd { writes: Some(_), .. })
             | Message::RequiredPart(RequiredPart { batch: Some(_), .. })
             | Message::Packed(_) => true,

@@ -2,11 +2,61 @@
 //!
 //! A rebuilt store shows nothing until it has downloaded its log, so the rebuild waits until the other side has shown that
 //! it can deliver that. The session sends the `Hello` of an empty store, and continues as the rebuilt store's.
+//!
+//! A peer's log may be of another lineage, so a peer gets that `Hello` only after it has sent its own. Unless that shows
+//! the store's epoch, an empty `Writes` at the store's cursor goes first. The peer refuses it if it lacks that cursor, so
+//! its `Welcome` proves that it has the log.
 
-use homestate_core::wire::{CloseReason, Message};
+use homestate_core::{
+    Cursor,
+    batch::BatchBuilder,
+    knowledge::VersionVector,
+    log::LogSource,
+    wire::{CloseReason, Message, Writes},
+};
 
 use super::{Event, Exchange, Step};
 use crate::{BootTime, Error, Result, Store};
+
+#[derive(Debug, Default)]
+pub(super) struct Admission {
+    /// They are applied after the rebuild.
+    received: Vec<Message>,
+    /// The store's cursor and `Hello`, until a peer's `Hello` arrives.
+    deferred_hello: Option<(Cursor, Vec<Message>)>,
+    /// The peer has been sent the store's cursor.
+    awaits_peer_welcome: bool,
+}
+
+impl Admission {
+    /// Returns whether the peer has shown that it has the log of `store`.
+    fn check_peer_log(&mut self, store: &Store, step: &mut Step) -> Result<bool> {
+        if self.awaits_peer_welcome {
+            return Ok(self.received.iter().any(|message| matches!(message, Message::Welcome(_))));
+        }
+        let peer_cursor = self.received.iter().find_map(|message| match message {
+            Message::Hello(hello) => Some(hello.knowledge.cursor),
+            // The peer needs a rebuild too, and has deferred its `Hello`.
+            Message::Seen(_) if self.deferred_hello.is_some() => Some(Cursor::default()),
+            _ => None,
+        });
+        let Some(peer_cursor) = peer_cursor else { return Ok(false) };
+        let head = self.deferred_hello.iter().fold(store.get_confirmed_head(), |head, (own, _)| head.max(own.position));
+        // A store under repair shows nothing, and can combine the downloads of several sessions.
+        if !store.is_repairing() && peer_cursor.position < head {
+            let cause = "this peer lacks a part of its log; sync with the cloud or another peer";
+            return Err(Error::Damaged(cause.to_owned()));
+        }
+        if let Some((cursor, hello)) = self.deferred_hello.take() {
+            self.awaits_peer_welcome = peer_cursor.epoch != cursor.epoch;
+            if self.awaits_peer_welcome {
+                step.messages.push(Message::Writes(Writes { batch: BatchBuilder::default().finish(), cursor }));
+            }
+            step.messages.extend(hello);
+        }
+        Ok(!self.awaits_peer_welcome)
+    }
+}
 
 impl Exchange {
     /// Repairs the damage that `store` has found. Returns the messages to apply, or `None` while its rebuild waits.
@@ -17,7 +67,7 @@ impl Exchange {
         incoming: Vec<Message>,
         step: &mut Step,
     ) -> Result<Option<Vec<Message>>> {
-        if self.messages_before_rebuild.is_none() {
+        if self.admission.is_none() {
             if !store.has_found_damage() {
                 return Ok(Some(incoming));
             }
@@ -34,22 +84,40 @@ impl Exchange {
             self.start_session(store, now);
             // The stored parts of an interrupted transfer belong to the log that the rebuild discards.
             self.is_restored = true;
-            step.messages.extend(self.session.start_without_replica()?);
+            self.admission = Some(Box::new(self.start_admission(store, step)?));
         }
-        let mut received = self.messages_before_rebuild.take().unwrap_or_default();
+        let mut admission = self.admission.take().unwrap_or_default();
         for message in incoming {
             match message {
                 Message::LeaderHint { address } if self.is_cloud() => step.events.push(Event::LeaderHint { address }),
                 Message::Close(reason) => return Err(self.record_refusal(store, reason)),
-                message => received.push(message),
+                message => admission.received.push(message),
             }
         }
-        if !self.check_admission(store, &received)? {
-            self.messages_before_rebuild = Some(received);
+        if !self.check_admission(store, &mut admission, step)? {
+            self.admission = Some(admission);
             return Ok(None);
         }
         self.rebuild_count = store.rebuild_files(self.rebuild_count)?;
-        Ok(Some(received))
+        Ok(Some(admission.received))
+    }
+
+    fn start_admission(&mut self, store: &Store, step: &mut Step) -> Result<Admission> {
+        let hello = self.session.start_without_replica()?;
+        if !self.is_cloud()
+            && !store.is_repairing()
+            && let Ok((cursor, is_reuploading)) =
+                store.read(|transaction| Ok((transaction.get_head()?, transaction.is_reuploading())))
+            && cursor.position > 0
+        {
+            if is_reuploading {
+                return Err(Error::Damaged("a restored cloud lacks a part of its log; sync with the cloud".to_owned()));
+            }
+            step.messages.push(Message::Seen(VersionVector::default()));
+            return Ok(Admission { deferred_hello: Some((cursor, hello)), ..Admission::default() });
+        }
+        step.messages.extend(hello);
+        Ok(Admission::default())
     }
 
     fn record_refusal(&self, store: &Store, reason: CloseReason) -> Error {
@@ -63,24 +131,16 @@ impl Exchange {
         reason.into()
     }
 
-    /// Returns whether `received` shows that the other side accepts the store and can deliver its log.
-    fn check_admission(&self, store: &Store, received: &[Message]) -> Result<bool> {
-        for message in received {
-            match message {
-                Message::Welcome(welcome) if self.is_cloud() => {
-                    let revocations = store.read(|transaction| transaction.read_revocations()).unwrap_or_default();
-                    let is_replaced = welcome.generation < revocations.unwrap_or_default().restore_id.generation;
-                    return if is_replaced { Err(CloseReason::StaleGeneration.into()) } else { Ok(true) };
-                }
-                Message::Hello(hello) if !self.is_cloud() => {
-                    // A store under repair shows nothing, and can combine the downloads of several sessions.
-                    if !store.is_repairing() && hello.knowledge.cursor.position < store.get_confirmed_head() {
-                        let cause = "this peer lacks a part of its log; sync with the cloud or another peer";
-                        return Err(Error::Damaged(cause.to_owned()));
-                    }
-                    return Ok(true);
-                }
-                _ => {}
+    /// Returns whether the other side has shown that it accepts the store and can deliver its log.
+    fn check_admission(&self, store: &Store, admission: &mut Admission, step: &mut Step) -> Result<bool> {
+        if !self.is_cloud() {
+            return admission.check_peer_log(store, step);
+        }
+        for message in &admission.received {
+            if let Message::Welcome(welcome) = message {
+                let revocations = store.read(|transaction| transaction.read_revocations()).unwrap_or_default();
+                let is_replaced = welcome.generation < revocations.unwrap_or_default().restore_id.generation;
+                return if is_replaced { Err(CloseReason::StaleGeneration.into()) } else { Ok(true) };
             }
         }
         Ok(false)

@@ -3,6 +3,7 @@
 mod commits;
 mod dependencies;
 mod outdated_pages;
+mod peer_lineage;
 mod restored_cloud;
 
 use std::{

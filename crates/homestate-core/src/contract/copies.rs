@@ -87,6 +87,9 @@ pub fn record_store_sync(
     is_replacement: bool,
 ) -> Result<bool> {
     let stores = DeviceStores::load(transaction, device, holder)?;
+    // A slow wall clock would make this store look idle. Every recorded sync precedes this one.
+    let records = stores.own.iter().chain(stores.others.iter().map(|(_, other)| other));
+    let now_ms = records.filter(|_| !is_cloud_time).map(|record| record.synced_at_ms).fold(now_ms, i64::max);
     let mut record = StoreRecord { synced_at_ms: now_ms, ..stores.own.unwrap_or_default() };
     if is_replacement {
         record.replacement_position = Some(transaction.get_knowledge()?.cursor.position);
@@ -119,6 +122,21 @@ pub fn record_store_sync(
         system::write_value(transaction, &stores.own_key, &record)?;
     }
     Ok(is_due)
+}
+
+/// Lowers to `cloud_ms` each sync time that another store of `device` took from a fast wall clock, so that this store can
+/// become idle. `cloud_ms` must be a new reading of the authority's clock.
+pub fn clamp_store_sync_times(
+    transaction: &mut dyn Transaction,
+    (device, holder): (DeviceId, HolderId),
+    cloud_ms: i64,
+) -> Result<bool> {
+    let mut others = DeviceStores::load(transaction, device, holder)?.others;
+    others.retain(|(_, other)| other.synced_at_ms > cloud_ms.saturating_add_unsigned(REFRESH_INTERVAL_MS));
+    for (key, other) in &others {
+        system::write_value(transaction, key, &StoreRecord { synced_at_ms: cloud_ms, ..*other })?;
+    }
+    Ok(!others.is_empty())
 }
 
 /// Reports whether `holder` has written its record since it last received it from the cloud.

@@ -79,8 +79,8 @@ pub use self::{
     checks::find_refusal,
     content_hash::is_same_content,
     copies::{
-        announce_store, answer_sync_waits, has_had_copies, has_pending_store_record, have_stores_coexisted,
-        record_store_sync,
+        announce_store, answer_sync_waits, clamp_store_sync_times, has_had_copies, has_pending_store_record,
+        have_stores_coexisted, record_store_sync,
     },
     dispatcher::{Command, Delivery, Dispatcher, Input, TargetTerms},
     gate::{Attempt, GateReply},

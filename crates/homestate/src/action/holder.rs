@@ -516,7 +516,8 @@ impl Holder {
         let store = transaction.get_store();
         let (device, clock) = (store.get_principal().device, store.get_clock());
         let cloud_ms = self.get_latest_cloud_ms(clock.get_boot_time());
-        let time = (cloud_ms.unwrap_or_else(|| clock.get_wall_time_ms()), cloud_ms.is_some());
+        let last_reading_ms = self.document.clock_reading.map_or(i64::MIN, |reading| reading.cloud_ms);
+        let time = (cloud_ms.unwrap_or_else(|| clock.get_wall_time_ms().max(last_reading_ms)), cloud_ms.is_some());
         let is_replacement = self.is_restored && self.replaced.is_some();
         let is_unannounced = transaction.read_document::<bool>(ANNOUNCED_DOCUMENT_NAME)?.is_none();
         if is_unannounced {

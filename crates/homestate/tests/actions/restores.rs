@@ -6,6 +6,7 @@ mod lost_gate_commits;
 mod lost_state;
 mod lost_submissions;
 mod related_guards;
+mod sync_times;
 
 use std::sync::Arc;
 

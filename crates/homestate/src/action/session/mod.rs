@@ -394,11 +394,14 @@ impl ActionSession {
         }
         let Some(request_id) = request.request_id else {
             match result {
-                Ok(request::Response::Contract(Response::Done { position, .. })) => {
+                Ok(request::Response::Contract(Response::Done { position, now_ms, .. })) => {
                     self.answered_waits.values_mut().for_each(|shown_at| *shown_at = position.min(*shown_at));
                     // The confirmation may have preceded this reading of the authority's clock.
                     if !step.holder.is_restored {
                         step.output.needs_session |= step.holder.record_store_sync(step.transaction)?;
+                        let store = (step.principal.device, step.process.holder);
+                        step.output.needs_session |=
+                            core::contract::clamp_store_sync_times(step.transaction, store, now_ms)?;
                     }
                 }
                 // The authority does not know the time, so no reading proves the period of a spend.

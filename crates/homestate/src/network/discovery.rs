@@ -3,10 +3,15 @@
 //! An announcement is only a hint of an address: mutual TLS decides who the peer is. It carries a
 //! hash of the household id, not the id.
 
-use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    io,
+    net::{SocketAddr, SocketAddrV6},
+    sync::Arc,
+};
 
 use homestate_core::limits::MAX_DEVICES_PER_HOUSEHOLD;
-use mdns_sd::{IfKind, Receiver, ServiceDaemon, ServiceEvent, ServiceInfo};
+use mdns_sd::{IfKind, Receiver, ScopedIp, ServiceDaemon, ServiceEvent, ServiceInfo};
 use sha2::{Digest, Sha256};
 
 use super::{Context, PeerListener, TaskGuard, peer};
@@ -79,6 +84,16 @@ impl Device {
     }
 }
 
+/// A link-local IPv6 address is reachable only through the interface that received its announcement.
+fn build_socket_address(ip: &ScopedIp, port: u16) -> SocketAddr {
+    match ip {
+        ScopedIp::V6(ip) if ip.addr().is_unicast_link_local() => {
+            SocketAddrV6::new(*ip.addr(), port, 0, ip.scope_id().index).into()
+        }
+        _ => SocketAddr::new(ip.to_ip_addr(), port),
+    }
+}
+
 async fn follow_services(
     context: &Arc<Context>,
     events: Receiver<ServiceEvent>,
@@ -93,11 +108,8 @@ async fn follow_services(
                 let is_followed = service.txt_properties.get_property_val_str(HOUSEHOLD_PROPERTY)
                     == Some(household_tag)
                     && own_name < Some(service.fullname.as_str());
-                let mut addresses: Vec<String> = service
-                    .addresses
-                    .iter()
-                    .map(|ip| SocketAddr::new(ip.to_ip_addr(), service.port).to_string())
-                    .collect();
+                let mut addresses: Vec<String> =
+                    service.addresses.iter().map(|ip| build_socket_address(ip, service.port).to_string()).collect();
                 addresses.sort_unstable();
                 let is_new = match peers.get(&service.fullname) {
                     Some((known_addresses, _)) => *known_addresses != addresses,
@@ -110,6 +122,28 @@ async fn follow_services(
             }
             ServiceEvent::ServiceRemoved(_, name) => drop(peers.remove(&name)),
             _ => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use if_addrs::{IfAddr, IfOperStatus, Ifv6Addr, Interface};
+
+    use super::*;
+
+    #[test]
+    fn a_link_local_address_has_the_scope_id_of_its_interface() {
+        for (ip, expected) in [("fe80::1", "[fe80::1%3]:7400"), ("fd00::1", "[fd00::1]:7400")] {
+            let (ip, netmask) = (ip.parse().unwrap(), "ffff:ffff:ffff:ffff::".parse().unwrap());
+            let interface = Interface {
+                name: "wlan0".to_owned(),
+                addr: IfAddr::V6(Ifv6Addr { ip, netmask, prefixlen: 64, broadcast: None }),
+                index: Some(3),
+                oper_status: IfOperStatus::Up,
+                is_p2p: false,
+            };
+            assert_eq!(build_socket_address(&ScopedIp::from(&interface), 7400).to_string(), expected);
         }
     }
 }

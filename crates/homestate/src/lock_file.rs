@@ -5,12 +5,17 @@
 
 use std::{
     cell::Cell,
-    fs::{File, OpenOptions},
+    fs::{File, OpenOptions, TryLockError},
     io,
     ops::Deref,
     os::fd::{AsRawFd, RawFd},
     path::Path,
     sync::{LazyLock, Mutex, MutexGuard, PoisonError},
+};
+
+use rustix::{
+    fs::{FlockOperation, flock},
+    io::{Errno, retry_on_intr},
 };
 
 type DescriptorsGuard = MutexGuard<'static, Vec<RawFd>>;
@@ -69,6 +74,24 @@ impl LockFile {
         descriptors.push(file.as_raw_fd());
         Ok(Self(file))
     }
+
+    /// Replaces [`File::lock`], which is unsupported on Android.
+    pub fn lock(&self) -> io::Result<()> {
+        Ok(retry_on_intr(|| flock(&self.0, FlockOperation::LockExclusive))?)
+    }
+
+    /// Replaces [`File::try_lock`], which is unsupported on Android.
+    pub fn try_lock(&self) -> Result<(), TryLockError> {
+        flock(&self.0, FlockOperation::NonBlockingLockExclusive).map_err(|error| match error {
+            Errno::WOULDBLOCK => TryLockError::WouldBlock,
+            _ => TryLockError::Error(error.into()),
+        })
+    }
+
+    /// Replaces [`File::unlock`], which is unsupported on Android.
+    pub fn unlock(&self) -> io::Result<()> {
+        Ok(flock(&self.0, FlockOperation::Unlock)?)
+    }
 }
 
 impl Deref for LockFile {
@@ -82,7 +105,7 @@ impl Deref for LockFile {
 impl Drop for LockFile {
     fn drop(&mut self) {
         // `posix_spawn` runs no fork handler, so its child shares the descriptor until its exec.
-        let _ = self.0.unlock();
+        let _ = self.unlock();
         lock_descriptors().retain(|descriptor| *descriptor != self.0.as_raw_fd());
     }
 }

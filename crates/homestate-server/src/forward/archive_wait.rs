@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::{
     body::to_bytes,
     extract::{Request, State},
-    http::{Method, StatusCode},
+    http::{HeaderName, Method, StatusCode},
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
@@ -19,6 +19,9 @@ use crate::{Node, NodeError, NodeResult};
 /// Served only to other nodes. The body is a [`HouseholdId`] in `postcard`.
 pub(crate) const ARCHIVE_WAIT_PATH: &str = "/internal/archive-wait";
 
+/// In a leader's response if its shard has an archive, which the map of the client's node may lack.
+pub(super) const ARCHIVE_HEADER: HeaderName = HeaderName::from_static("homestate-archive");
+
 /// Reports whether a successful answer about a household confirms a change or shows a decision. `operation` is that of
 /// the service API, and `None` in the admin API.
 pub(super) fn is_confirmation(method: &Method, path: &str, operation: Option<&str>) -> bool {
@@ -29,8 +32,13 @@ pub(super) fn is_confirmation(method: &Method, path: &str, operation: Option<&st
 
 /// As [`Node::wait_for_archived_head`], from any node.
 pub(crate) async fn wait_for_archive(node: &Node, household: HouseholdId) -> NodeResult<()> {
-    let mut search = LeaderSearch::new(node, household.shard);
-    while node.has_active_archive() {
+    if node.has_active_archive() { wait_at_leader(node, household).await } else { Ok(()) }
+}
+
+/// As [`wait_for_archive`], also if this node's map lacks the archive.
+pub(super) async fn wait_at_leader(node: &Node, household: HouseholdId) -> NodeResult<()> {
+    let (mut search, is_map_outdated) = (LeaderSearch::new(node, household.shard), !node.has_active_archive());
+    while is_map_outdated || node.has_active_archive() {
         match wait_at_node(node, search.find_next().await?, household).await {
             Err(NodeError::Unavailable(_)) if search.confirm_leader_change().await => {}
             Ok(None) => {}

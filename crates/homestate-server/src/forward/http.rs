@@ -3,7 +3,10 @@
 use std::{
     io,
     pin::Pin,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     task::{Context, Poll},
 };
 
@@ -11,12 +14,12 @@ use axum::{
     RequestExt,
     body::{Body, to_bytes},
     extract::{RawPathParams, Request, State},
-    http::{StatusCode, Uri, header::CONTENT_TYPE, request::Parts},
+    http::{HeaderValue, StatusCode, Uri, header::CONTENT_TYPE, request::Parts},
     middleware::Next,
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::{TryFutureExt, future::BoxFuture};
 use homestate_consensus::Leader;
 use homestate_core::{
     HouseholdId, Principal, limits::MAX_MESSAGE_BYTES, membership::directory::get_directory_id, request,
@@ -33,7 +36,7 @@ use hyper_util::{
 
 use super::{
     CONNECT_TIMEOUT, LeaderSearch, Preamble,
-    archive_wait::{is_confirmation, wait_for_archive},
+    archive_wait::{ARCHIVE_HEADER, is_confirmation, wait_at_leader},
     body::ForwardedBody,
     connect_to_node,
     port_probe::PortProbes,
@@ -85,26 +88,39 @@ pub(crate) async fn forward_to_leader(
         }
     };
     if request.extensions().get::<FromNode>().is_some() {
-        let is_leader = node.get_led_term(household.shard).is_some();
-        return Ok(if is_leader { next.run(request).await } else { StatusCode::MISDIRECTED_REQUEST.into_response() });
+        if node.get_led_term(household.shard).is_none() {
+            return Ok(StatusCode::MISDIRECTED_REQUEST.into_response());
+        }
+        let mut response = next.run(request).await;
+        if node.has_active_archive() {
+            response.headers_mut().insert(ARCHIVE_HEADER, HeaderValue::from_static("active"));
+        }
+        return Ok(response);
     }
     let get_parameter = |name| parameters.iter().find(|(other, _)| *other == name).map(|(_, value)| value);
     let awaits_archive = get_parameter("household").is_some()
         && is_confirmation(request.method(), request.uri().path(), get_parameter("operation"));
     let (parts, body) = request.into_parts();
     let body = to_bytes(body, homestate_api::http::MAX_BODY_BYTES).await.map_err(NodeError::from_invalid_input)?;
-    let send = |parts, body| run_at_leader(&node, household, parts, body, next.clone());
+    let leader_has_archive = AtomicBool::new(false);
+    let send = |parts, body| {
+        run_at_leader(&node, household, parts, body, next.clone()).map_ok(|mut response| {
+            leader_has_archive.fetch_or(response.headers_mut().remove(ARCHIVE_HEADER).is_some(), Relaxed);
+            response
+        })
+    };
     let response = match LargeAction::parse_request(parts.uri.path(), &body) {
         Some(action) => action.submit_and_wait(household, parts, body, send).await?,
         None => send(parts, body).await?,
     };
-    if !awaits_archive || !response.status().is_success() || !node.has_active_archive() {
+    let has_archive = leader_has_archive.load(Relaxed) || node.has_active_archive();
+    if !awaits_archive || !response.status().is_success() || !has_archive {
         return Ok(response);
     }
     // A body that is still being forwarded would end with its leader.
     let (head, body) = response.into_parts();
     let body = to_bytes(body, usize::MAX).await.map_err(NodeError::from_unavailable)?;
-    wait_for_archive(&node, household).await.map(|()| Response::from_parts(head, body.into()))
+    wait_at_leader(&node, household).await.map(|()| Response::from_parts(head, body.into()))
 }
 
 async fn run_at_leader(

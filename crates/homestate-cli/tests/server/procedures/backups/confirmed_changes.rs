@@ -1,5 +1,7 @@
 //! The answers to the cloud service and the operator, whose changes no device has.
 
+use homestate_server::test_controls::TestControls;
+
 use super::*;
 
 fn count_segments(location: &Location) -> usize {
@@ -70,4 +72,29 @@ async fn write_that_waits_for_the_archive_is_confirmed_by_the_next_leader() {
     });
     result.unwrap();
     cluster.processes.kill_node(leader).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn write_waits_for_an_archive_that_the_map_of_its_node_lacks() {
+    let mut cluster = commands::start_nodes(4, 1).await;
+    expect_success("cluster drain-node --node 4", cluster.get_path()).await;
+    let household = cluster.create_household().await;
+    // The returning node may get the map before it finds the leader, so one round does not suffice.
+    for round_index in 0..4 {
+        cluster.processes.wait_until_healthy().await.unwrap();
+        commands::partition_nodes(&cluster, &[4]).await;
+        let location = Location::create();
+        location.back_up(&cluster).await;
+        location.unmount();
+        // The delay applies to the node's request for the map, and not to the forwarded put.
+        let controls = TestControls { peer_delay_us: 200_000, ..Default::default() };
+        cluster.admin.set_test_controls(4, &controls).await.unwrap();
+        put_rule(&cluster, 4, household, &format!("unarchived-{round_index}")).await;
+        let count_timeouts =
+            |node| read_log(&cluster, node).matches("confirming changes that the archive lacks").count();
+        assert!((1..=3).map(count_timeouts).sum::<usize>() > round_index, "round {round_index}");
+        cluster.admin.set_test_controls(4, &TestControls::default()).await.unwrap();
+        location.mount();
+        wait_for_success(&cluster, "cluster stop-archive").await;
+    }
 }

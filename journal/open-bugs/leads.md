@@ -4,13 +4,8 @@ Suspected bugs with no script, model-labelled. Each comes from reading the code 
 known issues, and `../bugs/` the limits of each fix.
 
 ## Sync and device store
-- A repair's put [may be flagged needlessly](../bugs/repair-hides-delete-purged-in-another-log.md) if a later restore loses both it and a purge.
-- All confirmed records on a damaged page count as lost. So does a pending transaction that fd4c218 left partly positioned.
+- A repair counts as lost a pending transaction that fd4c218 left partly positioned.
 - A page that fd4c218 or a rebuild wrote last has no hash, so a lost write of it is found only if it contradicts another page.
-- A peer with a longer log of another lineage starts a rebuild that only the cloud can end.
-- `record_store_sync` may write a wrong wall-clock time in a peer sync after a reboot.
-- The library's `export` holds its snapshot while the caller's writer blocks, and so does a daemon's with less than 64 MiB free. `compact`, `verify` and a repair then wait.
-- A daemon whose disk is full downloads again after each `max_backoff`. `File::try_lock` is unsupported on Android. mDNS drops the IPv6 scope id.
 
 ## Cluster and nodes
 - A voter that runs fd4c218 when a shard is added, and is then emptied, [may still help to revive that shard](../bugs/added-shard-records-wrong-boot.md) from an outdated replica.
@@ -27,9 +22,8 @@ known issues, and `../bugs/` the limits of each fix.
 - An export [keeps all keys in memory](../bugs/export-exceeds-node-memory.md).
 - A paused node that is the only voter of both a recreated shard and the metadata group [may fence](../bugs/paused-voter-fences-repeated-restore.md) the group of a repeated restore. A paused `recreate-group` request is not checked again.
 - A household that is held at the archive's end is restored with its overwritten writes, which can fill a disk. The lost cluster kept those of the hold too, so this needs a hold that began without a restore.
-- A node that learns of a leader before it has the map with a new archive may confirm a write without waiting for that. One run with a cut Raft port, and 24 puts at a starting node, did not show it.
 - A leader that dies between `StartArchive` and the first manifest leaves a session that an fd4c218 successor never completes. One run of five lacked a new shard's backup after 8 s.
-- Seen, not traced: some `restore --household` calls returned 404. One export under S3 faults omitted a delete, and [two causes that fit](../bugs/export-trusts-deposed-leader.md) are fixed.
+- Seen, not traced: some `restore --household` calls returned 404 (none of 1,122 later ones did, beside backups and node kills). One export under S3 faults omitted a delete, and [two causes that fit](../bugs/export-trusts-deposed-leader.md) are fixed.
 
 ## Missing tests
 - No tester has lately injected power loss or partitions between nodes. Not tried on the real programs: tombstone purges, Kotlin and Swift under faults.

@@ -98,12 +98,14 @@ impl Repository {
         Ok(self.put_bytes(&name, encode_object(&successor), PutMode::Overwrite).await.map(drop)?)
     }
 
-    /// Returns the `successor` of [`Self::write_replacement`], or 0 if the record is damaged.
-    pub async fn read_replacement(&self, cluster: ClusterId) -> Result<Option<ClusterId>> {
+    /// Returns the `successor` of [`Self::write_replacement`], or 0 if the record is damaged. It calls `on_found` as soon as
+    /// it knows that there is one.
+    pub async fn read_replacement(&self, cluster: ClusterId, on_found: impl FnOnce()) -> Result<Option<ClusterId>> {
         let name = locate_replacements().build_name([cluster]);
         if !self.has_object(&name).await? {
             return Ok(None);
         }
+        on_found();
         Ok(ignore_damage(self.read_object(&name).await)?.or(Some(0)))
     }
 

@@ -50,6 +50,10 @@ pub(crate) fn locate_replacements() -> Directory<1> {
     Directory(format!("{ROOT}/replacements"))
 }
 
+pub(crate) fn locate_restore_locations() -> Directory<1> {
+    Directory(format!("{ROOT}/restore-locations"))
+}
+
 pub(crate) fn locate_stream_lengths() -> Directory<1> {
     Directory(format!("{ROOT}/stream-lengths"))
 }

@@ -24,7 +24,7 @@ pub struct Lineage {
     last_summary_id: u64,
     /// Its last backup was made while the archive was at another location, or it has never had an archive.
     pub is_second_location: bool,
-    /// The location of the archive that followed the last one here.
+    /// The location of the archive that followed the last one here, after a move or a restore.
     pub successor: Option<String>,
 }
 
@@ -67,12 +67,13 @@ impl Repository {
     /// Returns `None` if the location has no owner and no backup. It writes nothing.
     pub async fn read_lineage(&self) -> Result<Option<Lineage>> {
         let stopped_directory = locate_stopped_archives();
-        let ((_, owner), owners, summaries, manifest, stopped_ids) = tokio::try_join!(
+        let ((_, owner), owners, summaries, manifest, stopped_ids, mut restore_locations) = tokio::try_join!(
             self.read_owner(),
             self.read_intact_objects::<ClusterId>(locate_owners()),
             self.read_intact_objects::<BackupSummary>(locate_archive_summaries()),
             self.read_newest_manifest(0),
             self.list_numbers(&stopped_directory),
+            self.read_intact_objects::<String>(locate_restore_locations()),
         )?;
         let Some(owner) = owner else {
             let is_legacy = !self.list_legacy_summaries().await?.is_empty();
@@ -100,6 +101,9 @@ impl Repository {
             lineage.is_second_location = manifest.is_some_and(|manifest| manifest.session.is_none());
             lineage.successor = self.read_successor(id).await?;
         }
+        if lineage.successor.is_none() {
+            lineage.successor = restore_locations.remove(&owner);
+        }
         Ok(Some(lineage))
     }
 
@@ -124,6 +128,20 @@ impl Repository {
     /// Records that the archive after `archive_id` is at `location`.
     pub async fn write_successor(&self, archive_id: u64, location: &str) -> Result<()> {
         self.write_object(locate_successors().build_name([archive_id]), &location).await.map(drop)
+    }
+
+    /// Records that `cluster` is restored from `location`. The archive here stays continuous, because that restore may fail.
+    pub async fn write_restore_location(&self, cluster: ClusterId, location: &str) -> Result<()> {
+        self.write_object(locate_restore_locations().build_name([cluster]), &location).await.map(drop)
+    }
+
+    /// Reverts [`Self::write_restore_location`] for a `cluster` that continues here.
+    pub async fn delete_restore_location(&self, cluster: ClusterId) -> Result<()> {
+        let name = locate_restore_locations().build_name([cluster]);
+        if self.has_object(&name).await? {
+            self.delete_objects(vec![name]).await?;
+        }
+        Ok(())
     }
 
     /// Returns the id of every archive that has moved from here, with its next location.

@@ -64,6 +64,7 @@ pub async fn start_backup(
     if move_archive {
         node.dismiss_replacements().await?;
     }
+    repository.delete_restore_location(cluster).await?;
     let backup = repository.allocate_backup_id(SystemClock.get_wall_time_ms()).await?;
     // The previous name of the location may be about to disappear.
     let is_renamed =
@@ -186,12 +187,17 @@ pub async fn complete_backup(
     let watched_location = Some(plan.location.clone());
     let task = async move {
         let (node, repository) = (task_node, open_repository(&plan.location).await?);
+        let is_new_location = !node.list_backup_locations().contains(&plan.location);
+        node.record_backup_location(&plan.location).await;
+        if is_new_location && plan.archive.is_none() {
+            // The survivor of a shard restore may have missed the record.
+            node.archive_setting_change(async { Ok(()) }).await?;
+        }
         let (cluster, (version, state)) = (node.get_cluster_id().await?, node.encode_cluster_state()?);
         repository.write_cluster_state(cluster, version, state.clone()).await?;
         let summary = repository.complete_backup(cluster, plan.backup, plan.shard_count, state).await?;
         let BackupSummary { household_count, missed_shards, damaged_households: mut skipped_households, .. } = summary;
         tracing::info!(backup = plan.backup, household_count, ?missed_shards, "completed a backup");
-        node.record_backup_location(&plan.location).await;
         let setting = require_archive(&node, &plan).await?;
         if let Some(setting) = setting.filter(|setting| setting.phase == ArchivePhase::Starting) {
             node.set_archive_phase(setting, ArchivePhase::Running).await?;

@@ -14,6 +14,7 @@ mod households;
 mod life_cycle;
 mod mount_probe;
 mod nonces;
+mod other_locations;
 mod outdated_copies;
 mod quota;
 mod restore;

@@ -189,7 +189,7 @@ pub(super) async fn find_replica_gap(node: &Node, shard: ShardId) -> NodeResult<
 }
 
 /// Returns `None` if `location` is a directory that does not exist, or has no owner.
-async fn open_original(location: &str) -> NodeResult<Option<(Repository, Lineage)>> {
+pub(super) async fn open_original(location: &str) -> NodeResult<Option<(Repository, Lineage)>> {
     let opening = async {
         let original = match open_repository(location).await {
             Err(NodeError::Core(homestate_core::Error::InvalidInput(_)))

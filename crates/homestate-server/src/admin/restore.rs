@@ -23,6 +23,7 @@ use super::{
     backup::{is_archive_location, replace_archive, require_archive},
     backup_types::*,
     external_ids::EXTERNAL_ID_CONCURRENCY,
+    other_locations::{OtherLocations, adopt_missed_archive, has_running_archive},
     outdated_copies::{CopyScope, check_copy_current, find_copy_gap, find_replica_gap},
     restore_losses::{record_gap, record_replica_gaps, tolerate_gap},
 };
@@ -30,7 +31,7 @@ use crate::{
     Node, NodeError, NodeResult,
     archive::{
         ArchivePhase, ArchiveSetting, ClusterState, LEASE_DURATION, NodeShard, PING_TIMEOUT, check_archive_unchanged,
-        open_repository, open_responsive_repository, watch_location,
+        decode_backup_locations, open_repository, open_responsive_repository, watch_location,
     },
     http::JsonBody,
     settings::BACKED_UP_RECORDS,
@@ -58,13 +59,22 @@ pub async fn start_restore(
     let (previous, previous_id) = (setting.clone(), setting.as_ref().map(|setting| setting.id));
     let setting = setting.filter(|setting| setting.phase != ArchivePhase::Stopped);
     let ownership @ (_, owner) = repository.read_owner().await?;
-    let mut copy_gap = None;
+    let (mut copy_gap, mut other_locations) = (None, OtherLocations::default());
     if owner != Some(cluster) && household.is_none() {
-        let (replaceability, gap) = tokio::join!(
+        let open_others = async {
+            let stored_locations = decode_backup_locations(&records)?;
+            let others = OtherLocations::open(&location, owner, known_archive.clone(), stored_locations).await?;
+            others.check_cluster_stopped().await.map(|()| others)
+        };
+        let (others, replaceability, gap) = tokio::join!(
+            open_others,
             check_replaceable(&repository, cluster, owner, take_over),
             find_copy_gap(&node, &location, CopyScope::Cluster, known_archive.clone())
         );
         copy_gap = replaceability.and(gap)?;
+        if copy_gap.is_none() || allow_gaps {
+            other_locations = others?;
+        }
     }
     // Every refusal precedes the stop mark of an accepted gap.
     if household.is_none() && owner != Some(cluster) && (copy_gap.is_none() || allow_gaps) {
@@ -97,6 +107,7 @@ pub async fn start_restore(
         if let Some(owner) = owner.filter(|owner| *owner != cluster) {
             repository.write_replacement(owner, cluster).await?;
         }
+        other_locations.record_restore(&location).await;
         repository.take_ownership(cluster, ownership).await?;
         tokio::time::sleep(LEASE_DURATION).await;
         node.raise_directive_generation(&records).await?;
@@ -131,8 +142,7 @@ async fn check_replaceable(
     take_over: bool,
 ) -> NodeResult<()> {
     let Some(owner) = owner else { return Ok(()) };
-    let has_running_archive =
-        repository.read_lineage().await?.is_some_and(|lineage| lineage.get_running_archive().is_some());
+    let has_running_archive = has_running_archive(repository).await?;
     let cause = if repository.is_former_owner(cluster).await? {
         // A restore changes no household that the cluster has, and the next backup would supersede the newer ones.
         "a restore has replaced this cluster, so its households may be older than the location's; empty every disk \
@@ -361,8 +371,9 @@ pub async fn check_location_owner(
     Ok(Json(BackupProgress { done: true, ..BackupProgress::default() }))
 }
 
-/// A cluster map that missed the known archive continues it at `location`, for every shard.
+/// A cluster map that missed the known archive continues it, for every shard: at `location` if it runs there.
 async fn check_adopted_location(node: &Node, location: &str, body: &RecoverShard) -> NodeResult<()> {
+    adopt_missed_archive(node, location, body.known_archive.as_ref()).await?;
     let last_id = node.read_archive_setting().await.map(|setting| setting.id);
     let Some(known) = body.known_archive.clone().filter(|known| Some(known.id) > last_id) else { return Ok(()) };
     check_copy_current(node, location, CopyScope::Metadata, Some(known), body.allow_gaps).await
@@ -451,8 +462,8 @@ pub async fn recover_shard(
         let options = ReplayOptions { backup: body.backup, allows_gaps: body.allow_gaps };
         let location = body.location.as_ref().or(archive.as_ref().map(|archive| &archive.location));
         let report = recover_households(node, &target, shard, location, options).await?;
-        if let Some(archive) = &archive {
-            node.recover_settings(&open_repository(&archive.location).await?, body.allow_gaps).await?;
+        if let Some(location) = archive.as_ref().map(|archive| &archive.location).or(location) {
+            node.recover_settings(&open_repository(location).await?, body.allow_gaps).await?;
         }
         resume_shard(node, &target, shard, archive.as_ref()).await?;
         Ok(report.into())

@@ -4,11 +4,13 @@
 //! record decides what is archived, so a leader with an outdated map never confirms too much.
 
 mod answers;
+mod backup_locations;
 mod commit_times;
 mod deactivation;
 mod lease;
 mod led_shard;
 mod location;
+mod poll_timer;
 mod predecessor;
 mod replacement;
 mod setting;
@@ -36,6 +38,7 @@ use tokio::{
 };
 
 pub(crate) use self::{
+    backup_locations::decode_backup_locations,
     lease::{LEASE_DURATION, LeaseExpiry},
     led_shard::NodeShard,
     location::{open_repository, open_responsive_repository, watch_location},

@@ -1,12 +1,12 @@
 //! Stops a cluster that a restore has replaced from a location other than its archive, where no fence reaches it.
 //!
-//! The restore leaves a marker there, and waits for [`LEASE_DURATION`]. Each node polls for it, and what waits for the
+//! The restore leaves a marker there, and waits for [`super::LEASE_DURATION`]. Each node polls for it, and what waits for the
 //! archive also waits for a recent poll. A location that fails or stays silent blocks nothing, because the cluster does
 //! not depend on it.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use homestate_backup::{ClusterId, Repository};
+use homestate_backup::Repository;
 use homestate_consensus::ClusterChange;
 use homestate_core::system::{self, SystemValue};
 use parking_lot::Mutex;
@@ -16,14 +16,14 @@ use tokio::{
     time::{Instant, sleep_until, timeout},
 };
 
-use super::{ArchivePhase, LEASE_DURATION, LeaseExpiry, REPLACEMENT_REMEDY, open_repository};
+use super::{
+    ArchivePhase, LeaseExpiry, REPLACEMENT_REMEDY, open_repository,
+    poll_timer::{POLL_INTERVAL, PollTimer},
+};
 use crate::{Node, NodeError, NodeResult};
 
-/// Followed by the id of the restored cluster.
+/// Followed by the id of the restored cluster, or by the location of a marker whose content is unread.
 const REPLACEMENT_RECORD_PREFIX: &str = "replacement/";
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// A location is silent after this many intervals without a prompt answer. A pause of the node counts as one.
-const MAX_LATE_INTERVAL_COUNT: u32 = 3;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 /// `stop-archive` is the remedy for a silent archive, so it must fit in one attempt of the client.
 const DISMISSAL_READ_TIMEOUT: Duration = Duration::from_secs(2);
@@ -39,14 +39,20 @@ impl SystemValue for ReplacementRecord {}
 
 #[derive(Default)]
 pub(super) struct Replacements {
-    /// For each polled location, until when no restore from there can serve unnoticed. `None` if it is silent.
-    expiries: watch::Sender<BTreeMap<String, Option<LeaseExpiry>>>,
+    /// For each polled location, until when no restore from there can serve unnoticed.
+    expiries: watch::Sender<BTreeMap<String, LeaseExpiry>>,
     /// By record key, the location of each marker that this node has read. The metadata group may have no leader.
     markers: Mutex<BTreeMap<String, String>>,
 }
 
-fn format_record_key(successor: ClusterId) -> String {
-    format!("{REPLACEMENT_RECORD_PREFIX}{successor}")
+fn format_record_key(suffix: impl std::fmt::Display) -> String {
+    format!("{REPLACEMENT_RECORD_PREFIX}{suffix}")
+}
+
+/// Reports whether a record of the cluster map is that of a dismissed replacement.
+pub(super) fn is_dismissal(key: &str, value: &[u8]) -> bool {
+    key.starts_with(REPLACEMENT_RECORD_PREFIX)
+        && system::decode_value::<ReplacementRecord>(value).is_ok_and(|record| record.is_dismissed)
 }
 
 impl Node {
@@ -75,7 +81,7 @@ impl Node {
         let (locations, expired) =
             (self.list_unfenced_locations(), Some(LeaseExpiry::compute_from_now(Duration::ZERO)));
         let get_expiry = |location| self.archive.replacements.expiries.borrow().get(location).copied();
-        let expiries = locations.iter().filter_map(|location| get_expiry(location).unwrap_or(expired));
+        let expiries = locations.iter().filter_map(|location| get_expiry(location).or(expired));
         let expiry = expiries.reduce(LeaseExpiry::select_earlier);
         // A poll stores its marker before its expiry.
         if self.list_replacements().is_empty() { expiry } else { expired }
@@ -107,7 +113,7 @@ impl Node {
         // The nodes poll the archive's location once the archive has left it.
         if let Some(location) = self.get_archive_setting().map(|setting| setting.location)
             && let Ok(Ok(Some(key))) =
-                timeout(DISMISSAL_READ_TIMEOUT, self.read_marker(&location, &OnceCell::new())).await
+                timeout(DISMISSAL_READ_TIMEOUT, self.read_marker(&location, &OnceCell::new(), || ())).await
         {
             replacements.insert(key, location);
         }
@@ -118,42 +124,54 @@ impl Node {
     }
 
     /// Returns the record key for this cluster's marker at `location`, if that has one.
-    async fn read_marker(&self, location: &str, repository: &OnceCell<Repository>) -> NodeResult<Option<String>> {
+    async fn read_marker(
+        &self,
+        location: &str,
+        repository: &OnceCell<Repository>,
+        on_found: impl FnOnce(),
+    ) -> NodeResult<Option<String>> {
         let repository = repository.get_or_try_init(|| open_repository(location)).await?;
-        Ok(repository.read_replacement(self.get_cluster_id().await?).await?.map(format_record_key))
+        Ok(repository.read_replacement(self.get_cluster_id().await?, on_found).await?.map(format_record_key))
+    }
+
+    /// Reports whether the cluster map has a replacement from `location`, which may be dismissed.
+    fn has_replacement_record(&self, location: &str) -> bool {
+        let map = self.consensus.get_cluster_map();
+        let keys = map.records.keys().filter(|key| key.starts_with(REPLACEMENT_RECORD_PREFIX));
+        keys.filter_map(|key| self.get_setting::<ReplacementRecord>(key)).any(|record| record.location == location)
     }
 }
 
-pub(super) async fn poll_replacement_marker(node: Arc<Node>, location: String) {
-    let (replacements, repository, mut late_count) = (&node.archive.replacements, OnceCell::new(), 0);
+/// `was_archive` is as in [`PollTimer::new`].
+pub(super) async fn poll_replacement_marker(node: Arc<Node>, location: String, was_archive: bool) {
+    let (replacements, repository) = (&node.archive.replacements, OnceCell::new());
+    let (mut timer, unread_key) = (PollTimer::new(was_archive), format_record_key(&location));
     let publish_expiry = |expiry| {
         replacements.expiries.send_modify(|expiries| _ = expiries.insert(location.clone(), expiry));
         node.archive.progress.send_replace(());
     };
+    // The marker's existence fences the node, however long the read of its content takes.
+    let insert_unread_marker = || {
+        if !node.has_replacement_record(&location) {
+            replacements.markers.lock().insert(unread_key.clone(), location.clone());
+        }
+    };
     loop {
-        let (next_poll_at, expiry) = (Instant::now() + POLL_INTERVAL, LeaseExpiry::compute_from_now(LEASE_DURATION));
-        // It is never dropped, so a directory that hangs blocks one thread.
-        let mut read = std::pin::pin!(node.read_marker(&location, &repository));
-        let result = loop {
-            match timeout(POLL_INTERVAL, &mut read).await {
-                Ok(result) => break result,
-                Err(_) => late_count = MAX_LATE_INTERVAL_COUNT.min(late_count + 1),
-            }
-            if late_count == MAX_LATE_INTERVAL_COUNT {
-                publish_expiry(None);
-            }
+        let next_poll_at = Instant::now() + POLL_INTERVAL;
+        let read = node.read_marker(&location, &repository, insert_unread_marker);
+        let (result, expiry) = timer.run_poll(read, publish_expiry).await;
+        let key = {
+            let mut markers = replacements.markers.lock();
+            let is_unread = markers.remove(&unread_key).is_some() && !node.has_replacement_record(&location);
+            let key = result.unwrap_or_else(|_| is_unread.then(|| unread_key.clone()));
+            markers.extend(key.clone().map(|key| (key, location.clone())));
+            key
         };
-        if let Ok(Some(key)) = result {
-            replacements.markers.lock().insert(key.clone(), location.clone());
-            if !node.consensus.get_cluster_map().records.contains_key(&key) {
-                // The next poll repeats it.
-                let _ = timeout(CHECK_TIMEOUT, insert_record(&node, key, &location)).await;
-            }
+        if let Some(key) = key.filter(|key| !node.consensus.get_cluster_map().records.contains_key(key)) {
+            // The next poll repeats it.
+            let _ = timeout(CHECK_TIMEOUT, insert_record(&node, key, &location)).await;
         }
-        if Instant::now() < next_poll_at {
-            late_count = 0;
-        }
-        publish_expiry(Some(expiry).filter(|_| late_count < MAX_LATE_INTERVAL_COUNT));
+        publish_expiry(expiry);
         sleep_until(next_poll_at).await;
     }
 }

@@ -9,7 +9,11 @@ use homestate_core::system::{self, SystemValue};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::open_repository;
+use super::{
+    backup_locations::{LOCATIONS_RECORD, decode_backup_locations},
+    open_repository,
+    replacement::is_dismissal,
+};
 use crate::{Node, NodeError, NodeResult, settings::BACKED_UP_RECORDS};
 
 const DIRECTIVE_RECORD: &str = BACKED_UP_RECORDS[0];
@@ -21,22 +25,14 @@ const ARCHIVE_COMMAND_RECORD: &str = "archive_command";
 const MAX_UPDATE_ATTEMPT_COUNT: usize = 8;
 /// Followed by the id of a stopped archive whose location has no record of the stop yet.
 const UNMARKED_RECORD_PREFIX: &str = "unmarked_archive/";
-const LOCATIONS_RECORD: &str = "backup_locations";
 const STATE_VERSION_OFFSET_RECORD: &str = "cluster_state_version_offset";
-const MAX_LOCATION_COUNT: usize = 8;
-const METADATA_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const METADATA_TIMEOUT: Duration = Duration::from_secs(2);
 const STOP_MARK_TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(Serialize, Deserialize)]
 struct ClusterIdRecord(ClusterId);
 
 impl SystemValue for ClusterIdRecord {}
-
-/// The locations of the cluster's last backups, most recent first.
-#[derive(Default, Serialize, Deserialize)]
-struct LocationsRecord(Vec<String>);
-
-impl SystemValue for LocationsRecord {}
 
 /// Keeps the stored states of a cluster map that was rolled back above the earlier ones.
 #[derive(Serialize, Deserialize)]
@@ -82,6 +78,9 @@ impl Node {
             ClusterState { initial_shard_count: self.config.cluster.initial_shard_count, records: map.records.clone() };
         state.records.retain(|key, _| BACKED_UP_RECORDS.contains(&key.as_str()));
         state.records.extend([self.encode_deployment_record(&map)?]);
+        let fencing_records =
+            map.records.iter().filter(|(key, value)| *key == LOCATIONS_RECORD || is_dismissal(key, value));
+        state.records.extend(fencing_records.map(|(key, value)| (key.clone(), value.clone())));
         Ok((map.version + get_state_version_offset(&map)?, system::encode_value(&state)?))
     }
 
@@ -126,24 +125,16 @@ impl Node {
         {
             self.set_setting_unless_changed(map_version, OUTBOX_PAUSED_RECORD, &is_paused).await?;
         }
+        self.add_backup_locations(&decode_backup_locations(&records)?).await?;
+        for (key, value) in records {
+            if is_dismissal(&key, &value) && map.records.get(&key) != Some(&value) {
+                self.change_cluster(ClusterChange::SetRecord { key, value: Some(value) }).await?;
+            }
+        }
         if version > self.encode_cluster_state()?.0 {
             self.set_setting(STATE_VERSION_OFFSET_RECORD, &StateVersionOffset(version)).await?;
         }
         Ok(())
-    }
-
-    pub(crate) fn list_backup_locations(&self) -> Vec<String> {
-        self.get_setting::<LocationsRecord>(LOCATIONS_RECORD).unwrap_or_default().0
-    }
-
-    /// Makes the cluster answer pings at `location`. A backup also runs while the metadata group has no leader.
-    pub(crate) async fn record_backup_location(&self, location: &str) {
-        let mut locations = self.list_backup_locations();
-        if locations.iter().all(|other| other != location) {
-            locations.insert(0, location.to_owned());
-            locations.truncate(MAX_LOCATION_COUNT);
-            let _ = timeout(METADATA_TIMEOUT, self.set_setting(LOCATIONS_RECORD, &LocationsRecord(locations))).await;
-        }
     }
 
     /// Returns the cluster's id, which is drawn at its first use.
@@ -303,10 +294,15 @@ impl Node {
         self.consensus.change_cluster(ClusterChange::Read).await?;
         let is_marked = try_write_stop_mark(setting, successor).await;
         if !is_marked {
-            self.set_setting(&format!("{UNMARKED_RECORD_PREFIX}{}", setting.id), setting).await?;
+            self.defer_stop_mark(setting).await?;
         }
         tracing::warn!(id = setting.id, location = setting.location, is_marked, "stopping the archive");
         Ok(is_marked)
+    }
+
+    /// Makes [`Self::mark_stopped_archive`] run for `setting` until it succeeds.
+    pub(crate) async fn defer_stop_mark(&self, setting: &ArchiveSetting) -> NodeResult<()> {
+        self.set_setting(&format!("{UNMARKED_RECORD_PREFIX}{}", setting.id), setting).await
     }
 
     /// Returns the keys of the stopped archives whose locations lack a record of that.

@@ -1,7 +1,7 @@
 //! Keeps the node's writer, and the sessions of the shards that it leads, in line with the cluster's setting.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     sync::Arc,
     time::Duration,
 };
@@ -33,7 +33,7 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
     let (mut writer_id, mut writer, mut starter) = (None, JoinSet::new(), JoinSet::new());
     let (mut markers, mut ping_responders, mut writer_setting) = (HashMap::new(), HashMap::new(), None);
     let (mut backup_active_at, mut term_starts) = (Instant::now(), HashMap::new());
-    let (mut replacement_polls, mut was_replaced) = (HashMap::new(), false);
+    let (mut replacement_polls, mut was_replaced, mut archive_locations) = (HashMap::new(), false, HashSet::new());
     loop {
         let setting = node.get_archive_setting();
         let active = setting.clone().filter(|setting| setting.phase != ArchivePhase::Stopped);
@@ -57,7 +57,11 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
         let mut locations = node.list_backup_locations();
         locations.extend(setting.as_ref().map(|setting| setting.location.clone()));
         update_tasks(&mut ping_responders, locations, |location| answer_pings(node.clone(), location));
-        let poll_marker = |location| poll_replacement_marker(node.clone(), location);
+        archive_locations.extend(active.as_ref().map(|setting| setting.location.clone()));
+        let poll_marker = |location| {
+            let was_archive = archive_locations.contains(&location);
+            poll_replacement_marker(node.clone(), location, was_archive)
+        };
         update_tasks(&mut replacement_polls, node.list_unfenced_locations(), poll_marker);
         if std::mem::replace(&mut was_replaced, !node.list_replacements().is_empty()) {
             node.archive.progress.send_replace(());

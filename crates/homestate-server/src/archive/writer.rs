@@ -87,6 +87,12 @@ pub(super) async fn run_writer(node: Arc<Node>, setting: ArchiveSetting) {
                 *archive.outage.flush_started_at.lock() = None;
                 schedule.record_success(start_ms);
             }
+            // A replacement is no outage of the store, so the answers that follow its dismissal wait for the archive.
+            Err(_) if !node.list_replacements().is_empty() => {
+                *archive.outage.flush_started_at.lock() = None;
+                archive.outage.overdue_shards.lock().clear();
+                schedule.record_success(start_ms);
+            }
             Err(_) => schedule.record_failure(get_time_ms()),
         }
         match (std::mem::replace(&mut is_failing, result.is_err()), result) {

@@ -10,6 +10,7 @@ mod outdated_locations;
 mod paused_steps;
 mod repeated_restores;
 mod replaced_clusters;
+mod second_locations;
 
 use std::{
     fs,

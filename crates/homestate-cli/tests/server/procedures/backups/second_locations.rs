@@ -1,0 +1,118 @@
+//! What a restore from a second location does to the cluster's other locations, and how the cluster remembers them.
+
+use super::*;
+
+/// Leaves node 3, which is down, as the only node with data.
+async fn start_survivor(cluster: &mut Cluster) {
+    erase_disks(cluster, &[1, 2]);
+    cluster.processes.start_node(3).unwrap();
+    wait_until("node 3 answers", async || cluster.admin.get_node_status(3).await.is_ok()).await;
+}
+
+/// Returns a cluster that a restore from `second` has replaced while it was down, and its household.
+async fn start_replaced_cluster(archive: &Location, second: &Location) -> (Cluster, HouseholdId) {
+    let (mut cluster, successor) = tokio::join!(start_single_shard(), start_single_shard());
+    let household = cluster.create_household().await;
+    archive.back_up(&cluster).await;
+    second.back_up(&cluster).await;
+    (1..=3).for_each(|node| cluster.processes.kill_node(node).unwrap());
+    expect_success(&format!("cluster restore {} --allow-gaps", second.option), successor.get_path()).await;
+    (1..=3).for_each(|node| cluster.processes.start_node(node).unwrap());
+    let is_recorded = |node| read_log(&cluster, node).contains("recorded that a restore has replaced");
+    wait_until("the cluster map has the restore", async || (1..=3).any(is_recorded)).await;
+    cluster.processes.wait_until_healthy().await.unwrap();
+    (cluster, household)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_locations_do_not_evict_a_recently_used_one() {
+    let (cluster, successor) = tokio::join!(start_single_shard(), start_single_shard());
+    let [archive, second, others @ ..] = &[(); 10].map(|()| Location::create());
+    archive.back_up(&cluster).await;
+    for other in others {
+        second.back_up(&cluster).await;
+        other.back_up(&cluster).await;
+    }
+    expect_refusal(&format!("cluster restore {}", second.option), successor.get_path(), "has no archive there").await;
+    // The cluster answers for the evicted location at its archive.
+    expect_refusal(&format!("cluster restore {}", others[0].option), successor.get_path(), "and archives to").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn survivor_answers_at_a_second_location_whose_backup_it_missed() {
+    let (mut cluster, successor) = tokio::join!(start_single_shard(), start_single_shard());
+    let [archive, second] = [(); 2].map(|()| Location::create());
+    archive.back_up(&cluster).await;
+    cluster.processes.kill_node(3).unwrap();
+    wait_for_success(&cluster, &format!("cluster backup {}", second.option)).await;
+    start_survivor(&mut cluster).await;
+    expect_success("cluster restore --stalled-shards", cluster.get_path()).await;
+    cluster.processes.wait_until_healthy().await.unwrap();
+    let arguments = format!("cluster restore {} --allow-gaps", second.option);
+    expect_refusal(&arguments, successor.get_path(), "has no archive there").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn shard_restore_from_a_second_location_continues_or_stops_the_archive_that_the_survivor_missed() {
+    for (has_record, is_mounted) in [(true, true), (false, true), (true, false)] {
+        let (mut cluster, [first, archive, second]) =
+            (start_single_shard().await, [(); 3].map(|()| Location::create()));
+        cluster.create_household().await;
+        first.back_up(&cluster).await;
+        cluster.processes.kill_node(3).unwrap();
+        for command in
+            [&format!("move-archive {}", archive.option), &format!("backup {}", second.option), "pause-outbox"]
+        {
+            wait_for_success(&cluster, &format!("cluster {command}")).await;
+        }
+        start_survivor(&mut cluster).await;
+        if !has_record {
+            remove_archive_record(&cluster);
+        }
+        if !is_mounted {
+            archive.unmount();
+        }
+        expect_success(&format!("cluster restore --stalled-shards {}", second.option), cluster.get_path()).await;
+        if is_mounted {
+            assert_eq!(
+                expect_success("cluster show-archive", cluster.get_path()).await["location"],
+                json!(archive.path)
+            );
+            assert!(cluster.admin.get_cluster_status().await.unwrap().outbox_paused);
+        } else {
+            archive.mount();
+            wait_until("the archive has a stop mark", async || archive.path.join("homestate-v2/stopped").exists())
+                .await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn other_locations_name_the_second_location_of_a_restore() {
+    let (mut cluster, [archive, second, third]) = (start_single_shard().await, [(); 3].map(|()| Location::create()));
+    let household = cluster.create_household().await;
+    for location in [&archive, &third, &second] {
+        location.back_up(&cluster).await;
+    }
+    erase_cluster(&mut cluster).await;
+    remove_archive_record(&cluster);
+    expect_success(&format!("cluster restore {}", second.option), cluster.get_path()).await;
+    put_rule(&cluster, 1, household, "later").await;
+    erase_cluster(&mut cluster).await;
+    remove_archive_record(&cluster);
+    let expected = format!("outdated copy of {}", second.path.display());
+    for location in [&archive, &third] {
+        expect_refusal(&format!("cluster restore {}", location.option), cluster.get_path(), &expected).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn survivor_that_missed_a_dismissal_is_not_fenced_again() {
+    let [archive, second] = [(); 2].map(|()| Location::create());
+    let (mut cluster, household) = start_replaced_cluster(&archive, &second).await;
+    cluster.processes.kill_node(3).unwrap();
+    wait_for_success(&cluster, &format!("cluster move-archive {}", archive.option)).await;
+    start_survivor(&mut cluster).await;
+    expect_success("cluster restore --stalled-shards", cluster.get_path()).await;
+    put_rule(&cluster, 3, household, "kept").await;
+}

@@ -26,6 +26,8 @@ pub struct Lineage {
     pub is_second_location: bool,
     /// The location of the archive that followed the last one here, after a move or a restore.
     pub successor: Option<String>,
+    /// A restore from `successor` has replaced the owner, so that restore was no drill.
+    is_restored_at_successor: bool,
 }
 
 impl Lineage {
@@ -47,6 +49,17 @@ impl Lineage {
     pub fn is_successor_of(&self, other: &Self, known_id: u64) -> bool {
         self.get_last_archive(self.has_common_owner(other).then_some(other.owner))
             > other.get_last_archive(None).max(Some(known_id))
+    }
+
+    /// Reports whether the archive here, at `location`, began with a restore that has replaced the owner of `other`.
+    pub fn has_replaced(&self, other: &Self, location: &str) -> bool {
+        let is_named =
+            other.successor.as_ref().is_some_and(|name| name.trim_end_matches('/') == location.trim_end_matches('/'));
+        is_named
+            && other.is_restored_at_successor
+            && self.owner != other.owner
+            && self.owners.contains(&other.owner)
+            && !self.is_second_location
     }
 
     /// As [`Self::is_successor_of`], if only `known_id` is known of the other location.
@@ -96,6 +109,7 @@ impl Repository {
             last_summary_id,
             is_second_location,
             successor: None,
+            is_restored_at_successor: false,
         };
         if let Some(id) = lineage.get_last_archive(None).filter(|id| lineage.stopped_archives.contains(id)) {
             lineage.is_second_location = manifest.is_some_and(|manifest| manifest.session.is_none());
@@ -103,6 +117,7 @@ impl Repository {
         }
         if lineage.successor.is_none() {
             lineage.successor = restore_locations.remove(&owner);
+            lineage.is_restored_at_successor = lineage.successor.is_some();
         }
         Ok(Some(lineage))
     }

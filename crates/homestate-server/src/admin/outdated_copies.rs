@@ -124,7 +124,8 @@ pub(super) async fn find_copy_gap(
             Ok(Some((original, mut lineage))) => {
                 let comparison = async {
                     let known_id = if original.remove_idle_restores(&mut lineage).await? { 0 } else { known.id };
-                    let may_be_later = !copy.lineage.is_successor_of(&lineage, known_id);
+                    let may_be_later = !copy.lineage.is_successor_of(&lineage, known_id)
+                        && !copy.lineage.has_replaced(&lineage, location);
                     known_archives.extend(lineage.successor.clone().map(|next| build_successor(next, may_be_later)));
                     if matches!(scope, CopyScope::Household(_)) {
                         let others = original.list_successors().await?;

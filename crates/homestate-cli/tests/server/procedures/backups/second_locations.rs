@@ -94,6 +94,8 @@ async fn other_locations_name_the_second_location_of_a_restore() {
     for location in [&archive, &third, &second] {
         location.back_up(&cluster).await;
     }
+    let record_path = cluster.get_path().join("archive.json");
+    let offline_record = fs::read(&record_path).unwrap();
     erase_cluster(&mut cluster).await;
     remove_archive_record(&cluster);
     expect_success(&format!("cluster restore {}", second.option), cluster.get_path()).await;
@@ -104,6 +106,8 @@ async fn other_locations_name_the_second_location_of_a_restore() {
     for location in [&archive, &third] {
         expect_refusal(&format!("cluster restore {}", location.option), cluster.get_path(), &expected).await;
     }
+    fs::write(record_path, offline_record).unwrap();
+    expect_success(&format!("cluster restore {}", second.option), cluster.get_path()).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -115,4 +119,18 @@ async fn survivor_that_missed_a_dismissal_is_not_fenced_again() {
     start_survivor(&mut cluster).await;
     expect_success("cluster restore --stalled-shards", cluster.get_path()).await;
     put_rule(&cluster, 3, household, "kept").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn first_write_after_a_dismissal_is_archived_before_its_answer() {
+    let [archive, second] = [(); 2].map(|()| Location::create());
+    let (mut cluster, household) = start_replaced_cluster(&archive, &second).await;
+    // Its wait for the archive times out, as in an outage.
+    cluster.create_household().await;
+    expect_success(&format!("cluster move-archive {}", archive.option), cluster.get_path()).await;
+    put_rule(&cluster, 1, household, "kept").await;
+    erase_cluster(&mut cluster).await;
+    expect_success(&format!("cluster restore {}", archive.option), cluster.get_path()).await;
+    let leader = cluster.inspect_household(household).await.leader;
+    assert_eq!(cluster.list_keys(leader, household).await.unwrap(), ["rule"]);
 }

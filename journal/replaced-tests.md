@@ -159,6 +159,7 @@ or move support code are omitted.
 |---|---|---|
 | `effect_whose_permit_expires_after_its_start_record_runs_only_with_a_new_one` | It expected `not_run`. The permit is now [renewed](bugs/slow-guard-sync-drops-effects.md), so it expects `succeeded`, and still fails if the handler runs under the expired permit | As strict: the outcome is exact, and a run under the first permit panics |
 | `simultaneous_actions_that_must_not_be_held_each_wait_for_capacity` | It asserted that a refusal takes 3 s. It runs the library on a paused clock, in place of the daemon, and requires that five actions wait and all six succeed. `an_action_without_capacity_is_refused_if_it_must_not_be_held_and_is_otherwise_unsent` has the refusal | Stricter on the result. **Weaker in scope:** it bypasses the daemon, and neither test requires that a refusal waits until its deadline. Partly restored: the second test requires that again, for one action |
+| `write_that_precedes_the_download_of_its_callers_commit_replaces_that_commits_write`, `forbidden_write_that_precedes_the_download_keeps_its_callers_commit` | Removed when [their fix was undone](bugs/fd4c218-feed-misses-retired-write.md). `gate/report-conflicts-with-own-action-write` is an expected failure again | Awaiting a second check |
 | `write_supersedes_its_callers_commit_that_is_not_downloaded` | Removed with [its fix](bugs/peer-shows-superseded-action-write.md). The expected failure `gate/report-conflicts-with-own-action-write` shows the bug | **Weaker:** a passing test became an expected failure. 74af8de8 had neither the test nor the fix. Restored with a new fix: `write_that_precedes_the_download_of_its_callers_commit_replaces_that_commits_write` |
 | `new_shards_whose_initial_voter_died_are_started_by_a_shard_restore` | It asserted the stall. As `new_shards_start_although_an_initial_voter_died` it requires leaders without a restore, and keeps its other steps | Stricter. It no longer restores a shard that never started |
 | `former_members_that_return_with_their_disks_rejoin_the_recreated_group` | The restarted sole voter gets `ConfirmDisk`, because leading without it [was a bug](bugs/old-disk-of-sole-voter.md). Same assertions | Same assertions, but **weaker on availability:** the voter no longer has to lead by itself, which is that fix's cost |

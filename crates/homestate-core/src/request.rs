@@ -25,21 +25,6 @@ pub enum Request {
     Change(ChangeId, Box<contract::Request>),
     /// It needs [`crate::wire::Features::COMPARISON`].
     Compare(PageDigest),
-    /// It needs [`crate::wire::Features::OVERWRITES`].
-    Overwrite(Vec<Overwrite>),
-}
-
-/// States that the sender's write `successor` replaces `version`, a write of its own action that it had not downloaded.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Overwrite {
-    pub key: String,
-    pub version: Version,
-    pub successor: Version,
-}
-
-impl Overwrite {
-    /// The authority reads the item of each.
-    pub const MAX_PER_REQUEST: usize = 256;
 }
 
 /// Fixed by the sender of a [`Request::Change`], and the same in each copy of it.

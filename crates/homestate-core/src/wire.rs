@@ -189,13 +189,10 @@ impl Features {
     pub const COMPARISON: Self = Self(8);
     /// [`CatchUpEnd::required_writes`] includes every write without a position on which they depend.
     pub const REQUIRED_DEPENDENCIES: Self = Self(16);
-    /// The authority accepts [`Request::Overwrite`].
-    pub const OVERWRITES: Self = Self(32);
     /// A peer accepts [`Message::RequiredPart`].
     pub const REQUIRED_PARTS: Self = Self(64);
     pub const SUPPORTED: Self = Self(
-        Self::OVERWRITES.0
-            | Self::REQUIRED_DEPENDENCIES.0
+        Self::REQUIRED_DEPENDENCIES.0
             | Self::REQUIRED_PARTS.0
             | Self::COMPARISON.0
             | Self::POLICY_REFRESH.0

@@ -7,7 +7,6 @@
 
 mod admission;
 mod comparison;
-mod overwrites;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,7 +18,7 @@ use homestate_core::{
 };
 use tokio::sync::watch;
 
-use self::{comparison::Comparison, overwrites::OverwriteSender};
+use self::comparison::Comparison;
 use crate::{BootTime, Error, Result, Store, StoreTransaction, action::ActionSession, partial_messages};
 
 /// A requested sync sends at most this many pings for what the actions did meanwhile, so that it
@@ -95,7 +94,6 @@ pub struct Exchange {
     /// Present while salvaged writes may wait. See [`Store::finish_repair`].
     repair_knowledge: Option<Knowledge>,
     comparison: Comparison,
-    overwrites: OverwriteSender,
     is_welcomed: bool,
     is_synchronized: bool,
     caller_request_ids: BTreeSet<u64>,
@@ -142,7 +140,6 @@ impl Exchange {
             admission: None,
             repair_knowledge: None,
             comparison: Comparison::default(),
-            overwrites: OverwriteSender::default(),
             is_welcomed: false,
             is_synchronized: false,
             caller_request_ids: BTreeSet::new(),
@@ -278,9 +275,6 @@ impl Exchange {
             .and_then(|()| {
                 if self.is_synchronized && self.get_actions().is_some() {
                     self.comparison.send_page(store, &mut self.session)?;
-                }
-                if self.get_actions().is_some() && !store.is_repairing() {
-                    self.overwrites.send_request(store, &mut self.session)?;
                 }
                 self.advance_sync(store, now, &mut step);
                 store.read(|transaction| self.collect_messages(transaction, max_output_bytes, &mut step))?;
@@ -494,11 +488,6 @@ impl Exchange {
             sync::Event::Response { id, result } if self.comparison.get_request_id() == Some(id) => {
                 self.comparison.handle_response(store, result)?
             }
-            sync::Event::Response { id, result } if self.overwrites.get_request_id() == Some(id) => {
-                // A requested sync also downloads the retirements.
-                self.needs_sync_ping |= self.sync_ping_count < MAX_SYNC_PINGS;
-                self.overwrites.handle_response(store, result)?
-            }
             sync::Event::Response { .. } => {}
             sync::Event::Closed(reason) => {
                 store.record_repair_refusal(&reason);
@@ -537,7 +526,6 @@ impl Exchange {
             && self.is_synchronized
             && self.sync_ping_id.is_none()
             && self.comparison.get_request_id().is_none()
-            && (self.overwrites.get_request_id().is_none() || !follows_actions)
             && (is_idle || !follows_actions)
         {
             (self.is_sync_requested, self.sync_revision) = (false, None);

@@ -27,7 +27,6 @@ mod item_cache;
 mod maintenance;
 mod markers;
 mod overlay;
-mod overwrites;
 mod partial_uploads;
 mod probe;
 mod returning_holder;

@@ -6,7 +6,6 @@ use super::{
     growth::{Growth, Restriction},
     ingest,
     overlay::Overlay,
-    overwrites::apply_overwrites,
     reupload::upload::discard_uploads,
     session::{Phase, Session},
     shared_scan::SharedScan,
@@ -354,11 +353,6 @@ impl<'a> Evaluator<'a> {
             Request::Write(writes) => self.save_writes(principal, None, writes),
             Request::WriteOnce(id, writes) => self.save_writes(principal, Some(id), writes),
             Request::Compare(page) => page.compare(&mut self.overlay).map(Response::Compared),
-            // A missing report may have a policy that forbids the later write.
-            Request::Overwrite(_) if self.household.restore.is_held() => Ok(Response::Done),
-            Request::Overwrite(overwrites) => {
-                apply_overwrites(&mut self.overlay, principal, &overwrites).map(|()| Response::Done)
-            }
             Request::SetQuota { quota_bytes } => {
                 self.growth.forget_usage();
                 self.run_step(principal, |context| quota::set_quota(context, quota_bytes)).map(|()| Response::Done)

@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, OnceLock, Weak},
+    sync::{OnceLock, Weak},
 };
 
 use homestate_core::{
@@ -17,10 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::phase::{EffectPhase, Event, Phase};
-use crate::{
-    BootTime, Clock, Result, StoreTransaction,
-    store::{EarlyWrite, EarlyWrites},
-};
+use crate::{BootTime, Clock, Result, StoreTransaction};
 
 pub(super) const CONTENT_PREFIX: &str = "action/content/";
 const HELD_PREFIX: &str = "action/held/";
@@ -283,9 +280,6 @@ impl Entry {
         if progress != self.progress {
             transaction.write_document(&progress.build_document_name(self.id), &progress)?;
             self.progress = progress;
-            if !self.is_held() && !self.submission.writes.is_empty() {
-                *transaction.get_store().early_writes.lock() = None;
-            }
             self.progress_changes.get().into_iter().for_each(|changes| changes.send_replace(()));
         }
         Ok(())
@@ -350,28 +344,6 @@ pub(crate) fn count_held_actions(transaction: &StoreTransaction<'_>) -> Result<u
 }
 
 impl StoreTransaction<'_> {
-    /// It reads the stored entries, because a write does not take the actions' lock.
-    pub(crate) fn load_early_writes(&self) -> Result<EarlyWrites> {
-        let mut early_writes = EarlyWrites::default();
-        for (name, progress) in self.list_documents::<Progress>(DECIDED_PREFIX)? {
-            if let Phase::Decided { record, is_replicated: false, .. } = &progress.phase
-                && let Some(commit) = record.get_commit().filter(|commit| commit.writes.is_some())
-                && let Some(id) = parse_document_id(&name)
-                && let Some(Content { submission, submitter }) =
-                    self.read_document(&build_document_name(CONTENT_PREFIX, id))?
-                && record.content_hash == submission.content_hash
-            {
-                let (request_id, is_from_handle) =
-                    (Arc::<str>::from(submission.request_id), submitter == Some(Submitter::Handle));
-                for (write, version) in submission.writes.into_iter().zip(commit.get_write_versions()) {
-                    let early = EarlyWrite { version, request_id: request_id.clone(), is_from_handle };
-                    early_writes.entry(write.key).or_default().push(early);
-                }
-            }
-        }
-        Ok(early_writes)
-    }
-
     /// Makes each stored action that supersedes a key of `new_versions` supersede its value too. A repair calls it before the
     /// entries are loaded.
     pub(crate) fn extend_action_bases(&self, new_versions: &BTreeMap<Version, Version>) -> Result<()> {

@@ -163,7 +163,6 @@ impl Store {
                 }
                 None => report.prepare(step.transaction, step.principal.device)?,
             };
-            step.transaction.are_writes_by_caller = true;
             let status = match decided {
                 Some((id, record)) => prepared.apply(step.transaction, step.principal, &id, record)?.get_status(&id),
                 None => {

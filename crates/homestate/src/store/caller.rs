@@ -3,7 +3,6 @@
 //! Otherwise a write that sync delivers between a `get` and a `put` would be overwritten unseen.
 
 mod authorship;
-pub(crate) mod overwrites;
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -244,7 +243,6 @@ impl StoreTransaction<'_> {
         if self.get_caller().capacity == 0 {
             return Ok(());
         }
-        self.are_writes_by_caller = true;
         self.record_action_bases(action)?;
         for write in &action.writes {
             self.record_origin(&write.key, Origin::Action { request_id: action.request_id.clone() })?;

@@ -161,11 +161,7 @@ impl StoreTransaction<'_> {
         self.run_mutation(|this| {
             let versions = writes.iter().map(|write| {
                 let prepared = this.prepare_write(write)?;
-                let version = this.add_permitted_write(prepared)?;
-                if write.replaces.is_none() {
-                    this.record_overwrites(&write.key, version)?;
-                }
-                Ok(version)
+                this.add_permitted_write(prepared)
             });
             versions.collect()
         })

@@ -66,7 +66,6 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use rusqlite::Connection;
 use tokio::sync::watch;
 
-pub(crate) use self::caller::overwrites::{EarlyWrite, EarlyWriteCache, EarlyWrites};
 pub(crate) use self::integrity::spare::find_store_device;
 pub(crate) use self::migration::COMPARISON_DOCUMENT;
 pub(crate) use self::rewind::Rewind;
@@ -104,7 +103,6 @@ pub struct Store {
     pub(crate) commits: CommitCounter,
     /// The reads of this handle.
     caller: Arc<Caller>,
-    pub(crate) early_writes: EarlyWriteCache,
     principal: Principal,
     /// The default for a store that was created without credentials.
     household: HouseholdId,
@@ -218,7 +216,6 @@ impl Store {
             is_maintenance_due: AtomicBool::new(true),
             commits: CommitCounter::default(),
             actions: ActionRuntime::new(options),
-            early_writes: EarlyWriteCache::default(),
             caller: Caller::for_handle(options.max_remembered_reads, &state.unpositioned).into(),
             principal,
             household,

@@ -48,8 +48,6 @@ pub struct StoreTransaction<'a> {
     pub(super) caller: Option<Arc<Caller>>,
     /// The uncommitted writes of each caller.
     pub(super) caller_writes: Vec<(Arc<Caller>, VersionRange)>,
-    /// [`Transaction::write`] saves a new action or report of the caller, and not what a restore has lost.
-    pub(crate) are_writes_by_caller: bool,
     pub(super) may_change_revocations: bool,
     /// The actors whose first pending write this transaction has added.
     pub(super) relayed_actors: BTreeMap<ActorId, core::DeviceId>,
@@ -78,7 +76,6 @@ impl<'a> StoreTransaction<'a> {
             is_in_session: false,
             caller: None,
             caller_writes: Vec::new(),
-            are_writes_by_caller: false,
             may_change_revocations: false,
             relayed_actors: BTreeMap::new(),
             failure: None,
@@ -426,9 +423,6 @@ impl ItemView for StoreTransaction<'_> {
 impl Transaction for StoreTransaction<'_> {
     fn write(&mut self, write: PreparedWrite) -> core::Result<Version> {
         let version = self.add_local_write(&write)?;
-        if self.are_writes_by_caller && !core::system::is_system_key(&write.key) {
-            self.record_overwrites(&write.key, version)?;
-        }
         Ok(self.record_item_write(&write, version).map(|()| version)?)
     }
 }

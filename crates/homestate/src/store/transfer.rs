@@ -238,7 +238,6 @@ impl StoreTransaction<'_> {
             self.end_local_transaction()?;
             import.transaction_bytes = write_bytes;
         }
-        let version = self.add_permitted_write(PreparedWrite { key: key.clone(), value, basis })?;
-        self.record_overwrites(&key, version)
+        self.add_permitted_write(PreparedWrite { key, value, basis }).map(drop)
     }
 }

@@ -25,9 +25,16 @@ known issues, and `../bugs/` the limits of each fix.
 - A leader that dies between `StartArchive` and the first manifest leaves a session that an fd4c218 successor never completes. One run of five lacked a new shard's backup after 8 s.
 - Seen, not traced: some `restore --household` calls returned 404 (none of 1,122 later ones did, beside backups and node kills). One export under S3 faults omitted a delete, and [two causes that fit](../bugs/export-trusts-deposed-leader.md) are fixed.
 
+## Remainders of fixes
+- A delayed session with over 32 requests or 256 KiB can still undo a write-off.
+- A debit that the guard lacks is still uploaded if the guard is absent, or if damage has destroyed its marker.
+- The authority loads a large conflict whole for markers, reuploads, repeated puts and writes at the quota.
+- An overwritten value can stay flagged if a forbidden write arrives before the owner's overwrite, and the opposite order adds a needless delete marker. A lost policy's flag stays after its lost relaxation is reported (both seen by a model tester).
+- A rebuild takes a `store.identity` that cannot be read for an empty file.
+
 ## Missing tests
-- No tester has lately injected power loss or partitions between nodes. Not tried on the real programs: tombstone purges, Kotlin and Swift under faults.
-- The record checker has no named check for many promises.
+- Not tried on the real programs: tombstone purges, Kotlin and Swift under faults.
+- The record checker has named checks for about 50 promises. It lacks SEC-3, SEC-7, SEC-8, UPG-4, LIM-6 to LIM-8, B6 to B8, WEB-4 and WEB-5, among others.
 - The simulator's kind `policy` has no overrides, removals, damaged stores or overwrites.
 - `../seeded-restore-bugs.patch` was not refreshed for today's code. The checks of copies, grants and pending effects were seeded by hand.
 - The backup model test drives the library, not the commands.

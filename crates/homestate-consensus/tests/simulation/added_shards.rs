@@ -3,7 +3,7 @@
 use homestate_consensus::{
     ClusterChange, ClusterMap, METADATA_SHARD, NodeId, Options,
     node::Request,
-    simulation::{Disk, World},
+    simulation::{Disk, World, build_node_info},
 };
 
 /// Doubles the shard count beside a node that has just died, and returns that node.
@@ -99,14 +99,31 @@ fn empty_disks_form_no_quorum_with_a_voter_that_stopped_during_the_addition() {
     }
 }
 
-/// Returns a cluster with one shard, and the voters of the next one. Only the first of them has other replicas.
-fn start_world_with_idle_voters() -> (World, [NodeId; 3]) {
-    let mut world = World::start(1, 5, 1, Options::default());
-    world.run_for(5_000);
+/// Returns the voters of the second shard, those in the metadata group first.
+fn list_next_voters(world: &mut World) -> Vec<NodeId> {
     let mut map = ClusterMap::clone(&world.map);
     map.apply_change(&ClusterChange::SetShardCount(2)).unwrap();
     let mut voters = map.new_shards[&1].clone();
     voters.sort_by_key(|node| world.get_replica(*node, METADATA_SHARD).is_none());
+    voters
+}
+
+/// Returns once the addition is in the metadata leader's log, and before its commit.
+fn propose_second_shard(world: &mut World) {
+    let leader = world.get_leader(METADATA_SHARD).node;
+    let get_last_index = |world: &mut World| world.get_replica(leader, METADATA_SHARD).unwrap().last_index;
+    let last_index = get_last_index(world);
+    world.submit_request(leader, Request::ChangeCluster(ClusterChange::SetShardCount(2)));
+    while get_last_index(world) == last_index {
+        world.run_for(1);
+    }
+}
+
+/// Returns a cluster with one shard, and the voters of the next one. Only the first of them has other replicas.
+fn start_world_with_idle_voters() -> (World, [NodeId; 3]) {
+    let mut world = World::start(1, 5, 1, Options::default());
+    world.run_for(5_000);
+    let voters = list_next_voters(&mut world);
     (world, voters.try_into().unwrap())
 }
 
@@ -115,13 +132,7 @@ fn voter_that_was_safe_to_restart_starts_a_shard_that_is_added_during_its_restar
     let (mut world, [dead, restarted, _]) = start_world_with_idle_voters();
     world.cut_power(dead);
     world.run_for(2_000);
-    let leader = world.get_leader(METADATA_SHARD).node;
-    let get_last_index = |world: &mut World| world.get_replica(leader, METADATA_SHARD).unwrap().last_index;
-    let last_index = get_last_index(&mut world);
-    world.submit_request(leader, Request::ChangeCluster(ClusterChange::SetShardCount(2)));
-    while get_last_index(&mut world) == last_index {
-        world.run_for(1);
-    }
+    propose_second_shard(&mut world);
     assert!(world.get_status().nodes[restarted as usize - 1].safe_to_stop);
     world.kill_node(restarted);
     world.start_node(restarted);
@@ -160,4 +171,22 @@ fn emptied_voter_that_was_not_heard_at_the_addition_revives_no_outdated_replica(
     world.call(survivor, request).unwrap();
     world.run_for(20_000);
     assert_eq!(world.get_status().stalled_shards, [0, 1]);
+}
+
+#[test]
+fn shard_starts_although_a_majority_restarted_or_was_emptied_before_its_addition_committed() {
+    let map = ClusterMap::new((1..=9).map(build_node_info).collect(), 1, 5).unwrap();
+    let mut world = World::new(1, map, Options::default());
+    world.wait_until_settled();
+    world.run_for(5_000);
+    let voters = list_next_voters(&mut world);
+    let [.., restarted, first_emptied, second_emptied] = voters[..] else { unreachable!() };
+    propose_second_shard(&mut world);
+    world.kill_node(restarted);
+    world.start_node(restarted);
+    world.restart_with_disk(first_emptied, &Disk::default());
+    world.restart_with_disk(second_emptied, &Disk::default());
+    world.wait_until("the addition", 10, |world| world.map.shard_count == 2);
+    world.wait_until_settled();
+    world.commit_entry(1, 8);
 }

@@ -64,6 +64,10 @@ impl MemoryStateMachine {
         self.0.lock().damaged_parts.insert((shard, part));
     }
 
+    pub fn mark_part_intact(&self, shard: ShardId, part: u64) {
+        self.0.lock().damaged_parts.remove(&(shard, part));
+    }
+
     pub fn set_disk_full(&self, is_disk_full: bool) {
         self.0.lock().is_disk_full = is_disk_full;
     }
@@ -230,6 +234,13 @@ impl SnapshotSink for MemorySink {
     fn would_fit_alone(&self) -> bool {
         let contents = self.state_machine.0.lock();
         contents.is_transfer_space_shared && contents.max_transfer_bytes >= Some(self.data.len() as u64)
+    }
+
+    fn would_replace_intact_part(&self) -> bool {
+        let Ok((_, declared_parts)) = postcard::take_from_bytes::<Vec<Bytes>>(&self.data) else { return false };
+        let damaged_parts = &self.state_machine.0.lock().damaged_parts;
+        let mut declared_parts = declared_parts.as_chunks().0.iter().map(|part| u64::from_le_bytes(*part));
+        declared_parts.any(|part| !damaged_parts.contains(&(self.shard, part)))
     }
 
     fn finish(self: Box<Self>) -> Result<(), StateMachineError> {

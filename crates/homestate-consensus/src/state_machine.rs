@@ -135,6 +135,11 @@ pub trait SnapshotSink: Send {
         false
     }
 
+    /// Whether the chunks so far declare a part damaged of which this node's copy may be intact.
+    fn would_replace_intact_part(&self) -> bool {
+        false
+    }
+
     /// Checks and syncs what was received, after the last chunk. It changes no state.
     fn verify(&mut self) -> Result<(), StateMachineError> {
         Ok(())

@@ -178,6 +178,10 @@ impl SnapshotSink for Sink {
         self.0.would_fit_alone()
     }
 
+    fn would_replace_intact_part(&self) -> bool {
+        self.0.would_replace_intact_household()
+    }
+
     fn verify(&mut self) -> Result<(), StateMachineError> {
         Ok(self.0.verify_files()?)
     }

@@ -128,6 +128,7 @@ impl Storage {
             repaired_household: None,
             claimed_bytes: 0,
             would_fit_alone: false,
+            damaged_ids: BTreeSet::new(),
             offset: 0,
             header_bytes: Vec::new(),
             contents: None,
@@ -198,6 +199,8 @@ pub struct ShardImport {
     /// Its part of the node's `incoming_bytes`.
     claimed_bytes: u64,
     would_fit_alone: bool,
+    /// From the header. It is also set if the copy does not fit.
+    damaged_ids: BTreeSet<HouseholdId>,
     offset: u64,
     header_bytes: Vec<u8>,
     contents: Option<Contents>,
@@ -306,7 +309,8 @@ impl ShardImport {
             let (header, damaged_ids) = decode_document(path, document)
                 .or_else(|_| decode_document(path, document).map(|header| (header, BTreeSet::new())))
                 .map_err(|error| StorageError::InvalidSnapshot(error.to_string()))?;
-            self.create_directories(header, damaged_ids)?;
+            self.damaged_ids = damaged_ids;
+            self.create_directories(header)?;
         }
         Ok(consumed_bytes)
     }
@@ -347,12 +351,17 @@ impl ShardImport {
         self.would_fit_alone
     }
 
+    /// Whether the sender has declared a household damaged whose local files have had no error, or only read errors.
+    pub fn would_replace_intact_household(&self) -> bool {
+        self.damaged_ids.iter().any(|id| self.node.may_have_intact_copy(*id))
+    }
+
     fn release_claim(&mut self, byte_count: u64) {
         self.claimed_bytes -= byte_count;
         self.node.incoming_bytes.fetch_sub(byte_count, Relaxed);
     }
 
-    fn create_directories(&mut self, header: Header, damaged_ids: BTreeSet<HouseholdId>) -> Result<()> {
+    fn create_directories(&mut self, header: Header) -> Result<()> {
         let Header { shard, applied_index, households, record } = header;
         if shard != self.shard {
             return Err(StorageError::InvalidSnapshot(format!("it holds shard {shard}, expected {}", self.shard)));
@@ -364,7 +373,7 @@ impl ShardImport {
             is_verified: false,
             record,
             households: Vec::new(),
-            declared_damage: damaged_ids.into_iter().map(|id| (id, None)).collect(),
+            declared_damage: self.damaged_ids.iter().map(|id| (*id, None)).collect(),
             remaining_files: Vec::new(),
             current_file: None,
         };

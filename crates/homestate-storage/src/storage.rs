@@ -305,6 +305,11 @@ impl Node {
         self.damaged_households.lock().contains_key(&household)
     }
 
+    pub fn may_have_intact_copy(&self, id: HouseholdId) -> bool {
+        let has_copy = self.find_shard(id.shard).is_some_and(|shard| shard.state.lock().households.contains_key(&id));
+        has_copy && self.damaged_households.lock().get(&id).is_none_or(|has_only_read_errors| *has_only_read_errors)
+    }
+
     pub fn mark_dirty(&self) {
         self.change_count.fetch_add(1, Ordering::SeqCst);
     }

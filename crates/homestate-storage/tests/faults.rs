@@ -430,10 +430,14 @@ fn declared_damage_is_copied_with_the_shard_and_is_repaired_later() {
         let target = Storage::open(target_directory.path(), build_tiny_options()).unwrap();
         let mut import = target.import_shard(SHARD);
         copy_stream(&source.export_damaged_shard(SHARD, [HOUSEHOLD].into()).unwrap(), &mut import);
+        assert!(!import.would_replace_intact_household());
         assert_eq!(import.finish().unwrap(), 2);
         assert_eq!(target.list_damaged_households(), [HOUSEHOLD], "{damage} of {path:?}");
         let has_same_bytes = list_files(target_directory.path()).iter().any(|copy| fs::read(copy).unwrap() == bytes);
         assert_eq!(has_same_bytes, damage == "flip");
+        let mut import = target.import_shard(SHARD);
+        copy_stream(&source.export_damaged_shard(SHARD, [HOUSEHOLD].into()).unwrap(), &mut import);
+        assert!(!import.would_replace_intact_household());
 
         let mut repair = target.start_repair(HOUSEHOLD).unwrap();
         copy_stream(
@@ -441,6 +445,7 @@ fn declared_damage_is_copied_with_the_shard_and_is_repaired_later() {
             &mut repair.import,
         );
         repair.finish().unwrap();
+        assert!(import.would_replace_intact_household());
         target.scrub_files();
         assert_eq!(target.list_damaged_households(), []);
     }

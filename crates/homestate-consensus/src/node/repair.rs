@@ -196,7 +196,9 @@ impl Node {
                 self.context.send(incoming.source, Message::RepairRequest(request));
             }
             Phase::Waiting(chunk) if chunk.index <= replica.get_state_index() => {
-                let task = Task::WriteChunk { transfer_id, shard, offset, data: chunk.data.clone(), is_last: true };
+                let data = chunk.data.clone();
+                let task =
+                    Task::WriteChunk { transfer_id, shard, offset, data, is_last: true, keeps_intact_parts: false };
                 incoming.phase = Phase::Writing { is_last: true };
                 self.context.outputs.push(Output::Task(task));
             }
@@ -265,7 +267,8 @@ impl Node {
         }
         let RepairChunk { offset, data, .. } = chunk;
         (incoming.offset, incoming.phase) = (offset + data.len() as u64, Phase::Writing { is_last: false });
-        let task = Task::WriteChunk { transfer_id, shard: incoming.shard, offset, data, is_last: false };
+        let shard = incoming.shard;
+        let task = Task::WriteChunk { transfer_id, shard, offset, data, is_last: false, keeps_intact_parts: false };
         self.context.outputs.push(Output::Task(task));
     }
 

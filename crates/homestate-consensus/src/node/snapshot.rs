@@ -363,6 +363,8 @@ impl Node {
         }
         let end = offset + data.len() as u64;
         let is_last = end == header.length;
+        // A voter's copy may have been repaired since it told the sender that it was damaged.
+        let keeps_intact_parts = header.membership.voters.contains(&header.recipient);
         let incoming = Incoming {
             sender,
             header,
@@ -382,7 +384,8 @@ impl Node {
         if shard == METADATA_SHARD {
             self.complete_chunk(transfer_id);
         } else {
-            self.context.outputs.push(Output::Task(Task::WriteChunk { transfer_id, shard, offset, data, is_last }));
+            let task = Task::WriteChunk { transfer_id, shard, offset, data, is_last, keeps_intact_parts };
+            self.context.outputs.push(Output::Task(task));
         }
     }
 

@@ -42,6 +42,8 @@ pub enum Task {
         offset: u64,
         data: Bytes,
         is_last: bool,
+        /// Refuses the snapshot if [`SnapshotSink::would_replace_intact_part`].
+        keeps_intact_parts: bool,
     },
     CloseTransfer {
         transfer_id: u64,
@@ -75,7 +77,7 @@ pub enum TaskResult {
     TransferFailed {
         transfer_id: u64,
     },
-    /// As `TransferFailed`, because the disk has no room for the transfer.
+    /// As `TransferFailed`, because the disk has no room for the transfer, or to keep an intact part.
     TransferRefused {
         transfer_id: u64,
         /// See [`SnapshotSink::would_fit_alone`].
@@ -160,12 +162,17 @@ impl TaskRunner {
                 let data = if is_at_end { Bytes::new() } else { source.read_chunk(offset, max_length)? };
                 Some(TaskResult::ChunkRead { transfer_id, offset, data })
             }
-            Task::WriteChunk { transfer_id, shard, offset, data, is_last } => {
+            Task::WriteChunk { transfer_id, shard, offset, data, is_last, keeps_intact_parts } => {
                 let mut sink = match self.sinks.entry(transfer_id) {
                     Entry::Occupied(entry) => entry,
                     Entry::Vacant(entry) => entry.insert_entry(state_machine.receive_snapshot(shard)?),
                 };
-                sink.get_mut().write_chunk(offset, &data).inspect_err(|error| {
+                let result = sink.get_mut().write_chunk(offset, &data);
+                if keeps_intact_parts && sink.get().would_replace_intact_part() {
+                    *failure = Some(TaskResult::TransferRefused { transfer_id, would_fit_alone: false });
+                    return Err(format!("a snapshot of shard {shard} has damage in a part that is intact here").into());
+                }
+                result.inspect_err(|error| {
                     if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::StorageFull)
                     {
                         let would_fit_alone = sink.get().would_fit_alone();

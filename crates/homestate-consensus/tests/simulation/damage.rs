@@ -259,3 +259,35 @@ fn voter_that_fails_during_a_rebuild_stalls_the_shard_only_until_it_returns() {
         world.check_convergence();
     }
 }
+
+#[test]
+fn snapshot_with_damage_does_not_replace_a_copy_that_was_repaired_during_its_transfer() {
+    for has_restarted in [false, true] {
+        let (mut world, nodes @ [leader, repaired, _]) = start_world(Options {
+            snapshot_bytes_per_second: 10_000,
+            max_message_bytes: 500,
+            checkpoint_bytes: 1_000,
+            retained_log_bytes: 1_000,
+            ..Options::default()
+        });
+        world.run_for(5_000);
+        let intact_disk = world.machines[&repaired].disk.copy_durable_state();
+        nodes.iter().for_each(|node| world.machines[node].disk.state_machine.mark_part_damaged(0, 1));
+        world.isolate_node(repaired);
+        (0..50).for_each(|_| _ = world.commit_entry(0, 1_000));
+        world.run_for(2_000);
+        world.network.blocked.clear();
+        world.wait_until("the first chunks", 1, |world| world.snapshot_bytes > 10_000);
+        if has_restarted {
+            world.restart_with_disk(repaired, &intact_disk);
+        } else {
+            world.machines[&repaired].disk.state_machine.mark_part_intact(0, 1);
+        }
+        world.run_for(60_000);
+        assert_eq!(count_damaged_parts(&world), 2, "has_restarted={has_restarted}");
+
+        world.machines[&leader].disk.state_machine.mark_part_intact(0, 1);
+        world.wait_until_settled();
+        world.check_convergence();
+    }
+}

@@ -8,11 +8,13 @@ truncated log. On its return the leader's snapshot replaced that copy with the d
 
 **Cause.** The leader never forgot that a member had called its copy damaged.
 
-**Fix.** That answer counts only until the member restarts, is unreachable or is asked again.
+**Fix.** That answer counts only until the member restarts, is unreachable or is asked again. The leader checks it only at the start of
+a transfer, so a voter also refuses a snapshot that declares damage in a household which it may have intact. That refusal precedes the one for
+lack of space, which would delete the copy.
 
-**Test.** `snapshot_with_damage_does_not_replace_a_copy_that_was_repaired_during_a_partition` failed before the fix.
+**Test.** `snapshot_with_damage_does_not_replace_a_copy_that_was_repaired_during_a_partition` and
+`snapshot_with_damage_does_not_replace_a_copy_that_was_repaired_during_its_transfer` failed before the fix.
 
 **Cost.** A move also waits for a voter that went silent after its answer. A follower that has the only intact copy and is behind the
-truncated log keeps that copy, and does not catch up.
-
-**Limit.** A member that stays reachable is asked again only after up to 10 s for each other member.
+truncated log keeps that copy, and does not catch up until the household is repaired, restored or deleted. The copy cannot repair the
+others, because the truncated entries may have changed the household.

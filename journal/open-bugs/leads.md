@@ -9,9 +9,7 @@ known issues, and `../bugs/` the limits of each fix.
 
 ## Cluster and nodes
 - A voter that runs fd4c218 when a shard is added, and is then emptied, [may still help to revive that shard](../bugs/added-shard-records-wrong-boot.md) from an outdated replica.
-- In simulator seed 994006787 on 72a7d44c, two of five voters never created an added shard. One may have announced a map that a power loss then undid, which [registration](../bugs/added-shard-records-wrong-boot.md) excludes. The seed passes since, but that cause is not confirmed.
 - A dead voter [still stalls](../bugs/node-death-stalls-new-shard.md) the shards of a new cluster, and those that an fd4c218 leader adds.
-- A snapshot with a damaged household [can replace a copy](../bugs/snapshot-replaces-repaired-copy.md) that was repaired seconds earlier. A follower with the only intact copy does not catch up from behind the truncated log.
 - A node that was safe to stop [may be a voter](../bugs/stopped-learner-is-promoted.md) by the time of a late stop.
 - `cluster status` exited 1 right after a successful `restore` (seen once in a Rust test, not traced).
 - Once a cluster stayed unhealthy for 60 s after a node's pause during `move-archive` (four reruns passed).

@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt};
 use homestate_core::{
     Cursor, HouseholdId, knowledge::EpochHistory, membership::directory::is_directory, restore::Generation,
 };
-use homestate_storage::{Storage, StreamLengths};
+use homestate_storage::{ShardPhase, Storage, StreamLengths};
 
 use crate::{
     BackupError, BackupId, ClusterId, ReplayOptions, Repository, Result,
@@ -126,6 +126,21 @@ impl Repository {
             epochs: None,
             deleted_households: image.deleted_households,
         })
+    }
+
+    /// Reports whether `end` is only what an unfinished restore of `shard` from this location has uploaded elsewhere.
+    pub async fn is_upload_of_restore(
+        &self,
+        end: &ShardEnd,
+        cluster: ClusterId,
+        shard: u32,
+        storage: &Storage,
+    ) -> Result<bool> {
+        let status = storage.get_shard_status(shard);
+        Ok(matches!(status.phase, ShardPhase::Restoring { .. })
+            && (end.cluster, end.generation) == (Some(cluster), Some(status.generation))
+            && end.is_included_in(storage)
+            && self.has_own_claim(cluster, shard, status.generation).await?)
     }
 
     /// Reports whether the location has households, and the last backup of `other` has none of them. Household ids are

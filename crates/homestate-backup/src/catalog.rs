@@ -387,10 +387,10 @@ impl Repository {
         }
     }
 
-    pub(crate) async fn has_own_claim(&self, target: &impl LedShard, generation: Generation) -> Result<bool> {
-        let name = locate_generations(target.get_shard()).build_name([generation.0]);
+    pub(crate) async fn has_own_claim(&self, cluster: ClusterId, shard: u32, generation: Generation) -> Result<bool> {
+        let name = locate_generations(shard).build_name([generation.0]);
         let claim = ignore_damage(self.read_object::<GenerationClaim>(&name).await)?;
-        Ok(claim.is_some_and(|claim| claim.cluster == target.get_cluster_id() && claim.household.is_none()))
+        Ok(claim.is_some_and(|claim| claim.cluster == cluster && claim.household.is_none()))
     }
 
     /// Fails if a restore has replaced the copy of `shard` that has `generation`.

@@ -73,7 +73,9 @@ impl Repository {
         }
         let generation = match status.phase {
             // An attempt at another location has not fenced the cluster that archives here.
-            ShardPhase::Restoring { .. } if self.has_own_claim(target, status.generation).await? => status.generation,
+            ShardPhase::Restoring { .. } if self.has_own_claim(cluster, shard, status.generation).await? => {
+                status.generation
+            }
             _ => self.claim_generation(target, find_highest_generation(target).await?, None).await?,
         };
         target.commit_entry(ShardEntry::Change(ShardChange::BeginRestore(generation))).await?;

@@ -313,6 +313,13 @@ impl ComparedCopy {
         }
         let spool_directory = &node.config.data_directory;
         let original_end = original.read_shard_end(shard, household, spool_directory).await?;
+        if self
+            .repository
+            .is_upload_of_restore(&original_end, node.get_cluster_id().await?, shard, &node.storage)
+            .await?
+        {
+            return Ok(false);
+        }
         Ok(!self.repository.read_shard_end(shard, household, spool_directory).await?.includes(&original_end))
     }
 }

@@ -9,18 +9,23 @@ async fn start_survivor(cluster: &mut Cluster) {
     wait_until("node 3 answers", async || cluster.admin.get_node_status(3).await.is_ok()).await;
 }
 
-/// Returns a cluster that a restore from `second` has replaced while it was down, and its household.
+/// Restores `successor` from `second` while `cluster` is down, and returns once `cluster` has noticed that.
+async fn replace_cluster(cluster: &mut Cluster, successor: &Cluster, second: &Location) {
+    (1..=3).for_each(|node| cluster.processes.kill_node(node).unwrap());
+    expect_success(&format!("cluster restore {} --allow-gaps", second.option), successor.get_path()).await;
+    (1..=3).for_each(|node| cluster.processes.start_node(node).unwrap());
+    let is_recorded = |node| read_log(cluster, node).contains("recorded that a restore has replaced");
+    wait_until("the cluster map has the restore", async || (1..=3).any(is_recorded)).await;
+    cluster.processes.wait_until_healthy().await.unwrap();
+}
+
+/// Returns a cluster after [`replace_cluster`], and its household.
 async fn start_replaced_cluster(archive: &Location, second: &Location) -> (Cluster, HouseholdId) {
     let (mut cluster, successor) = tokio::join!(start_single_shard(), start_single_shard());
     let household = cluster.create_household().await;
     archive.back_up(&cluster).await;
     second.back_up(&cluster).await;
-    (1..=3).for_each(|node| cluster.processes.kill_node(node).unwrap());
-    expect_success(&format!("cluster restore {} --allow-gaps", second.option), successor.get_path()).await;
-    (1..=3).for_each(|node| cluster.processes.start_node(node).unwrap());
-    let is_recorded = |node| read_log(&cluster, node).contains("recorded that a restore has replaced");
-    wait_until("the cluster map has the restore", async || (1..=3).any(is_recorded)).await;
-    cluster.processes.wait_until_healthy().await.unwrap();
+    replace_cluster(&mut cluster, &successor, second).await;
     (cluster, household)
 }
 
@@ -125,12 +130,65 @@ async fn survivor_that_missed_a_dismissal_is_not_fenced_again() {
 async fn first_write_after_a_dismissal_is_archived_before_its_answer() {
     let [archive, second] = [(); 2].map(|()| Location::create());
     let (mut cluster, household) = start_replaced_cluster(&archive, &second).await;
-    // Its wait for the archive times out, as in an outage.
+    // Its segment fails for longer than an answer waits in an outage.
     cluster.create_household().await;
-    expect_success(&format!("cluster move-archive {}", archive.option), cluster.get_path()).await;
+    let read_lag_ms = async || sum_metric(&cluster, &[1, 2, 3], "archive_lag_milliseconds").await;
+    let initial_lag_ms = read_lag_ms().await;
+    wait_until("the archive lags", async || read_lag_ms().await > initial_lag_ms + 8_000).await;
+    // The first step of `move-archive` dismisses the replacement.
+    let request = json!({"location": archive.path, "move_archive": true});
+    cluster.admin.call::<Value>(Method::POST, "/v1/admin/backups/start", &request).await.unwrap();
     put_rule(&cluster, 1, household, "kept").await;
     erase_cluster(&mut cluster).await;
     expect_success(&format!("cluster restore {}", archive.option), cluster.get_path()).await;
     let leader = cluster.inspect_household(household).await.leader;
     assert_eq!(cluster.list_keys(leader, household).await.unwrap(), ["rule"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn shard_restore_that_failed_after_its_upload_to_the_archive_can_be_repeated() {
+    let (mut cluster, [archive, second]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+    let household = cluster.create_household().await;
+    archive.back_up(&cluster).await;
+    second.back_up(&cluster).await;
+    erase_disks(&mut cluster, &[1, 2]);
+    // A dangling link fails the write that follows the manifest.
+    let blocked_path = archive.path.join("homestate-v2/witnesses/0/generations");
+    fs::remove_dir_all(&blocked_path).unwrap();
+    std::os::unix::fs::symlink("missing", &blocked_path).unwrap();
+    let arguments = format!("cluster restore --stalled-shards {}", second.option);
+    expect_refusal(&arguments, cluster.get_path(), "cannot write").await;
+    fs::remove_file(blocked_path).unwrap();
+    assert_eq!(expect_success(&arguments, cluster.get_path()).await["gaps"], json!([]));
+    put_rule(&cluster, 3, household, "served").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replaced_cluster_grants_no_share_until_the_dismissal() {
+    let (mut cluster, successor) = tokio::join!(start_single_shard(), start_single_shard());
+    let ([archive, second], root) = ([(); 2].map(|()| Location::create()), TempDir::new().unwrap());
+    let (name, currency, period) = ("weekly".to_owned(), "EUR".to_owned(), "week".to_owned());
+    let creation = CreateHousehold {
+        name: "home".to_owned(),
+        policy: Some(json!({"kinds": {"buy": {"consistency": "escrow", "budget": "weekly"}}}).into()),
+        budgets: vec![InitialBudget { name, limit: 1000, currency, period, escrow: 500 }],
+        ..Default::default()
+    };
+    let household = cluster.admin.create_household(&creation).await.unwrap();
+    expect_success("cluster revoke-escrow", cluster.get_path()).await;
+    archive.back_up(&cluster).await;
+    let device = join_device(&cluster.admin, household, root.path()).await;
+    device.sync().await.unwrap();
+    second.back_up(&cluster).await;
+    replace_cluster(&mut cluster, &successor, &second).await;
+    expect_success("cluster resume-escrow", cluster.get_path()).await;
+    let sync_share = async || {
+        let _ = device.sync_for(Duration::from_secs(5)).await;
+        device.get_budget("weekly").unwrap().local_share
+    };
+    for _ in 0..2 {
+        assert_eq!(sync_share().await, 0);
+    }
+    expect_success(&format!("cluster move-archive {}", archive.option), cluster.get_path()).await;
+    wait_until("the device has a share", async || sync_share().await > 0).await;
 }

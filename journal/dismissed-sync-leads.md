@@ -9,3 +9,5 @@ The verdicts are model-labelled, and come from reading the code and the docs.
   for which that daemon has no room, or its failure.
 - **A daemon whose disk is full downloads again after each `max_backoff`.** That retry is how it resumes once there is space. It costs
   traffic, and breaks no promise.
+- **A page that a rebuild wrote last has no hash.** `replace_database` writes a new file, and adds each page's checksum in that page's last
+  write. A lost write therefore leaves zeros or a page without a checksum, and both fail the page's own check.

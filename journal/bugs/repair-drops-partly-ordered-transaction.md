@@ -14,4 +14,4 @@ that had received positions broke these. Without its last row the transaction al
 
 **Cost.** Two lookups for each range of deleted rows, and a rewrite of the rows that follow a gap in their transaction.
 
-**Limit.** A transaction that an earlier release left in this state stays so until its next rows get positions.
+**Limit.** See [the stores of fd4c218](repair-drops-transaction-that-fd4c218-split.md).

@@ -18,3 +18,4 @@ In each case two histories leave the same stored data, and need different answer
   that the written-off holder has spent, if another one was the donor.
 - **The commits that a store of fd4c218 had.** Its write is the same whether or not a peer, or the original of its copy, had given it a commit without a position.
 - **The origin of an outcome beside a report of fd4c218.** The record is the same whether an executor or only the report stated `failed`, and compaction removes the earlier version.
+- **The last content of a page that fd4c218 wrote.** It stored no hash. If the disk lost that write and no other page contradicts the earlier content, the files equal those of a store that never made it.

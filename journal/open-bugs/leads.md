@@ -3,10 +3,6 @@
 Suspected bugs with no script, model-labelled. Each comes from reading the code unless it says otherwise. The README has the
 known issues, and `../bugs/` the limits of each fix.
 
-## Sync and device store
-- A repair counts as lost a pending transaction that fd4c218 left partly positioned.
-- A page that fd4c218 or a rebuild wrote last has no hash, so a lost write of it is found only if it contradicts another page.
-
 ## Cluster and nodes
 - A voter that runs fd4c218 when a shard is added, and is then emptied, [may still help to revive that shard](../bugs/added-shard-records-wrong-boot.md) from an outdated replica.
 - A dead voter [still stalls](../bugs/node-death-stalls-new-shard.md) the shards of a new cluster, and those that an fd4c218 leader adds.

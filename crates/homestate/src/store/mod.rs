@@ -224,6 +224,7 @@ impl Store {
             files,
         };
         if !store.is_repairing() {
+            store.upgrade_pending_rows();
             store.initialize_revocations();
             crate::action::handle_open(&store);
         }

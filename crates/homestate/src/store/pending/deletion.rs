@@ -8,7 +8,7 @@ use rusqlite::{Connection, OptionalExtension, Params};
 
 use super::{end_transaction, row::rewrite_row};
 use crate::{
-    Result,
+    Result, Store,
     store::database::{query_count, run_statement},
 };
 
@@ -78,14 +78,52 @@ impl Deletion {
                 _ => {}
             }
         }
-        let mut renumbered_end = i64::MIN;
-        for id in open_ids {
-            if id > renumbered_end {
-                renumbered_end = renumber_rows(connection, id)?;
-            }
-        }
-        Ok(())
+        close_gaps(connection, open_ids)
     }
+
+    /// As [`Self::finish`], for the rows that an earlier release has deleted.
+    fn restore_boundaries(connection: &Connection) -> Result<()> {
+        let mut statement =
+            connection.prepare("SELECT id, starts_transaction, ends_transaction FROM pending ORDER BY id")?;
+        let rows: Vec<(i64, bool, bool)> = statement.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?;
+        let (mut open_id, mut open_ids) = (None, Vec::new());
+        for (id, starts_transaction, ends_transaction) in rows {
+            match (open_id, starts_transaction) {
+                (None, true) => {}
+                (None, false) => rewrite_row(connection, id, id, true)?,
+                (Some(previous_id), _) if previous_id + 1 == id => {}
+                (Some(previous_id), true) => end_transaction(connection, previous_id)?,
+                (Some(previous_id), false) => open_ids.push(previous_id),
+            }
+            open_id = (!ends_transaction).then_some(id);
+        }
+        open_id.map_or(Ok(()), |id| end_transaction(connection, id))?;
+        close_gaps(connection, open_ids)
+    }
+}
+
+impl Store {
+    /// Call it before the revocations are initialized: a store of an earlier release has none.
+    pub(in crate::store) fn upgrade_pending_rows(&self) {
+        let result = self.write_without_maintenance(|transaction| match transaction.read_revocations()? {
+            None => Deletion::restore_boundaries(transaction.connection),
+            Some(_) => Ok(()),
+        });
+        if let Err(error) = result {
+            tracing::debug!(%error, "cannot restore the boundaries of the pending transactions");
+        }
+    }
+}
+
+/// `open_ids` is ascending, and has the rows that precede a gap within their transaction.
+fn close_gaps(connection: &Connection, open_ids: Vec<i64>) -> Result<()> {
+    let mut renumbered_end = i64::MIN;
+    for id in open_ids {
+        if id > renumbered_end {
+            renumbered_end = renumber_rows(connection, id)?;
+        }
+    }
+    Ok(())
 }
 
 /// Gives the rest of the transaction of row `id` the ids that follow it, and returns the former id of its last row.
@@ -105,4 +143,46 @@ fn renumber_rows(connection: &Connection, id: i64) -> Result<i64> {
 
 fn find_row(connection: &Connection, query: &str, id: i64) -> Result<Option<(i64, bool)>> {
     Ok(connection.prepare_cached(query)?.query_row([id], |row| row.try_into()).optional()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use crate::{DeviceId, Options, Principal, Role, Store, Write, action::MemoryGuard, store::revocations};
+
+    /// Returns the id, the sequence and the two boundary flags of each pending row.
+    fn list_rows(store: &Store) -> Vec<(i64, u32, bool, bool)> {
+        const QUERY: &str = "SELECT id, sequence, starts_transaction, ends_transaction FROM pending ORDER BY id";
+        let rows = store.read(|transaction| {
+            Ok(transaction.connection.prepare(QUERY)?.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?)
+        });
+        rows.unwrap()
+    }
+
+    #[test]
+    fn the_first_open_restores_the_boundaries_of_transactions_from_which_an_earlier_release_deleted_rows() {
+        for deleted_mask in 0..64 {
+            let principal = Principal { device: DeviceId(1), member: "gisela".to_owned(), role: Role::Owner };
+            let options = Options { guard: Arc::new(MemoryGuard::default()), ..Options::default() };
+            let store = Store::create_in_memory(principal, &options).unwrap();
+            for keys in [["a", "b", "c"], ["d", "e", "f"]] {
+                store.save_transaction(&keys.map(|key| Write::put(key, "value"))).unwrap();
+            }
+            let result = store.write(|transaction| {
+                transaction
+                    .connection
+                    .execute("DELETE FROM pending WHERE (? >> (sequence - 1)) & 1", [deleted_mask])?;
+                transaction.delete_document(revocations::DOCUMENT_NAME)
+            });
+            result.unwrap();
+            let rows = list_rows(&store.copy_to_memory(&options).unwrap());
+            assert!(rows.iter().map(|row| row.1).eq(list_rows(&store).iter().map(|row| row.1)));
+            assert!(rows.first().is_none_or(|row| row.2) && rows.last().is_none_or(|row| row.3), "{rows:?}");
+            for &[(id, sequence, _, ends), (next_id, next_sequence, next_starts, _)] in rows.array_windows() {
+                assert_eq!(ends, next_starts, "{rows:?}");
+                assert!(if ends { sequence <= 3 && next_sequence > 3 } else { next_id == id + 1 }, "{rows:?}");
+            }
+        }
+    }
 }

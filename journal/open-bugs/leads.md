@@ -13,10 +13,9 @@ known issues, and `../bugs/` the limits of each fix.
 
 ## Backup and restore
 - One of 240 random histories on the real programs left a value twice in a conflict after a restore had lost a policy. It was not traced.
-- An export [keeps all keys in memory](../bugs/export-exceeds-node-memory.md).
 - A paused node that is the only voter of both a recreated shard and the metadata group [may fence](../bugs/paused-voter-fences-repeated-restore.md) the group of a repeated restore. A paused `recreate-group` request is not checked again.
 - A household that is held at the archive's end is restored with its overwritten writes, which can fill a disk. The lost cluster kept those of the hold too, so this needs a hold that began without a restore.
-- A leader that dies between `StartArchive` and the first manifest leaves a session that an fd4c218 successor never completes. One run of five lacked a new shard's backup after 8 s.
+- One run of five lacked a new shard's backup after 8 s.
 - Seen, not traced: some `restore --household` calls returned 404 (none of 1,122 later ones did, beside backups and node kills). One export under S3 faults omitted a delete, and [two causes that fit](../bugs/export-trusts-deposed-leader.md) are fixed.
 
 ## Remainders of fixes
@@ -27,6 +26,7 @@ known issues, and `../bugs/` the limits of each fix.
 - A rebuild takes a `store.identity` that cannot be read for an empty file.
 
 ## Missing tests
+- `commands_fail_while_the_daemon_is_stopped` once got "Connection refused" from the stopped daemon. It was not traced, and 28 further runs passed.
 - Not tried on the real programs: tombstone purges, Kotlin and Swift under faults.
 - The record checker has named checks for about 50 promises. It lacks SEC-3, SEC-7, SEC-8, UPG-4, LIM-6 to LIM-8, B6 to B8, WEB-4 and WEB-5, among others.
 - The simulator's kind `policy` has no overrides, removals, damaged stores or overwrites.

@@ -306,6 +306,6 @@ pub(super) fn apply_credit(context: &mut Context<'_>, record: &ActionRecord) -> 
         return Ok(None);
     }
     let credit = i128::from(due) - i128::from(charge.credited);
-    let funding = escrow::credit_budget(context, charge, credit)?;
+    let funding = escrow::credit_budget(context, charge, record.decided_at_ms, credit)?;
     Ok(Some(Transition::Credit(due, funding)))
 }

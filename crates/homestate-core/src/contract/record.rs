@@ -373,11 +373,23 @@ pub(super) fn end_orphaned_effect(
 
 /// Returns every charge that `filter` accepts, summarized ones included. It reads all records: only for restores.
 pub(crate) fn find_charges(view: &mut dyn ItemView, filter: impl Fn(&Charge) -> bool) -> Result<Vec<Charge>> {
-    let is_match = |commit: &Commit| commit.charge.as_ref().is_some_and(&filter);
-    let mut records = find_summarized_commits(view, is_match)?;
-    let stored = find_records(view, |_, commit| is_match(commit))?;
-    records.extend(stored.into_iter().map(|(id, record)| (ActionHash::new(&id), record)));
-    Ok(records.into_values().filter_map(|mut record| record.get_commit_mut()?.charge.take()).collect())
+    Ok(ActionRecord::find_dated_charges(view, filter)?.into_iter().map(|(charge, _)| charge).collect())
+}
+
+impl ActionRecord {
+    /// As [`find_charges`], with the `decided_at_ms` of each record.
+    pub(crate) fn find_dated_charges(
+        view: &mut dyn ItemView,
+        filter: impl Fn(&Charge) -> bool,
+    ) -> Result<Vec<(Charge, Option<i64>)>> {
+        let is_match = |commit: &Commit| commit.charge.as_ref().is_some_and(&filter);
+        let mut records = find_summarized_commits(view, is_match)?;
+        let stored = find_records(view, |_, commit| is_match(commit))?;
+        records.extend(stored.into_iter().map(|(id, record)| (ActionHash::new(&id), record)));
+        let take_charge =
+            |mut record: ActionRecord| Some((record.get_commit_mut()?.charge.take()?, record.decided_at_ms));
+        Ok(records.into_values().filter_map(take_charge).collect())
+    }
 }
 
 /// Returns the charges that [`find_charges`] omits, because a rolled back store has committed their action again.

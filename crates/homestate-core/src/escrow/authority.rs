@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     DeviceId, Error, Result,
-    contract::{ActionId, Charge, HoldIndex, Spend, find_charges, list_lost_charges},
+    contract::{ActionId, ActionRecord, Charge, HoldIndex, Spend, list_lost_charges},
     membership,
     request::Context,
     restore, system,
@@ -159,8 +159,12 @@ fn store_ledger(context: &mut Context<'_>, ledger: &Ledger) -> Result<()> {
 /// Computes `charged` again from the action records, after a cloud restore.
 fn audit_charges(view: &mut dyn ItemView, ledger: &mut Ledger) -> Result<()> {
     let is_current = |charge: &Charge| charge.spend.budget == ledger.name && ledger.is_charged_now(charge.funding);
-    let mut charges = find_charges(view, is_current)?;
-    charges.extend(list_lost_charges(view)?.into_iter().filter(is_current));
+    let mut charges = list_lost_charges(view)?;
+    for (charge, decided_at_ms) in ActionRecord::find_dated_charges(view, |charge| charge.spend.budget == ledger.name)?
+    {
+        charges.push(Charge { funding: ledger.resolve_funding(charge.funding, decided_at_ms), ..charge });
+    }
+    charges.retain(is_current);
     let escrow_spends = ledger.accounts.iter().map(|account| account.spent.saturating_sub(account.spent_before_period));
     let mut total: i128 = escrow_spends.chain([ledger.get_carried_charge()]).map(i128::from).sum();
     for charge in charges {
@@ -255,7 +259,12 @@ pub(crate) fn debit_budget(context: &mut Context<'_>, action: &ActionId, spend: 
 
 /// Returns `credit` to the period that `charge` was charged to. An earlier period is closed, so
 /// its credit frees nothing. A negative credit charges again. Returns the funding that later credits must name.
-pub(crate) fn credit_budget(context: &mut Context<'_>, charge: &Charge, credit: i128) -> Result<Funding> {
+pub(crate) fn credit_budget(
+    context: &mut Context<'_>,
+    charge: &Charge,
+    decided_at_ms: Option<i64>,
+    credit: i128,
+) -> Result<Funding> {
     let Some(stored) = get_stored_ledger(context.transaction, &charge.spend.budget)? else { return Ok(charge.funding) };
     update_ledger_in_transaction(context, stored, |ledger, view| {
         let funding = match charge.funding {
@@ -266,7 +275,7 @@ pub(crate) fn credit_budget(context: &mut Context<'_>, charge: &Charge, credit: 
             {
                 Funding::Gate { period_start_ms: ledger.period.start_ms }
             }
-            funding => funding,
+            funding => ledger.resolve_funding(funding, decided_at_ms),
         };
         let charge_time_ms = find_charge_time_ms(view, &ledger.name, funding)?;
         ledger.add_charge(funding, charge_time_ms, -credit);

@@ -107,6 +107,18 @@ impl Ledger {
         }
     }
 
+    /// Returns `funding`, but names the current period if the gate decided within it and named an earlier start.
+    /// That happens only in a concurrent version of the ledger whose longer period overlaps this one.
+    pub(super) fn resolve_funding(&self, funding: Funding, decided_at_ms: Option<i64>) -> Funding {
+        let start_ms = self.period.start_ms;
+        match funding {
+            Funding::Gate { period_start_ms } if decided_at_ms >= Some(start_ms) => {
+                Funding::Gate { period_start_ms: period_start_ms.max(start_ms) }
+            }
+            _ => funding,
+        }
+    }
+
     /// Returns the part of `charged` that was charged before `period`.
     pub(super) fn get_carried_charge(&self) -> u64 {
         self.past_charges.get_total_after(self.counted_from_ms)
@@ -252,6 +264,9 @@ impl Ledger {
         if is_same_period {
             merged.charged = merged.charged.max(older.charged);
             merged.adjustment = merged.adjustment.max(older.adjustment);
+        } else if older.period.end_ms > merged.period.start_ms {
+            // The periods overlap, so nothing proves that an escrow spend precedes the later one.
+            older.accounts.iter_mut().for_each(|account| account.written_off_before_period = account.written_off);
         } else {
             older.accounts.iter_mut().for_each(Account::end_period);
         }
@@ -305,7 +320,8 @@ pub(super) struct StoredLedger {
     pub ledger: Ledger,
     /// The item has concurrent versions.
     pub is_forked: bool,
-    /// The period is from a version with another period length than the merged definition.
+    /// The period is from a version with another period length than the merged definition, or it counts the earlier
+    /// period of another version.
     pub has_outdated_period: bool,
 }
 
@@ -338,7 +354,10 @@ fn merge_versions(view: &mut dyn ItemView, mut versions: Vec<Ledger>) -> Result<
     let get_period = |ledger: &Ledger| (ledger.period, ledger.definition.period);
     let periods = Vec::from_iter(versions.iter().map(get_period));
     Ok(versions.into_iter().reduce(|left, right| left.merge(right, last_change)).map(|ledger| {
-        let has_outdated_period = !periods.contains(&get_period(&ledger));
+        let is_carried = |(period, _): &(Period, _)| {
+            period.start_ms.max(ledger.counted_from_ms) < period.end_ms.min(ledger.period.start_ms)
+        };
+        let has_outdated_period = !periods.contains(&get_period(&ledger)) || periods.iter().any(is_carried);
         StoredLedger { ledger, is_forked: true, has_outdated_period }
     }))
 }

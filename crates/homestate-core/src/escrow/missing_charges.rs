@@ -15,7 +15,8 @@ use crate::{
 
 fn find_charge<'a>(record: &'a ActionRecord, ledger: &Ledger) -> Option<&'a Charge> {
     let charge = record.get_commit()?.charge.as_ref()?;
-    (charge.spend.budget == ledger.name && !ledger.is_charged_now(charge.funding)).then_some(charge)
+    let funding = ledger.resolve_funding(charge.funding, record.decided_at_ms);
+    (charge.spend.budget == ledger.name && !ledger.is_charged_now(funding)).then_some(charge)
 }
 
 /// Returns the net charges of the ended periods of `ledger`, by a time in the period.

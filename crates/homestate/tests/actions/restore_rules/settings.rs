@@ -133,3 +133,30 @@ fn shorter_period_that_is_reported_in_the_next_period_ends_on_time() {
     world.advance_time(DAY_MS);
     assert_committed(&world.submit_and_sync(LAPTOP, build_booking("third", 900)));
 }
+
+#[test]
+fn budget_that_is_created_again_with_a_shorter_period_counts_the_reported_spends_of_that_period() {
+    let mut world = ArchivedWorld::create();
+    advance_to_next_month(&mut world);
+    [LAPTOP, PHONE].into_iter().for_each(|index| world.activate(index));
+    set_period(&mut world, PeriodLength::Month);
+    assert_committed(&world.submit_and_sync(PHONE, build_booking("previous-day", 50)));
+    world.advance_time(DAY_MS);
+    assert_committed(&world.submit_and_sync(PHONE, build_booking("lost", 900)));
+    overrides::restore_and_override(&mut world);
+    set_period(&mut world, PeriodLength::Day);
+    world.activate(PHONE);
+    assert_eq!(world.get_budget().spent, 900);
+    assert_refused(&world.submit_and_sync(LAPTOP, build_booking("second", 900)), Reason::OverBudget);
+    set_period(&mut world, PeriodLength::Month);
+    assert_eq!(world.get_budget().spent, 950);
+}
+
+#[test]
+fn period_that_is_lengthened_after_an_override_counts_a_reported_spend_of_an_earlier_day() {
+    let mut world = lose_period_change(PeriodLength::Day, PeriodLength::Day);
+    world.advance_time(DAY_MS);
+    set_period(&mut world, PeriodLength::Month);
+    world.activate(PHONE);
+    assert_eq!(world.get_budget().spent, 400);
+}

@@ -11,6 +11,8 @@
 | The 153 original scripts | 381044c, with the backup fixes and the recovery of watches that followed it | 151 pass. `peer-sends-deleted-value` is a known issue, and the setup of `wrong-clocks-at-restart-reset-the-budget` was [replaced](replaced-tests.md) |
 | `short-sessions.toml` and `weeks-offline.toml` at scale 0.1 | The same | Both pass the checker. `storm.toml` met [a race of the runner](bugs/fleet-runner-deletes-open-store.md) |
 | `storm.toml` at scale 0.1 | 72a7d44 | Passes the checker |
+| Six recorded loads with kills, pauses, one-way partitions, disk faults, power losses and a rolling upgrade, by a model tester | 72a7d44 | Five pass its checker, and one showed [a bug](bugs/disk-outage-in-checkpoint-marks-damage.md). Cloud restores were excluded. Two more runs ended with a crash of its own tool |
+| 100,000 simulator seeds from 1000000000 | b71e12a | Seed 1000077869 fails |
 
 The storm had the runner's own faults at the times of [`real-machine-faults.md`](real-machine-faults.md): power losses of one,
 two and all servers, a pause, partitions, a slow disk and a replaced server. The partitions were not one-way, and no clock stepped.

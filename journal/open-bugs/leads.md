@@ -26,6 +26,7 @@ known issues, and `../bugs/` the limits of each fix.
 - A rebuild takes a `store.identity` that cannot be read for an empty file.
 
 ## Missing tests
+- `commands_fail_while_the_daemon_is_stopped` got "Connection refused" in 1 of 29 runs, so its stopped daemon had ended. The cause is unknown.
 - `commands_fail_while_the_daemon_is_stopped` once got "Connection refused" from the stopped daemon. It was not traced, and 28 further runs passed.
 - Not tried on the real programs: tombstone purges, Kotlin and Swift under faults.
 - The record checker has named checks for about 50 promises. It lacks SEC-3, SEC-7, SEC-8, UPG-4, LIM-6 to LIM-8, B6 to B8, WEB-4 and WEB-5, among others.

@@ -14,3 +14,5 @@ bf9561f3 refuses 34 at 5 s, and has none held at 8 s. The same shows at 500 KB/s
 t seconds that is 2t seconds of the link's throughput, without regard to the deadline. So a submission is released at 5 s behind
 10 s of buffered bytes, and can no longer be withdrawn.
 The script limits the rate in a proxy on loopback, where the send buffer is large. A shaped link was not tested.
+
+The script depends on the timing of the link, and missed the bug in 1 of 5 runs on a loaded machine.

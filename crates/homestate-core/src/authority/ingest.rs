@@ -105,6 +105,10 @@ pub(super) fn ingest_batch(
             system_values.push((header.version, Bytes::copy_from_slice(value)));
             return Ok(());
         }
+        // The repair of this reupload retires it.
+        if header.find_carried_version().is_some() && rules.positioned_versions.contains(header.version) {
+            return Ok(());
+        }
         let is_unauthorized =
             rules.removed_devices.contains(&header.device) || writers.is_forbidden(overlay, &header)?;
         let predecessors = header.supersedes.iter().filter(|version| !is_unauthorized && skipped.contains(**version));

@@ -99,6 +99,7 @@ pub use self::{
     permit::{Permit, stop_forgotten_effects},
     policy::{
         GRANT_PREFIX, KindPolicy, POLICY_KEY, Policy, Writers, check_write_permission, get_kind_policy, get_policy,
+        list_policies,
     },
     predecessors::Predecessors,
     record::{

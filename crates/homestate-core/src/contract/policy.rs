@@ -226,6 +226,11 @@ pub fn get_policy(view: &mut dyn ItemView) -> Result<Policy> {
     Ok(find_policy(view)?.unwrap_or_default())
 }
 
+/// Returns the live policies, also the outranked ones, and those that a hold has replaced.
+pub fn list_policies(view: &mut dyn ItemView) -> Result<Vec<Policy>> {
+    Ok(StoredPolicy::list_versions(view, |_| true)?.into_iter().map(|stored| stored.policy).collect())
+}
+
 /// Returns `None` if no owner has set a policy.
 pub(super) fn find_policy(view: &mut dyn ItemView) -> Result<Option<Policy>> {
     let stored = match system::read_value(view, POLICY_KEY, StoredPolicy::merge)? {

@@ -152,6 +152,7 @@ impl WriteHeader<'_> {
             && !is_purge
             && self.read_position < commit_position
             && reads.iter().any(|read| read.is_changed_by(self.key, self.operation == Operation::Delete))
+            && self.find_carried_version().is_none()
     }
 }
 

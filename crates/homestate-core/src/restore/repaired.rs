@@ -1,14 +1,19 @@
 //! What a repair adds to its reupload. It has downloaded the restored log, so its actor table alone does not tell that
 //! log's writes from those of the lost one.
+//!
+//! An intact store also uploads its lost puts that the restored log has replaced, as duplicates. A repair cannot, and
+//! uploads a *value carrier* for each: a put that it reports as not live, and from which the authority only takes the value.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::RestoreId;
+use super::{RestoreId, may_be_copy_version, skipped::get_carrier_version};
 use crate::{
     ActorId, Position, Result, Version,
+    batch::WriteHeader,
     knowledge::VersionVector,
+    limits::MAX_VALUE_BYTES,
     system::{self, SystemValue},
     view::{ItemView, Transaction},
 };
@@ -21,13 +26,24 @@ pub struct FormerKnowledge {
     pub restore_id: RestoreId,
     /// The highest sequence that had a position, of each actor of which the repair has downloaded more.
     pub sequences: BTreeMap<ActorId, u64>,
+    /// The writes that the store had without a position.
+    pub unpositioned: VersionVector,
+    /// The sequences of the puts that were live, and that the download has replaced.
+    pub replaced_puts: BTreeMap<ActorId, BTreeSet<u64>>,
+    /// Otherwise `replaced_puts` may lack some.
+    pub has_all_replaced_puts: bool,
 }
 
 impl SystemValue for FormerKnowledge {}
 
 impl FormerKnowledge {
-    pub fn save(&self, transaction: &mut dyn Transaction) -> Result<()> {
-        system::write_value(transaction, FORMER_KNOWLEDGE_KEY, self)
+    /// Omits what exceeds the size of a value, because an error would block the repair.
+    pub fn save(mut self, transaction: &mut dyn Transaction) -> Result<()> {
+        let is_too_large = |former: &Self| system::encode_value(former).map(|bytes| bytes.len() > MAX_VALUE_BYTES);
+        if is_too_large(&self)? {
+            (self.replaced_puts, self.has_all_replaced_puts) = (BTreeMap::new(), false);
+        }
+        if is_too_large(&self)? { Ok(()) } else { system::write_value(transaction, FORMER_KNOWLEDGE_KEY, &self) }
     }
 
     /// Returns the value in the reupload that follows `upload_position`. One that was `positioned` is of an earlier repair.
@@ -46,5 +62,27 @@ impl FormerKnowledge {
     /// Reports whether only the repair's download gave the store the position of `version`.
     pub(crate) fn is_downloaded_later(&self, version: Version) -> bool {
         self.sequences.get(&version.actor).is_some_and(|sequence| *sequence < version.sequence)
+    }
+
+    /// Reports whether the store had not seen `version` before the download, even without a position.
+    pub(crate) fn is_new(&self, version: Version) -> bool {
+        self.is_downloaded_later(version) && !self.unpositioned.contains(version)
+    }
+
+    pub fn is_replaced_put(&self, version: Version) -> bool {
+        self.replaced_puts.get(&version.actor).is_some_and(|sequences| sequences.contains(&version.sequence))
+    }
+}
+
+impl WriteHeader<'_> {
+    pub fn build_value_carrier(&self) -> Self {
+        let supersedes = [self.version].into_iter().collect();
+        Self { version: get_carrier_version(self.version), supersedes, ends_transaction: true, ..*self }
+    }
+
+    /// Returns the version of the original if this write is a value carrier.
+    pub fn find_carried_version(&self) -> Option<Version> {
+        let &[original] = &self.supersedes[..] else { return None };
+        (may_be_copy_version(self.version) && self.version == get_carrier_version(original)).then_some(original)
     }
 }

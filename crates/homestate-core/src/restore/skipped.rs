@@ -129,6 +129,11 @@ pub fn get_relinked_copy_version(original: &WriteHeader<'_>, supersedes: &[Versi
     }
 }
 
+/// Returns the version of the [value carrier](super::repaired) of `original`, which is the copy that supersedes it.
+pub(super) fn get_carrier_version(original: Version) -> Version {
+    derive_copy_version([original; 3].iter())
+}
+
 fn derive_copy_version<'a>(versions: impl Iterator<Item = &'a Version>) -> Version {
     let fields = versions.flat_map(|version| [version.actor.0, version.sequence]);
     let digest = Sha256::digest(Vec::from_iter(fields.flat_map(u64::to_le_bytes)));

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::ControlFlow};
 
 use homestate_core::{
-    Cursor, Position, Version,
+    Cursor, DeviceId, Position, Version,
     contract::{ACTION_PREFIX, ActionId},
     knowledge::VersionVector,
     log::{ActorEntry, LogSource},
@@ -35,6 +35,18 @@ pub(crate) struct Rewind {
     pub versions: VersionVector,
     /// By request id, the first lost position of the record of each of this device's actions.
     pub record_positions: BTreeMap<String, Position>,
+}
+
+/// Adds the write of `key` at `position` to [`Rewind::record_positions`] of `device`.
+pub(super) fn add_record_position(
+    positions: &mut BTreeMap<String, Position>,
+    device: DeviceId,
+    key: &str,
+    position: Position,
+) {
+    if let Some(id) = ActionId::parse_key(key).filter(|id| id.device == device && key.starts_with(ACTION_PREFIX)) {
+        positions.entry(id.request_id).or_insert(position);
+    }
 }
 
 impl StoreTransaction<'_> {
@@ -135,10 +147,7 @@ impl StoreTransaction<'_> {
         let (device, is_record) =
             (self.get_store().get_principal().device, |key: &[u8]| key.starts_with(ACTION_PREFIX.as_bytes()));
         self.scan_headers(fork, &self.state.unpositioned, is_record, |header, position| {
-            if let Some((id, position)) = ActionId::parse_key(header.key).filter(|id| id.device == device).zip(position)
-            {
-                positions.entry(id.request_id).or_insert(position);
-            }
+            position.into_iter().for_each(|position| add_record_position(&mut positions, device, header.key, position));
         })?;
         self.write_document(RECORD_POSITIONS_DOCUMENT, &positions)
     }
@@ -155,6 +164,12 @@ impl StoreTransaction<'_> {
         self.delete_document(REWIND_DOCUMENT)?;
         self.delete_document(RECORD_POSITIONS_DOCUMENT)?;
         Ok(Some(Rewind { fork, versions, record_positions }))
+    }
+
+    /// Sets what [`Self::take_rewind`] returns next.
+    pub(super) fn save_rewind(&self, rewind: &Rewind) -> Result<()> {
+        self.write_document(REWIND_DOCUMENT, &(rewind.fork, &rewind.versions))?;
+        self.write_document(RECORD_POSITIONS_DOCUMENT, &rewind.record_positions)
     }
 
     /// Returns `fork`, or the position before a delete that a rewound put conflicts with and seems to have read.
@@ -193,7 +208,9 @@ impl StoreTransaction<'_> {
             positioned.insert(Version { actor: entry.actor, sequence: entry.sequence });
             actors.insert(entry.actor, (entry.device, entry.sequence, RoaringTreemap::new()));
         }
+        let mut carrier_actors = Vec::new();
         pending::scan_writes(self.connection, &self.state.unpositioned, &Default::default(), |header, _| {
+            carrier_actors.extend(header.find_carried_version().map(|_| header.version.actor));
             let sequence = self.state.unpositioned.get_sequence(header.version.actor);
             actors.insert(header.version.actor, (header.device, sequence, RoaringTreemap::new()));
             Ok(ControlFlow::Continue(()))
@@ -207,6 +224,10 @@ impl StoreTransaction<'_> {
         for (actor, sequences) in self.read_uncertain_sequences()? {
             let sequences = decode_positions(&sequences)?;
             actors.entry(actor).and_modify(|(_, _, live_sequences)| *live_sequences |= sequences);
+        }
+        // An authority of an earlier release retires a value carrier only for this reason.
+        for actor in carrier_actors {
+            actors.entry(actor).and_modify(|(_, _, live_sequences)| live_sequences.clear());
         }
         let build_actor = |(actor, (device, sequence, live_sequences))| ReuploadActor {
             actor,

@@ -14,19 +14,19 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::{
     Repair, Reupload,
     accepted::AcceptedWrites,
-    later_rules::{LaterRules, ReturnedPuts, has_rule_after},
+    later_rules::{LaterRules, Principals, ReturnedPuts, has_rule_after},
     lost_markers::DamagedReport,
     removed_reports::RemovedReports,
     repair::STEP_BYTES,
     upload,
 };
 use crate::{
-    Cursor, DeviceId, EpochId, Error, Position, Principal, Result, Role, Version,
+    Cursor, DeviceId, EpochId, Error, Position, Result, Version,
     authority::{markers::record_rule_markers, overlay::Overlay},
     batch::{Batch, Entry, Operation, WriteHeader},
     contract::{ACTION_PREFIX, POLICY_KEY, Policy, StoredPolicy},
     delegation::{Delegation, DelegationScope},
-    item::LiveVersion,
+    item::{Item, LiveVersion},
     membership,
     record::{Positions, Record},
     restore::RestoreState,
@@ -54,7 +54,7 @@ pub(super) struct Recheck {
     /// It applies until the scan passes a later one.
     policy: Option<StoredPolicy>,
     removed_devices: Vec<DeviceId>,
-    principals: FxHashMap<DeviceId, Principal>,
+    principals: Principals,
     scope: DelegationScope,
     reupload: Reupload,
     /// The batches of `reupload` that may have replaced values. It is 0 unless what is live on the device may return.
@@ -78,6 +78,8 @@ pub(super) struct Recheck {
     removal_positions: FxHashMap<DeviceId, Position>,
     /// Present for a damaged report: those of `keys` whose items have only forbidden versions.
     unflagged_keys: Option<BTreeSet<String>>,
+    /// An earlier report has brought the rules, so only the items that got no value from it may change.
+    is_repeated: bool,
 }
 
 impl Recheck {
@@ -109,14 +111,50 @@ impl Recheck {
         if !has_rule_after(overlay, reupload.fork)? {
             return Ok(None);
         }
+        // A policy up to the fork outranks an older one that a report has brought after it.
+        let mut shared = overlay.get_item(POLICY_KEY)?;
+        shared.versions.retain(|live| live.position <= Some(reupload.fork));
+        let set_at_ms = merge_policies(&shared).unwrap_or_else(build_empty_policy).set_at_ms;
         Ok(Some(Self {
-            policy: Some(build_empty_policy()),
+            policy: Some(StoredPolicy { set_at_ms, ..build_empty_policy() }),
             removal_positions: list_removal_positions(overlay, |position, _| position > reupload.fork)?,
             scanned_position: reupload.fork,
             batch_count: reupload.batch_count,
             later_rules: Some(LaterRules::load(overlay, reupload.start_position, restore.is_held())?),
             ..Self::create(overlay, reupload, restore, true)?
         }))
+    }
+
+    /// Starts the recheck for the rules of the lost log that another store has reported during this hold. That store may
+    /// have lacked a replaced value.
+    pub fn start_for_missing_values(
+        overlay: &mut Overlay<'_>,
+        reupload: &Reupload,
+        restore: &RestoreState,
+    ) -> Result<Option<Self>> {
+        if !restore.is_held() {
+            return Ok(None);
+        }
+        let positioned = AcceptedWrites::load(overlay, reupload.principal.device, restore.start_time_ms)?.positioned;
+        let former = reupload.load_former_knowledge(overlay)?;
+        let positions = reupload.fork.max(restore.start_position) + 1..=reupload.start_position;
+        let is_repeated = |live: &LiveVersion| {
+            live.position.is_some_and(|position| positions.contains(&position))
+                && positioned.contains(live.version)
+                && !former.as_ref().is_some_and(|former| former.is_downloaded_later(live.version))
+        };
+        let mut item = overlay.get_item(POLICY_KEY)?;
+        item.versions.retain(is_repeated);
+        let (policy, mut removed_devices) = (merge_policies(&item), Vec::new());
+        for device in membership::list_removed_devices(overlay)? {
+            if membership::get_device_item(overlay, device)?.versions.iter().all(is_repeated) {
+                removed_devices.push(device);
+            }
+        }
+        if policy.is_none() && removed_devices.is_empty() {
+            return Ok(None);
+        }
+        Ok(Some(Self { policy, removed_devices, is_repeated: true, ..Self::create(overlay, reupload, restore, true)? }))
     }
 
     /// Starts the recheck of a damaged report's writes against the rules from before the restore that precede them.
@@ -144,15 +182,12 @@ impl Recheck {
         restore: &RestoreState,
         is_reported: bool,
     ) -> Result<Self> {
-        let devices = membership::list_devices(overlay)?;
-        let principals =
-            devices.iter().map(|record| record.get_principal()).chain([Principal::for_cloud(Role::Member)]);
         Ok(Self {
             is_reported,
             is_held: restore.is_held(),
             policy: None,
             removed_devices: Vec::new(),
-            principals: principals.map(|principal| (principal.device, principal)).collect(),
+            principals: Principals::load(overlay)?,
             reupload: reupload.clone(),
             batch_count: if is_reported && restore.is_held() { reupload.batch_count } else { 0 },
             scope: DelegationScope::default(),
@@ -167,6 +202,7 @@ impl Recheck {
             later_rules: None,
             removal_positions: FxHashMap::default(),
             unflagged_keys: None,
+            is_repeated: false,
         })
     }
 
@@ -223,6 +259,7 @@ impl Recheck {
     fn find_removed_reports(&mut self, repair: &Repair, records: &[Record]) -> Result<()> {
         let is_selected = |position, Entry { header, .. }: &Entry<'_>| {
             self.is_reported
+                && !self.is_repeated
                 && !self.removed_devices.is_empty()
                 && position > self.scanned_position
                 && header.operation == Operation::Put
@@ -270,7 +307,9 @@ impl Recheck {
             for &version in header.supersedes.iter() {
                 if let Some(ancestors) = self.forbidden_writes.get(&version) {
                     replaced.extend(ancestors);
-                } else if repair.is_seen_on_device(header.version) || !repair.is_superseded_on_device(version) {
+                } else if repair.was_seen_before_download(header.version)
+                    || repair.find_liveness_before_download(version) != Some(false)
+                {
                     replaced.push(version);
                 }
             }
@@ -284,7 +323,7 @@ impl Recheck {
                     self.replaced_versions.extend(&puts);
                     rules.overwrites.extend((puts == replaced).then_some((header.version, puts)));
                 }
-            } else if repair.was_live(position) {
+            } else if repair.was_live(position) && (!self.is_repeated || self.lacks_allowed_write(overlay, &header)?) {
                 self.keys.insert(header.key.to_owned());
                 self.replaced_versions
                     .extend(replaced.iter().filter(|_| self.is_reported || self.unflagged_keys.is_some()));
@@ -304,6 +343,13 @@ impl Recheck {
         Ok(())
     }
 
+    /// Reports whether the item of the forbidden write `header` has only forbidden versions, and deletes of the cloud.
+    fn lacks_allowed_write(&self, overlay: &mut Overlay<'_>, header: &WriteHeader<'_>) -> Result<bool> {
+        let versions = overlay.log.get_item(header.key)?.versions;
+        let mut allowed = versions.iter().filter(|live| live.version != header.version && self.is_allowed(live));
+        Ok(allowed.all(|live| live.device == DeviceId::CLOUD && live.value.is_none()))
+    }
+
     fn is_forbidden(
         &self,
         overlay: &mut Overlay<'_>,
@@ -311,18 +357,11 @@ impl Recheck {
         header: &WriteHeader<'_>,
         delegation: Option<Delegation>,
     ) -> Result<bool> {
-        if is_system_key(header.key) {
+        if is_system_key(header.key) || header.find_carried_version().is_some() {
             return Ok(false);
         }
-        let is_delete = header.operation == Operation::Delete;
         let is_violation =
-            self.policy.as_ref().zip(self.principals.get(&header.device)).is_some_and(|(stored, principal)| {
-                stored
-                    .policy
-                    .find_write_violation(principal, header.key, is_delete)
-                    .or_else(|| delegation?.find_violation(&stored.policy, principal, header.key, is_delete))
-                    .is_some()
-            });
+            self.policy.as_ref().is_some_and(|stored| self.principals.is_violation(&stored.policy, header, delegation));
         if header.device != DeviceId::CLOUD {
             let is_removed = self.removed_devices.contains(&header.device)
                 || self.removal_positions.get(&header.device).is_some_and(|removal| *removal < position);
@@ -336,7 +375,10 @@ impl Recheck {
     /// A value that an allowed write supersedes too does not return.
     fn exclude_superseded_values(&mut self, records: &[Record]) {
         for (position, Entry { header, .. }) in records.iter().flat_map(Record::iter_entries) {
-            if !self.keys.contains(header.key) || self.forbidden_writes.contains_key(&header.version) {
+            if !self.keys.contains(header.key)
+                || self.forbidden_writes.contains_key(&header.version)
+                || header.find_carried_version().is_some()
+            {
                 continue;
             }
             if (header.device, header.operation) != (DeviceId::CLOUD, Operation::Retire) {
@@ -360,18 +402,19 @@ impl Recheck {
     ) -> Result<Option<Position>> {
         let (mut stop_position, mut copies, mut item_count) = (None, FxHashSet::default(), 0);
         let is_selected = |position, Entry { header, .. }: &Entry<'_>| {
-            let is_live_on_device =
-                || repair.is_seen_on_device(header.version) && !repair.is_superseded_on_device(header.version);
+            let version = header.find_carried_version().unwrap_or(header.version);
+            let is_live_on_device = || repair.find_liveness_before_download(version) == Some(true);
             position > self.scanned_position
                 && header.operation == Operation::Put
                 && self.keys.contains(header.key)
-                && !self.forbidden_writes.contains_key(&header.version)
-                && !self.excluded_versions.contains(&header.version)
-                && (self.replaced_versions.contains(&header.version)
-                    || (self.batch_count > 0 && self.later_rules.is_none() && is_live_on_device()))
+                && !self.forbidden_writes.contains_key(&version)
+                && !self.excluded_versions.contains(&version)
+                && (self.replaced_versions.contains(&version)
+                    || (self.batch_count > 0 && self.later_rules.is_none() && !self.is_repeated && is_live_on_device()))
         };
         let (mut markers, mut live_copies) = (Vec::new(), Vec::new());
-        visit_values(records, is_selected, |position, &WriteHeader { key, version, .. }, value| {
+        visit_values(records, is_selected, |position, header, value| {
+            let (key, version) = (header.key, header.find_carried_version().unwrap_or(header.version));
             if !overlay.has_room() || item_count == MAX_STEP_ITEMS {
                 stop_position.get_or_insert(position - 1);
                 return Ok(());
@@ -402,7 +445,7 @@ impl Recheck {
         for _ in 0..MAX_STEP_ITEMS {
             let Some(key) = self.keys.pop_first() else { break };
             let item = overlay.log.get_item(&key)?;
-            if !item.is_absent() && !item.versions.iter().any(|live| self.is_allowed(live)) {
+            if !self.is_repeated && !item.is_absent() && !item.versions.iter().any(|live| self.is_allowed(live)) {
                 markers.push(overlay.run_transaction(DeviceId::CLOUD, |overlay| overlay.add_marker(key, None))?);
             }
         }
@@ -418,6 +461,11 @@ impl Recheck {
 /// It forbids nothing, and every other policy replaces it.
 fn build_empty_policy() -> StoredPolicy {
     StoredPolicy { set_at_ms: i64::MIN, policy: Policy::default() }
+}
+
+/// A decoding error would repeat in each round, and block the household.
+fn merge_policies(item: &Item) -> Option<StoredPolicy> {
+    item.iter_values().filter_map(|value| system::decode_value(value).ok()).reduce(StoredPolicy::merge)
 }
 
 /// `is_selected` gets the position and the time of each removal.

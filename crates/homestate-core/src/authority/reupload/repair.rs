@@ -115,6 +115,7 @@ impl Repair {
         }
         let now_ms = overlay.now_ms;
         let rechecks = [
+            Recheck::start_for_missing_values(overlay, reupload, restore)?,
             Recheck::start_for_lost_markers(overlay, reupload, restore)?,
             Recheck::start_for_later_rules(overlay, reupload, restore)?,
             Recheck::start(overlay, reupload, restore)?,
@@ -174,7 +175,8 @@ impl Repair {
         let (mut skipped, mut delivered_versions) = (SkippedWrites::load(overlay)?, Vec::new());
         for (position, entry) in entries.filter(|(position, _)| scanned_range.contains(position)) {
             let (header, is_live) = (entry.header, self.live_positions.contains(position));
-            let is_retired = is_live && self.is_superseded_on_device(header.version);
+            let is_retired =
+                is_live && (self.is_superseded_on_device(header.version) || header.find_carried_version().is_some());
             if skipped.lacks_copy(overlay, &header)? {
                 delivered_versions.push(header.version);
             }
@@ -182,7 +184,7 @@ impl Repair {
                 retired_writes.push((header.key, header.version));
             }
             if position > self.fork && !is_system_key(header.key) {
-                let was_positioned = self.was_positioned_on_device(header.version);
+                let was_positioned = self.was_checked_by_lost_log(header.version);
                 self.watches.check_write(position, &header, was_positioned);
             }
             if self.lost_purge_horizon.is_none() || is_system_key(header.key) {
@@ -234,6 +236,23 @@ impl Repair {
     pub(super) fn was_checked_by_lost_log(&self, version: Version) -> bool {
         self.was_positioned_on_device(version)
             && !self.former_knowledge.as_ref().is_some_and(|former| former.is_downloaded_later(version))
+    }
+
+    /// As [`Self::is_seen_on_device`], without the writes that a repair of the store has downloaded.
+    pub(super) fn was_seen_before_download(&self, version: Version) -> bool {
+        self.is_seen_on_device(version) && !self.former_knowledge.as_ref().is_some_and(|former| former.is_new(version))
+    }
+
+    /// Returns whether the put `version` was live on the device before a repair of its store downloaded this log. Returns
+    /// `None` if the device had not seen it, or damage hides the answer.
+    pub(super) fn find_liveness_before_download(&self, version: Version) -> Option<bool> {
+        match &self.former_knowledge {
+            _ if !self.was_seen_before_download(version) => None,
+            _ if !self.is_superseded_on_device(version) => Some(true),
+            Some(former) if former.is_replaced_put(version) => Some(true),
+            Some(former) if !former.has_all_replaced_puts => None,
+            _ => Some(false),
+        }
     }
 
     /// Reports whether the write at `position` was live when the scan began.

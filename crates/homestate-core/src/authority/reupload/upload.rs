@@ -104,8 +104,12 @@ impl Upload {
             progress.fork = progress.fork.min(fork);
         }
         let progress_versions = overlay.get_item(&build_progress_key(device))?.get_version_ids();
-        let mut includes_duplicates = super::later_rules::has_rule_after(overlay, fork)?;
-        if crate::restore::get_state(overlay)?.is_held() {
+        let is_held = crate::restore::get_state(overlay)?.is_held();
+        let mut includes_duplicates = match is_held {
+            true => super::later_rules::has_rule_after(overlay, fork)?,
+            false => super::later_rules::may_have_forbidden_write(overlay, fork)?,
+        };
+        if is_held {
             for entry in actors.iter().filter(|entry| entry.device == DeviceId::CLOUD) {
                 includes_duplicates |= entry.sequence > overlay.get_highest_sequence(entry.actor)?;
             }

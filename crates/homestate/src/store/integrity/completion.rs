@@ -3,7 +3,12 @@
 use std::collections::BTreeSet;
 
 use homestate_core::{
-    DeviceId, Position, damage::Losses, membership::sync_time, restore::get_copy_version, view::ItemView,
+    DeviceId, Position,
+    damage::Losses,
+    membership::sync_time,
+    restore::{get_copy_version, get_restore_id},
+    system::is_system_key,
+    view::ItemView,
 };
 use rusqlite::Connection;
 
@@ -89,12 +94,28 @@ impl StoreTransaction<'_> {
             if lost.needs_reupload() && lost.has_only_copies() {
                 self.add_lost_copies(&log, &mut lost)?;
             }
-            if lost.needs_reupload() {
-                self.start_reupload(&log, &lost, fork)?;
+            let is_forked = log.was_reuploading || Some(fork) < salvage.head;
+            // A `read_position` of the lost log is valid only within a reupload.
+            let mut has_lost_reads = false;
+            if is_forked {
+                self.visit_independent_writes(&salvage, &arrivals, &lost.sequences, |header| {
+                    has_lost_reads |= header.read_position > fork && !is_system_key(header.key);
+                })?;
+            }
+            // Each reupload ends the store's sessions, so these writes and the value carriers cause at most one per restore.
+            let restore_id = get_restore_id(self)?;
+            let is_first = is_forked && self.read_document(former_log::REUPLOAD_DOCUMENT)? != Some(restore_id);
+            if lost.needs_reupload()
+                || (is_first
+                    && (has_lost_reads || !self.list_carried_puts(&log, &lost.replaced_puts, fork)?.is_empty()))
+            {
+                self.write_document(former_log::REUPLOAD_DOCUMENT, &restore_id)?;
+                let has_purged_since_fork = self.state.purge_horizon > fork;
+                self.start_reupload(&log, &salvage, &lost, fork)?;
                 // An unsent write may supersede a destroyed one that nothing lists, so no replica may see the reupload alone.
-                if log.may_lack_rewound_writes() {
+                if log.may_lack_rewound_writes() || has_lost_reads {
                     let mut replay = self.plan_replay(&salvage, &arrivals)?;
-                    replay.fork = Some(fork);
+                    replay.fork = Some(fork).filter(|_| !has_lost_reads || has_purged_since_fork);
                     self.replay_independent_writes(&replay)?;
                 }
                 log.lost_writes.append(&mut lost.damaged_writes);
@@ -126,6 +147,10 @@ impl StoreTransaction<'_> {
         if !replay.awaited_devices.is_empty() {
             self.replay_independent_writes(&replay)?;
             return self.await_devices(&replay.awaited_devices, arrivals);
+        }
+        if let Some(fork) = fork.filter(|fork| Some(*fork) < salvage.head) {
+            let rewind = self.build_former_rewind(&log, fork)?;
+            self.save_rewind(&rewind)?;
         }
         (self.state.is_repairing, self.may_change_revocations) = (false, true);
         let mut losses = self.restore_writes(replay, salvage, arrivals)?;

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use homestate_core::{
     ActorId, Cursor, DeviceId, EpochId, Position, Version,
-    batch::{Batch, ValueColumn, WriteHeader},
+    batch::{Batch, Operation, ValueColumn, WriteHeader},
     knowledge::{Epoch, EpochHistory, VersionVector},
     record::Record,
     restore::RestoreId,
@@ -40,6 +40,8 @@ pub(super) const DOCUMENT_NAME: &str = "repair/log";
 const RECORD_PREFIX: &str = "repair/log/records/";
 /// Has the log's purge horizon, whose write may be damaged.
 pub(super) const PURGE_HORIZON_DOCUMENT: &str = "repair/log/purge-horizon";
+/// Has the restore for which the repair last started a reupload.
+pub(super) const REUPLOAD_DOCUMENT: &str = "repair/log/reupload";
 const BLOCK_PREFIX: &str = "repair/log/blocks/";
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -184,6 +186,19 @@ pub(super) fn visit_writes(
     mut visit: impl FnMut(Position, &WriteHeader<'_>, &[u8]) -> Result<()>,
 ) -> Result<()> {
     visit_records(connection, |stored| stored.visit_writes(&mut visit))
+}
+
+/// Calls `visit` with the intact puts that follow the position `after`, or were pending.
+pub(super) fn visit_puts(
+    connection: &Connection,
+    after: Position,
+    mut visit: impl FnMut(&WriteHeader<'_>, &[u8]) -> Result<()>,
+) -> Result<()> {
+    let mut visit_put = |position, header: &WriteHeader<'_>, value: &[u8]| {
+        if position > after && header.operation == Operation::Put { visit(header, value) } else { Ok(()) }
+    };
+    visit_writes(connection, &mut visit_put)?;
+    pending::scan_salvaged(connection, |row| visit_put(Position::MAX, &row.decode_header()?, &row.value))
 }
 
 fn visit_records(connection: &Connection, mut visit: impl FnMut(StoredRecord) -> Result<()>) -> Result<()> {

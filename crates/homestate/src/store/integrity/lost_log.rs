@@ -40,6 +40,7 @@ use crate::{
     store::{
         index::{self, IndexEntry, IndexRow, KeyRange, RowFilter},
         pending,
+        rewind::{Rewind, add_record_position},
         state::State,
     },
 };
@@ -72,8 +73,10 @@ pub(super) struct LostLog {
     purge_horizon: Option<Position>,
     /// A destroyed write may be the marker of an intact one that a policy or a removal forbids.
     may_lack_marker: bool,
+    /// The puts that were live in the damaged store, and that a downloaded write has replaced.
+    pub replaced_puts: BTreeSet<Version>,
     /// What the reupload adds to the log's sequences.
-    sequences: VersionVector,
+    pub sequences: VersionVector,
     /// See [`FormerLog::uncertain_sequences`].
     pub uncertain_sequences: BTreeMap<ActorId, Bytes>,
 }
@@ -92,6 +95,8 @@ struct Liveness<'a> {
     superseded_versions: FxHashMap<Version, (Operation, Version)>,
     /// Superseded by a pending write, which is put back only after the reupload. Each has its key.
     shadowed_versions: FxHashMap<Version, String>,
+    /// Those of `shadowed_versions` that a write of an intact transaction supersedes.
+    overwritten_versions: FxHashSet<Version>,
     /// The values that a lost write of these keys superseded stay.
     damaged_keys: BTreeSet<String>,
 }
@@ -114,6 +119,7 @@ impl<'a> Liveness<'a> {
             pending_versions,
             superseded_versions,
             shadowed_versions,
+            overwritten_versions: FxHashSet::default(),
             damaged_keys,
         };
         visit_positioned_writes(connection, log, |position, header, _| {
@@ -129,6 +135,7 @@ impl<'a> Liveness<'a> {
             for row in rows {
                 liveness.pending_versions.extend(is_intact.then_some(row.version));
                 let WriteHeader { key, supersedes, .. } = row.decode_header()?;
+                liveness.overwritten_versions.extend(supersedes.iter().filter(|_| is_intact));
                 liveness.shadowed_versions.extend(supersedes.into_iter().map(|version| (version, key.to_owned())));
             }
             Ok(())
@@ -181,6 +188,31 @@ impl<'a> Liveness<'a> {
         self.log.has_all_blocks
             || was_compacted
             || position.or(stored_position).is_some_and(|position| Some(position) < row_position)
+    }
+
+    /// Returns the puts that were live in the damaged store, or may have been, and that `is_selected` accepts with their keys.
+    fn list_live_puts(
+        &self,
+        connection: &Connection,
+        is_selected: impl Fn(&str, Version) -> bool,
+    ) -> Result<BTreeSet<Version>> {
+        let mut puts = BTreeSet::new();
+        let mut add_put = |key: &str, version| {
+            let is_live = || !self.log.positioned.contains(version) || !self.is_superseded(key, version, None);
+            if is_selected(key, version) && !self.overwritten_versions.contains(&version) && is_live() {
+                puts.insert(version);
+            }
+        };
+        for (key, row) in &self.rows {
+            row.entries.iter().filter(|entry| entry.value_bytes.is_some()).for_each(|put| add_put(key, put.version));
+        }
+        if !self.log.has_all_blocks {
+            former_log::visit_puts(connection, 0, |header, _| {
+                add_put(header.key, header.version);
+                Ok(())
+            })?;
+        }
+        Ok(puts)
     }
 
     /// Reports whether the former log retired `version` without a successor, or purged a delete that followed it.
@@ -377,7 +409,10 @@ impl StoreTransaction<'_> {
             };
             for version in row.entries.iter().filter(is_lost_put).map(|entry| entry.version) {
                 let is_older = |live: &IndexEntry| live.version != version && log.positioned.contains(live.version);
-                if held.contains(version) && self.read_index_row(key)?.entries.iter().all(is_older) {
+                if held.contains(version)
+                    && !liveness.overwritten_versions.contains(&version)
+                    && self.read_index_row(key)?.entries.iter().all(is_older)
+                {
                     lost.passed_writes.insert(version, key.clone());
                 }
             }
@@ -405,10 +440,18 @@ impl StoreTransaction<'_> {
         }
         liveness.damaged_keys = listed_keys.into_iter().chain(unlisted_writes.into_values()).collect();
         self.flush_index()?;
+        let mut changed_rows = BTreeMap::new();
         index::scan_rows(self.connection, &KeyRange::for_all_keys(), RowFilter::All, |key, mut row, _| {
             row.entries = row.iter_visible(self.state.head.position).copied().collect();
             lost.compare_item(&liveness, key, &row, fork, uploaded_keys.contains(key), unsent_keys.contains(key));
+            if !is_system_key(key) && row.entries.iter().any(|live| !log.positioned.contains(live.version)) {
+                changed_rows.insert(key.to_owned(), row);
+            }
             ControlFlow::Continue(())
+        })?;
+        lost.replaced_puts = liveness.list_live_puts(self.connection, |key, version| {
+            held.contains(version)
+                && changed_rows.get(key).is_some_and(|row| row.entries.iter().all(|live| live.version != version))
         })?;
         Ok(lost)
     }
@@ -480,12 +523,35 @@ impl StoreTransaction<'_> {
         self.add_copies(&rows)
     }
 
+    /// Returns what a rewind of the intact store would have recorded. Its watches have yet to be compared with the download.
+    pub(super) fn build_former_rewind(&mut self, log: &FormerLog, fork: Position) -> Result<Rewind> {
+        if let Some(earlier) = self.take_rewind()? {
+            return Ok(Rewind { fork: earlier.fork.min(fork), ..earlier });
+        }
+        let (device, mut record_positions) = (self.store.get_principal().device, BTreeMap::new());
+        former_log::visit_writes(self.connection, |position, header, _| {
+            if position > fork {
+                add_record_position(&mut record_positions, device, header.key, position);
+            }
+            Ok(())
+        })?;
+        Ok(Rewind { fork, versions: log.positioned.clone(), record_positions })
+    }
+
     /// Rewinds the store to `fork`, and adds `lost` to what it uploads again.
-    pub(super) fn start_reupload(&mut self, log: &FormerLog, lost: &LostLog, fork: Position) -> Result<()> {
-        let knowledge = self.read_former_knowledge(log, fork)?;
+    pub(super) fn start_reupload(
+        &mut self,
+        log: &FormerLog,
+        salvage: &Salvage,
+        lost: &LostLog,
+        fork: Position,
+    ) -> Result<()> {
+        let knowledge = self.read_former_knowledge(log, salvage, lost, fork)?;
         let has_purged_since_fork = self.state.purge_horizon > fork;
         self.rewrite_index(|row| row.entries.retain(|entry| !lost.superseded_versions.contains(&entry.version)))?;
+        let rewind = self.build_former_rewind(log, fork)?;
         self.rewind(fork)?;
+        self.save_rewind(&Rewind { fork: rewind.fork.min(self.state.head.position), ..rewind })?;
         // That of an earlier reupload from the same fork would pass for this one's.
         partial_messages::discard_own_manifest(self)?;
         // A reupload takes effect as a whole, so a transaction may end where its next write is missing.
@@ -515,7 +581,8 @@ impl StoreTransaction<'_> {
             sequence,
             position,
         }))?;
-        self.report_former_rules(log, &knowledge, lost.may_lack_marker)?;
+        self.add_value_carriers(log, lost)?;
+        knowledge.save(self)?;
         // The authority flags the puts that may hide a purged delete only if the reupload has this item.
         if let Some(horizon) = lost.purge_horizon.map(|horizon| horizon.max(self.state.purge_horizon)) {
             system::write_value(self, PURGE_HORIZON_KEY, &horizon)?;

@@ -1,103 +1,105 @@
-//! Lets the authority apply the policy and the removals of a repaired store's former log to the writes since a restore.
+//! Gives the authority what it needs to treat a repaired store's report as that of an intact store.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use homestate_core::{
-    DeviceId, Position, Principal, Role, Version,
-    batch::{Operation, WriteHeader},
-    contract::{self, POLICY_KEY},
-    item::{Item, LiveVersion},
+    Position, Version, contract,
+    item::LiveVersion,
     log::{ActorEntry, LogSource},
     membership,
-    restore::{self, FormerKnowledge, get_relinked_copy_version, may_be_copy_version},
-    system::is_system_key,
+    restore::{FormerKnowledge, may_be_copy_version},
     view::ItemView,
 };
 
-use super::former_log::{self, FormerLog};
-use crate::{Result, StoreTransaction};
+use super::{
+    former_log::{self, FormerLog},
+    lost_log::LostLog,
+    salvage::Salvage,
+};
+use crate::{Result, StoreTransaction, store::pending};
 
 impl StoreTransaction<'_> {
     /// Call it before the rewind to `fork`.
-    pub(super) fn read_former_knowledge(&mut self, log: &FormerLog, fork: Position) -> Result<FormerKnowledge> {
-        let entries = self.get_actor_changes(fork)?.into_iter();
-        let sequences = entries
-            .map(|ActorEntry { actor, sequence, .. }| Version { actor, sequence })
-            .filter(|last| !log.positioned.contains(*last) && !may_be_copy_version(*last))
-            .map(|last| (last.actor, log.positioned.get_sequence(last.actor)));
-        Ok(FormerKnowledge { restore_id: log.restore_id, sequences: sequences.collect() })
-    }
-
-    /// Call it once the lost writes are pending. It adds nothing if no rule can forbid a write, unless `may_lack_marker`.
-    pub(super) fn report_former_rules(
+    pub(super) fn read_former_knowledge(
         &mut self,
         log: &FormerLog,
-        knowledge: &FormerKnowledge,
-        may_lack_marker: bool,
-    ) -> Result<()> {
-        let has_rule = self.get_item(POLICY_KEY)?.versions.iter().any(|live| live.position.is_none())
-            || !membership::list_removed_devices(self)?.is_empty();
-        let has_unchecked_writes = has_rule && !knowledge.sequences.is_empty();
-        if has_unchecked_writes {
-            self.copy_replaced_values(log)?;
-        }
-        if has_unchecked_writes || may_lack_marker { Ok(knowledge.save(self)?) } else { Ok(()) }
+        salvage: &Salvage,
+        lost: &LostLog,
+        fork: Position,
+    ) -> Result<FormerKnowledge> {
+        let entries = self.get_actor_changes(fork)?.into_iter();
+        let sequences: BTreeMap<_, _> = entries
+            .map(|ActorEntry { actor, sequence, .. }| Version { actor, sequence })
+            .filter(|last| !log.positioned.contains(*last) && !may_be_copy_version(*last))
+            .map(|last| (last.actor, log.positioned.get_sequence(last.actor)))
+            .collect();
+        let mut unpositioned = salvage.pending.clone();
+        pending::scan_salvaged(self.connection, |row| {
+            unpositioned.insert(row.version);
+            Ok(())
+        })?;
+        unpositioned.retain(|last| sequences.contains_key(&last.actor));
+        let mut replaced_puts = BTreeMap::<_, BTreeSet<u64>>::new();
+        lost.replaced_puts.iter().for_each(|put| _ = replaced_puts.entry(put.actor).or_default().insert(put.sequence));
+        let has_all_replaced_puts = !lost.has_unknown_damage && !log.may_lack_rewound_writes();
+        Ok(FormerKnowledge {
+            restore_id: log.restore_id,
+            sequences,
+            unpositioned,
+            replaced_puts,
+            has_all_replaced_puts,
+        })
     }
 
-    /// Copies the lost puts that only forbidden writes have replaced. The restored log counts them as seen, and lacks
-    /// the value of one that an upload has omitted or skipped.
-    fn copy_replaced_values(&mut self, log: &FormerLog) -> Result<()> {
-        let is_former = |item: Item| item.versions.iter().all(|live| log.positioned.contains(live.version));
-        // A policy that is reported after the hold applies only to later writes.
-        let has_policy = restore::get_awaited_devices(self)?.is_some() && is_former(self.get_item(POLICY_KEY)?);
-        let policy = Some(contract::get_policy(self)?).filter(|_| has_policy);
-        let (mut principals, mut removed_devices) = (vec![Principal::for_cloud(Role::Member)], BTreeSet::new());
-        for record in membership::list_devices(self)? {
-            principals.push(record.get_principal());
-            if record.is_removed() && is_former(membership::get_device_item(self, record.device)?) {
-                removed_devices.insert(record.device);
-            }
+    /// Returns the intact lost puts that a possibly forbidden write has replaced, and that have no value carrier yet. The
+    /// restored log counts such a put as seen, and lacks its value if an upload has omitted or skipped it.
+    pub(super) fn list_carried_puts(
+        &mut self,
+        log: &FormerLog,
+        replaced_puts: &BTreeSet<Version>,
+        fork: Position,
+    ) -> Result<BTreeSet<Version>> {
+        let mut puts = BTreeSet::new();
+        if replaced_puts.is_empty() {
+            return Ok(puts);
         }
-        let is_forbidden = |key: &str, live: &LiveVersion| {
-            let principal = principals.iter().find(|principal| principal.device == live.device);
-            let violation =
-                policy.as_ref().and_then(|policy| policy.find_write_violation(principal?, key, live.value.is_none()));
-            !log.positioned.contains(live.version) && (violation.is_some() || removed_devices.contains(&live.device))
-        };
-        let (rows, fork, mut copies) =
-            (log.read_index(self.connection, Position::MAX)?, self.state.head.position, Vec::new());
-        former_log::visit_writes(self.connection, |position, header: &WriteHeader<'_>, value: &[u8]| {
-            let is_live =
-                rows.get(header.key).is_some_and(|row| row.entries.iter().any(|entry| entry.version == header.version));
-            if position <= fork || !is_live || header.operation != Operation::Put || is_system_key(header.key) {
+        let (policies, removed_devices) = (contract::list_policies(self)?, membership::list_removed_devices(self)?);
+        former_log::visit_puts(self.connection, fork, |header, value| {
+            if !replaced_puts.contains(&header.version) {
                 return Ok(());
             }
-            let (versions, version) =
-                (self.get_item(header.key)?.versions, get_relinked_copy_version(header, &[header.version]));
-            // A version of the cloud may be a marker.
-            let is_replacement = |live: &LiveVersion| {
-                live.value.as_deref() != Some(value)
-                    && (live.device == DeviceId::CLOUD || is_forbidden(header.key, live))
+            let versions = self.get_item(header.key)?.versions;
+            let is_restricted = policies.iter().any(|policy| policy.may_forbid_write(header.key));
+            let may_be_forbidden = |live: &LiveVersion| {
+                !log.positioned.contains(live.version) && (is_restricted || removed_devices.contains(&live.device))
             };
-            if versions.iter().any(|live| is_forbidden(header.key, live))
-                && versions.iter().all(is_replacement)
-                && self.get_highest_sequence(version.actor)? == 0
+            if versions.iter().any(may_be_forbidden)
+                && versions.iter().all(|live| live.value.as_deref() != Some(value))
+                && self.get_highest_sequence(header.build_value_carrier().version.actor)? == 0
             {
-                let supersedes = [header.version].into_iter().collect();
-                self.insert_pending_write(
-                    None,
-                    &WriteHeader { version, supersedes, ends_transaction: true, ..*header },
-                    value,
-                )?;
-                copies.push(ActorEntry {
-                    actor: version.actor,
-                    device: header.device,
-                    sequence: version.sequence,
-                    position: fork,
-                });
+                puts.insert(header.version);
             }
             Ok(())
         })?;
-        if copies.is_empty() { Ok(()) } else { self.add_rewound_actors(copies.into_iter()) }
+        Ok(puts)
+    }
+
+    /// Adds a value carrier for each of `puts`. Call it once the lost writes are pending.
+    pub(super) fn add_value_carriers(&mut self, log: &FormerLog, lost: &LostLog) -> Result<()> {
+        let position = self.state.head.position;
+        let (mut puts, mut entries) = (self.list_carried_puts(log, &lost.replaced_puts, position)?, Vec::new());
+        if puts.is_empty() {
+            return Ok(());
+        }
+        former_log::visit_puts(self.connection, position, |header, value| {
+            if puts.remove(&header.version) {
+                let carrier = header.build_value_carrier();
+                let Version { actor, sequence } = carrier.version;
+                entries.push(ActorEntry { actor, device: header.device, sequence, position });
+                self.insert_pending_write(None, &carrier, value)?;
+            }
+            Ok(())
+        })?;
+        self.add_rewound_actors(entries.into_iter())
     }
 }

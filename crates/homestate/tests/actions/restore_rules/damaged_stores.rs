@@ -45,7 +45,7 @@ fn try_sync(world: &mut ArchivedWorld, index: usize) -> Result<(), Error> {
 }
 
 /// The session that starts the reupload ends, and the next one completes the repair.
-fn repair_store(world: &mut ArchivedWorld, index: usize) {
+pub(super) fn repair_store(world: &mut ArchivedWorld, index: usize) {
     assert!(matches!(try_sync(world, index), Ok(()) | Err(Error::Damaged(_))));
     world.sync(index);
 }
@@ -271,7 +271,7 @@ fn report_names_the_keys_of_an_action_whose_decision_is_destroyed() {
 const OVERWRITTEN_KEYS: [&str; 4] = ["first", "second", "third", "last"];
 
 /// Each record fills most of a page, because these values do not compress.
-fn build_value(key: &str) -> Vec<u8> {
+pub(super) fn build_value(key: &str) -> Vec<u8> {
     let mut value = vec![0; 3000];
     StdRng::seed_from_u64(key.bytes().map(u64::from).sum()).fill(&mut value[..]);
     value
@@ -300,7 +300,7 @@ fn damage_overwrite(world: &mut ArchivedWorld, index: usize, key: &str) {
 }
 
 /// Destroys each row that has the `build_value` of one of `keys`.
-fn damage_values(world: &mut ArchivedWorld, index: usize, keys: &[&str]) {
+pub(super) fn damage_values(world: &mut ArchivedWorld, index: usize, keys: &[&str]) {
     let values = Vec::from_iter(keys.iter().map(|key| build_value(key)));
     world.damage_device(index, |bytes| {
         let is_match = |offset: &usize| values.iter().any(|value| bytes[*offset..].starts_with(&value[..32]));

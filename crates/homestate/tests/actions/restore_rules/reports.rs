@@ -7,7 +7,27 @@ mod lost_reads;
 mod removed_devices;
 mod requests;
 
-use super::*;
+use super::{
+    damaged_stores::{build_value, damage_values, repair_store},
+    *,
+};
+
+/// Gives every store and the archive a value that has pages of its own.
+fn archive_photo(world: &mut ArchivedWorld) {
+    world.get_store(LAPTOP).put("photo", ["a", "b", "c", "d", "e", "f", "g"].map(build_value).concat()).unwrap();
+    (0..2).for_each(|_| world.sync_all());
+    world.advance_archive();
+}
+
+/// Synchronizes the store `index`. With `is_repaired`, it first has to repair the value from [`archive_photo`].
+fn send_report(world: &mut ArchivedWorld, index: usize, is_repaired: bool) {
+    if is_repaired {
+        damage_values(world, index, &["d"]);
+        repair_store(world, index);
+        assert!(world.get_store(index).get_losses().unwrap().is_empty());
+    }
+    world.sync(index);
+}
 
 #[test]
 fn refund_of_an_unreported_commit_names_the_hold_and_succeeds_after_the_report() {

@@ -11,6 +11,11 @@ fn commit_actions() -> ArchivedWorld {
 
 fn prepare_logs() -> ArchivedWorld {
     let mut world = ArchivedWorld::create();
+    write_rule_and_notes(&mut world);
+    world
+}
+
+fn write_rule_and_notes(world: &mut ArchivedWorld) {
     world.get_store(PHONE).put("rule/seat", "aisle").unwrap();
     world.sync(PHONE);
     // The restored log is shorter, because no store uploads these versions again.
@@ -18,7 +23,6 @@ fn prepare_logs() -> ArchivedWorld {
         world.get_store(LAPTOP).put("note", index.to_string()).unwrap();
         world.sync(LAPTOP);
     }
-    world
 }
 
 fn submit_actions(world: &mut ArchivedWorld) {
@@ -323,5 +327,58 @@ fn write_that_is_reported_after_two_restores_contests_only_if_its_author_had_not
         world.restore();
         let flags = list_contested_flags(&mut world);
         assert_eq!(flags, [is_concurrent; 2], "is_report_archived is {is_report_archived}");
+    }
+}
+
+/// Runs each order of the reports, with each store repaired, in a restored log that is shorter or longer than the lost one.
+fn assert_flags_after_repair(is_concurrent: bool) {
+    for bits in 0..16 {
+        let (order, repaired) = ([[PHONE, LAPTOP], [LAPTOP, PHONE]][bits & 1], [LAPTOP, PHONE][bits >> 1 & 1]);
+        let (is_delete, is_restored_log_longer) = (bits & 4 > 0, bits & 8 > 0);
+        let mut world = ArchivedWorld::create();
+        archive_photo(&mut world);
+        write_rule_and_notes(&mut world);
+        world.sync(PHONE);
+        submit_actions(&mut world);
+        if !is_concurrent {
+            world.sync(PHONE);
+        }
+        let store = world.get_store(PHONE);
+        if is_delete { store.delete("rule/seat") } else { store.put("rule/seat", "window") }.unwrap();
+        world.restore();
+        if is_restored_log_longer {
+            (0..100).for_each(|index| world.put_from_cloud(&format!("note/{index}"), "text"));
+        }
+        order.into_iter().for_each(|index| send_report(&mut world, index, index == repaired));
+        let case = format!("order {order:?}, repaired {repaired}, delete {is_delete}, longer {is_restored_log_longer}");
+        assert_eq!(list_contested_flags(&mut world), [is_concurrent; 2], "{case}");
+    }
+}
+
+#[test]
+fn concurrent_write_contests_although_a_store_is_repaired() {
+    assert_flags_after_repair(true);
+}
+
+#[test]
+fn write_whose_author_saw_the_commit_does_not_contest_although_a_store_is_repaired() {
+    assert_flags_after_repair(false);
+}
+
+#[test]
+fn repaired_submitter_follows_a_commit_that_another_store_has_reported() {
+    for is_concurrent in [true, false] {
+        let mut world = ArchivedWorld::new(World::create());
+        archive_photo(&mut world);
+        write_rule_and_notes(&mut world);
+        submit_actions(&mut world);
+        world.sync(WATCH);
+        if !is_concurrent {
+            world.sync(PHONE);
+        }
+        world.get_store(PHONE).put("rule/seat", "window").unwrap();
+        world.restore();
+        [WATCH, PHONE, LAPTOP].into_iter().for_each(|index| send_report(&mut world, index, index == LAPTOP));
+        assert_eq!(list_contested_flags(&mut world), [is_concurrent; 2]);
     }
 }

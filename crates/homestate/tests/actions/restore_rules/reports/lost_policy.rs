@@ -1,6 +1,7 @@
 //! A policy or a removal that the restore lost has the same effect whichever store reports first.
 
 mod later_rules;
+mod repaired_reports;
 
 use super::*;
 

@@ -1,5 +1,7 @@
 //! A policy or a removal that follows a restore flags no write that the lost log had accepted.
 
+use homestate_core::log::LogSource;
+
 use super::*;
 
 const KEYS: [&str; 3] = ["rule/edited", "rule/deleted", "rule/new"];
@@ -265,4 +267,57 @@ fn report_after_an_override_changes_no_item_that_is_flagged_or_resolved() {
     world.log.compact().unwrap();
     world.activate(LAPTOP);
     assert_values(&mut world, [&["<deleted>"], FLAGGED[1], FLAGGED[2]], Rule::Policy);
+}
+
+#[test]
+fn report_after_an_override_applies_no_outranked_policy() {
+    let mut world = create_world(&[], "");
+    world.get_store(LAPTOP).put("rule/seat", "window").unwrap();
+    (0..2).for_each(|_| world.sync_all());
+    send_policy(&mut world, OWNERS_ONLY);
+    world.sync(LAPTOP);
+    world.restore();
+    [PHONE, WATCH].into_iter().for_each(|index| world.sync(index));
+    world.start_call(OVERRIDE);
+    send_policy(&mut world, UNRESTRICTED);
+    [PHONE, WATCH].into_iter().for_each(|index| world.activate(index));
+    world.advance_archive();
+    world.get_store(PHONE).put("note", "lost").unwrap();
+    world.sync(PHONE);
+    world.restore();
+    world.sync(WATCH);
+    world.start_call(OVERRIDE);
+    [LAPTOP, WATCH].into_iter().for_each(|index| world.activate(index));
+    world.get_store(WATCH).put("rule/seat", "aisle").unwrap();
+    world.sync(WATCH);
+    world.activate(PHONE);
+    assert_eq!(list_values(&mut world, "rule/seat"), ["aisle"]);
+}
+
+#[test]
+fn report_after_an_override_repeats_no_write_if_the_later_rule_has_forbidden_none() {
+    for rule in [Rule::Policy, Rule::Removal] {
+        let mut world = create_world(&[], "");
+        world.get_store(LAPTOP).put("rule/seat", "window").unwrap();
+        (0..2).for_each(|_| world.sync_all());
+        world.restore();
+        world.sync(LAPTOP);
+        world.start_call(OVERRIDE);
+        set_rule(&mut world, rule);
+        world.get_store(LAPTOP).put("rule/meal", "allowed").unwrap();
+        world.activate(LAPTOP);
+        let position = world.get_head();
+        world.activate(PHONE);
+        // The log has each uploaded batch as a private item.
+        for record in world.log.read_records(position, usize::MAX).unwrap() {
+            let result = record.batch.visit_writes(|entry, value| {
+                if entry.header.key.contains("/writes/") && !value.is_empty() {
+                    let batch: core::batch::Batch = core::system::decode_value(value)?;
+                    assert!(batch.iter_entries().all(|entry| entry.header.key != "rule/seat"), "{rule:?}");
+                }
+                Ok::<_, core::Error>(())
+            });
+            result.unwrap();
+        }
+    }
 }

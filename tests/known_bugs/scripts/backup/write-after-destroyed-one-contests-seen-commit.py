@@ -1,5 +1,5 @@
-"""A restore loses a laptop's commit, and a phone that has not seen it uploads a write under its reads. The laptop
-then repairs a page of an unrelated value, which loses nothing. Its commit never becomes `contested`.
+"""A phone receives a laptop's commit. Offline it saves a photo, and then writes under the commit's reads. A restore
+loses the commit, and damage destroys the photo. The phone's write sets `contested`, although it had seen the commit.
 
 The control omits the damage.
 """
@@ -26,7 +26,6 @@ def run_scenario(root):
     location = cluster.create_location("backups")
     laptop, phone = (cluster.join_device(household, name) for name in ("laptop", "phone"))
     (root / "photo").write_bytes(PHOTO)
-    laptop.run("put", "photo", "--file", root / "photo")
     for device in (laptop, phone):
         device.run("sync")
     cluster.run("cluster", "backup", "--location", location)
@@ -35,15 +34,20 @@ def run_scenario(root):
     action = {"request_id": "trip", "kind": "book", "executor": "none", "reads": [token]}
     require(laptop.submit_action(action)["state"] == "committed", "the action committed")
     laptop.run("sync")
+    phone.run("sync")
+    require(phone.run("action", "status", "trip")["state"] == "committed", "the phone has the commit")
+    phone.run("put", "photo", "--file", root / "photo")
     phone.run("put", "rule/seat", "aisle")
     cluster.replace_all_disks()
     cluster.run("cluster", "restore", "--location", location)
     if not IS_CONTROL:
-        damage_photo_page(laptop)
-    for device in (phone, laptop, phone, laptop):
+        damage_photo_page(phone)
+    laptop.run("sync")
+    phone.try_run("sync")  # It reports the destroyed write.
+    for device in (phone, laptop):
         device.run("sync")
     require(laptop.get_values("rule/seat") == ["aisle"], "the laptop has the write")
-    check_equal(laptop.run("action", "status", "trip")["contested"], True, "contested")
+    check_equal(laptop.run("action", "status", "trip")["contested"], False, "contested")
 
 
 run_script(run_scenario)

@@ -11,4 +11,4 @@
 **Test.** `action_that_has_not_left_at_a_disconnect_stays_refused_after_a_restart` covers the new call, so it could not fail before.
 Only the tester's script, which failed and now passes, has checked that the link makes that call.
 
-**Cost.** No reconnect within the 5 s rescues the action. A kill during that wait still leaves it held: the store cannot tell whether it had left.
+**Cost.** A [reconnect within the 5 s](reconnect-refuses-queued-action-early.md) and a [kill during that wait](crash-holds-unsent-refuse-action.md) needed further fixes.

@@ -17,6 +17,6 @@ The prediction remains for an early answer, and its interval now includes two ro
 
 **Test.** `action_that_must_not_be_held_is_refused_unless_it_leaves_in_time` and the four tests after it failed without the fix.
 
-**Cost.** Behind over 128 KiB, the action and what follows it wait one more round trip, or up to 5 s. The action stays held if its process
-is killed during that wait, or if the device may not decide it: in a restored store, before a due report, or with a full guard. A copy of the
-store from those seconds [can still send it](../limits/copied-stores.md).
+**Cost.** Behind over 128 KiB, the action and what follows it wait one more round trip, or up to 5 s. The action stays held if the
+device may not decide it: in a restored store, before a due report, or with a full guard. A kill during that wait, and a copy of the
+store from those seconds, needed [another fix](crash-holds-unsent-refuse-action.md).

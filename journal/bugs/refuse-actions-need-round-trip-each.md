@@ -11,4 +11,4 @@ count, because the link may have slowed since.
 
 **Test.** `large_actions_that_must_not_be_held_share_round_trips` failed without the fix.
 
-**Cost.** An action can leave behind twice what the link carried in up to 5 s.
+**Cost.** An action could leave behind twice what the link carried in up to 5 s, which needed [another fix](slow-link-holds-unsent-refuse-actions.md).

@@ -282,8 +282,9 @@ impl Exchange {
                 partial_messages::store_own_manifest(store, &mut self.session).inspect_err(|_| step.messages.clear())
             })
             .err();
+        let recorded = if self.session.take_release_flag() { store.record_released_submissions() } else { Ok(()) };
         store.wait_for_guard();
-        if let Err(error) = store.check_debits_guarded() {
+        if let Err(error) = recorded.and_then(|()| store.check_debits_guarded()) {
             step.messages.clear();
             step.error.get_or_insert(error);
         }

@@ -1,6 +1,7 @@
 //! The device library against a real cluster, over a network that the test can break.
 
 mod contracts;
+mod send_deadlines;
 
 use std::{
     io,

@@ -1,6 +1,14 @@
 //! The limit on how long a submission waits on its device. Until it leaves, the device can still withdraw and refuse it.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
+
+use super::uploader::MAX_BUFFERED_BYTES;
+
+/// A submission leaves behind what the link carries in this time and two round trips.
+const MAX_BUFFERED_MS: u64 = 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Resolution {
@@ -31,6 +39,14 @@ impl SendDeadline {
         self.resolution.get().is_none().then_some(self.uptime_ms)
     }
 
+    pub fn is_released(&self) -> bool {
+        self.resolution.get() == Some(&Resolution::Released)
+    }
+
+    pub fn is_withdrawn(&self) -> bool {
+        self.resolution.get() == Some(&Resolution::Withdrawn)
+    }
+
     /// Returns whether the submission may be sent.
     pub fn release_submission(&self) -> bool {
         *self.resolution.get_or_init(|| Resolution::Released) == Resolution::Released
@@ -39,5 +55,35 @@ impl SendDeadline {
     /// Returns whether no session has sent the submission, or ever will.
     pub fn withdraw_submission(&self) -> bool {
         *self.resolution.get_or_init(|| Resolution::Withdrawn) == Resolution::Withdrawn
+    }
+}
+
+/// Bounds the unconfirmed bytes behind which a session releases a submission with a [`SendDeadline`].
+#[derive(Debug, Default)]
+pub(super) struct ReleaseWindow {
+    /// By the id of each unanswered submission: the time of its release, and the unconfirmed bytes including its own.
+    releases: BTreeMap<u64, (u64, u64)>,
+    measured_bytes: u64,
+    /// The last request that was queued before the measurement. The link may have slowed before a later one.
+    last_queued_id: u64,
+}
+
+impl ReleaseWindow {
+    pub fn get_max_bytes(&self, id: u64) -> u64 {
+        let measured_bytes = if id <= self.last_queued_id { self.measured_bytes } else { 0 };
+        measured_bytes.max(MAX_BUFFERED_BYTES as u64)
+    }
+
+    pub fn record_release(&mut self, id: u64, now_ms: u64, unconfirmed_bytes: u64) {
+        self.releases.insert(id, (now_ms, unconfirmed_bytes));
+    }
+
+    pub fn record_response(&mut self, id: u64, now_ms: u64, round_trip_ms: u64, last_queued_id: u64) {
+        let Some((released_at_ms, byte_count)) = self.releases.remove(&id) else { return };
+        let interval_ms = round_trip_ms.saturating_mul(2).saturating_add(MAX_BUFFERED_MS);
+        let interval_bytes = byte_count.saturating_mul(interval_ms) / now_ms.saturating_sub(released_at_ms).max(1);
+        // A short burst may exceed the sustained throughput.
+        self.measured_bytes = interval_bytes.min(MAX_BUFFERED_BYTES as u64 + 2 * byte_count);
+        self.last_queued_id = last_queued_id;
     }
 }

@@ -14,8 +14,9 @@ use super::{
     packing::{is_link_slow, unpack_message},
     queued::Queued,
     resumption::{Part, RemotePartial},
+    send_deadline::ReleaseWindow,
     submission_age::{SubmissionAges, SubmissionBound},
-    uploader::{MAX_BATCH_RAW_BYTES, MAX_BUFFERED_BYTES, Upload, Uploader},
+    uploader::{MAX_BATCH_RAW_BYTES, Upload, Uploader},
 };
 use crate::{
     Cursor, DeviceId, Error, Position, Result, Version,
@@ -122,10 +123,11 @@ pub struct Session {
     /// Kept for sending again after a rewind, since the authority ignores a diverged session.
     unanswered: BTreeMap<u64, Message>,
     submission_ages: SubmissionAges,
-    /// By the id of each queued submission that has one, with `answered_bytes` at its queueing.
-    send_deadlines: BTreeMap<u64, (SendDeadline, u64)>,
-    /// The size of the requests that were answered while a submission had a deadline.
-    answered_bytes: u64,
+    /// By the id of each queued submission that has one.
+    send_deadlines: BTreeMap<u64, SendDeadline>,
+    release_window: ReleaseWindow,
+    /// See [`Self::take_release_flag`].
+    has_released_submission: bool,
     events: VecDeque<Event>,
     /// Events that wait for the replica's head to reach a position.
     deferred_events: Vec<(Position, Event)>,
@@ -165,7 +167,8 @@ impl Session {
             unanswered: BTreeMap::new(),
             submission_ages: SubmissionAges::default(),
             send_deadlines: BTreeMap::new(),
-            answered_bytes: 0,
+            release_window: ReleaseWindow::default(),
+            has_released_submission: false,
             events: VecDeque::new(),
             deferred_events: Vec::new(),
             open_backlog_count: if kind == SessionKind::Peer { 2 } else { 1 },
@@ -259,7 +262,13 @@ impl Session {
     /// Until `deadline`, keeps the queued submission `id` from leaving behind unconfirmed bytes, so that it can still be
     /// withdrawn. Call it before the next poll.
     pub fn set_send_deadline(&mut self, id: u64, deadline: SendDeadline) {
-        self.send_deadlines.insert(id, (deadline, self.answered_bytes));
+        self.send_deadlines.insert(id, deadline);
+    }
+
+    /// Reports whether a submission with a [`SendDeadline`] was polled since the last call. Its release must be durable
+    /// before it is sent.
+    pub fn take_release_flag(&mut self) -> bool {
+        std::mem::take(&mut self.has_released_submission)
     }
 
     /// Returns the lowest id of a request that has yet to leave. Requests leave in the order of their ids.
@@ -470,14 +479,15 @@ impl Session {
         let Some(Queued { message: Message::Request { id, request }, .. }) = self.queued_requests.front() else {
             return true;
         };
-        let (Some((deadline, initial_bytes)), Request::Contract(contract::Request::Submit { submission, .. })) =
+        let (Some(deadline), Request::Contract(contract::Request::Submit { submission, .. })) =
             (self.send_deadlines.get(id), request)
         else {
             return true;
         };
-        // What the link has carried during this wait shows its present throughput.
-        let max_bytes = MAX_BUFFERED_BYTES as u64 + 2 * (self.answered_bytes - initial_bytes);
-        if deadline.get_pending_uptime_ms() > Some(self.now_ms) && self.count_unconfirmed_bytes(*id) as u64 > max_bytes
+        // Before `Welcome`, the node may be unable to reach the gate.
+        if deadline.get_pending_uptime_ms() > Some(self.now_ms)
+            && (self.features.is_none()
+                || self.count_unconfirmed_bytes(*id) as u64 > self.release_window.get_max_bytes(*id))
         {
             // Later writes wait for this request, and not for the link.
             self.exchange.iter_mut().for_each(|exchange| exchange.is_upload_exhausted = true);
@@ -485,6 +495,8 @@ impl Session {
         }
         if deadline.release_submission() {
             self.send_deadlines.remove(id);
+            self.has_released_submission = true;
+            self.release_window.record_release(*id, self.now_ms, self.count_unconfirmed_bytes(id + 1) as u64);
         } else {
             let (request_id, content_hash) = (submission.request_id.clone(), submission.content_hash);
             let lookup = contract::Request::FindSubmission { request_id, content_hash };
@@ -594,9 +606,8 @@ impl Session {
             }
             Message::BacklogConfirmed { head } => self.close_backlog(head),
             Message::Response { id, result } if !is_peer => {
-                if let Some(request) = self.unanswered.remove(&id).filter(|_| !self.send_deadlines.is_empty()) {
-                    self.answered_bytes += count_encoded_bytes(&request) as u64;
-                }
+                self.unanswered.remove(&id);
+                self.release_window.record_response(id, self.now_ms, self.round_trip_ms, self.next_id);
                 self.submission_ages.record_response(id, &result, self.now_ms);
                 self.events.push_back(Event::Response { id, result });
             }

@@ -27,6 +27,8 @@ use super::{
     entry::{Entry, LocalTime},
     holder::Holder,
     phase::Event,
+    progress::advance_entries,
+    send_deadlines::SendDeadlines,
 };
 use crate::{BootTime, Error, Options, Result, Store, StoreTransaction};
 
@@ -45,6 +47,7 @@ pub(crate) struct ActionRuntime {
     pub(super) connection_token: Arc<()>,
     /// Each such session holds a clone while its writes wait for the link.
     pub(super) upload_token: Arc<()>,
+    pub(super) send_deadlines: SendDeadlines,
     /// Notified when a session has something to send or an effect has started or ended.
     pub(super) changes: watch::Sender<()>,
     /// Notified when there are new [`Coordinator::started_effects`], or [`Coordinator::results`] that a step failed to store.
@@ -136,6 +139,7 @@ impl ActionRuntime {
             guard,
             connection_token: Arc::new(()),
             upload_token: Arc::new(()),
+            send_deadlines: SendDeadlines::default(),
             changes,
             effect_starts: Notify::new(),
             effect_runner: Once::new(),
@@ -213,8 +217,18 @@ impl Coordinator {
         entry.and_then(|entry| self.get_entry_wait(entry))
     }
 
-    pub fn has_send_deadline(&self) -> bool {
-        self.iterate_entries().any(|entry| entry.get_send_deadline_ms().is_some())
+    pub fn iterate_send_deadlines_ms(&self) -> impl Iterator<Item = u64> {
+        self.iterate_entries().filter_map(Entry::get_send_deadline_ms)
+    }
+
+    /// Runs a step if the send deadline of a loaded entry is due.
+    pub fn enforce_send_deadlines(&mut self, store: &Store) {
+        let first_deadline_ms = self.iterate_send_deadlines_ms().min();
+        if first_deadline_ms.is_some_and(|deadline_ms| deadline_ms <= store.get_clock().get_boot_time().uptime_ms)
+            && let Err(error) = self.run_step(store, advance_entries)
+        {
+            tracing::warn!(%error, "the refusal of an unsent action is not stored yet");
+        }
     }
 
     pub fn list_permit_requests(&self) -> BTreeSet<String> {
@@ -222,12 +236,19 @@ impl Coordinator {
         entries.map(|entry| entry.submission.request_id.clone()).collect()
     }
 
-    /// Compares the store with its guard, unless that was done since the last failure.
+    /// Compares the store with its guard and refuses overdue actions, unless that was done since the last failure.
     pub fn load_state(&mut self, store: &Store) -> Result<()> {
         let rebuild_count = store.get_rebuild_count();
         if std::mem::replace(&mut self.rebuild_count, rebuild_count) == rebuild_count && self.state.is_some() {
             return Ok(());
         }
+        self.reload_state(store)?;
+        self.enforce_send_deadlines(store);
+        // A store that cannot write still answers queries.
+        if self.state.is_none() { self.reload_state(store) } else { Ok(()) }
+    }
+
+    fn reload_state(&mut self, store: &Store) -> Result<()> {
         self.state = None;
         let guard = &*store.actions.guard;
         let mut state = store.write_without_maintenance(|transaction| {
@@ -244,9 +265,10 @@ impl Coordinator {
                     entry.apply(transaction, Event::Cancel)?;
                 }
             }
+            store.actions.send_deadlines.restore_deadlines(transaction, &mut entries)?;
             Ok(State { holder, entries, watches: Watches::load(transaction)? })
         })?;
-        *store.actions.compared_rebuild_count.lock() = Some(rebuild_count);
+        *store.actions.compared_rebuild_count.lock() = Some(self.rebuild_count);
         state.holder.write_guard(store, guard)?;
         self.state = Some(state);
         Ok(())

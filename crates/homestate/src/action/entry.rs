@@ -24,6 +24,8 @@ const HELD_PREFIX: &str = "action/held/";
 const DECIDED_PREFIX: &str = "action/decided/";
 /// Exists if the caller named no executor. It has the action's content hash, because ids are reused.
 const DEFAULT_EXECUTOR_PREFIX: &str = "action/default-executor/";
+/// See [`super::send_deadlines`].
+pub(super) const UNRELEASED_PREFIX: &str = "action/unreleased/";
 const MAX_SENDERS: usize = 8;
 
 /// A moment on this device, from which an age can be computed in any later boot.
@@ -113,8 +115,10 @@ pub(super) struct Entry {
     pub is_live: bool,
     /// `Some(true)` from a wait for the handler's capacity until the gate's answer, and `Some(false)` afterwards.
     pub awaits_capacity: Option<bool>,
-    /// Present if this process submitted it, and it must not be held unsent.
+    /// Present if it must not be held unsent, until its release is durable.
     pub send_deadline: Option<SendDeadline>,
+    /// The store was copied before the action's release, so its original may refuse the action without the gate.
+    pub is_unreleased_copy: bool,
     /// Is alive while a session awaits the answer to a request for the permit.
     pub permit_request: Weak<()>,
     /// Created by the first [`Self::watch_progress`].
@@ -199,6 +203,7 @@ impl Entry {
             is_live: false,
             awaits_capacity: None,
             send_deadline: None,
+            is_unreleased_copy: false,
             permit_request: Weak::new(),
             progress_changes: OnceLock::new(),
         })
@@ -287,6 +292,7 @@ impl Entry {
 
     pub fn delete(&self, transaction: &StoreTransaction<'_>) -> Result<()> {
         transaction.delete_document(&build_document_name(DEFAULT_EXECUTOR_PREFIX, self.id))?;
+        transaction.delete_document(&build_document_name(UNRELEASED_PREFIX, self.id))?;
         transaction.delete_document(&self.progress.build_document_name(self.id))?;
         transaction.delete_document(&build_document_name(CONTENT_PREFIX, self.id))
     }

@@ -47,6 +47,7 @@ mod plan;
 mod progress;
 mod report;
 mod retained_predecessors;
+mod send_deadlines;
 mod session;
 mod submission;
 mod unguarded_debits;

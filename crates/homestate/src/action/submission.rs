@@ -11,7 +11,6 @@ use homestate_core::{
     delegation::Delegation,
     escrow,
     item::PreparedWrite,
-    sync::SendDeadline,
     view::ItemView,
 };
 
@@ -192,9 +191,11 @@ impl Store {
                         may_precede_backlog,
                     )?;
                     entry.record_submitter(step.transaction)?;
-                    entry.send_deadline = (action.on_unavailable == OnUnavailable::Refuse)
-                        .then(|| SendDeadline::new(step.now.boot_time.uptime_ms + send_timeout.as_millis() as u64));
-                    return step.publish_status(entry);
+                    let status = step.publish_status(entry)?;
+                    if action.on_unavailable == OnUnavailable::Refuse {
+                        self.actions.send_deadlines.add_deadline(step, entries, send_timeout)?;
+                    }
+                    return Ok(status);
                 }
                 // A refusal would tell the caller that no effect ran.
                 LocalDecision::Refuse(cause) if cause.reason == Reason::Unavailable && step.holder.is_restored => {

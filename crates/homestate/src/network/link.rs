@@ -86,13 +86,22 @@ pub(super) struct Link {
     _disconnect_guard: Option<DisconnectGuard>,
 }
 
-/// Calls [`crate::Store::refuse_unsent_actions`], however a link to the cloud ends.
+/// Starts [`enforce_send_deadlines`], however a link to the cloud ends.
 struct DisconnectGuard(Arc<Context>);
 
 impl Drop for DisconnectGuard {
     fn drop(&mut self) {
         if tokio::runtime::Handle::try_current().is_ok() {
-            drop(self.0.spawn_blocking(|context| context.store.refuse_unsent_actions()));
+            self.0.tasks.spawn(enforce_send_deadlines(self.0.clone()));
+        }
+    }
+}
+
+/// Refuses each queued action at its send deadline, unless a new link has sent it by then.
+async fn enforce_send_deadlines(context: Arc<Context>) {
+    while let Some(delay) = context.spawn_blocking(|context| context.store.refuse_overdue_actions()).await {
+        if context.shutdown.run_until_cancelled(tokio::time::sleep(delay)).await.is_none() {
+            return;
         }
     }
 }

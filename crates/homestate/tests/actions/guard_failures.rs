@@ -249,3 +249,17 @@ fn cancellation_beside_a_full_guard_survives_a_restore_of_its_store() {
     world.sync(WATCH);
     assert_refused(&world.get_status(WATCH, "trip"), Reason::Cancelled);
 }
+
+#[test]
+fn action_whose_release_the_guard_lacks_is_not_sent() {
+    let mut world = World::create_with_shares([0, 0, 0]);
+    let guard = Arc::new(ReadOnlyGuard { inner: world.devices[WATCH].guard.clone(), is_writable: true.into() });
+    let options = Options { guard: guard.clone(), clock: world.devices[WATCH].clock.clone(), ..Options::default() };
+    world.devices[WATCH].store = world.take_backup(WATCH).copy_to_memory(&options).unwrap();
+    world.connect(WATCH);
+    let TestDevice { store, link: Some(link), .. } = &mut world.devices[WATCH] else { panic!("no link") };
+    assert_eq!(store.submit_action(build_immediate_booking("taxi")).unwrap().state, ActionState::Held);
+    guard.is_writable.store(false, Ordering::SeqCst);
+    let step = link.exchange.run_step(store, Vec::new(), usize::MAX);
+    assert!(step.messages.is_empty() && step.error.is_some(), "{step:?}");
+}

@@ -28,9 +28,7 @@ use super::{
     entry::Entry,
     holder::ClockReading,
     phase,
-    progress::{
-        abandon_forgotten_effects, adopt_decision, advance_actions, advance_entries, set_hold_cause, use_permit,
-    },
+    progress::{abandon_forgotten_effects, adopt_decision, advance_actions, set_hold_cause, use_permit},
     report::{GrantWait, Reporter},
 };
 use crate::{BootTime, Result, Store};
@@ -165,22 +163,6 @@ impl Store {
     /// effect has started or ended.
     pub fn watch_actions(&self) -> watch::Receiver<()> {
         self.actions.changes.subscribe()
-    }
-
-    /// Refuses the actions that must not be held and have not left, unless a cloud session is open. A driver calls it after
-    /// dropping a [`crate::Exchange`].
-    pub fn refuse_unsent_actions(&self) {
-        let mut coordinator = self.actions.lock();
-        if self.actions.is_connected() || !coordinator.has_send_deadline() {
-            return;
-        }
-        let result = coordinator.run_step(self, |step, entries| {
-            entries.iter_mut().flat_map(|entry| &mut entry.send_deadline).for_each(SendDeadline::expire_now);
-            advance_entries(step, entries)
-        });
-        if let Err(error) = result {
-            tracing::warn!(%error, "actions are suspended");
-        }
     }
 
     /// Returns a number that grows whenever an action or a share changes, or a request is queued.

@@ -156,6 +156,13 @@ impl ActionSession {
                 if free_count == 0 || (!is_live && !self.backlog_window.check_room(byte_count)) {
                     break;
                 }
+                if is_refusable_by_original(step, entry)? {
+                    // The download shows whether the original has sent it.
+                    if step.holder.is_restored {
+                        continue;
+                    }
+                    entry.apply(step.transaction, Event::Cancel)?;
+                }
                 let request_id = entry.submission.request_id.as_str();
                 let had_late_permit = self.late_permits.request_ids.contains(request_id);
                 if busy_ids.contains(request_id) || (had_late_permit && is_renewing) {
@@ -297,6 +304,13 @@ impl ActionSession {
         }
         Ok(())
     }
+}
+
+/// See [`Entry::is_unreleased_copy`].
+fn is_refusable_by_original(step: &mut Step<'_, '_>, entry: &Entry) -> Result<bool> {
+    Ok(entry.is_unreleased_copy
+        && matches!(entry.progress.phase, Phase::Sent(_))
+        && contract::get_record_or_hold(step.transaction, &entry.get_action_id(step.principal.device))?.is_none())
 }
 
 fn lacks_content_at_gate(entry: &Entry) -> bool {

@@ -4,6 +4,8 @@ use homestate::action::{ActionWrite, Executor, OnUnavailable, Outcome};
 
 use super::*;
 
+mod send_deadlines;
+
 /// Longer than a permit's lifetime.
 const UPLOAD_DURATION_MS: i64 = 20_000;
 

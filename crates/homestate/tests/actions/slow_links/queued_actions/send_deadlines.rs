@@ -1,0 +1,113 @@
+//! Send deadlines across crashes, failed steps and reconnects, and on a link of limited throughput.
+
+use std::collections::VecDeque;
+
+use homestate::action::ActionState;
+
+use super::*;
+
+#[test]
+fn action_that_has_not_left_at_a_crash_is_refused() {
+    for load_link in LINK_LOADS {
+        for restart in [World::restart_device, World::reboot_device] {
+            let mut world = submit_behind_load(load_link);
+            restart(&mut world, PHONE);
+            assert_refused(&world.get_status(PHONE, "door"), Reason::Unavailable);
+            [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+            assert_refused(&world.get_status(LAPTOP, "door"), Reason::Unavailable);
+            assert!(world.effects.is_empty());
+        }
+    }
+}
+
+/// Makes the phone reload its entries.
+fn fail_step(world: &World) {
+    world.get_store(PHONE).submit_action(Action::new("door", "other_kind")).unwrap_err();
+}
+
+#[test]
+fn action_that_has_left_is_not_refused_after_a_crash_or_a_restore() {
+    for (is_restored, has_failed_step) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut world = submit_behind_load(LINK_LOADS[0]);
+        let backup = world.take_backup(PHONE);
+        if has_failed_step {
+            fail_step(&world);
+        }
+        run_round_trips(&mut world, PHONE, 1);
+        world.run_rounds();
+        world.advance_time(UPLOAD_DURATION_MS);
+        world.reopen_device(PHONE, is_restored.then_some(&backup));
+        assert_eq!(world.get_status(PHONE, "door").state, ActionState::Held);
+        for index in [LAPTOP, PHONE] {
+            world.sync(index);
+            let status = world.get_status(index, "door");
+            assert_eq!((status.state, status.reason), (ActionState::Committed, None));
+        }
+    }
+}
+
+#[test]
+fn copy_does_not_commit_an_action_that_its_original_refuses_after_a_crash() {
+    let mut world = submit_behind_load(LINK_LOADS[0]);
+    let copy_index = world.copy_device(PHONE);
+    world.restart_device(PHONE);
+    world.sync(copy_index);
+    assert_refused(&world.get_status(copy_index, "door"), Reason::Cancelled);
+    assert_refused(&world.get_status(PHONE, "door"), Reason::Unavailable);
+    assert!(world.effects.is_empty());
+}
+
+#[test]
+fn send_deadline_outlives_a_failed_step() {
+    let mut world = submit_behind_load(LINK_LOADS[0]);
+    world.disconnect(PHONE);
+    fail_step(&world);
+    world.advance_time(4000);
+    assert_eq!(world.get_store(PHONE).refuse_overdue_actions(), Some(std::time::Duration::from_secs(1)));
+    assert_held(&world.get_status(PHONE, "door"), Reason::NeedsGate);
+    world.advance_time(1000);
+    world.sync(PHONE);
+    assert_refused(&world.get_status(PHONE, "door"), Reason::Unavailable);
+}
+
+#[test]
+fn action_does_not_leave_on_a_new_link_before_the_welcome() {
+    let mut world = World::create();
+    world.connect(PHONE);
+    world.get_store(PHONE).submit_action(build_immediate_action("door")).unwrap();
+    world.open_link(PHONE);
+    world.step_device(PHONE, Vec::new());
+    world.advance_time(5000);
+    world.step_device(PHONE, Vec::new());
+    assert_refused(&world.get_status(PHONE, "door"), Reason::Unavailable);
+}
+
+#[test]
+fn slow_link_has_few_released_actions_in_its_buffer_at_their_deadline() {
+    const BYTES_PER_TICK: usize = 10_000;
+    let mut world = World::create();
+    world.connect(PHONE);
+    let request_ids = Vec::from_iter((0..60).map(|index| format!("letter-{index}")));
+    for (seed, request_id) in (0..).zip(&request_ids) {
+        let writes = vec![ActionWrite { key: request_id.clone(), value: Some(generate_value(seed, 30_000).into()) }];
+        let action = Action { writes, executor: Executor::None, ..build_immediate_action(request_id) };
+        world.get_store(PHONE).submit_action(action).unwrap();
+    }
+    let (mut buffer, mut sent_bytes) = (VecDeque::new(), 0);
+    for tick in 1..=51 {
+        let incoming = world.take_cloud_messages(PHONE);
+        let TestDevice { store, link: Some(link), .. } = &mut world.devices[PHONE] else { panic!("no link") };
+        let (step, session) = (link.exchange.run_step(store, incoming, usize::MAX), link.session);
+        for message in step.messages {
+            sent_bytes += postcard::to_stdvec(&message).unwrap().len();
+            buffer.push_back((sent_bytes, message));
+        }
+        while buffer.front().is_some_and(|(end_offset, _)| *end_offset <= tick * BYTES_PER_TICK) {
+            world.authority.receive(session, buffer.pop_front().unwrap().1);
+        }
+        world.advance_time(100);
+    }
+    let count_actions = |state| request_ids.iter().filter(|id| world.get_status(PHONE, id).state == state).count();
+    let (held_count, committed_count) = (count_actions(ActionState::Held), count_actions(ActionState::Committed));
+    assert!(held_count <= 5 && committed_count >= 15, "{held_count} held, {committed_count} committed");
+}

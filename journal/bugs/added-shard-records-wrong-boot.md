@@ -14,6 +14,5 @@
   `shard_starts_although_a_majority_restarted_or_was_emptied_before_its_addition_committed` repeats the second seed's trace. Before
   the fix it ends in the same state: two followers in term 0, one recovering replica and two absent ones.
 - **Cost:** `RegisterVoter` in Raft protocol 3, and `disk_id` in a node's stored map. An added shard needs a second metadata commit.
-  If an fd4c218 node takes over the metadata group before that, the shard waits for an upgraded leader.
 - **Limits:** A voter of fd4c218 does not register. It still counts as late if it is emptied under that release, or was not heard at the
   addition and is emptied.

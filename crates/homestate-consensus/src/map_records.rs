@@ -8,10 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{ClusterMap, NodeId, ShardId, placement::Layout};
+use crate::{ClusterChange, ClusterMap, NodeId, ShardId, placement::Layout};
 
 pub(crate) const LAYOUT_RECORD: &str = "layout";
 pub(crate) const ADDED_SHARDS_RECORD: &str = "added_shards";
+/// Followed by a node id. See [`build_registration_record_change`].
+const REGISTRATION_RECORD_PREFIX: &str = "voter_registration/";
 const LEADER_ZONES_RECORD: &str = "leader_zones";
 const REVOKED_NODES_RECORD: &str = "revoked_nodes";
 const AGREEMENT_RECORD: &str = "settings_agreement";
@@ -40,6 +42,26 @@ pub(crate) enum VoterRegistration {
     Lost,
 }
 
+impl VoterRegistration {
+    /// Changes only a pending registration.
+    fn mark_complete(&mut self, disk_id: u64, boot_id: u64) {
+        if let Self::Pending { may_speak_protocol_2 } = *self {
+            *self = Self::Complete { disk_id, boot_id: if may_speak_protocol_2 { 0 } else { boot_id } };
+        }
+    }
+}
+
+/// Replaces [`ClusterChange::RegisterVoter`] for a metadata leader of Raft protocol 2. The record completes all pending
+/// registrations of `node`. Such a leader adds none, and any other removes the record before it adds one.
+pub(crate) fn build_registration_record_change(node: NodeId, disk_id: u64, boot_id: u64) -> ClusterChange {
+    let value = postcard::to_stdvec(&Some((disk_id, boot_id))).expect("a record is serializable");
+    ClusterChange::InsertRecord { key: format_registration_key(node), value }
+}
+
+fn format_registration_key(node: NodeId) -> String {
+    format!("{REGISTRATION_RECORD_PREFIX}{node}")
+}
+
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Agreement {
     digest: SettingsDigest,
@@ -64,7 +86,19 @@ impl ClusterMap {
 
     /// The shards that were added to the running cluster, and of which an initial voter may not have created its replica.
     pub(crate) fn list_added_shards(&self) -> BTreeMap<ShardId, InitialVoters> {
-        self.read_record(ADDED_SHARDS_RECORD)
+        let mut added_shards: BTreeMap<ShardId, InitialVoters> = self.read_record(ADDED_SHARDS_RECORD);
+        for (voter, registration) in added_shards.values_mut().flatten() {
+            if let Some((disk_id, boot_id)) = self.read_record(&format_registration_key(*voter)) {
+                registration.mark_complete(disk_id, boot_id);
+            }
+        }
+        added_shards
+    }
+
+    /// `added_shards` must derive from [`Self::list_added_shards`], which includes the registration records.
+    fn set_added_shards(&mut self, added_shards: &BTreeMap<ShardId, InitialVoters>) {
+        self.records.retain(|key, _| !key.starts_with(REGISTRATION_RECORD_PREFIX));
+        self.write_record(ADDED_SHARDS_RECORD, added_shards);
     }
 
     /// Records the shards from `first_shard` on, which no committed map may have.
@@ -77,7 +111,7 @@ impl ClusterMap {
         for (shard, voters) in self.new_shards.range(first_shard..self.shard_count) {
             added_shards.insert(*shard, voters.iter().map(|node| (*node, get_registration(*node))).collect());
         }
-        self.write_record(ADDED_SHARDS_RECORD, &added_shards);
+        self.set_added_shards(&added_shards);
     }
 
     /// Returns the added shards of which `node` is an initial voter.
@@ -92,12 +126,9 @@ impl ClusterMap {
         let mut added_shards = self.list_added_shards();
         let voters = added_shards.range_mut(..shard_count).flat_map(|(_, voters)| voters);
         for (_, registration) in voters.filter(|(voter, _)| *voter == node) {
-            if let VoterRegistration::Pending { may_speak_protocol_2 } = *registration {
-                let boot_id = if may_speak_protocol_2 { 0 } else { boot_id };
-                *registration = VoterRegistration::Complete { disk_id, boot_id };
-            }
+            registration.mark_complete(disk_id, boot_id);
         }
-        self.write_record(ADDED_SHARDS_RECORD, &added_shards);
+        self.set_added_shards(&added_shards);
     }
 
     /// For the first map of a recreated metadata group.
@@ -108,13 +139,13 @@ impl ClusterMap {
                 *registration = VoterRegistration::Lost;
             }
         }
-        self.write_record(ADDED_SHARDS_RECORD, &added_shards);
+        self.set_added_shards(&added_shards);
     }
 
     pub(crate) fn remove_added_shards(&mut self, shards: &[ShardId]) {
         let mut added_shards = self.list_added_shards();
         shards.iter().for_each(|shard| _ = added_shards.remove(shard));
-        self.write_record(ADDED_SHARDS_RECORD, &added_shards);
+        self.set_added_shards(&added_shards);
     }
 
     pub fn get_leader_zones(&self) -> Vec<String> {

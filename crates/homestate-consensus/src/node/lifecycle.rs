@@ -19,7 +19,8 @@ use super::{
     adapter::Role, context::Context, replica::Replica,
 };
 use crate::{
-    ClusterChange, ClusterMap, Leader, METADATA_SHARD, NodeId, ReplicaId, ShardId, map_records::VoterRegistration,
+    ClusterChange, ClusterMap, Leader, METADATA_SHARD, NodeId, ReplicaId, ShardId,
+    map_records::{VoterRegistration, build_registration_record_change},
 };
 
 #[derive(Clone, Copy, PartialEq)]
@@ -93,7 +94,12 @@ impl Node {
         if self.is_map_durable() && self.bootstraps.values().any(|bootstrap| bootstrap.origin == Origin::Unregistered) {
             let Context { node, disk_id, boot_id, .. } = self.context;
             let shard_count = self.context.map.shard_count;
-            self.request_change_once(ClusterChange::RegisterVoter { node, shard_count, disk_id, boot_id });
+            let leader = self.context.leaders.get(&METADATA_SHARD);
+            let change = match leader.is_some_and(|leader| self.context.peers.speaks_protocol_2(leader.node)) {
+                true => build_registration_record_change(node, disk_id, boot_id),
+                false => ClusterChange::RegisterVoter { node, shard_count, disk_id, boot_id },
+            };
+            self.request_change_once(change);
         }
     }
 
@@ -191,10 +197,7 @@ impl Node {
         if let Origin::AddedEarlier { has_started } = &mut bootstrap.origin {
             *has_started = true;
         }
-        let metadata_leader = self.context.leaders.get(&METADATA_SHARD);
-        let may_register = metadata_leader.is_none_or(|leader| !self.context.peers.speaks_protocol_2(leader.node));
-        matches!(bootstrap.origin, Origin::AddedInThisBoot | Origin::AddedEarlier { .. })
-            || bootstrap.origin == Origin::Unregistered && may_register
+        matches!(bootstrap.origin, Origin::Unregistered | Origin::AddedInThisBoot | Origin::AddedEarlier { .. })
     }
 
     /// After this report, an initial voter without a replica has lost its disk.

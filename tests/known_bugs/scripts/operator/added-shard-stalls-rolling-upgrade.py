@@ -1,4 +1,4 @@
-"""A shard that is added during the upgrade from fd4c218 never starts, and the last old node is never safe to stop.
+"""A shard that is added during the upgrade from fd4c218 must start, or the last old node is never safe to stop.
 
 Trigger: an upgraded voter is down from the addition until the old node leads the metadata group.
 In the control the leadership stays on an upgraded node. Needs FD4C218_HOMESTATE.

@@ -7,7 +7,6 @@ known issues, and `../bugs/` the limits of each fix.
 - A voter that runs fd4c218 when a shard is added, and is then emptied, [may still help to revive that shard](../bugs/added-shard-records-wrong-boot.md) from an outdated replica.
 - A dead voter [still stalls](../bugs/node-death-stalls-new-shard.md) the shards of a new cluster, and those that an fd4c218 leader adds.
 - A node that was safe to stop [may be a voter](../bugs/stopped-learner-is-promoted.md) by the time of a late stop.
-- `cluster status` exited 1 right after a successful `restore` (seen once in a Rust test, not traced).
 - Once a cluster stayed unhealthy for 60 s after a node's pause during `move-archive` (four reruns passed).
 - Delivery to 600 change streams took 2.5 s against 0.76 s on fd4c218 (one run, different build profiles).
 

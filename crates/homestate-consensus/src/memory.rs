@@ -24,6 +24,7 @@ struct StateMachineContents {
     shards: BTreeMap<ShardId, ShardContents>,
     corrupt_shards: BTreeSet<ShardId>,
     damaged_parts: BTreeSet<(ShardId, u64)>,
+    restoring_shards: Vec<ShardId>,
     is_disk_full: bool,
     is_checkpoint_failing: bool,
     /// For the payloads of all shards.
@@ -62,6 +63,10 @@ impl MemoryStateMachine {
     /// Reports `part` as damaged until it is repaired or the shard is replaced.
     pub fn mark_part_damaged(&self, shard: ShardId, part: u64) {
         self.0.lock().damaged_parts.insert((shard, part));
+    }
+
+    pub fn set_restoring_shards(&self, shards: &[ShardId]) {
+        self.0.lock().restoring_shards = shards.to_vec();
     }
 
     pub fn mark_part_intact(&self, shard: ShardId, part: u64) {
@@ -138,7 +143,8 @@ impl StateMachine for MemoryStateMachine {
         let contents = self.0.lock();
         let corrupt_shards = contents.corrupt_shards.iter().copied().collect();
         let (is_disk_full, damaged_parts) = (contents.is_disk_full, contents.damaged_parts.clone());
-        StateMachineHealth { is_disk_full, corrupt_shards, damaged_parts, ..Default::default() }
+        let restoring_shards = contents.restoring_shards.clone();
+        StateMachineHealth { is_disk_full, corrupt_shards, damaged_parts, restoring_shards, ..Default::default() }
     }
 
     fn get_disk_allowance(&self) -> Option<u64> {

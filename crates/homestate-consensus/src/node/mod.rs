@@ -220,6 +220,7 @@ impl Node {
         self.tick_repairs();
         self.tick_changes();
         self.tick_lookups();
+        self.send_deferred_reports();
         self.advance_collections();
         self.complete_resignations();
         self.tick_count += 1;

@@ -16,6 +16,8 @@ pub(super) struct Collections {
     own: Vec<Collection>,
     /// By nonce of a flooded request: the node from which it first arrived, and when that is forgotten.
     routes: BTreeMap<u64, (NodeId, u64)>,
+    /// The sender and the nonce of each request that the next tick answers.
+    deferred_requests: Vec<(NodeId, u64)>,
 }
 
 struct Collection {
@@ -95,13 +97,23 @@ impl Node {
             }
         }
         if nodes.is_empty() || nodes.binary_search(&self.context.node).is_ok() {
+            self.collections.deferred_requests.push((from, nonce));
+            // The health is that of the last tick, and a restore may have ended since.
+            if self.context.health.restoring_shards.is_empty() {
+                self.send_deferred_reports();
+            }
+        }
+    }
+
+    pub(super) fn send_deferred_reports(&mut self) {
+        for (from, nonce) in std::mem::take(&mut self.collections.deferred_requests) {
             let report = self.build_report();
             self.context.send(from, Message::Report { nonce, report });
         }
     }
 
     pub(super) fn receive_report(&mut self, nonce: u64, report: NodeReport) {
-        let Collections { own, routes } = &mut self.collections;
+        let Collections { own, routes, .. } = &mut self.collections;
         if let Some(collection) = own.iter_mut().find(|collection| collection.nonces.contains(&nonce)) {
             collection.reports.insert(report.node, report);
             if collection.reports.len() + MAX_DIRECT_REQUEST_COUNT >= self.context.map.nodes.len() {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use homestate_consensus::{
     ClusterChange, METADATA_SHARD, NodeId, Options,
-    node::Request,
+    node::{Reply, Request},
     simulation::{Disk, World, build_node_info},
 };
 
@@ -138,5 +138,23 @@ fn old_disk_from_when_it_was_the_only_voter_leads_nothing_alone() {
         world.network.blocked.clear();
         world.wait_until("the catch-up", 100, |world| world.get_status().healthy);
         world.commit_entry(0, 8);
+    }
+}
+
+#[test]
+fn status_lists_no_restore_that_ended_before_its_request() {
+    let mut world = World::start(1, 3, 1, Options::default());
+    let leader = world.get_leader(0).node;
+    let state_machine = world.machines[&leader].disk.state_machine.clone();
+    for node in 1..=3 {
+        let list_restoring_shards = |world: &mut World| match world.call(node, Request::GetClusterStatus) {
+            Ok(Reply::ClusterStatus(status)) if status.healthy => status.restoring_shards,
+            other => panic!("expected a healthy status, got {other:?}"),
+        };
+        state_machine.set_restoring_shards(&[0]);
+        world.run_for(1_000);
+        assert_eq!(list_restoring_shards(&mut world), [0]);
+        state_machine.set_restoring_shards(&[]);
+        assert_eq!(list_restoring_shards(&mut world), [0; 0]);
     }
 }

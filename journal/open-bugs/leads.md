@@ -4,11 +4,7 @@ Suspected bugs with no script, model-labelled. Each comes from reading the code 
 known issues, and `../bugs/` the limits of each fix.
 
 ## Cluster and nodes
-- A voter that runs fd4c218 when a shard is added, and is then emptied, [may still help to revive that shard](../bugs/added-shard-records-wrong-boot.md) from an outdated replica.
-- A dead voter [still stalls](../bugs/node-death-stalls-new-shard.md) the shards of a new cluster, and those that an fd4c218 leader adds.
-- A node that was safe to stop [may be a voter](../bugs/stopped-learner-is-promoted.md) by the time of a late stop.
-- Once a cluster stayed unhealthy for 60 s after a node's pause during `move-archive` (four reruns passed).
-- Delivery to 600 change streams took 2.5 s against 0.76 s on fd4c218 (one run, different build profiles).
+- Once a cluster stayed unhealthy for 60 s after a node's pause during `move-archive`. In 174 moves between directories under load, with pauses of 0.4 to 16 s, it was healthy within 0.3 s of their end.
 
 ## Backup and restore
 - One of 240 random histories on the real programs left a value twice in a conflict after a restore had lost a policy. It was not traced.

@@ -221,6 +221,7 @@ The verdicts come from the diff up to b71e12ab. Changes that only add tests or c
 | `RepairRestarts` | A download counts for the restore of its reupload. A [third restart](bugs/repair-reuploads-twice.md) is allowed if it retires a version of an item whose write the first plan lacked | **Weaker:** it raises a limit that seeds 134777 and 327698 exceeded. Two tests bound it, but it is wider than its reason: any later write of the item suffices, destroyed or not. Narrowed, see below |
 | `Registers::add_earlier_actions` | An action need not supersede one whose [local record is destroyed](limits/destroyed-copies.md), reported and not resubmitted | **Weaker.** Accepted: it admits only a conflict, and no lost value. `lost_submitter_excuses_a_conflict_only_until_the_resubmission` rejects four neighbours. Seeds 8515 and 8538 are now in the suite |
 | `max_batch_bytes`, `max_entry_bytes` | Undeclared. New options, and a check of an entry's size | Stricter: the defaults set no limit |
+| `LoggedWrites::read_log` | A repair's [copy of a replaced value](bugs/simulator-misreads-copy-of-replaced-value.md) never gets its original's version. Seed 1000077869 passes with no change of the product. The copy is still a finding unless a removed device wrote its key | Awaiting a second check |
 
 ## Narrowed waivers
 

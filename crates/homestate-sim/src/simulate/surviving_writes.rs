@@ -10,7 +10,7 @@ use homestate_core::{
     ActorId,
     batch::{Entry, Operation, WriteHeader},
     log::Replica as _,
-    restore::{get_copy_version, may_be_copy_version},
+    restore::{get_copy_version, get_relinked_copy_version, may_be_copy_version},
     system::{decode_value, is_system_key},
     wire::decode_positions,
 };
@@ -118,6 +118,14 @@ fn build_content(header: &WriteHeader<'_>, value: &[u8]) -> Content {
     (header.key.to_owned(), header.device, (header.operation == Operation::Put).then(|| value.to_vec()))
 }
 
+/// Reports whether `header` is a repair's copy of a value that a forbidden write has replaced. It supersedes its original
+/// and does not stand for it, so the checker's rule for markers applies.
+fn is_copy_of_replaced_value(header: &WriteHeader<'_>) -> bool {
+    let [version] = header.supersedes[..] else { return false };
+    let original = WriteHeader { version, supersedes: Default::default(), ..*header };
+    header.version == get_relinked_copy_version(&original, &[version])
+}
+
 /// The writes of a household's current log, and those that a restore has lost and no store has brought back.
 #[derive(Default)]
 pub struct LoggedWrites {
@@ -162,7 +170,10 @@ impl LoggedWrites {
             record.batch.visit_writes(|Entry { header, .. }, value| {
                 if !is_system_key(header.key) {
                     writes.insert(header.version, build_content(&header, value));
-                    if may_be_copy_version(header.version) && header.operation != Operation::Retire {
+                    if may_be_copy_version(header.version)
+                        && header.operation != Operation::Retire
+                        && !is_copy_of_replaced_value(&header)
+                    {
                         self.copies.insert(header.version, (build_content(&header, value), header.timestamp_ms));
                     }
                     self.superseded.extend(header.supersedes);
@@ -249,6 +260,12 @@ impl Household {
 
 #[cfg(test)]
 mod tests {
+    use homestate_core::{
+        EpochId,
+        batch::BatchBuilder,
+        record::{Append, Positions, Record},
+    };
+
     use super::*;
     use crate::simulate::history::History;
 
@@ -314,5 +331,51 @@ mod tests {
         assert_eq!(check_final_versions(&[copy], true), None);
         assert!(check_final_versions(&[copy], false).unwrap().contains("no client wrote"));
         assert!(check_final_versions(&[ORIGINAL, copy], true).unwrap().contains("is listed twice"));
+    }
+
+    /// Returns the finding for a final state that has a copy of `ORIGINAL` beside its overwrite. The copy supersedes
+    /// `predecessor`, and `ORIGINAL` was once pending in a damaged store.
+    fn check_copy_beside_overwrite(predecessor: Version, is_writer_removed: bool) -> Option<String> {
+        let original = WriteHeader {
+            version: ORIGINAL,
+            device: DeviceId(1),
+            operation: Operation::Put,
+            key: "note",
+            supersedes: Default::default(),
+            read_position: 0,
+            timestamp_ms: 0,
+            ends_transaction: true,
+        };
+        let (copy, mut builder) = (get_relinked_copy_version(&original, &[predecessor]), BatchBuilder::default());
+        builder.push(&WriteHeader { version: copy, supersedes: [predecessor].into_iter().collect(), ..original }, b"1");
+        let records = vec![Record { positions: Positions::new_contiguous(1, 1), batch: builder.finish() }];
+        let (mut logs, mut logged) = (Reference::new(&[]), LoggedWrites::default());
+        let household = HouseholdId::default();
+        logs.households.entry(household).or_default().appends.push(Append { epoch: EpochId(1), records });
+        logged.read_log(&logs, household).unwrap();
+
+        let (mut recorded, replica) = (History::new(None), history::Replica::Device(0));
+        recorded.original_versions = logged.find_originals(&[((build_content(&original, b"1"), 0), ORIGINAL)].into());
+        let overwrite = Version { sequence: 2, ..ORIGINAL };
+        for (version, value) in [(ORIGINAL, Some(1)), (overwrite, Some(2))] {
+            if version == overwrite && is_writer_removed {
+                recorded.record(history::Operation::DeviceRemoved { device: 0 });
+            }
+            let version = Some(convert_version(version));
+            let writes = vec![history::Write { key: "note".into(), value, version, replaces: None }];
+            recorded.record(history::Operation::Transaction { replica, writes, outcome: history::WriteOutcome::Saved });
+        }
+        let versions = vec![(convert_version(overwrite), Some(2)), (convert_version(copy), Some(1))];
+        let items = Some(vec![history::Item { key: "note".into(), conflict: true, versions }]);
+        recorded.record(history::Operation::FinalState { replica, digest: 0, items });
+        recorded.check().err().map(|error| error.to_string())
+    }
+
+    #[test]
+    fn copy_of_a_replaced_value_is_valid_only_beside_the_write_of_a_removed_device() {
+        assert_eq!(check_copy_beside_overwrite(ORIGINAL, true), None);
+        assert!(check_copy_beside_overwrite(ORIGINAL, false).unwrap().contains("no client wrote"));
+        let other = Version { actor: ActorId(2), ..ORIGINAL };
+        assert!(check_copy_beside_overwrite(other, true).unwrap().contains("shows the superseded"));
     }
 }

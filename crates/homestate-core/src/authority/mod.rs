@@ -327,8 +327,11 @@ impl Authority {
         let connected_devices = self.list_connected_devices();
         let household = self.household.as_mut().expect("loaded above");
         household.recent_writes.begin_round(overlay.get_head_position(), now_ms);
-        let rules = &mut household.marker_rules;
-        rules.purge_horizon = maintenance::purge_tombstones(&mut overlay, rules.purge_horizon)?;
+        // A reported policy or removal may forbid a delete of the hold, and the recheck flags only live writes.
+        if !household.restore.is_held() {
+            let rules = &mut household.marker_rules;
+            rules.purge_horizon = maintenance::purge_tombstones(&mut overlay, rules.purge_horizon)?;
+        }
 
         let mut evaluator = Evaluator::new(overlay, household, connected_devices, self.archive_progress);
         evaluator.growth = self.growth;

@@ -135,3 +135,29 @@ fn skipped_value_returns_beside_an_overwrite_that_a_later_report_forbids() {
         assert_eq!(count, 1, "removal {is_removal}, orders {first_order:?} and {order:?}");
     }
 }
+
+#[test]
+fn reported_rule_flags_a_delete_that_exceeds_the_tombstone_limit() {
+    for (is_removal, is_damaged) in [(true, false), (false, false), (true, true), (false, true)] {
+        let mut world = ArchivedWorld::new(World::create());
+        world.get_store(LAPTOP).put(KEY, "owner").unwrap();
+        world.get_store(LAPTOP).put("note", "owner").unwrap();
+        world.sync_all();
+        world.advance_archive();
+        forbid_watch(&mut world, is_removal);
+        world.sync(LAPTOP);
+        world.get_store(WATCH).delete(KEY).unwrap();
+        world.get_store(PHONE).delete("note").unwrap();
+        world.restore();
+        world.log.retained_tombstone_count = Some(0);
+        [WATCH, PHONE].into_iter().for_each(|index| world.sync(index));
+        if is_damaged {
+            world.damage_device(LAPTOP, |bytes| bytes[4096..8192].fill(0));
+            repair_store(&mut world, LAPTOP);
+        }
+        [LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
+        let (item, case) = (world.log.get_item(KEY).unwrap(), format!("removal {is_removal}, damaged {is_damaged}"));
+        assert!(item.is_conflict() && item.iter_values().eq(["owner"]), "{case}: {item:?}");
+        assert_eq!(world.log.get_item("note").unwrap().versions, [], "{case}: no purge followed the hold");
+    }
+}

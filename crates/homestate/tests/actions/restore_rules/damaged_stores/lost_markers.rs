@@ -161,3 +161,32 @@ fn reported_rule_flags_a_delete_that_exceeds_the_tombstone_limit() {
         assert_eq!(world.log.get_item("note").unwrap().versions, [], "{case}: no purge followed the hold");
     }
 }
+
+#[test]
+fn repaired_report_returns_no_value_that_an_allowed_write_has_replaced() {
+    for (is_removal, is_damaged) in [(true, false), (false, false), (true, true), (false, true)] {
+        let mut world = ArchivedWorld::new(World::create());
+        world.sync_all();
+        world.advance_archive();
+        world.get_store(LAPTOP).put(KEY, "old").unwrap();
+        world.sync_all();
+        forbid_watch(&mut world, is_removal);
+        world.sync(LAPTOP);
+        world.restore();
+        world.sync(PHONE);
+        world.get_store(PHONE).put(KEY, "allowed").unwrap();
+        [PHONE, WATCH].into_iter().for_each(|index| world.sync(index));
+        let token = world.get_store(WATCH).get(KEY).unwrap().token;
+        world.get_store(WATCH).save_write(homestate::Write::put(KEY, "forbidden").with_replaces(token)).unwrap();
+        world.sync(WATCH);
+        if is_damaged {
+            world.damage_device(LAPTOP, |bytes| bytes[4096..8192].fill(0));
+            repair_store(&mut world, LAPTOP);
+        }
+        world.sync(LAPTOP);
+        let item = world.log.get_item(KEY).unwrap();
+        let mut values = Vec::from_iter(item.iter_values());
+        values.sort();
+        assert_eq!(values, ["allowed", "forbidden"], "removal {is_removal}, damaged {is_damaged}");
+    }
+}

@@ -21,4 +21,4 @@ The service's watches that have left the ring are located in the restored log to
 replies were written after it, and failed with their parts of it disabled.
 
 **Cost and limits.** One item of at most 256 ranges, which earlier releases store and ignore.
-[Two restores](../open-bugs/two-restores-contest-seen-commit.md) can still give a wrong result.
+[Two restores](../open-bugs/contested-after-two-restores.md) can still give a wrong result.

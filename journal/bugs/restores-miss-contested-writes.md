@@ -10,4 +10,4 @@
 | After two restores to one point, a write was missed | The same | The greater of the two positions counts | The same |
 
 **Cost.** The device document `action/lost-positions` has an entry for each watched commit and lost log.
-[A remainder](../open-bugs/two-restores-contest-seen-commit.md) is open.
+[A remainder](../open-bugs/contested-after-two-restores.md) is open.

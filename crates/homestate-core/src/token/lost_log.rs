@@ -148,10 +148,7 @@ impl Translation {
 }
 
 /// Returns `knowledge` with a cursor of the log of `view`, if its own is of a lost log that a store has described.
-pub(crate) fn translate_lost_cursor(
-    view: &mut (impl ItemView + ?Sized),
-    knowledge: &Knowledge,
-) -> Result<Option<Knowledge>> {
+pub fn translate_lost_cursor(view: &mut (impl ItemView + ?Sized), knowledge: &Knowledge) -> Result<Option<Knowledge>> {
     if view.contains_cursor(knowledge.cursor)? {
         return Ok(None);
     }

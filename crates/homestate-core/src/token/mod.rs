@@ -3,6 +3,7 @@
 mod lost_log;
 mod point;
 mod read_set;
+mod seen_commits;
 mod selector_map;
 mod text;
 mod unseen_changes;
@@ -11,12 +12,13 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub(crate) use self::selector_map::SelectorMap;
 pub use self::{
-    lost_log::LostLog,
+    lost_log::{LostLog, translate_lost_cursor},
     point::{JournalRange, Origin, ReadPoint},
     read_set::{ReadSet, has_seen},
+    seen_commits::{LostCommits, SeenCommits},
 };
-pub(crate) use self::{lost_log::translate_lost_cursor, selector_map::SelectorMap};
 use crate::{
     Error, Position, Result, Version,
     item::{Basis, Item, LiveVersion},

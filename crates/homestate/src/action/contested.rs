@@ -5,6 +5,7 @@
 
 mod acknowledgements;
 mod moved_commits;
+mod refusals;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,6 +23,7 @@ use rustc_hash::FxHashSet;
 use self::{
     acknowledgements::{Acknowledgements, Acknowledger, is_reply_inherited},
     moved_commits::MovedCommits,
+    refusals::Refusals,
 };
 use super::{
     entry::LocalTime,
@@ -50,6 +52,7 @@ pub(super) struct Watches {
     had_several_stores: bool,
     /// See [`MovedCommits::unlocated_commits`].
     has_unlocated_commits: bool,
+    refusals: Refusals,
     pub acknowledger: Acknowledger,
 }
 
@@ -83,11 +86,12 @@ impl Watches {
             new_gated_watches: Vec::new(),
             had_several_stores: false,
             has_unlocated_commits: !MovedCommits::load(transaction)?.unlocated_commits.is_empty(),
+            refusals: Refusals::load(transaction)?,
             acknowledger: Acknowledger::default(),
         })
     }
 
-    /// Starts watching the reads of a committed action.
+    /// Starts watching the reads of a committed action, or keeps those of a refused one.
     pub fn add_action(
         &mut self,
         transaction: &StoreTransaction<'_>,
@@ -95,10 +99,9 @@ impl Watches {
         record: &ActionRecord,
         now: LocalTime,
     ) -> Result<()> {
-        if submission.reads.groups.is_empty() || record.get_commit().is_none() {
+        if submission.reads.groups.is_empty() {
             return Ok(());
         }
-        self.index.remove_expired(transaction, now)?;
         let watch = Watch {
             request_id: submission.request_id.clone(),
             reads: submission.reads.clone(),
@@ -106,6 +109,10 @@ impl Watches {
             is_gated: record.decided_at_ms.is_some(),
             committed_at: now,
         };
+        if record.get_commit().is_none() {
+            return self.refusals.add_watch(transaction, submission, watch);
+        }
+        self.index.remove_expired(transaction, now)?;
         self.insert_watch(transaction, &watch)?;
         // The reader of a local commit has seen whatever was checked, or the commit would have been refused.
         if watch.is_gated {
@@ -192,6 +199,10 @@ impl Watches {
                 }
             }
         }
+        for (watch, lost_position) in self.refusals.take_committed(transaction, now)? {
+            contested.extend(self.add_reported_watch(transaction, watch, lost_position, now)?);
+            has_changes = true;
+        }
         (self.checked_position, self.received_position) = (cursor.position, cursor.position);
         self.checked_unpositioned = unpositioned;
         self.save_position(transaction, has_changes)?;
@@ -259,7 +270,8 @@ impl Watches {
         if candidates.is_empty() {
             return Ok(contested);
         }
-        let moved = MovedCommits::load(transaction)?;
+        let mut moved = MovedCommits::load(transaction)?;
+        moved.load_seen_commits(transaction, changes)?;
         let (keys, mut cache) = (changes.iter().map(|change| change.key.as_bytes()).collect(), None);
         for (id, groups) in candidates {
             let Some(watch) = read_watch(transaction, id)? else { continue };
@@ -428,7 +440,7 @@ fn is_contested<'a>(
 ) -> Result<bool> {
     let device = transaction.get_store().get_principal().device;
     let is_contested_by = |change: &Change, commit_position| {
-        change.contests(device, watch, moved.translate_position(watch, commit_position, change))
+        change.contests(device, watch, moved.translate_position(device, watch, commit_position, change))
     };
     let changes = Vec::from_iter(changes.filter(|change| change.get_sort_position() > watch.position));
     let mut commit_position = watch.get_commit().find_position(transaction)?;

@@ -280,8 +280,16 @@ impl Replica for StoreTransaction<'_> {
 
     fn rewind(&mut self, fork: Position) -> core::Result<()> {
         self.discard_staged()?;
-        self.state.is_reuploading = true;
-        Ok(self.run_mutation(|this| this.unposition_writes(fork))?)
+        let was_reuploading = std::mem::replace(&mut self.state.is_reuploading, true);
+        Ok(self.run_mutation(|this| {
+            // The pending writes of an unfinished reupload have read positions of an earlier log.
+            let commits = if was_reuploading { None } else { this.describe_lost_commits(fork)? };
+            this.unposition_writes(fork)?;
+            let Some(commits) = commits else { return Ok(()) };
+            let device = this.get_store().get_principal().device;
+            core::token::SeenCommits::add_log(this, device, commits)?;
+            this.end_local_transaction()
+        })?)
     }
 
     fn get_reupload_actors(&mut self) -> core::Result<Option<Vec<core::wire::ReuploadActor>>> {

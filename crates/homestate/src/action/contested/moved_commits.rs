@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use homestate_core::{
-    Position,
+    DeviceId, Position,
     contract::{ACTION_PREFIX, ActionId},
+    token::SeenCommits,
     view::ItemView,
 };
 use serde::{Deserialize, Serialize};
@@ -28,6 +29,8 @@ pub(super) struct MovedCommits {
     lost_positions: BTreeMap<(String, Position), Position>,
     /// The request ids of the gated commits that this log lacked at the last check, by the ids of their watches.
     pub unlocated_commits: BTreeMap<u64, String>,
+    #[serde(skip)]
+    seen_commits: SeenCommits,
 }
 
 impl MovedCommits {
@@ -35,11 +38,31 @@ impl MovedCommits {
         Ok(transaction.read_document(DOCUMENT_NAME)?.unwrap_or_default())
     }
 
+    /// Call it before [`Self::translate_position`] gets one of `changes`.
+    pub fn load_seen_commits(&mut self, transaction: &mut StoreTransaction<'_>, changes: &[Change]) -> Result<()> {
+        if changes.iter().any(|change| change.fork.is_some()) {
+            self.seen_commits = SeenCommits::load(transaction)?;
+        }
+        Ok(())
+    }
+
     /// Returns where the commit of `watch` is visible in the log that the author of `change` had read. In this log it is
     /// from `commit_position` on.
-    pub fn translate_position(&self, watch: &Watch, commit_position: Position, change: &Change) -> Position {
-        let Some(fork) = change.fork.filter(|fork| *fork < commit_position) else { return commit_position };
-        self.lost_positions.get(&(watch.request_id.clone(), fork)).map_or(Position::MAX, |lost| *lost)
+    pub fn translate_position(
+        &self,
+        device: DeviceId,
+        watch: &Watch,
+        commit_position: Position,
+        change: &Change,
+    ) -> Position {
+        let Some(fork) = change.fork else { return commit_position };
+        let inferred_position = match fork < commit_position {
+            true => self.lost_positions.get(&(watch.request_id.clone(), fork)).map_or(Position::MAX, |lost| *lost),
+            false => commit_position,
+        };
+        let key = ActionId::new(&watch.request_id, device).build_key(ACTION_PREFIX);
+        // The store that noted a position may have had only a later version of the record.
+        self.seen_commits.find_position(&key, change.header.version).into_iter().fold(inferred_position, Position::min)
     }
 }
 
@@ -70,6 +93,7 @@ impl Watches {
             let known = moved.lost_positions.entry((request_id, fork)).or_default();
             *known = position.max(*known);
         }
+        moved.unlocated_commits.clear();
         self.locate_commits(transaction, moved, gated, fork, changes, now)
     }
 
@@ -83,9 +107,9 @@ impl Watches {
         if !self.has_unlocated_commits {
             return Ok(Vec::new());
         }
-        let (moved, mut watches) = (MovedCommits::load(transaction)?, Vec::new());
-        for (&id, request_id) in &moved.unlocated_commits {
-            let watch = read_watch(transaction, id)?.filter(|watch| watch.request_id == *request_id);
+        let (mut moved, mut watches) = (MovedCommits::load(transaction)?, Vec::new());
+        for (id, request_id) in std::mem::take(&mut moved.unlocated_commits) {
+            let watch = read_watch(transaction, id)?.filter(|watch| watch.request_id == request_id);
             watches.extend(watch.map(|watch| (id, watch)));
         }
         let head = transaction.get_knowledge()?.cursor.position;
@@ -95,7 +119,27 @@ impl Watches {
         }
     }
 
-    /// Moves each of the gated `watches` to its first record after `start_position`, or else to the head.
+    /// Watches a commit that was visible from `lost_position` on in a log whose fork is the position of `watch`. Returns its
+    /// request id if a write since that fork contests it.
+    pub(super) fn add_reported_watch(
+        &mut self,
+        transaction: &mut StoreTransaction<'_>,
+        watch: Watch,
+        lost_position: Position,
+        now: LocalTime,
+    ) -> Result<Vec<String>> {
+        let (mut moved, request_id, fork) =
+            (MovedCommits::load(transaction)?, watch.request_id.clone(), watch.position);
+        self.add_lost_watches(transaction, vec![watch])?;
+        let head = transaction.get_knowledge()?.cursor.position;
+        let (changes, _) = self.collect_changes(transaction, head, false)?;
+        let mut watches = list_watches(transaction)?;
+        watches.retain(|(_, watch)| watch.request_id == request_id);
+        moved.lost_positions.insert((request_id, fork), lost_position);
+        self.locate_commits(transaction, moved, watches, fork, &changes, now)
+    }
+
+    /// Moves each of the gated `watches` to its commit after `start_position`, or else to the head.
     fn locate_commits(
         &mut self,
         transaction: &mut StoreTransaction<'_>,
@@ -112,7 +156,12 @@ impl Watches {
             record_positions.entry(header.key.to_owned()).or_insert(position);
         })?;
         let head = knowledge.cursor.position;
-        moved.unlocated_commits.clear();
+        // The action may have been held or refused in this log before the report of its commit.
+        if !watches.is_empty() {
+            let commit_positions = transaction.list_commit_positions(start_position)?;
+            record_positions.extend(commit_positions.into_iter().map(|(key, position)| (key, Some(position))));
+        }
+        moved.load_seen_commits(transaction, changes)?;
         for (id, watch) in watches {
             let key = ActionId::new(&watch.request_id, device).build_key(ACTION_PREFIX);
             let record_position = record_positions.get(&key).copied().flatten().filter(|position| *position <= head);
@@ -121,7 +170,7 @@ impl Watches {
                 let seen_position = match change.fork.is_none() && change.get_sort_position() < commit_position {
                     // An author that had seen the commit would have uploaded it first.
                     true => Position::MAX,
-                    false => moved.translate_position(&watch, commit_position, change),
+                    false => moved.translate_position(device, &watch, commit_position, change),
                 };
                 change.get_sort_position() > start_position && change.contests(device, &watch, seen_position)
             };

@@ -281,6 +281,79 @@ fn write_whose_author_read_the_log_until_the_late_upload_of_a_commit_contests() 
 }
 
 #[test]
+fn write_whose_report_a_second_restore_loses_contests_only_if_its_author_had_not_seen_the_commit() {
+    for is_concurrent in [true, false] {
+        let mut world = ArchivedWorld::create();
+        world.put_from_cloud("note/lost", "text");
+        world.sync(PHONE);
+        submit_actions(&mut world);
+        if !is_concurrent {
+            world.sync(PHONE);
+        }
+        world.get_store(PHONE).put("rule/seat", "window").unwrap();
+        world.restore();
+        (0..100).for_each(|index| world.put_from_cloud(&format!("note/{index}"), "text"));
+        world.sync(LAPTOP);
+        let backup = world.log.clone();
+        world.sync(PHONE);
+        world.restore_snapshot(backup);
+        world.sync(PHONE);
+        assert_eq!(list_contested_flags(&mut world), [is_concurrent; 2]);
+    }
+}
+
+#[test]
+fn write_whose_author_saw_the_commit_in_a_log_that_the_submitter_never_had_does_not_contest() {
+    let mut world = commit_actions();
+    world.sync(PHONE);
+    world.restore();
+    world.put_from_cloud("note/archived", "text");
+    let backup = world.log.clone();
+    world.sync(PHONE);
+    world.get_store(PHONE).put("rule/seat", "window").unwrap();
+    world.restore_snapshot(backup);
+    world.sync(PHONE);
+    let [is_device_action_contested, _] = list_contested_flags(&mut world);
+    assert!(!is_device_action_contested);
+}
+
+#[test]
+fn commit_that_replaces_a_refusal_is_contested_as_any_other() {
+    for write_time in ["before the refusal", "before the report", "after the report"] {
+        let mut world = ArchivedWorld::create();
+        world.get_store(PHONE).put("rule/seat", "aisle").unwrap();
+        [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+        let reads = vec![world.get_store(LAPTOP).list("rule/").unwrap().token];
+        let action = Action { reads, fresh_from: vec![get_device_id(PHONE)], ..Action::new("trip", "book") };
+        assert_held(&world.submit_and_sync(LAPTOP, action), Reason::FreshFrom);
+        (0..2).for_each(|_| world.sync(PHONE));
+        assert_committed(&world.get_status(PHONE, "trip"));
+        let write_rule = |world: &mut ArchivedWorld, time| {
+            if time == write_time {
+                world.put_from_cloud("rule/meal", "vegan");
+            }
+            world.sync(LAPTOP);
+        };
+        world.restore();
+        write_rule(&mut world, "before the refusal");
+        world.start_call(OVERRIDE);
+        world.advance_archive();
+        world.get_store(LAPTOP).cancel_action("trip").unwrap();
+        world.activate(LAPTOP);
+        assert_eq!(world.get_status(LAPTOP, "trip").state, contract::ActionState::Refused);
+        world.restart_device(LAPTOP);
+        write_rule(&mut world, "before the report");
+        world.activate(PHONE);
+        world.get_store(PHONE).put("rule/seat", "window").unwrap();
+        world.sync(PHONE);
+        world.activate(LAPTOP);
+        let status = world.get_status(LAPTOP, "trip");
+        assert_committed(&status);
+        assert_eq!(status.contested, write_time != "after the report", "a write {write_time}");
+    }
+}
+
+#[test]
 fn reuploaded_write_of_a_copy_contests_unlike_those_of_the_store_and_its_actions() {
     for is_concurrent in [true, false] {
         let mut world = ArchivedWorld::create();

@@ -1,9 +1,11 @@
-"""A phone reports a laptop's commit that a restore has lost, and then writes offline under its reads.
-A second restore loses that report before the laptop has synchronized. The write sets `contested`, although its
-author had seen the commit.
+"""A restore loses a laptop's commit. A phone reads the restored log beyond that commit's position, and writes offline
+under its reads. A second restore ends at the same point before the laptop has synchronized. The write does not set
+`contested`, although its author never saw the commit.
 
 The control omits the second restore.
 """
+
+import shutil
 
 from common import IS_CONTROL, Cluster, check_equal, require, run_script
 
@@ -14,29 +16,27 @@ def run_scenario(root):
     location = cluster.create_location("backups")
     laptop, phone = (cluster.join_device(household, name) for name in ("laptop", "phone"))
 
-    def end_archive():
-        cluster.run("cluster", "backup", "--location", location)
-        cluster.run("cluster", "stop-archive")
-
-    def restore_cluster():
+    def restore_cluster(source, *options):
         cluster.replace_all_disks()
-        cluster.run("cluster", "restore", "--location", location)
+        cluster.run("cluster", "restore", "--location", source, *options)
 
-    end_archive()
+    cluster.run("cluster", "backup", "--location", location)
+    cluster.run("cluster", "stop-archive")
+    copy = shutil.copytree(location, root / "copy")
     token = laptop.run("list", "rule/")["token"]
     laptop.submit_action({"request_id": "trip", "kind": "book", "executor": "none", "reads": [token]})
+    restore_cluster(location)
     phone.run("sync")
-    restore_cluster()
-    end_archive()
+    for index in range(20):
+        phone.run("put", f"note/{index}", "text")
     phone.run("sync")
-    require(phone.run("action", "status", "trip")["state"] == "committed", "the phone has the commit")
     phone.run("put", "rule/seat", "aisle")
     if not IS_CONTROL:
-        restore_cluster()
+        restore_cluster(copy, "--allow-gaps")
     for device in (phone, laptop, laptop):
         device.run("sync")
     require(laptop.get_values("rule/seat") == ["aisle"], "the laptop has the write")
-    check_equal(laptop.run("action", "status", "trip")["contested"], False, "contested")
+    check_equal(laptop.run("action", "status", "trip")["contested"], True, "contested")
 
 
 run_script(run_scenario)

@@ -8,7 +8,7 @@
 
 **Fix.** A write with lesser rights starts a new actor if it replaces a pending put of the current one.
 
-**Test.** `write_with_lesser_rights_has_another_actor_than_the_pending_put_that_it_replaces` failed before the fix. The script passed, and now shows
-[the remainder](../open-bugs/fd4c218-relay-drops-replaced-value.md).
+**Test.** `write_with_lesser_rights_has_another_actor_than_the_pending_put_that_it_replaces` failed before the fix. The script passed. That relay's catch-up
+has [its own fix](fd4c218-relay-drops-replaced-value.md).
 
 **Cost.** One more actor for each such write.

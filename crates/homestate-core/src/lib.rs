@@ -22,6 +22,7 @@ pub mod membership;
 pub mod memory_log;
 pub mod quota;
 pub mod record;
+pub mod replaced_values;
 pub mod request;
 pub mod restore;
 pub mod retention;

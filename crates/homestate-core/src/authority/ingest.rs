@@ -20,6 +20,7 @@ use crate::{
     delegation::{Delegation, DelegationScope},
     knowledge::VersionVector,
     membership,
+    replaced_values::restore_withheld_values,
     restore::{SkippedWrites, find_copies, get_copy_version},
     sync::get_seen,
     system::is_system_key,
@@ -82,6 +83,7 @@ pub(super) fn ingest_batch(
         batch.versions.get_actors().iter().any(|range| range.first_sequence <= seen.get_sequence(range.actor));
     let batch = if has_duplicates { batch.filter(|entry| !seen.contains(entry.header.version))? } else { Some(batch) };
     let Some(batch) = batch else { return Ok(Some(Vec::new())) };
+    let batch = restore_withheld_values(batch)?;
 
     let policy = match rules.policy.get() {
         Some(policy) => policy,

@@ -2,7 +2,16 @@
 
 use homestate::{
     action::{Action, Executor, Outcome, Policy, Reason},
-    core::{HouseholdId, contract::Request, delegation::Delegation, membership},
+    core::{
+        self, HouseholdId,
+        batch::{BatchBuilder, Operation, WriteHeader},
+        contract::Request,
+        delegation::Delegation,
+        knowledge::VersionVector,
+        limits::MAX_VALUE_BYTES,
+        log::Replica,
+        membership,
+    },
 };
 
 use crate::world::*;
@@ -182,4 +191,43 @@ fn write_with_lesser_rights_has_another_actor_than_the_pending_put_that_it_repla
     assert_eq!(actors[0], actors[1]);
     [LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
     assert_committed(&world.get_status(PHONE, "second"));
+}
+
+/// The catch-up of fd4c218 is one transaction, without the values that their own device supersedes.
+#[test]
+fn value_that_a_forbidden_write_replaced_survives_a_relay_that_withholds_it() {
+    for (is_restarted, is_forbidden) in [(false, true), (true, true), (false, false)] {
+        let mut world = World::create();
+        if is_forbidden {
+            let policy = serde_json::from_str(r#"{"writers": {"rule": {"roles": ["owner"]}}}"#).unwrap();
+            world.send_request(Request::SetPolicy(policy)).unwrap();
+        }
+        let rule = "r".repeat(MAX_VALUE_BYTES);
+        let withheld_version = world.get_store(LAPTOP).put("rule", rule.clone()).unwrap();
+        if is_restarted {
+            world.restart_device(LAPTOP);
+        }
+        let pending = world.get_store(LAPTOP).write(|transaction| {
+            transaction.begin_delegated_writes(&Delegation::default(), ["rule"])?;
+            Delegation::default().declare_for_writes(transaction, 1)?;
+            transaction.add_writes(&[homestate::Write::delete("rule")])?;
+            Ok(transaction.read_unpositioned(&VersionVector::default(), usize::MAX)?)
+        });
+        let mut builder = BatchBuilder::default();
+        let visited = pending.unwrap().unwrap().visit_writes(|entry, value| {
+            let is_withheld = entry.header.version == withheld_version;
+            let (operation, value) =
+                if is_withheld { (Operation::Retire, &[][..]) } else { (entry.header.operation, value) };
+            builder.push(&WriteHeader { operation, ends_transaction: false, ..entry.header }, value);
+            Ok::<_, core::Error>(())
+        });
+        visited.unwrap();
+        world.get_store(PHONE).write(|transaction| Ok(transaction.apply_unpositioned(&builder.finish())?)).unwrap();
+        for index in [PHONE, WATCH, LAPTOP] {
+            world.sync(index);
+            let item = world.get_store(index).get("rule").unwrap().item;
+            let has_expected_values = item.iter_values().eq(is_forbidden.then_some(rule.as_bytes()));
+            assert_eq!((has_expected_values, item.is_conflict()), (true, is_forbidden), "device {index}");
+        }
+    }
 }

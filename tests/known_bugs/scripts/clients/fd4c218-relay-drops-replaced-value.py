@@ -1,5 +1,5 @@
 """A relay that runs fd4c218 withholds from a new device an owner's unsent value, which a model's forbidden delete has
-replaced. That device uploads first, and the value is lost.
+replaced. That device uploads first, and the cloud must keep the value beside the delete.
 
 In the control the relay runs this release. Needs FD4C218_HOMESTATE.
 """

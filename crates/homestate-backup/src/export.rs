@@ -70,10 +70,7 @@ impl Repository {
             ) => self.find_image_read_at(household, time_ms).await?.ok_or(error)?,
             result => result?,
         };
-        let mut items = ExportedItems::new(spool_directory);
-        self.visit_records(household, &image, |record| items.add_versions(record)).await?;
-        self.visit_records(household, &image, |record| items.add_values(record)).await?;
-        Ok(items)
+        ExportedItems::read_image(self, household, &image, spool_directory).await
     }
 
     /// Returns the Unix time at which `household` was as `manifest` has it.
@@ -241,7 +238,7 @@ impl Repository {
         })
     }
 
-    async fn visit_records(
+    pub(crate) async fn visit_records(
         &self,
         household: HouseholdId,
         image: &HouseholdImage,

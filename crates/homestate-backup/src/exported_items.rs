@@ -1,75 +1,95 @@
-//! The items of an export, whose values may exceed the memory.
+//! The items of an export, whose keys and values may exceed the memory.
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    io::{Read, Seek, SeekFrom, Write},
-    path::Path,
-};
+use std::path::Path;
 
-use bytes::Bytes;
 use homestate_core::{
-    Position,
+    HouseholdId,
     item::{Item, LiveVersion},
     record::Record,
     system::is_system_key,
 };
-use tempfile::SpooledTempFile;
+use roaring::RoaringTreemap;
 
-use crate::{BackupError, Result};
-
-/// More values than this go to a temporary file.
-const MAX_MEMORY_BYTES: usize = 16 << 20;
+use crate::{
+    Repository, Result,
+    image::HouseholdImage,
+    repository::run_blocking,
+    sorted_versions::{LocatedVersion, Merge, RangeFile, SortedVersions},
+};
 
 /// Yields the user items in key order. It may block on the disk.
 #[derive(Debug)]
 pub struct ExportedItems {
-    /// Their values are empty.
-    versions: BTreeMap<String, Vec<LiveVersion>>,
-    /// The offset and the length in `values` of each live write.
-    ranges: HashMap<Position, (u64, usize)>,
-    values: SpooledTempFile,
+    versions: SortedVersions,
+    merge: Merge,
+    values: RangeFile,
 }
 
 impl ExportedItems {
-    pub(crate) fn new(spool_directory: &Path) -> Self {
-        let values = tempfile::spooled_tempfile_in(MAX_MEMORY_BYTES, spool_directory);
-        Self { versions: BTreeMap::new(), ranges: HashMap::new(), values }
-    }
+    /// Reads `image` twice, so that only its live values take space in `spool_directory`.
+    pub(crate) async fn read_image(
+        repository: &Repository,
+        household: HouseholdId,
+        image: &HouseholdImage,
+        spool_directory: &Path,
+    ) -> Result<Self> {
+        let mut versions = SortedVersions::new(spool_directory);
+        let add_writes = |record: &Record| {
+            let mut entries = record.iter_entries().filter(|(_, entry)| !is_system_key(entry.header.key));
+            entries.try_for_each(|(position, entry)| versions.add_write(position, &entry.header, 0..0))
+        };
+        repository.visit_records(household, image, add_writes).await?;
+        let live_positions = run_blocking(|| find_live_positions(versions)).await?;
 
-    pub(crate) fn add_versions(&mut self, record: &Record) -> Result<()> {
-        for (position, entry) in record.iter_entries().filter(|(_, entry)| !is_system_key(entry.header.key)) {
-            let versions = self.versions.entry(entry.header.key.to_owned()).or_insert_with(|| Vec::with_capacity(1));
-            entry.header.apply_to(versions, Some(position), || Ok(Bytes::new()))?;
-        }
-        Ok(())
-    }
-
-    /// Call it after [`Self::add_versions`] has had every record.
-    pub(crate) fn add_values(&mut self, record: &Record) -> Result<()> {
-        let (offset, mut buffer) = (self.values.stream_position()?, Vec::new());
-        record.visit_writes(|position, entry, value| {
-            if self.versions.get(entry.header.key).into_iter().flatten().any(|live| live.position == Some(position)) {
-                self.ranges.insert(position, (offset + buffer.len() as u64, value.len()));
+        let (mut versions, mut values) = (SortedVersions::new(spool_directory), RangeFile::new(spool_directory));
+        let add_live_writes = |record: &Record| {
+            let (offset, mut buffer) = (values.get_length()?, Vec::new());
+            record.visit_writes(|position, entry, value| {
+                if !live_positions.contains(position) {
+                    return Ok(());
+                }
+                let start = offset + buffer.len() as u64;
                 buffer.extend_from_slice(value);
+                versions.add_write(position, &entry.header, start..start + value.len() as u64)
+            })?;
+            values.append_bytes(&buffer)
+        };
+        repository.visit_records(household, image, add_live_writes).await?;
+        run_blocking(|| Ok(Self { merge: versions.start_merge()?, versions, values })).await
+    }
+
+    /// Records that the household has `key` now.
+    pub fn add_current_key(&mut self, key: &str) -> Result<()> {
+        self.versions.mark_key(key)
+    }
+
+    /// Yields, in key order, the current keys that the export lacks.
+    pub fn find_later_keys(&mut self, spool_directory: &Path) -> Result<impl Iterator<Item = Result<String>> + use<>> {
+        let (mut later_keys, mut merge) = (SortedVersions::new(spool_directory), self.versions.start_merge()?);
+        while let Some((key, state)) = self.versions.read_next_key(&mut merge)? {
+            if state.is_marked && state.is_absent() {
+                later_keys.mark_key(&key)?;
             }
-            Ok::<_, BackupError>(())
-        })?;
-        Ok(self.values.write_all(&buffer)?)
-    }
-
-    pub fn contains_key(&self, key: &str) -> bool {
-        self.versions.get(key).is_some_and(|versions| !Item::new(key, versions.clone()).is_absent())
-    }
-
-    fn read_item(&mut self, key: String, mut versions: Vec<LiveVersion>) -> Result<Item> {
-        for live in versions.iter_mut().filter(|live| live.value.is_some()) {
-            let (offset, length) = self.ranges[&live.position.expect("`add_versions` sets it")];
-            let mut value = vec![0; length];
-            self.values.seek(SeekFrom::Start(offset))?;
-            self.values.read_exact(&mut value)?;
-            live.value = Some(value.into());
         }
-        Ok(Item::new(key, versions))
+        let mut merge = later_keys.start_merge()?;
+        let entries = std::iter::from_fn(move || later_keys.read_next_key(&mut merge).transpose());
+        Ok(entries.map(|entry| entry.map(|(key, _)| key)))
+    }
+
+    fn read_next_item(&mut self) -> Result<Option<Item>> {
+        while let Some((key, state)) = self.versions.read_next_key(&mut self.merge)? {
+            if !state.is_absent() {
+                let versions = state.versions.into_iter().map(|located| self.load_version(located));
+                return Ok(Some(Item::new(key, versions.collect::<Result<_>>()?)));
+            }
+        }
+        Ok(None)
+    }
+
+    fn load_version(&mut self, located: LocatedVersion) -> Result<LiveVersion> {
+        let LocatedVersion { version, device, value_range, position, read_position, timestamp_ms } = located;
+        let value = value_range.map(|range| self.values.read_range(range)).transpose()?.map(Into::into);
+        Ok(LiveVersion { version, device, value, position: Some(position), read_position, timestamp_ms })
     }
 }
 
@@ -77,12 +97,17 @@ impl Iterator for ExportedItems {
     type Item = Result<Item>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        loop {
-            let (key, versions) = self.versions.pop_first()?;
-            let result = self.read_item(key, versions);
-            if !result.as_ref().is_ok_and(Item::is_absent) {
-                return Some(result);
-            }
+        self.read_next_item().transpose()
+    }
+}
+
+/// Returns the positions of the live versions of the items that are not absent.
+fn find_live_positions(mut versions: SortedVersions) -> Result<RoaringTreemap> {
+    let (mut merge, mut positions) = (versions.start_merge()?, RoaringTreemap::new());
+    while let Some((_, state)) = versions.read_next_key(&mut merge)? {
+        if !state.is_absent() {
+            positions.extend(state.versions.iter().map(|live| live.position));
         }
     }
+    Ok(positions)
 }

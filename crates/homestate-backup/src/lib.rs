@@ -53,6 +53,7 @@ mod restore;
 mod schedule;
 mod segment;
 mod shard;
+mod sorted_versions;
 mod spool;
 mod stream;
 mod witness;

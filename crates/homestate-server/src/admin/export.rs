@@ -1,6 +1,6 @@
 //! The handler that exports a household's past. It runs as a task, as the steps in [`super::backup`] do.
 
-use std::{sync::Arc, time::Duration};
+use std::{iter, sync::Arc, time::Duration};
 
 use axum::{
     Json,
@@ -10,10 +10,12 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use base64::{Engine, engine::general_purpose::STANDARD};
-use futures::{StreamExt, stream};
+use futures::stream;
+use homestate_api::MAX_PAGE_VALUE_BYTES;
 use homestate_backup::{CurrentLog, ExportedItems};
-use homestate_core::{HouseholdId, item::Item};
+use homestate_core::{Error, HouseholdId, item::Item, view::ItemView};
 use parking_lot::Mutex;
+use serde::Serialize;
 
 use super::{
     backup_types::*,
@@ -56,12 +58,18 @@ pub async fn export_household(
         let _ = tokio::time::timeout(EXPORT_FLUSH_TIMEOUT, node.wait_until_archived(household, head)).await;
         let repository = open_repository(&location).await?;
         let open_location = |location: String| async move { open_repository(&location).await.ok() };
-        let items = repository
+        let mut items = repository
             .export_household(household, body.time_ms, current_log, &node.config.data_directory, open_location)
             .await?;
-        let has_later_keys = body.with_deletions && head > 0;
-        let later_keys = if has_later_keys { list_later_keys(node, household, &items).await? } else { Vec::new() };
-        Ok(Arc::new(Mutex::new(Some(encode_export(items, later_keys)))))
+        let mut later_keys = None;
+        if body.with_deletions && head > 0 {
+            add_current_keys(node, household, &mut items).await?;
+            let directory = node.config.data_directory.clone();
+            let find_keys = move || items.find_later_keys(&directory).map(|keys| (items, Some(keys)));
+            (items, later_keys) =
+                tokio::task::spawn_blocking(find_keys).await.map_err(NodeError::from_unavailable)??;
+        }
+        Ok(Arc::new(Mutex::new(Some(encode_export(items, later_keys.into_iter().flatten())))))
     };
     let result = node.backup_tasks.poll_task(name, watch_location(watched_location, task)).await?;
     // If another copy of the request has taken the body, the next one starts again.
@@ -72,35 +80,61 @@ pub async fn export_household(
 }
 
 /// Returns a finished [`HouseholdExport`], whose items are encoded as the client reads them.
-fn encode_export(items: ExportedItems, later_keys: Vec<String>) -> Body {
-    let chunks = stream::try_unfold(items.enumerate(), |mut items| async {
+fn encode_export(
+    items: ExportedItems,
+    later_keys: impl Iterator<Item = homestate_backup::Result<String>> + Send + 'static,
+) -> Body {
+    let iter_text = |text: &str| iter::once(Ok(text.into()));
+    let parts = iter_text(r#"{"done":true,"items":["#)
+        .chain(encode_elements(items.map(|item| item.map(convert_item))))
+        .chain(iter_text(r#"],"later_keys":["#))
+        .chain(encode_elements(later_keys))
+        .chain(iter_text("]}"));
+    let chunks = stream::try_unfold(parts, |mut parts| async {
         let encode_chunk = move || {
             let mut chunk = Vec::new();
             while chunk.len() < CHUNK_BYTES
-                && let Some((index, item)) = items.next()
+                && let Some(part) = parts.next()
             {
-                chunk.extend((index > 0).then_some(b','));
-                serde_json::to_writer(&mut chunk, &convert_item(item?)).map_err(NodeError::from_storage)?;
+                chunk.extend(part?);
             }
-            NodeResult::Ok((!chunk.is_empty()).then_some((chunk, items)))
+            NodeResult::Ok((!chunk.is_empty()).then_some((chunk, parts)))
         };
         tokio::task::spawn_blocking(encode_chunk).await.map_err(NodeError::from_unavailable)?
     });
-    let [start, end] =
-        [r#"{"done":true,"items":["#.to_owned(), format!(r#"],"later_keys":{}}}"#, serde_json::json!(later_keys))]
-            .map(|text| stream::iter([Ok(text.into_bytes())]));
-    Body::from_stream(start.chain(chunks).chain(end))
+    Body::from_stream(chunks)
 }
 
-/// Returns the household's current keys that `items` lacks, from one snapshot.
-async fn list_later_keys(node: &Arc<Node>, household: HouseholdId, items: &ExportedItems) -> NodeResult<Vec<String>> {
-    node.read_household(household, |log| {
-        let (mut later_keys, mut after_key) = (Vec::new(), None::<String>);
+fn encode_elements<T: Serialize>(
+    elements: impl Iterator<Item = homestate_backup::Result<T>>,
+) -> impl Iterator<Item = NodeResult<Vec<u8>>> {
+    elements.enumerate().map(|(index, element)| {
+        let mut text = Vec::from_iter((index > 0).then_some(b','));
+        serde_json::to_writer(&mut text, &element?).map_err(NodeError::from_storage)?;
+        Ok(text)
+    })
+}
+
+/// Gives `items` the household's current keys, from one snapshot.
+async fn add_current_keys(node: &Arc<Node>, household: HouseholdId, items: &mut ExportedItems) -> NodeResult<()> {
+    node.query_household(household, |reader| {
+        let mut after_key = None::<String>;
         loop {
-            let page = log.list_items("", after_key.as_deref(), LIST_PAGE_ITEMS)?;
-            let Some(last) = page.last() else { return Ok(later_keys) };
-            after_key = Some(last.key.clone());
-            later_keys.extend(page.into_iter().map(|item| item.key).filter(|key| !items.contains_key(key)));
+            // A page without values has no read-ahead, so only one with a large conflict is read that way.
+            reader.set_max_item_bytes(MAX_PAGE_VALUE_BYTES, false);
+            let mut result = reader.fetch_items("", after_key.as_deref(), LIST_PAGE_ITEMS);
+            if result.is_err() && reader.get_oversized_item_bytes().is_some() {
+                reader.set_max_item_bytes(MAX_PAGE_VALUE_BYTES, true);
+                result = reader.fetch_items("", after_key.as_deref(), LIST_PAGE_ITEMS);
+            }
+            let (page, is_exhausted) = result?;
+            for Item { key, .. } in page {
+                items.add_current_key(&key).map_err(|error| Error::Storage(error.to_string()))?;
+                after_key = Some(key);
+            }
+            if is_exhausted {
+                return Ok(());
+            }
         }
     })
     .await

@@ -149,23 +149,60 @@ async fn export_takes_less_memory_than_its_values() {
             .await;
     }
     location.back_up(&cluster).await;
+    let items = export_within_memory(&cluster, household, "", VALUE_COUNT * VALUE_BYTES).await;
+    assert!(items.map(|mut item| item["value"].take()).eq((0..VALUE_COUNT).map(build_value)));
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn export_takes_less_memory_than_its_keys() {
+    const KEY_BYTES: usize = 1_000;
+    const KEY_COUNT: usize = 300_000;
+    const TRANSACTION_KEY_COUNT: usize = 1_000;
+    let (mut cluster, location) = (start_single_shard().await, Location::create());
+    let (household, service) = (cluster.create_household().await, build_service_client(&cluster, 1));
+    let build_key = |index: usize| format!("{index:08}").repeat(KEY_BYTES / 8);
+    for start in (0..KEY_COUNT).step_by(TRANSACTION_KEY_COUNT) {
+        let writes: Vec<_> =
+            (start..start + TRANSACTION_KEY_COUNT).map(|index| json!({"key": build_key(index), "value": ""})).collect();
+        let path = format!("/v1/households/{household}/write");
+        let body = json!({"writes": writes, "request_id": start.to_string()});
+        wait_until("the write is confirmed", async || service.call::<Value>(Method::POST, &path, &body).await.is_ok())
+            .await;
+    }
+    location.back_up(&cluster).await;
+    // A new process has not had the peak of the writes.
+    (1..=3).for_each(|node| cluster.processes.kill_node(node).unwrap());
+    (1..=3).for_each(|node| cluster.processes.start_node(node).unwrap());
+    cluster.processes.wait_until_healthy().await.unwrap();
+    let items = export_within_memory(&cluster, household, "--with-deletions", KEY_COUNT * KEY_BYTES).await;
+    assert!(items.map(|mut item| item["key"].take()).eq((0..KEY_COUNT).map(build_key)));
+}
+
+/// Exports the current items, and asserts that no node's peak memory rises by `max_bytes`.
+#[cfg(target_os = "linux")]
+async fn export_within_memory(
+    cluster: &Cluster,
+    household: HouseholdId,
+    options: &str,
+    max_bytes: usize,
+) -> impl Iterator<Item = Value> {
     let read_peak_bytes = |node| {
         let status = fs::read_to_string(format!("/proc/{}/status", cluster.get_pid(node))).unwrap();
         let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
         1024 * line.split_whitespace().next().unwrap().parse::<usize>().unwrap()
     };
     let initial_bytes = [1, 2, 3].map(|node| (node, read_peak_bytes(node)));
-    let arguments =
-        format!("household export --household {household} --at {}", jiff::Timestamp::now().as_millisecond() + 60_000);
+    let time_ms = jiff::Timestamp::now().as_millisecond() + 60_000;
+    let arguments = format!("household export --household {household} --at {time_ms} {options} --cluster");
     let mut command = tokio::process::Command::new(PROGRAM);
-    let output = command.args(arguments.split(' ')).arg("--cluster").arg(cluster.get_path()).output().await.unwrap();
-    let items = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>();
-    let is_complete = items.map(|item| item.unwrap()["value"].take()).eq((0..VALUE_COUNT).map(build_value));
-    assert!(is_complete, "{}", String::from_utf8_lossy(&output.stderr));
+    let output = command.args(arguments.split_whitespace()).arg(cluster.get_path()).output().await.unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     for (node, initial_bytes) in initial_bytes {
         let added_bytes = read_peak_bytes(node).saturating_sub(initial_bytes);
-        assert!(added_bytes < VALUE_COUNT * VALUE_BYTES, "node {node} took {added_bytes} more bytes");
+        assert!(added_bytes < max_bytes, "node {node} took {added_bytes} more bytes");
     }
+    serde_json::Deserializer::from_reader(std::io::Cursor::new(output.stdout)).into_iter().map(|item| item.unwrap())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

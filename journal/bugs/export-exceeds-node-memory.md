@@ -7,4 +7,4 @@
   response is encoded as the client reads it.
 - **Test:** `export_takes_less_memory_than_its_values`.
 - **Cost:** The household is read twice, and needs its size on the leader's disk.
-- **Limits:** The keys and versions are still in memory.
+- **Later:** [the keys and versions](export-keeps-keys-in-memory.md) left the memory too.

@@ -13,6 +13,6 @@ whose write-off is charged gets no grant.
 **Test.** `delayed_settlement_of_a_lost_holder_does_not_undo_its_write_off` failed before the fix.
 
 **Cost.** One more round trip for a returning holder. Each `Settle` reads the ledgers once more. A delayed session with over 32 requests
-or 256 KiB of them is evaluated without the pong.
+or 256 KiB of them needed [another fix](long-delayed-session-undoes-write-off.md).
 
 **Rejected.** Postponing only the `Settle`, after which the gate would refuse a held spend that needs the written-off money.

@@ -157,13 +157,13 @@ impl<'a> Evaluator<'a> {
             }
             (Phase::ReceivingBacklog, Message::BacklogEnd) => self.evaluate_backlog_end(session)?,
             (Phase::AwaitingHello | Phase::Synchronized, Message::Request { id, request }) => {
-                if !session.must_postpone(&mut self.overlay, &request)? {
+                if session.must_postpone(&mut self.overlay, &request)? {
+                    session.postpone_request(id, request, self.overlay.now_ms)?;
+                } else {
                     self.answer_request(session, id, request)?;
-                } else if !session.postpone_request(id, request, self.overlay.now_ms)? {
-                    self.answer_postponed_requests(session)?;
                 }
             }
-            (_, Message::Pong { .. }) => self.answer_postponed_requests(session)?,
+            (_, pong @ Message::Pong { .. }) => self.answer_postponed_request(session, pong)?,
             (_, Message::FragmentsReceived { fragment_count }) => {
                 let now_ms = self.overlay.now_ms;
                 session.download.iter_mut().for_each(|download| download.acknowledge_fragments(fragment_count, now_ms));
@@ -176,14 +176,16 @@ impl<'a> Evaluator<'a> {
         Ok(())
     }
 
-    fn answer_postponed_requests(&mut self, session: &mut Session) -> Result<()> {
-        while let Some((id, request)) = session.take_postponed_request(self.overlay.now_ms) {
-            if let Request::Contract(request) = &request {
-                self.log_deferred_requests_before(request)?;
-            }
-            self.answer_request(session, id, request)?;
+    /// `pong` stays at the front of the inbox until the last request, so that a full round leaves the rest to the next.
+    fn answer_postponed_request(&mut self, session: &mut Session, pong: Message) -> Result<()> {
+        let Some((id, request)) = session.take_postponed_request(self.overlay.now_ms) else { return Ok(()) };
+        if !session.postponed_requests.is_empty() {
+            session.inbox.push_front(pong);
         }
-        Ok(())
+        if let Request::Contract(request) = &request {
+            self.log_deferred_requests_before(request)?;
+        }
+        self.answer_request(session, id, request)
     }
 
     fn answer_request(&mut self, session: &mut Session, id: u64, mut request: Request) -> Result<()> {

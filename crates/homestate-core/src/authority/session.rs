@@ -54,8 +54,7 @@ pub(super) struct Session {
     pub acknowledged: VersionVector,
     pub archive_wait: ArchiveWait,
     pub probe: Probe,
-    /// Each with its id and the time of its arrival. See [`super::returning_holder`].
-    pub postponed_requests: Vec<(u64, Request, i64)>,
+    pub postponed_requests: VecDeque<super::returning_holder::PostponedRequest>,
     /// The last message was a preview, so the next whole message is the one that it belongs to.
     pub is_previewed: bool,
     /// For the upload at the front of `inbox`.
@@ -84,7 +83,7 @@ impl Session {
             acknowledged: VersionVector::default(),
             archive_wait: ArchiveWait::default(),
             probe: Probe::default(),
-            postponed_requests: Vec::new(),
+            postponed_requests: VecDeque::new(),
             is_previewed: false,
             copied_versions: CopiedVersions::default(),
             features: Default::default(),

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use homestate::{
     Exchange, Options, RandomSource, SeededRandom,
-    action::{Action, BudgetDefinition, PeriodLength, UnavailableGuard},
-    core::{contract::Request, escrow::Period},
+    action::{Action, ActionWrite, BudgetDefinition, PeriodLength, UnavailableGuard},
+    core::{contract::Request, escrow::Period, wire::Message},
 };
 
 use crate::world::*;
@@ -301,4 +301,44 @@ fn delayed_settlement_of_a_lost_holder_does_not_undo_its_write_off() {
         assert_committed(&world.submit_and_sync(WATCH, build_booking("trip", 300)));
         assert_eq!((world.get_budget().spent, world.get_share(WATCH)), (800, 200));
     }
+}
+
+#[test]
+fn delayed_session_with_many_or_large_requests_does_not_undo_a_write_off() {
+    for (action_count, value_bytes) in [(100, 1), (2, 300_000)] {
+        let mut world = World::create_with_shares([0, 0, 400]);
+        world.submit(WATCH, build_booking("trip", 300));
+        let request_ids = Vec::from_iter((0..action_count).map(|index| format!("letter-{index}")));
+        for request_id in &request_ids {
+            let writes = vec![ActionWrite { key: request_id.clone(), value: Some(vec![0; value_bytes].into()) }];
+            world.submit(WATCH, Action { writes, ..Action::new(request_id, "send") });
+        }
+        let delayed = Exchange::for_cloud().run_step(world.get_store(WATCH), Vec::new(), usize::MAX).messages;
+        world.send_request(Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(WATCH) }).unwrap();
+        [LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
+        assert_committed(&world.submit_and_sync(LAPTOP, build_booking("hotel", 500)));
+        world.authority.open_session(u64::MAX, world.get_store(WATCH).get_principal().clone());
+        delayed.into_iter().for_each(|message| world.authority.receive(u64::MAX, message));
+        assert_eq!((world.get_budget().spent, world.get_budget().escrowed), (900, 0), "{action_count}");
+
+        world.authority.close_session(u64::MAX);
+        world.authority.set_max_round_bytes(1000);
+        world.sync(WATCH);
+        request_ids.iter().for_each(|request_id| assert_committed(&world.get_status(WATCH, request_id)));
+        assert_eq!((world.get_budget().spent, world.get_share(WATCH)), (800, 200));
+    }
+}
+
+#[test]
+fn session_that_exceeds_the_bound_of_postponed_requests_is_closed_and_undoes_no_write_off() {
+    let mut world = World::create_with_shares([0, 0, 400]);
+    let delayed = Exchange::for_cloud().run_step(world.get_store(WATCH), Vec::new(), usize::MAX).messages;
+    let settlement = delayed.iter().rfind(|message| matches!(message, Message::Request { .. })).unwrap().clone();
+    world.send_request(Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(WATCH) }).unwrap();
+    [LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
+    world.authority.open_session(u64::MAX, world.get_store(WATCH).get_principal().clone());
+    delayed.into_iter().chain(vec![settlement; 5000]).for_each(|message| world.authority.receive(u64::MAX, message));
+    assert_eq!((world.get_budget().spent, world.get_budget().escrowed), (400, 0));
+    let last_reply = std::iter::from_fn(|| world.authority.poll_reply(u64::MAX)).last();
+    assert!(matches!(last_reply, Some(Message::Close(_))), "{last_reply:?}");
 }

@@ -17,4 +17,4 @@ cancels the action if the gate lacks it: otherwise the original could refuse wha
 `copy_does_not_commit_an_action_that_its_original_refuses_after_a_crash` check that no refusal is false.
 
 **Cost.** One more store commit and guard write for each such action. No format version changes. A crash between the deletion and the socket
-leaves the action held, since it may have left. A copy that fd4c218 opens ignores the document and can still commit the action.
+leaves the action held, since it may have left. A copy that fd4c218 opens ignores the document, which needed [another fix](fd4c218-copy-commits-refused-action.md).

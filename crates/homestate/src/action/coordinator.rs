@@ -259,13 +259,13 @@ impl Coordinator {
                 entries.iter_mut().try_for_each(|entry| entry.apply(transaction, Event::Unreplicate))?;
             }
             let is_restored = holder.is_restored;
+            store.actions.send_deadlines.restore_deadlines(transaction, &mut entries, is_restored)?;
             for entry in entries.iter_mut().filter(|_| is_restored) {
                 entry.record_restore(transaction)?;
                 if holder.has_cancelled(transaction, &entry.submission)? {
                     entry.apply(transaction, Event::Cancel)?;
                 }
             }
-            store.actions.send_deadlines.restore_deadlines(transaction, &mut entries)?;
             Ok(State { holder, entries, watches: Watches::load(transaction)? })
         })?;
         *store.actions.compared_rebuild_count.lock() = Some(self.rebuild_count);

@@ -67,6 +67,16 @@ pub(super) struct Progress {
     pub senders: Option<Vec<u64>>,
 }
 
+/// An earlier release ignores the marker, so it may have sent a cancellation or reused the entry's id.
+#[derive(Serialize, Deserialize)]
+pub(super) struct UnreleasedMarker {
+    /// Of the process that submitted the action.
+    pub nonce: u64,
+    pub submitted_at: LocalTime,
+    /// The actual phase is [`Phase::Sent`], and not [`Phase::Unsent`].
+    pub is_sent: bool,
+}
+
 /// A caller that keeps its identity across restarts.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) enum Submitter {
@@ -117,8 +127,8 @@ pub(super) struct Entry {
     pub awaits_capacity: Option<bool>,
     /// Present if it must not be held unsent, until its release is durable.
     pub send_deadline: Option<SendDeadline>,
-    /// The store was copied before the action's release, so its original may refuse the action without the gate.
-    pub is_unreleased_copy: bool,
+    /// The nonce of its valid [`UnreleasedMarker`]. With one, its stored phase is [`Phase::Cancelling`].
+    pub unreleased_nonce: Option<u64>,
     /// Is alive while a session awaits the answer to a request for the permit.
     pub permit_request: Weak<()>,
     /// Created by the first [`Self::watch_progress`].
@@ -203,7 +213,7 @@ impl Entry {
             is_live: false,
             awaits_capacity: None,
             send_deadline: None,
-            is_unreleased_copy: false,
+            unreleased_nonce: None,
             permit_request: Weak::new(),
             progress_changes: OnceLock::new(),
         })
@@ -283,11 +293,33 @@ impl Entry {
             transaction.delete_document(&self.progress.build_document_name(self.id))?;
         }
         if progress != self.progress {
-            transaction.write_document(&progress.build_document_name(self.id), &progress)?;
             self.progress = progress;
+            self.write_progress(transaction)?;
             self.progress_changes.get().into_iter().for_each(|changes| changes.send_replace(()));
         }
         Ok(())
+    }
+
+    pub fn write_progress(&mut self, transaction: &StoreTransaction<'_>) -> Result<()> {
+        let name = self.progress.build_document_name(self.id);
+        let Some(nonce) = self.unreleased_nonce else { return transaction.write_document(&name, &self.progress) };
+        match &self.progress.phase {
+            Phase::Unsent(cause) | Phase::Sent(cause) => {
+                let is_sent = matches!(self.progress.phase, Phase::Sent(_));
+                let marker = UnreleasedMarker { nonce, submitted_at: self.progress.submitted_at, is_sent };
+                transaction.write_document(&build_document_name(UNRELEASED_PREFIX, self.id), &marker)?;
+                let phase = Phase::Cancelling(cause.clone());
+                transaction.write_document(&name, &Progress { phase, ..self.progress.clone() })
+            }
+            Phase::Cancelling(_) | Phase::Decided { .. } => self.delete_unreleased_marker(transaction),
+        }
+    }
+
+    /// Also stores the actual phase.
+    pub fn delete_unreleased_marker(&mut self, transaction: &StoreTransaction<'_>) -> Result<()> {
+        self.unreleased_nonce = None;
+        transaction.delete_document(&build_document_name(UNRELEASED_PREFIX, self.id))?;
+        self.write_progress(transaction)
     }
 
     pub fn delete(&self, transaction: &StoreTransaction<'_>) -> Result<()> {

@@ -2,27 +2,20 @@
 //!
 //! Such an action is saved with a marker document, whose deletion is durable and guarded before a request for it leaves.
 //! So a later process that finds the marker can refuse the action, and a restored or copied store must not submit it first.
+//! An earlier release ignores the marker, so the stored phase is [`Phase::Cancelling`] while the marker exists.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use homestate_core::sync::SendDeadline;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
 use super::{
     coordinator::Step,
-    entry::{Entry, LocalTime, UNRELEASED_PREFIX, build_document_name, parse_document_id},
+    entry::{Entry, UNRELEASED_PREFIX, UnreleasedMarker, parse_document_id},
+    phase::Phase,
     progress::advance_entries,
 };
 use crate::{Result, Store, StoreTransaction};
-
-/// An earlier release ignores the marker, so it may have sent the action or reused the entry's id.
-#[derive(Serialize, Deserialize)]
-struct UnreleasedMarker {
-    /// Of the process that submitted the action.
-    nonce: u64,
-    submitted_at: LocalTime,
-}
 
 /// By entry id. They outlive a reload of the entries, because a session may share them.
 #[derive(Default)]
@@ -40,16 +33,21 @@ impl SendDeadlines {
         if step.holder.is_restored {
             return Ok(());
         }
-        let marker = UnreleasedMarker { nonce: step.process.nonce, submitted_at: entry.progress.submitted_at };
-        step.transaction.write_document(&build_document_name(UNRELEASED_PREFIX, entry.id), &marker)
+        entry.unreleased_nonce = Some(step.process.nonce);
+        entry.write_progress(step.transaction)
     }
 
     fn has_pending_deadline(&self) -> bool {
         self.0.lock().values().any(|deadline| deadline.get_pending_uptime_ms().is_some())
     }
 
-    /// Sets the deadline of each loaded entry that has a valid marker. That of an earlier process is due.
-    pub fn restore_deadlines(&self, transaction: &StoreTransaction<'_>, entries: &mut [Entry]) -> Result<()> {
+    /// Sets the phase and the deadline of each loaded entry that has a valid marker. That of an earlier process is due.
+    pub fn restore_deadlines(
+        &self,
+        transaction: &StoreTransaction<'_>,
+        entries: &mut [Entry],
+        is_restored: bool,
+    ) -> Result<()> {
         let mut deadlines = self.0.lock();
         // The refusal that followed a withdrawal may have been rolled back.
         deadlines.retain(|_, deadline| !deadline.is_withdrawn());
@@ -59,13 +57,15 @@ impl SendDeadlines {
             let Some(entry) = entry.filter(|entry| entry.progress.submitted_at == marker.submitted_at) else {
                 continue;
             };
-            match &entry.progress.senders {
-                None => entry.is_unreleased_copy = true,
-                Some(senders) if senders.iter().all(|nonce| *nonce == marker.nonce) => {
-                    entry.send_deadline =
-                        Some(deadlines.entry(entry.id).or_insert_with(|| SendDeadline::new(0)).clone());
-                }
-                Some(_) => {}
+            let senders = entry.progress.senders.as_ref();
+            let Phase::Cancelling(cause) = entry.progress.phase.clone() else { continue };
+            if senders.into_iter().flatten().any(|nonce| *nonce != marker.nonce) {
+                continue;
+            }
+            entry.unreleased_nonce = Some(marker.nonce);
+            entry.progress.phase = if marker.is_sent { Phase::Sent(cause) } else { Phase::Unsent(cause) };
+            if senders.is_some() && !is_restored {
+                entry.send_deadline = Some(deadlines.entry(entry.id).or_insert_with(|| SendDeadline::new(0)).clone());
             }
         }
         Ok(())
@@ -83,7 +83,7 @@ impl Store {
             let mut has_release = false;
             for entry in entries {
                 if entry.send_deadline.take_if(|deadline| deadline.is_released()).is_some() {
-                    step.transaction.delete_document(&build_document_name(UNRELEASED_PREFIX, entry.id))?;
+                    entry.delete_unreleased_marker(step.transaction)?;
                     has_release = true;
                 }
             }

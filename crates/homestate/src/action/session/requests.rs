@@ -306,9 +306,10 @@ impl ActionSession {
     }
 }
 
-/// See [`Entry::is_unreleased_copy`].
+/// Reports whether the store was copied before the action's release, so that its original may refuse it without the gate.
 fn is_refusable_by_original(step: &mut Step<'_, '_>, entry: &Entry) -> Result<bool> {
-    Ok(entry.is_unreleased_copy
+    Ok(entry.unreleased_nonce.is_some()
+        && entry.progress.senders.is_none()
         && matches!(entry.progress.phase, Phase::Sent(_))
         && contract::get_record_or_hold(step.transaction, &entry.get_action_id(step.principal.device))?.is_none())
 }

@@ -57,6 +57,50 @@ fn copy_does_not_commit_an_action_that_its_original_refuses_after_a_crash() {
     assert!(world.effects.is_empty());
 }
 
+/// Leaves the store as an earlier release sees it. Returns the number of deleted markers.
+fn delete_markers(world: &World, index: usize) -> usize {
+    let result = world.get_store(index).write(|transaction| {
+        let markers = transaction.list_documents::<()>("action/unreleased/")?;
+        markers.iter().try_for_each(|(name, ())| transaction.delete_document(name)).map(|()| markers.len())
+    });
+    result.unwrap()
+}
+
+#[test]
+fn copy_that_ignores_the_marker_does_not_commit_an_action_that_its_original_refuses() {
+    let mut world = submit_behind_load(LINK_LOADS[0]);
+    let original = world.take_backup(PHONE);
+    assert!(delete_markers(&world, PHONE) > 0);
+    let copy_index = world.copy_device(PHONE);
+    world.reopen_device(PHONE, Some(&original));
+    assert_refused(&world.get_status(PHONE, "door"), Reason::Unavailable);
+    world.sync(copy_index);
+    assert_refused(&world.get_status(copy_index, "door"), Reason::Cancelled);
+    assert!(world.effects.is_empty());
+}
+
+#[test]
+fn released_action_whose_request_is_lost_is_sent_again_after_a_crash() {
+    let mut world = World::create();
+    world.connect(PHONE);
+    world.get_store(PHONE).submit_action(build_immediate_action("door")).unwrap();
+    world.step_device(PHONE, Vec::new());
+    assert_eq!(delete_markers(&world, PHONE), 0);
+    world.restart_device(PHONE);
+    world.sync(PHONE);
+    let status = world.get_status(PHONE, "door");
+    assert_eq!((status.state, status.reason), (ActionState::Committed, None));
+}
+
+#[test]
+fn cancellation_of_an_unreleased_action_outlives_a_failed_step() {
+    let mut world = submit_behind_load(LINK_LOADS[0]);
+    world.get_store(PHONE).cancel_action("door").unwrap();
+    fail_step(&world);
+    world.sync(PHONE);
+    assert_refused(&world.get_status(PHONE, "door"), Reason::Cancelled);
+}
+
 #[test]
 fn send_deadline_outlives_a_failed_step() {
     let mut world = submit_behind_load(LINK_LOADS[0]);

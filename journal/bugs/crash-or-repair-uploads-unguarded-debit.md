@@ -14,4 +14,4 @@ guard before it sends anything.
 `repair_writes_a_missing_debit_to_the_guard_before_it_sends_anything` failed before the fix.
 
 **Cost.** One more commit of the store for each spend, release or transfer. A store whose guard is absent still uploads the debit, since
-an unmounted guard cannot be told from a lost one. So does a repair whose damage has destroyed the record.
+an unmounted guard cannot be told from a lost one. Damage to the record needed [another fix](repair-uploads-debit-without-its-marker.md).

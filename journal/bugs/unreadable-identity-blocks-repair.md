@@ -6,6 +6,6 @@
 
 **Cause.** Only a missing file or a wrong checksum counted as damage.
 
-**Fix.** A read that fails three times counts too. The file is only a second copy, so a transient error loses nothing.
+**Fix.** A read that fails three times counts too. A file with the only copy of a document needed [another fix](rebuild-takes-unreadable-identity-for-empty.md).
 
 **Test.** `an_unreadable_identity_file_is_written_again_and_prevents_no_rebuild`.

@@ -4,8 +4,11 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use super::{HolderCounters, HolderId, get_counters};
-use crate::{Result, contract::Fingerprint, view::ItemView};
+use super::{
+    HolderCounters, HolderId, get_counters,
+    holder::{HolderRecord, build_key},
+};
+use crate::{Result, contract::Fingerprint, system, view::ItemView};
 
 /// Each takes 12 bytes of every guard write.
 pub const MAX_GUARDED_COMMITS: usize = 10_000;
@@ -31,12 +34,24 @@ impl GuardState {
 
     /// Returns the state that mirrors a store whose own count of guarded changes is `sequence`.
     pub fn read(view: &mut dyn ItemView, holder: HolderId, sequence: u64) -> Result<Self> {
-        let mut counters = get_counters(view, holder)?;
+        Ok(Self::from_counters(get_counters(view, holder)?, sequence))
+    }
+
+    /// Raises the counters to those of a put of `value` under `key`, if that is the item of `holder`.
+    pub fn merge_write(&mut self, holder: HolderId, key: &str, value: &[u8]) -> Result<()> {
+        if key == build_key(holder) {
+            let written = system::decode_value::<HolderRecord>(value)?.counters;
+            self.counters = Self::from_counters(written, 0).counters.merge(std::mem::take(&mut self.counters));
+        }
+        Ok(())
+    }
+
+    fn from_counters(mut counters: HolderCounters, sequence: u64) -> Self {
         for budget in counters.0.values_mut() {
             budget.offline_demand = 0;
             budget.spent_before.clear();
         }
-        Ok(Self { sequence, counters, commits: VecDeque::new() })
+        Self { sequence, counters, commits: VecDeque::new() }
     }
 
     /// Reports whether the guard has seen something that the store has not, which proves a restore.

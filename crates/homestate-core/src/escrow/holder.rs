@@ -131,7 +131,7 @@ impl HolderRecord {
     }
 }
 
-fn build_key(holder: HolderId) -> String {
+pub(super) fn build_key(holder: HolderId) -> String {
     format!("{HOLDER_PREFIX}{holder}")
 }
 

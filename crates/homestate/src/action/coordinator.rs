@@ -68,6 +68,8 @@ pub(super) struct Coordinator {
     state: Option<State>,
     /// How often the store had been rebuilt when `state` was loaded.
     rebuild_count: u64,
+    /// How often it had been rebuilt when the guard last received the salvaged debits.
+    pub guarded_rebuild_count: Option<u64>,
     pub handler: Option<Arc<dyn EffectHandler>>,
     pub started_effects: Vec<StartedEffect>,
     /// The effects that have started and not ended, by request id, with the `revision` before their start.
@@ -123,6 +125,7 @@ impl ActionRuntime {
             nonce: options.random.generate_u64(),
             state: None,
             rebuild_count: 0,
+            guarded_rebuild_count: None,
             handler: None,
             started_effects: Vec::new(),
             running: BTreeMap::new(),

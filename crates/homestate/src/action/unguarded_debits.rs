@@ -6,7 +6,10 @@ use std::{io, sync::atomic::Ordering::SeqCst};
 
 use homestate_core::escrow::{GuardState, HolderId};
 
-use super::guard::{Candidates, Search};
+use super::{
+    guard::{Candidates, Search},
+    holder::Holder,
+};
 use crate::{Result, Store, StoreTransaction};
 
 /// Exists from the commit of a debit until the guard has it. It has the holder, and the guard's next state with only its last
@@ -33,12 +36,18 @@ impl Store {
     /// Fails while the guard lacks a debit and cannot be written.
     pub(crate) fn check_debits_guarded(&self) -> Result<()> {
         let mut coordinator = self.actions.lock();
+        let rebuild_count = Some(self.get_rebuild_count());
         if !(self.has_unguarded_debit.load(SeqCst)
+            || (self.is_repairing() && coordinator.guarded_rebuild_count != rebuild_count)
             || (!self.actions.is_guard_compared(self) && self.is_debit_marked().unwrap_or(false)))
         {
             return Ok(());
         }
-        let result = if self.is_repairing() { self.guard_salvaged_debit() } else { coordinator.load_state(self) };
+        let result = if self.is_repairing() {
+            self.guard_salvaged_debit().map(|()| coordinator.guarded_rebuild_count = rebuild_count)
+        } else {
+            coordinator.load_state(self)
+        };
         result.map_err(|error| match error {
             crate::Error::Io(error) => {
                 io::Error::other(format!("sync waits until the rollback guard has the last escrow debit: {error}"))
@@ -48,11 +57,11 @@ impl Store {
         })
     }
 
-    /// Adds the marked debit to the guard. A repair uploads it before the actions can be loaded.
+    /// Adds a missing debit to the guard. A repair uploads it before the actions can be loaded.
     fn guard_salvaged_debit(&self) -> Result<()> {
         let configured = &*self.actions.guard;
         self.read(|transaction| {
-            if let Some((holder, marked)) = transaction.read_unguarded_debit()?
+            if let Some((holder, marked)) = transaction.find_salvaged_debit()?
                 && let Search::Found(location, mut state) =
                     Candidates::load(transaction, configured)?.find_guard(self, holder, marked.sequence)?
                 && marked.counters.has_debit_beyond(&state.counters)
@@ -76,6 +85,18 @@ impl StoreTransaction<'_> {
 
     fn read_unguarded_debit(&self) -> Result<Option<(HolderId, GuardState)>> {
         self.read_document(DOCUMENT_NAME)
+    }
+
+    /// As [`Self::read_unguarded_debit`]. If damage may have destroyed that document, the salvaged writes give the counters.
+    fn find_salvaged_debit(&self) -> Result<Option<(HolderId, GuardState)>> {
+        let marked = self.read_unguarded_debit()?;
+        if marked.is_some() || !self.may_have_lost_document(DOCUMENT_NAME)? {
+            return Ok(marked);
+        }
+        let Some(holder) = Holder::read_id(self)? else { return Ok(None) };
+        let mut state = GuardState::default();
+        self.visit_salvaged_puts(|key, value| Ok(state.merge_write(holder, key, value)?))?;
+        Ok(state.counters.has_debit_beyond(&Default::default()).then_some((holder, state)))
     }
 
     pub(super) fn has_unguarded_debit(&self) -> Result<bool> {

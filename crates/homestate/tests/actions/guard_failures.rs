@@ -237,6 +237,32 @@ fn repair_writes_a_missing_debit_to_the_guard_before_it_sends_anything() {
 }
 
 #[test]
+fn repair_writes_a_debit_to_the_guard_although_damage_has_destroyed_its_marker() {
+    const MARKER_NAME: &[u8] = b"guard/unguarded-debit";
+    let mut world = World::create_with_shares([0, 0, 400]);
+    let backup = world.take_backup(WATCH);
+    let guard = Arc::new(ReadOnlyGuard { inner: world.devices[WATCH].guard.clone(), is_writable: false.into() });
+    let options = Options { guard: guard.clone(), ..Options::default() };
+    let store = backup.copy_to_memory(&options).unwrap();
+    store.transfer_share(BUDGET, get_device_id(PHONE), 300).unwrap_err();
+    let destroy_marker = |image: &mut Vec<u8>| {
+        for end in MARKER_NAME.len()..image.len() {
+            image[end] ^= u8::from(image[..end].ends_with(MARKER_NAME));
+        }
+    };
+    let store = store.salvage_to_memory(&options, destroy_marker).unwrap();
+    for is_writable in [false, false, true] {
+        guard.is_writable.store(is_writable, Ordering::SeqCst);
+        assert_eq!(Exchange::for_cloud().run_step(&store, Vec::new(), usize::MAX).messages.is_empty(), !is_writable);
+    }
+    world.reopen_device(WATCH, Some(&backup));
+    world.sync(WATCH);
+    assert_eq!(world.get_budget().escrowed, 600);
+    world.sync(PHONE);
+    assert_eq!(world.get_share(PHONE), 300);
+}
+
+#[test]
 fn cancellation_beside_a_full_guard_survives_a_restore_of_its_store() {
     let mut world = World::create_with_shares([0; 3]);
     assert_held(&world.submit(WATCH, build_booking("trip", 10)), Reason::NeedsGate);

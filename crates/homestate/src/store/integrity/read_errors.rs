@@ -11,7 +11,7 @@ use super::page::PAGE_BYTES;
 
 const READ_ATTEMPT_COUNT: usize = 3;
 /// A rebuild discards a range only if it still fails after this time.
-const CONFIRMATION_DELAY: Duration = Duration::from_secs(2);
+pub(super) const CONFIRMATION_DELAY: Duration = Duration::from_secs(2);
 
 pub fn is_read_error(error: &io::Error) -> bool {
     Errno::from_io_error(error) == Some(Errno::IO)
@@ -32,6 +32,11 @@ pub(super) fn read_bytes_at(file: &File, bytes: &mut [u8], offset: u64) -> io::R
         }
     }
     Err(Errno::IO.into())
+}
+
+pub(super) fn build_unreadable_error(file_name: &str) -> io::Error {
+    let advice = "if the disk has lost it, remove it and sync";
+    io::Error::other(format!("no part of {file_name} can be read, and it was not changed; {advice}"))
 }
 
 /// The offsets and lengths of the failed reads of one file.
@@ -64,8 +69,7 @@ impl FailedReads {
         std::thread::sleep(CONFIRMATION_DELAY);
         let is_readable = |offset, length| read_bytes_at(file, &mut vec![0; length], offset).is_ok();
         if !(0..file.metadata()?.len()).step_by(PAGE_BYTES).any(|offset| is_readable(offset, 1)) {
-            let advice = "if the disk has lost it, remove it and sync";
-            return Err(io::Error::other(format!("no part of {name} can be read, and it was not changed; {advice}")));
+            return Err(build_unreadable_error(name));
         }
         match self.0.borrow().iter().any(|(offset, length)| is_readable(*offset, *length)) {
             true => Err(io::Error::other(format!("a read of {name} failed temporarily; try again"))),

@@ -9,7 +9,7 @@ use std::{
     path::Path,
 };
 
-use homestate_core::{ActorId, DeviceId, Position, Version, knowledge::VersionVector};
+use homestate_core::{ActorId, DeviceId, Position, Version, batch::Operation, knowledge::VersionVector};
 use rusqlite::{
     Connection,
     types::ValueRef::{Blob, Integer, Null, Text},
@@ -23,13 +23,14 @@ use super::{
     former_log::{self, FormerLog},
     image::{Image, PageSource, open_existing},
     page::{Condition, PAGE_BYTES, Page, RESERVED_BYTES_OFFSET},
+    read_errors::build_unreadable_error,
     spare,
 };
 use crate::{
-    Error, Result,
+    Error, Result, StoreTransaction,
     store::{
         database, documents, files, index,
-        pending::PendingRow,
+        pending::{self, PendingRow},
         revocations::{self, Revocations},
         state::State,
     },
@@ -58,6 +59,22 @@ pub(super) struct Salvage {
     pub keys: BTreeMap<Version, String>,
     pub lost_documents: BTreeSet<String>,
     pub is_incomplete: bool,
+}
+
+impl StoreTransaction<'_> {
+    /// Reports whether the damage that is being repaired may have destroyed the document `name`.
+    pub(crate) fn may_have_lost_document(&self, name: &str) -> Result<bool> {
+        let salvage = self.read_document::<Salvage>(DOCUMENT_NAME)?;
+        Ok(salvage.is_some_and(|salvage| salvage.is_incomplete || salvage.lost_documents.contains(name)))
+    }
+
+    /// Calls `visit` with the key and the value of each salvaged put.
+    pub(crate) fn visit_salvaged_puts(&self, mut visit: impl FnMut(&str, &[u8]) -> Result<()>) -> Result<()> {
+        pending::scan_salvaged(self.connection, |row| match row.decode_header()? {
+            header if header.operation == Operation::Put => visit(header.key, &row.value),
+            _ => Ok(()),
+        })
+    }
 }
 
 struct Collector<'a> {
@@ -141,12 +158,23 @@ impl Collector<'_> {
         if is_pending { self.collect_write(row, false) } else { Ok(()) }
     }
 
-    fn finish(self, source: Option<&dyn PageSource>, witness: Option<Witness>, spare: spare::Documents) -> Result<()> {
+    /// `spare` is `None` if it cannot be read.
+    fn finish(
+        self,
+        source: Option<&dyn PageSource>,
+        witness: Option<Witness>,
+        spare: Option<spare::Documents>,
+    ) -> Result<()> {
         let counts = self.state.as_ref().zip(witness.as_ref());
         let is_behind = counts.is_none_or(|(state, witness)| state.commit_count < witness.commit_count);
         let witness = witness.unwrap_or_default();
         let Self { target, mut salvage, state, mut document_names, mut arrivals, earlier_versions, unchecked_devices } =
             self;
+        // The rebuilt store would overwrite the spare, which may have the only copy of a document.
+        if spare.is_none() && !has_all_spare_documents(target, &document_names)? {
+            return Err(build_unreadable_error(spare::SPARE_FILE).into());
+        }
+        let spare = spare.unwrap_or_default();
         merge_revocations(target, &spare, !is_behind && source.is_some_and(PageSource::is_current))?;
         for (name, bytes) in spare {
             if documents::read_bytes(target, &name)?.is_none() {
@@ -250,6 +278,13 @@ impl Collector<'_> {
     }
 }
 
+/// Reports whether `indexed_names` shows that `target` has every document that belongs in the spare.
+fn has_all_spare_documents(target: &Connection, indexed_names: &BTreeSet<String>) -> Result<bool> {
+    let salvaged = spare::list_documents(target)?;
+    Ok(salvaged.contains_key(documents::PRINCIPAL)
+        && salvaged.keys().eq(indexed_names.iter().filter(|name| !name.contains('/'))))
+}
+
 /// Leaves in `target` the revocations of both copies, or none if it has the only copy and that may be outdated.
 fn merge_revocations(target: &Connection, spare: &spare::Documents, is_current: bool) -> Result<()> {
     let name = revocations::DOCUMENT_NAME;
@@ -265,7 +300,7 @@ fn merge_revocations(target: &Connection, spare: &spare::Documents, is_current: 
 fn create_target(
     source: &dyn PageSource,
     witness: Option<Witness>,
-    spare: spare::Documents,
+    spare: Option<spare::Documents>,
     scope: Scope,
     target: &Connection,
 ) -> Result<()> {
@@ -289,7 +324,7 @@ pub(super) fn salvage_image(
     scope: Scope,
     target: &Connection,
 ) -> Result<()> {
-    let result = create_target(image, witness, spare::read_spare(directory)?, scope, target);
+    let result = create_target(image, witness, spare::read_spare_with_retry(directory)?, scope, target);
     // A failed read counts as zeros, so it may have caused the result's error or losses.
     image.confirm_damage()?;
     result
@@ -348,5 +383,5 @@ pub(super) fn salvage_copy(
     let mut damaged = original.to_vec();
     damage(&mut damaged);
     let image = MemoryImage { original: original.as_chunks().0, damaged: damaged.as_chunks().0 };
-    create_target(&image, Some(witness), spare, Scope::Rebuild, target)
+    create_target(&image, Some(witness), Some(spare), Scope::Rebuild, target)
 }

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, fs, io, io::Write, path::Path};
 use homestate_core::{DeviceId, Principal};
 use rusqlite::Connection;
 
-use super::read_errors::{is_read_error, read_bytes_at};
+use super::read_errors::{CONFIRMATION_DELAY, is_read_error, read_bytes_at};
 use crate::{
     Result,
     network::Enrollment,
@@ -20,22 +20,31 @@ const TEMPORARY_FILE: &str = "store.identity.tmp";
 
 pub type Documents = BTreeMap<String, Vec<u8>>;
 
-/// Returns no documents if the file is missing, damaged or unreadable.
-pub(super) fn read_spare(directory: &Path) -> Result<Documents> {
+/// Returns no documents if the file is missing or damaged, and `None` if its read fails.
+fn read_spare(directory: &Path) -> Result<Option<Documents>> {
     let file = match fs::File::open(directory.join(SPARE_FILE)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Documents::new()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Some(Documents::new())),
         file => file?,
     };
     let mut bytes = vec![0; file.metadata()?.len() as usize];
     match read_bytes_at(&file, &mut bytes, 0) {
-        Err(error) if is_read_error(&error) => Ok(Documents::new()),
-        result => Ok(result.map(|()| super::decode_checked(&bytes).unwrap_or_default())?),
+        Err(error) if is_read_error(&error) => Ok(None),
+        result => Ok(result.map(|()| Some(super::decode_checked(&bytes).unwrap_or_default()))?),
     }
+}
+
+/// As [`read_spare`], but a failed read is repeated after [`CONFIRMATION_DELAY`].
+pub(super) fn read_spare_with_retry(directory: &Path) -> Result<Option<Documents>> {
+    if let Some(documents) = read_spare(directory)? {
+        return Ok(Some(documents));
+    }
+    std::thread::sleep(CONFIRMATION_DELAY);
+    read_spare(directory)
 }
 
 /// Returns the device of the store in `directory`, without opening it.
 pub fn find_store_device(directory: &Path) -> Option<DeviceId> {
-    let principal: Principal = postcard::from_bytes(read_spare(directory).ok()?.get(PRINCIPAL)?).ok()?;
+    let principal: Principal = postcard::from_bytes(read_spare(directory).ok()??.get(PRINCIPAL)?).ok()?;
     Some(principal.device)
 }
 
@@ -48,7 +57,7 @@ pub fn list_documents(connection: &Connection) -> Result<Documents> {
 }
 
 pub fn update_spare(connection: &Connection, directory: &Path, sync_to_disk: bool) -> Result<()> {
-    let (documents, spare) = (list_documents(connection)?, read_spare(directory)?);
+    let (documents, spare) = (list_documents(connection)?, read_spare(directory)?.unwrap_or_default());
     let is_current = |name: &str| spare.get(name) == documents.get(name);
     if spare.keys().eq(documents.keys()) && is_current(Enrollment::DOCUMENT) && is_current(revocations::DOCUMENT_NAME) {
         return Ok(());

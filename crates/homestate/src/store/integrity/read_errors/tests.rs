@@ -23,6 +23,7 @@ use tempfile::TempDir;
 use crate::{
     DeviceId, Error, Exchange, Options, Principal, Role, Store,
     action::MemoryGuard,
+    network::Enrollment,
     store::{
         files::{DATABASE_FILE, WAL_FILE},
         integrity::spare::SPARE_FILE,
@@ -158,6 +159,36 @@ fn an_unreadable_identity_file_is_written_again_and_prevents_no_rebuild() {
         inject_fault(&path, 0..u64::MAX, usize::MAX);
         assert_eq!(Store::open(&directory, &options).unwrap().is_repairing(), is_wal_lost);
         assert_ne!(path.metadata().unwrap().ino(), unreadable_file.metadata().unwrap().ino());
+    }
+}
+
+#[test]
+fn a_read_error_of_the_identity_file_does_not_lose_the_only_copy_of_the_enrollment() {
+    const ENROLLMENT: [u8; 16] = *b"the device's key";
+    for (is_database_lost, failure_count) in
+        [(false, usize::MAX), (true, usize::MAX), (true, super::READ_ATTEMPT_COUNT)]
+    {
+        let (directory, options) = create_killed_store();
+        let store = Store::open(&directory, &options).unwrap();
+        store.write(|transaction| transaction.write_document(Enrollment::DOCUMENT, &ENROLLMENT)).unwrap();
+        drop(store);
+        drop(Store::open(&directory, &options).unwrap());
+        let path = directory.path().join(DATABASE_FILE);
+        let mut image = fs::read(&path).unwrap();
+        while let Some(offset) = image.windows(ENROLLMENT.len()).position(|bytes| bytes == ENROLLMENT) {
+            image[offset..][..ENROLLMENT.len()].fill(0);
+        }
+        if is_database_lost {
+            image.clear();
+        }
+        fs::write(path, image).unwrap();
+        inject_fault(&directory.path().join(SPARE_FILE), 0..u64::MAX, failure_count);
+        let result = Store::open(&directory, &options).map(drop);
+        READ_FAULT.set(None);
+        let store = Store::open(&directory, &options).unwrap();
+        let enrollment = store.read(|transaction| transaction.read_document(Enrollment::DOCUMENT));
+        assert_eq!(enrollment.unwrap(), Some(ENROLLMENT));
+        assert_eq!(matches!(result, Err(Error::Io(_))), failure_count == usize::MAX, "{result:?}");
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::ops::ControlFlow;
 
+use bytes::Bytes;
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
@@ -159,6 +160,9 @@ pub trait HouseholdLog: LogSource {
     /// Returns the uncompressed size of the live writes. A result of at most `threshold_bytes` may also include
     /// recently superseded ones, and must be cheap.
     fn count_live_bytes(&mut self, threshold_bytes: u64) -> Result<u64>;
+
+    /// Returns the value of the live put `version` of `key`, which [`ItemView::get_versions`] may omit.
+    fn read_value(&mut self, key: &str, version: Version, position: Position) -> Result<Option<Bytes>>;
 }
 
 /// A device's store, as [`crate::sync::Session`] drives it.

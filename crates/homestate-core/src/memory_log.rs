@@ -12,6 +12,7 @@ use crate::{
     knowledge::{Epoch, EpochHistory},
     log::{ActorEntry, HouseholdLog, LiveWrite, LogSource},
     record::{Append, Positions, Record},
+    system::is_system_key,
     token::{SelectorSet, is_under_prefix},
     view::ItemView,
 };
@@ -109,6 +110,15 @@ impl ItemView for MemoryLog {
         Ok(Item::new(key, self.items.get(key).cloned().unwrap_or_default()))
     }
 
+    /// Omits every user value, as the on-disk store does only for a large conflict.
+    fn get_versions(&mut self, key: &str) -> Result<Item> {
+        let mut item = self.get_item(key)?;
+        if !is_system_key(key) {
+            item.versions.iter_mut().filter_map(|live| live.value.as_mut()).for_each(Bytes::clear);
+        }
+        Ok(item)
+    }
+
     fn list_items(&mut self, prefix: &str, after_key: Option<&str>, limit: usize) -> Result<Vec<Item>> {
         let candidates = self.items.range(prefix.to_owned()..).take_while(|(key, _)| key.starts_with(prefix));
         Ok(candidates
@@ -164,6 +174,12 @@ impl LogSource for MemoryLog {
 }
 
 impl HouseholdLog for MemoryLog {
+    fn read_value(&mut self, key: &str, version: Version, position: Position) -> Result<Option<Bytes>> {
+        let mut versions = self.items.get(key).into_iter().flatten();
+        let live = versions.find(|live| (live.version, live.position) == (version, Some(position)));
+        Ok(live.and_then(|live| live.value.clone()))
+    }
+
     fn find_purgeable_tombstones(&mut self, limit: usize) -> Result<Vec<LiveWrite>> {
         let Some(retained_count) = self.retained_tombstone_count else { return Ok(Vec::new()) };
         let mut tombstones = Vec::new();

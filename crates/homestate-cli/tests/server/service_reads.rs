@@ -3,7 +3,11 @@
 use std::{fs, path::PathBuf, time::Duration};
 
 use futures::future::join_all;
-use homestate_core::HouseholdId;
+use homestate_core::{
+    ActorId, HouseholdId, Version,
+    batch::{BatchBuilder, Operation, WriteHeader},
+    wire::{Message, Writes},
+};
 use homestate_server::{NodeId, launcher::ClusterOptions};
 use serde_json::{Value, json};
 use tokio::{
@@ -12,7 +16,10 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::fixture::{Cluster, wait_until};
+use crate::{
+    effects::join_device,
+    fixture::{Cluster, wait_until},
+};
 
 /// Only ends a test that would otherwise hang.
 const TIMEOUT: Duration = Duration::from_secs(90);
@@ -346,4 +353,64 @@ async fn large_actions_wait_for_their_decisions_without_memory() {
         let actual: Value = serde_json::from_str(&read_response(stream).await.1).unwrap();
         assert_eq!((&actual["state"], &actual["reason"]), (&expected["state"], &json!("cancelled")));
     }
+}
+
+/// Gives `key` the value `first`, and 200 concurrent values of 1 MB. Returns the result of a `get` between them.
+async fn create_large_conflict(service: Service<'_>) -> Value {
+    let token = service.call("get", json!({ "key": "key" })).await["token"].clone();
+    service.cluster.connect(service.node, service.household, 1).await.put("key", "first").await.unwrap();
+    let item = service.call("get", json!({ "key": "key" })).await;
+    for index in 0..200 {
+        let (value, id) = (format!("{index:04}").repeat(250_000), index.to_string());
+        service.call("put", json!({ "key": "key", "value": value, "replaces": token, "request_id": id })).await;
+    }
+    item
+}
+
+#[tokio::test]
+async fn write_at_the_quota_does_not_load_a_large_conflict() {
+    let cluster = Cluster::start().await;
+    let service = Service::create(&cluster).await;
+    create_large_conflict(service).await;
+    let command = format!("household quota --household {} --set 2000000", service.household);
+    assert_eq!(cluster.run_command(&command).await.0, 0);
+    let initial_mib = service.read_peak_mib();
+    // It replaces the service's own versions.
+    service.call("put", json!({ "key": "key", "value": "x".repeat(100_000), "request_id": "last" })).await;
+    let added_mib = service.read_peak_mib().saturating_sub(initial_mib);
+    assert!(added_mib < 100, "the write raised the peak by {added_mib} MiB");
+}
+
+#[tokio::test]
+async fn marker_copies_one_value_of_a_large_conflict_without_loading_the_others() {
+    let (cluster, directory) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let service = Service::create(&cluster).await;
+    let device = join_device(&cluster.admin, service.household, directory.path()).await.get_device_id();
+    let item = create_large_conflict(service).await;
+    let command = format!("household remove-device {device} --household {}", service.household);
+    assert_eq!(cluster.run_command(&command).await.0, 0);
+    let header = WriteHeader {
+        version: Version { actor: ActorId(7), sequence: 1 },
+        device,
+        operation: Operation::Delete,
+        key: "key",
+        supersedes: vec![serde_json::from_value(item["versions"][0]["version"].clone()).unwrap()].into(),
+        read_position: 0,
+        timestamp_ms: 0,
+        ends_transaction: true,
+    };
+    let mut builder = BatchBuilder::default();
+    builder.push(&header, &[]);
+    let initial_mib = service.read_peak_mib();
+    let mut relay = cluster.connect(service.node, service.household, 1).await;
+    relay.framed.queue(&Message::Writes(Writes { cursor: Default::default(), batch: builder.finish() })).unwrap();
+    relay.put("later", "value").await.unwrap();
+    let added_mib = service.read_peak_mib().saturating_sub(initial_mib);
+    assert!(added_mib < 100, "the upload raised the peak by {added_mib} MiB");
+
+    service.call("delete", json!({ "key": "key", "request_id": "last" })).await;
+    let versions = service.call("get", json!({ "key": "key" })).await["versions"].take();
+    let puts = Vec::from_iter(versions.as_array().unwrap().iter().filter(|live| live["deleted"] != true));
+    let is_copy = |live: &Value| live["value"] == "first" && live["version"] != item["versions"][0]["version"];
+    assert!(matches!(puts[..], [live] if is_copy(live)), "{versions}");
 }

@@ -116,9 +116,9 @@ impl Change {
     fn frees_bytes(&self, overlay: &mut Overlay<'_>, required_bytes: u64) -> Result<bool> {
         let (mut freed_versions, mut freed_bytes) = (FxHashSet::default(), 0);
         for (key, versions) in &self.superseded {
-            for live in overlay.log.get_item(key)?.versions {
+            for live in overlay.log.get_versions(key)?.versions {
                 if versions.contains(&live.version) && freed_versions.insert(live.version) {
-                    freed_bytes += (key.len() + live.value.map_or(0, |value| value.len())) as u64;
+                    freed_bytes += (key.len() + overlay.load_value(key, &live)?.map_or(0, |value| value.len())) as u64;
                 }
             }
             if freed_bytes >= required_bytes {

@@ -187,7 +187,7 @@ fn retire_copies(
 fn retire_live_copies(overlay: &mut Overlay<'_>, copies: impl IntoIterator<Item = (String, Version)>) -> Result<()> {
     let start_position = overlay.get_head_position();
     for (key, copy) in copies {
-        if overlay.get_item(&key)?.get_version_ids().contains(&copy) {
+        if overlay.get_versions(&key)?.get_version_ids().contains(&copy) {
             overlay.retire(&key, copy)?;
         }
     }

@@ -12,7 +12,6 @@ use super::{growth::count_write_bytes, overlay::Overlay};
 use crate::{
     DeviceId, Error, Result, Version,
     batch::{Batch, BatchBuilder, Operation, WriteHeader},
-    item::LiveVersion,
     restore::RuleMarkers,
     view::ItemView,
 };
@@ -124,26 +123,29 @@ fn copy_logged_values<'a>(
         if supersedes.iter().all(|version| copied_versions.contains(version)) {
             continue;
         }
-        let versions = overlay.get_item(key)?.versions;
-        for original in versions.iter().filter(|live| live.value.is_some() && supersedes.contains(&live.version)) {
-            let is_later_equal_value = |live: &&LiveVersion| {
-                live.device == DeviceId::CLOUD
-                    && live.position > original.position
-                    && !batch_supersedes.contains(&live.version)
-                    && live.value == original.value
-            };
-            let mut is_copied = copied_versions.contains(&original.version);
-            for live in versions.iter().filter(is_later_equal_value) {
-                // The service's own write is no copy, because its next put supersedes it.
-                is_copied = is_copied || !overlay.is_requested_write(live.version, live.device, live.position)?;
+        let versions = overlay.get_versions(key)?.versions;
+        let mut logged_markers = Vec::new();
+        for live in &versions {
+            // The service's own write is no copy, because its next put supersedes it.
+            if live.device == DeviceId::CLOUD
+                && !batch_supersedes.contains(&live.version)
+                && !overlay.is_requested_write(live.version, live.device, live.position)?
+            {
+                logged_markers.push(live);
             }
-            if !is_copied {
+        }
+        for original in versions.iter().filter(|live| supersedes.contains(&live.version)) {
+            if copied_versions.contains(&original.version) {
+                continue;
+            }
+            let Some(value) = overlay.load_value(key, original)? else { continue };
+            let later_markers = logged_markers.iter().copied().filter(|live| live.position > original.position);
+            if overlay.find_equal_value(key, later_markers, &value)?.is_none() {
                 if free_bytes == 0 {
                     return Ok((markers, false));
                 }
-                let value = original.value.clone();
-                free_bytes = free_bytes.saturating_sub(count_write_bytes(key, value.as_ref().map_or(0, Bytes::len)));
-                markers.push(Marker { index: 0, ends_transaction: false, key, value });
+                free_bytes = free_bytes.saturating_sub(count_write_bytes(key, value.len()));
+                markers.push(Marker { index: 0, ends_transaction: false, key, value: Some(value) });
             }
             copied_versions.insert(original.version);
         }
@@ -197,7 +199,7 @@ fn select_markers<'a>(
         }
         let supersedes_value = match is_unauthorized {
             true => supersedes.iter().any(|version| copied_versions.contains(version)),
-            false => !overlay.find_superseded_values(key, supersedes)?.is_empty(),
+            false => overlay.has_superseded_value(key, supersedes)?,
         };
         if !supersedes_value {
             if *operation != Operation::Put {

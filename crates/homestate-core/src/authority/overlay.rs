@@ -1,9 +1,9 @@
 //! The committed log plus the writes of the round that is being prepared.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, hash::BuildHasher};
 
 use bytes::Bytes;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use super::{
     growth::{count_raw_bytes, count_write_bytes},
@@ -11,9 +11,9 @@ use super::{
     shared_scan::SharedScan,
 };
 use crate::{
-    ActorId, Cursor, DeviceId, EpochId, Knowledge, Position, Result, Version,
+    ActorId, Cursor, DeviceId, EpochId, Error, Knowledge, Position, Result, Version,
     batch::{Batch, BatchBuilder, Operation, WriteHeader, find_entries},
-    item::{Basis, Item, PreparedWrite},
+    item::{Basis, Item, LiveVersion, PreparedWrite},
     log::HouseholdLog,
     record::{Append, Positions, Record},
     system::{self, RETIREMENT_KEY, is_system_key},
@@ -66,6 +66,8 @@ pub(super) struct Overlay<'a> {
     /// The values of the system writes that this round has ingested, so that no read decompresses an upload again.
     pub system_values: FxHashMap<Version, Bytes>,
     item_cache: ItemCache,
+    /// Of the omitted values that were compared, by position, so that a round does not load each for every comparison.
+    value_hashes: FxHashMap<Option<Position>, u64>,
     epoch: EpochId,
     committed_head: Cursor,
     records: Vec<Record>,
@@ -90,6 +92,7 @@ impl<'a> Overlay<'a> {
             purge_horizon: 0,
             system_values: FxHashMap::default(),
             item_cache: ItemCache::default(),
+            value_hashes: FxHashMap::default(),
             epoch,
             committed_head,
             records: Vec::with_capacity(1),
@@ -205,10 +208,45 @@ impl<'a> Overlay<'a> {
         system::write_value(self, RETIREMENT_KEY, &true)
     }
 
-    /// Returns the live puts of `key` that are among `supersedes`.
-    pub fn find_superseded_values(&mut self, key: &str, supersedes: &[Version]) -> Result<Vec<(Version, Bytes)>> {
-        let superseded = self.get_item(key)?.versions.into_iter().filter(|live| supersedes.contains(&live.version));
-        Ok(superseded.filter_map(|live| Some((live.version, live.value?))).collect())
+    /// Reports whether a live put of `key` is among `supersedes`.
+    pub fn has_superseded_value(&mut self, key: &str, supersedes: &[Version]) -> Result<bool> {
+        let versions = self.get_versions(key)?.versions;
+        Ok(versions.iter().any(|live| live.value.is_some() && supersedes.contains(&live.version)))
+    }
+
+    /// Returns the value of `live`, which is from [`ItemView::get_versions`] of this overlay or of its log.
+    pub fn load_value(&mut self, key: &str, live: &LiveVersion) -> Result<Option<Bytes>> {
+        match (&live.value, live.position) {
+            (Some(value), Some(position)) if value.is_empty() && position <= self.committed_head.position => {
+                let build_error = || Error::Storage(format!("the log lacks the live put at position {position}"));
+                self.log.read_value(key, live.version, position)?.ok_or_else(build_error).map(Some)
+            }
+            (value, _) => Ok(value.clone()),
+        }
+    }
+
+    /// Returns the first of `versions` that has `value`. They are as in [`Self::load_value`].
+    pub fn find_equal_value<'v>(
+        &mut self,
+        key: &str,
+        versions: impl IntoIterator<Item = &'v LiveVersion>,
+        value: &Bytes,
+    ) -> Result<Option<Version>> {
+        let mut hash = None;
+        for live in versions {
+            let known_hash = self.value_hashes.get(&live.position);
+            if known_hash.is_some_and(|known| known != hash.get_or_insert_with(|| FxBuildHasher.hash_one(value))) {
+                continue;
+            }
+            let Some(other) = self.load_value(key, live)? else { continue };
+            if other == value {
+                return Ok(Some(live.version));
+            }
+            if live.value.as_ref().is_some_and(|listed| listed.len() < other.len()) {
+                self.value_hashes.insert(live.position, FxBuildHasher.hash_one(&other));
+            }
+        }
+        Ok(None)
     }
 
     /// Adds a write of the cloud that supersedes nothing, so that `key` is in conflict after its next write.
@@ -449,7 +487,7 @@ impl Transaction for Overlay<'_> {
         if operation == Operation::Put
             && write.basis.read_position < self.purge_horizon
             && !is_system_key(&write.key)
-            && self.find_superseded_values(&write.key, &write.basis.supersedes)?.is_empty()
+            && !self.has_superseded_value(&write.key, &write.basis.supersedes)?
         {
             self.add_marker(write.key.clone(), None)?;
         }

@@ -78,7 +78,7 @@ impl Repetitions {
                 && !system::is_system_key(header.key)
                 && !(compared_versions.contains(header.version) && compared_versions.contains(original_version))
             {
-                let (live_versions, mut replaces_version) = (view.get_item(header.key)?.get_version_ids(), false);
+                let (live_versions, mut replaces_version) = (view.get_versions(header.key)?.get_version_ids(), false);
                 for version in header.supersedes.iter() {
                     replaces_version |= live_versions.contains(version)
                         || version.sequence > view.get_highest_sequence(version.actor)?;
@@ -113,7 +113,7 @@ impl RepeatedWrite {
     /// overwritten. A repetition that has replaced a version stays beside the overwrite of its original.
     /// If it `is_marked`, a copy is redundant only beside the other.
     pub fn find_redundant_version(&self, view: &mut dyn ItemView, is_marked: bool) -> Result<Option<Version>> {
-        let item = view.get_item(&self.key)?;
+        let item = view.get_versions(&self.key)?;
         let find_copy = |version| item.versions.iter().find(|live| live.version == version);
         let redundant = match (find_copy(self.original_version), find_copy(self.version)) {
             (Some(original), Some(repetition)) => {

@@ -167,7 +167,7 @@ impl HouseholdReader<'_> {
 
     /// Reads a value that any reader of this household has omitted. Returns `None` if a compaction has dropped it.
     pub fn read_omitted_value(&mut self, omitted: OmittedValue) -> homestate_core::Result<Option<bytes::Bytes>> {
-        self.read(|log| log.read_omitted_value(omitted))
+        self.read(|log| log.read_value(omitted.version, omitted.position))
     }
 
     fn get_omitted_values(&self) -> Option<&FxHashMap<Version, OmittedValue>> {
@@ -293,6 +293,15 @@ impl LogSource for HouseholdReader<'_> {
 }
 
 impl HouseholdLog for HouseholdReader<'_> {
+    fn read_value(
+        &mut self,
+        _key: &str,
+        version: Version,
+        position: Position,
+    ) -> homestate_core::Result<Option<bytes::Bytes>> {
+        self.read(|log| log.read_value(version, position))
+    }
+
     fn find_purgeable_tombstones(&mut self, limit: usize) -> homestate_core::Result<Vec<LiveWrite>> {
         self.read(|log| log.find_purgeable_tombstones(limit))
     }

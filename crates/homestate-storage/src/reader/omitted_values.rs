@@ -45,16 +45,13 @@ impl LogCache {
         Ok(())
     }
 
-    pub(super) fn read_omitted_value(&mut self, omitted: OmittedValue) -> Result<Option<Bytes>> {
-        let OmittedValue { version, position, value_length } = omitted;
+    /// Returns `None` if the log does not have the put `version` at `position`.
+    pub(super) fn read_value(&mut self, version: Version, position: Position) -> Result<Option<Bytes>> {
         let Some((record, files)) = self.find_record(position, Columns::All)? else { return Ok(None) };
         record.load_keys(files)?;
         let entry = record.find_entries(|other, _| other == position).next();
-        if entry.is_none_or(|(_, entry)| {
-            (entry.header.version, entry.value_range.len()) != (version, value_length as usize)
-        }) {
-            return Ok(None);
-        }
+        let Some((_, entry)) = entry.filter(|(_, entry)| entry.header.version == version) else { return Ok(None) };
+        let value_length = entry.value_range.len() as u32;
         let mut stored = StoredVersion { version, position, is_put: true, value_length, payload: None };
         self.read_payloads(vec![&mut stored], false)?;
         Ok(stored.payload.map(|payload| payload.value))

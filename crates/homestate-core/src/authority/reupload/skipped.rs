@@ -32,7 +32,7 @@ pub(super) fn build_copies(overlay: &mut Overlay<'_>, device: DeviceId, batch: &
         // A third store may have delivered the original before the reupload that lists it.
         if skipped.lacks_copy(overlay, &header)?
             && header.version.sequence <= overlay.get_highest_sequence(header.version.actor)?
-            && !overlay.get_item(header.key)?.get_version_ids().contains(&header.version)
+            && !overlay.get_versions(header.key)?.get_version_ids().contains(&header.version)
         {
             let version = get_copy_version(header.version);
             copies.push(&WriteHeader { version, ends_transaction: true, ..header }, value);

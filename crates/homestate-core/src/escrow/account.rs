@@ -124,6 +124,14 @@ pub fn find_account(view: &mut dyn ItemView, ledger: &Ledger, holder: HolderId) 
     }
 }
 
+pub(super) fn list_closed_accounts(view: &mut dyn ItemView, budget: &str) -> Result<BTreeMap<HolderId, Account>> {
+    let mut closed = BTreeMap::new();
+    for item in view.list_items(&build_closed_prefix(budget), None, usize::MAX)? {
+        closed.extend(system::decode_item(&item, Account::merge)?.map(|account| (account.holder, account)));
+    }
+    Ok(closed)
+}
+
 /// Brings back the accounts of former holders whose counters or received transfers have changed.
 pub(super) fn reopen_accounts(
     view: &mut dyn ItemView,
@@ -134,10 +142,7 @@ pub(super) fn reopen_accounts(
     if !is_forked && holders.iter_holders(&ledger.name).all(|holder| ledger.get_account(holder).is_some()) {
         return Ok(());
     }
-    let mut closed = BTreeMap::new();
-    for item in view.list_items(&build_closed_prefix(&ledger.name), None, usize::MAX)? {
-        closed.extend(system::decode_item(&item, Account::merge)?.map(|account| (account.holder, account)));
-    }
+    let closed = list_closed_accounts(view, &ledger.name)?;
     for account in closed.values() {
         match ledger.accounts.iter_mut().find(|open| open.holder == account.holder) {
             // The merged ledger may have the account from before it was closed.

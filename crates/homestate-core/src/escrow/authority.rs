@@ -9,6 +9,7 @@ use super::{
     account::{Account, close_accounts, find_account, reopen_accounts},
     archive::{PendingGrant, advance_grants},
     deferral::{Deferral, defer_if_time_lags},
+    forks::{list_charges, list_ended_spends, rebuild_past_charges, roll_over_shorter_period},
     holders::{Holders, clamp_amount},
     ledger::{
         Reservation, StoredLedger, build_budget_key, build_unknown_budget_error, get_stored_ledger, list_stored_ledgers,
@@ -23,7 +24,7 @@ use super::{
 };
 use crate::{
     DeviceId, Error, Result,
-    contract::{ActionId, ActionRecord, Charge, HoldIndex, Spend, list_lost_charges},
+    contract::{ActionId, Charge, HoldIndex, Spend},
     membership,
     request::Context,
     restore, system,
@@ -84,7 +85,9 @@ fn update_ledger_in_transaction<T>(
         let time_ms = context.now_ms.min(ledger.period.end_ms - 1);
         apply_period_length(context.transaction, &mut ledger, time_ms)?;
     }
-    let mut past_spends = ledger.roll_over(context.now_ms)?;
+    let mut past_spends = list_ended_spends(&ledger, &stored.concurrent_versions);
+    past_spends.extend(roll_over_shorter_period(&mut ledger, &stored.concurrent_versions, context.now_ms)?);
+    past_spends.extend(ledger.roll_over(context.now_ms)?);
     ledger.reservations.retain(|reservation| context.now_ms < reservation.deadline_ms + RESERVATION_RETENTION_MS);
     reopen_accounts(context.transaction, &mut ledger, &holders, stored.is_forked)?;
     // While the time may be behind, the period may have ended: it is neither charged for spends nor granted from.
@@ -97,7 +100,7 @@ fn update_ledger_in_transaction<T>(
         for pending in ledger.accounts.iter_mut().map(|account| &mut account.pending_grant) {
             *pending = PendingGrant::new_unlogged(pending.amount);
         }
-        audit_charges(context.transaction, &mut ledger)?;
+        audit_charges(context.transaction, &mut ledger, &stored.concurrent_versions)?;
     }
     let output = change(&mut ledger, context.transaction)?;
     let enrolled = list_enrolled_devices(context.transaction)?;
@@ -157,17 +160,14 @@ fn store_ledger(context: &mut Context<'_>, ledger: &Ledger) -> Result<()> {
 }
 
 /// Computes `charged` again from the action records, after a cloud restore.
-fn audit_charges(view: &mut dyn ItemView, ledger: &mut Ledger) -> Result<()> {
-    let is_current = |charge: &Charge| charge.spend.budget == ledger.name && ledger.is_charged_now(charge.funding);
-    let mut charges = list_lost_charges(view)?;
-    for (charge, decided_at_ms) in ActionRecord::find_dated_charges(view, |charge| charge.spend.budget == ledger.name)?
-    {
-        charges.push(Charge { funding: ledger.resolve_funding(charge.funding, decided_at_ms), ..charge });
+fn audit_charges(view: &mut dyn ItemView, ledger: &mut Ledger, concurrent_versions: &[Ledger]) -> Result<()> {
+    let charges = list_charges(view, ledger)?;
+    if !concurrent_versions.is_empty() {
+        rebuild_past_charges(view, ledger, concurrent_versions, &charges)?;
     }
-    charges.retain(is_current);
     let escrow_spends = ledger.accounts.iter().map(|account| account.spent.saturating_sub(account.spent_before_period));
     let mut total: i128 = escrow_spends.chain([ledger.get_carried_charge()]).map(i128::from).sum();
-    for charge in charges {
+    for (charge, _) in charges.iter().filter(|(charge, _)| ledger.is_charged_now(charge.funding)) {
         let debit = if matches!(charge.funding, Funding::Gate { .. }) { charge.spend.amount } else { 0 };
         total += i128::from(debit) - i128::from(charge.credited);
     }

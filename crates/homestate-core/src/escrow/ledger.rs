@@ -323,6 +323,8 @@ pub(super) struct StoredLedger {
     /// The period is from a version with another period length than the merged definition, or it counts the earlier
     /// period of another version.
     pub has_outdated_period: bool,
+    /// Empty if the item has only one.
+    pub concurrent_versions: Vec<Ledger>,
 }
 
 pub(super) fn get_stored_ledger(view: &mut dyn ItemView, name: &str) -> Result<Option<StoredLedger>> {
@@ -348,16 +350,21 @@ fn decode_versions<V: ItemView + ?Sized>(view: &V, item: &Item) -> Result<Vec<Le
 
 fn merge_versions(view: &mut dyn ItemView, mut versions: Vec<Ledger>) -> Result<Option<StoredLedger>> {
     if versions.len() < 2 {
-        return Ok(versions.pop().map(|ledger| StoredLedger { ledger, is_forked: false, has_outdated_period: false }));
+        return Ok(versions.pop().map(|ledger| StoredLedger {
+            ledger,
+            is_forked: false,
+            has_outdated_period: false,
+            concurrent_versions: Vec::new(),
+        }));
     }
     let last_change = LastChange::load(view, &build_budget_key(&versions[0].name))?;
     let get_period = |ledger: &Ledger| (ledger.period, ledger.definition.period);
     let periods = Vec::from_iter(versions.iter().map(get_period));
-    Ok(versions.into_iter().reduce(|left, right| left.merge(right, last_change)).map(|ledger| {
+    Ok(versions.iter().cloned().reduce(|left, right| left.merge(right, last_change)).map(|ledger| {
         let is_carried = |(period, _): &(Period, _)| {
             period.start_ms.max(ledger.counted_from_ms) < period.end_ms.min(ledger.period.start_ms)
         };
         let has_outdated_period = !periods.contains(&get_period(&ledger)) || periods.iter().any(is_carried);
-        StoredLedger { ledger, is_forked: true, has_outdated_period }
+        StoredLedger { ledger, is_forked: true, has_outdated_period, concurrent_versions: versions }
     }))
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::{
-    Funding, HolderId, Ledger, get_counters,
+    Funding, HolderId, Ledger, Period, PeriodLength, get_counters,
     past_spends::{SpendRange, find_horizon_ms, read_ranges, record_past_spends},
 };
 use crate::{
@@ -48,6 +48,18 @@ pub(super) fn list_past_charges(transaction: &mut dyn Transaction, ledger: &Ledg
         }
     }
     Ok(charges)
+}
+
+/// Returns the total of the recent escrow spends of ended periods that `ranges` lacks.
+pub(super) fn sum_undated_spends(view: &mut dyn ItemView, ledger: &Ledger, ranges: &[SpendRange]) -> Result<u64> {
+    let records = find_records(view, |_, _| true)?;
+    // The range of a week that starts before the horizon has expired.
+    let first_week = Period::find_containing(find_horizon_ms(ledger)?, PeriodLength::Week, &ledger.time_zone)?;
+    let spends = collect_spends(view, ledger, &records, ranges)?.into_values().flat_map(BTreeMap::into_values);
+    let recent = spends
+        .filter(|spend| spend.is_undated && spend.latest_ms >= first_week.end_ms)
+        .filter(|spend| spend.written_at_ms >= first_week.end_ms || spend.written_at_ms < spend.earliest_ms);
+    Ok(recent.fold(0, |sum, spend| sum.saturating_add(spend.amount)))
 }
 
 /// What the log shows of the time of one escrow spend.

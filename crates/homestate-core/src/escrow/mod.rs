@@ -21,6 +21,7 @@ mod archive;
 mod authority;
 mod budget;
 mod deferral;
+mod forks;
 mod guard;
 mod history;
 mod holder;

@@ -79,3 +79,21 @@ pub(super) fn find_charge_time_ms(view: &mut dyn ItemView, budget: &str, funding
     let is_match = |range: &SpendRange| range.contains(holder, spent);
     Ok(read_ranges(view, budget)?.into_iter().filter(is_match).map(|range| range.time_ms).min())
 }
+
+/// Returns a time in the last period that has charged the spend which raised the counter of `holder` to `spent`.
+pub(super) fn find_latest_time_ms(ranges: &[SpendRange], holder: HolderId, spent: u64) -> Option<i64> {
+    ranges.iter().filter(|range| range.contains(holder, spent)).map(|range| range.time_ms).max()
+}
+
+/// Returns the amounts of `ranges` that the current period does not count, each once and with its latest time.
+pub(super) fn list_dated_amounts(ranges: &[SpendRange], ledger: &Ledger) -> Vec<(i64, u64)> {
+    let range_bounds = ranges.iter().flat_map(|range| [(range.holder, range.start), (range.holder, range.end)]);
+    let period_bounds = ledger.accounts.iter().map(|account| (account.holder, account.spent_before_period));
+    let bounds = BTreeSet::from_iter(range_bounds.chain(period_bounds));
+    let find_amount = |(&(_, start), &(holder, spent)): (&(HolderId, u64), &(HolderId, u64))| {
+        // A range that has `spent` starts below it, so both bounds are of one holder.
+        let time_ms = find_latest_time_ms(ranges, holder, spent)?;
+        (!ledger.is_charged_now(Funding::Share { holder, spent })).then_some((time_ms, spent - start))
+    };
+    bounds.iter().zip(bounds.iter().skip(1)).filter_map(find_amount).collect()
+}

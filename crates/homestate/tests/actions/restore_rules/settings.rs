@@ -25,8 +25,12 @@ fn restore_with_slow_clock(world: &mut ArchivedWorld) {
 }
 
 fn set_period(world: &mut ArchivedWorld, period: PeriodLength) {
+    set_period_and_escrow(world, period, 0);
+}
+
+fn set_period_and_escrow(world: &mut ArchivedWorld, period: PeriodLength, escrow: u64) {
     world.advance_time(1);
-    let definition = BudgetDefinition { limit: 1000, currency: "EUR".into(), period, escrow: 0 };
+    let definition = BudgetDefinition { limit: 1000, currency: "EUR".into(), period, escrow };
     world.send_request(contract::Request::SetBudget { name: BUDGET.into(), definition }).unwrap();
 }
 
@@ -159,4 +163,81 @@ fn period_that_is_lengthened_after_an_override_counts_a_reported_spend_of_an_ear
     set_period(&mut world, PeriodLength::Month);
     world.activate(PHONE);
     assert_eq!(world.get_budget().spent, 400);
+}
+
+/// On the first day of a month, the laptop has a share of 300 and the archive has everything.
+fn create_world_with_share(period: PeriodLength) -> ArchivedWorld {
+    let mut world = ArchivedWorld::create();
+    advance_to_next_month(&mut world);
+    set_period_and_escrow(&mut world, period, 300);
+    let targets = vec![(get_device_id(LAPTOP), 300)];
+    world.send_request(contract::Request::SplitBudget { name: BUDGET.into(), targets }).unwrap();
+    [LAPTOP, PHONE, LAPTOP].into_iter().for_each(|index| world.activate(index));
+    assert_eq!(world.get_share(LAPTOP), 300);
+    world
+}
+
+#[test]
+fn shorter_period_that_is_reported_after_its_end_counts_each_later_spend_once() {
+    for action in [build_purchase("later", 300), build_booking("later", 300)] {
+        let mut world = create_world_with_share(PeriodLength::Month);
+        set_period_and_escrow(&mut world, PeriodLength::Day, 300);
+        assert_committed(&world.submit_and_sync(PHONE, build_booking("lost", 50)));
+        overrides::restore_and_override(&mut world);
+        world.advance_time(DAY_MS);
+        world.activate(LAPTOP);
+        assert_committed(&world.submit_and_sync(LAPTOP, action));
+        world.activate(PHONE);
+        assert_eq!(world.get_budget().spent, 300);
+        set_period(&mut world, PeriodLength::Month);
+        assert_eq!(world.get_budget().spent, 350);
+    }
+}
+
+#[test]
+fn reported_spend_of_an_earlier_day_adds_to_that_of_the_restored_log() {
+    let mut world = create_world_with_share(PeriodLength::Day);
+    assert_committed(&world.submit(LAPTOP, build_purchase("offline", 300)));
+    assert_committed(&world.submit_and_sync(PHONE, build_booking("lost", 400)));
+    world.advance_time(DAY_MS);
+    world.sync(PHONE);
+    overrides::restore_and_override(&mut world);
+    world.activate(LAPTOP);
+    set_period(&mut world, PeriodLength::Month);
+    world.activate(PHONE);
+    assert_eq!(world.get_budget().spent, 700);
+}
+
+#[test]
+fn reported_refund_of_an_earlier_day_lowers_the_longer_period() {
+    let mut world = create_world_with_share(PeriodLength::Day);
+    assert_committed(&world.submit_and_sync(PHONE, build_booking("first", 600)));
+    world.advance_time(DAY_MS);
+    set_period(&mut world, PeriodLength::Month);
+    [LAPTOP, PHONE].into_iter().for_each(|index| world.activate(index));
+    let refund = contract::Request::Refund { request_id: "first".into(), refund_id: "refund".into(), amount: 500 };
+    world.send_request(refund).unwrap();
+    world.sync(PHONE);
+    overrides::restore_and_override(&mut world);
+    assert_committed(&world.submit_and_sync(LAPTOP, build_booking("second", 10)));
+    world.activate(PHONE);
+    assert_eq!(world.get_budget().spent, 110);
+}
+
+#[test]
+fn write_off_of_an_earlier_day_stays_charged_after_a_report() {
+    let mut world = create_world_with_share(PeriodLength::Day);
+    world
+        .send_request(contract::Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(LAPTOP) })
+        .unwrap();
+    world.activate(PHONE);
+    assert_eq!(world.get_budget().spent, 300);
+    world.advance_time(DAY_MS);
+    set_period(&mut world, PeriodLength::Month);
+    world.activate(PHONE);
+    assert_committed(&world.submit_and_sync(PHONE, build_booking("lost", 400)));
+    overrides::restore_and_override(&mut world);
+    assert_committed(&world.submit_and_sync(LAPTOP, build_booking("second", 10)));
+    world.activate(PHONE);
+    assert_eq!(world.get_budget().spent, 710);
 }

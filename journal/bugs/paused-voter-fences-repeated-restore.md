@@ -7,4 +7,5 @@
 - **Fix:** Each shard restore records its term in the cluster map. A claim needs a current map without a later term.
 - **Test:** `paused_only_voter_does_not_fence_the_group_of_a_repeated_restore` failed with the previous program.
 - **Cost:** The map record `recovery_term/<shard>`.
-- **Limits:** A node that is also the only voter of a replaced metadata group confirms its own map.
+- **Limits:** A node that is also the only voter of a replaced metadata group confirms its own map, which
+  has [its own fix](paused-metadata-voter-fences-repeated-restore.md).

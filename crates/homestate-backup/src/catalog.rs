@@ -1,6 +1,6 @@
 //! Who may write to a location, which backups it has, and which generations have been claimed.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
@@ -52,6 +52,15 @@ impl Repository {
             }
         }
         Ok(false)
+    }
+
+    /// Returns a cluster other than `cluster` that wrote the newest backup of one of `shards`.
+    pub async fn find_other_writer(&self, cluster: ClusterId, shards: Range<u32>) -> Result<Option<ClusterId>> {
+        let reads = futures::stream::iter(shards).map(|shard| async move {
+            Ok::<_, BackupError>(self.read_newest_manifest(shard).await?.and_then(|manifest| manifest.cluster))
+        });
+        let writers: Vec<_> = reads.buffered(REQUEST_CONCURRENCY).try_collect().await?;
+        Ok(writers.into_iter().flatten().find(|writer| *writer != cluster))
     }
 
     /// Returns the owner if it is the location's first, and has backed up a household that was created in the cluster of

@@ -111,8 +111,9 @@ impl Repository {
         spool_directory: &Path,
     ) -> Result<()> {
         let options = ReplayOptions { backup, allows_gaps: false };
-        // The start of the restore answers an owner and a former one.
+        // The restore leaves an owner's own shard as it is, and its start refuses a former owner.
         if self.read_owner().await?.1 == Some(cluster)
+            && self.find_other_writer(cluster, shard..shard + 1).await?.is_none()
             || self.is_former_owner(cluster).await?
             || shard >= self.read_restore_summary(options).await?.0.shard_count
         {

@@ -20,7 +20,7 @@ use futures::StreamExt;
 
 use crate::{
     Node, NodeError, NodeResult,
-    admin::{SIGNATURE_HEADER, build_precondition_failure, build_signed_message, parse_command},
+    admin::{ClientLease, SIGNATURE_HEADER, build_precondition_failure, build_signed_message, parse_command},
     credentials::{AUTHORITY_FILE, Api},
     forward,
     http::FromNode,
@@ -99,7 +99,8 @@ pub(crate) async fn recheck_token(
         credential.check_with_refresh().await?;
         return Ok(next.run(request).await);
     }
-    let is_recovery = is_served_without_quorum(request.method(), path);
+    // The lease starts before the nonce shows that the client is waiting.
+    let (is_recovery, lease) = (is_served_without_quorum(request.method(), path), ClientLease::start());
     let nonce = request.headers().get(header::IF_MATCH).filter(|_| is_recovery || is_backup_or_restore_step(path));
     if let Some(Err(issued)) = nonce.map(|nonce| node.nonces.consume_nonce(path, nonce)) {
         return Ok(build_precondition_failure(issued));
@@ -121,7 +122,7 @@ pub(crate) async fn recheck_token(
         forward::confirm_map(&node).await?;
     }
     credential.check_locally()?;
-    Ok(next.run(request).await)
+    Ok(lease.run_future(next.run(request)).await)
 }
 
 /// Replaces status 401, which promises that nothing changed, for a request of which an earlier attempt may have run.

@@ -38,6 +38,8 @@ const COLLECTOR_DELAY_DIVISOR: u32 = 4;
 
 pub(super) enum Event {
     Request(Request, oneshot::Sender<Result<Reply>>),
+    /// The function reports whether the request has expired.
+    ExpiringRequest(Request, Box<dyn Fn() -> bool + Send>, oneshot::Sender<Result<Reply>>),
     Packet(NodeId, Packet),
     Disconnected(NodeId),
     Refusal(NodeId, HeaderExtension),
@@ -217,7 +219,13 @@ impl EventLoop {
             Event::Request(request @ (Request::Propose { .. } | Request::ReadBarrier { .. }), reply) => {
                 self.collected.push((request, reply));
             }
-            Event::Request(request, reply) => self.submit_request(request, reply),
+            Event::ExpiringRequest(_, has_expired, reply) if has_expired() => {
+                tracing::warn!("dropping a request that has expired");
+                let _ = reply.send(Err(Error::Timeout("this node to run the request".to_owned())));
+            }
+            Event::Request(request, reply) | Event::ExpiringRequest(request, _, reply) => {
+                self.submit_request(request, reply)
+            }
             Event::Packet(from, packet) => {
                 if packet.get_payload_bytes() > 0 {
                     self.cycle.record_append(from, now);

@@ -198,8 +198,16 @@ impl Consensus {
 
     /// Makes this node the only voter of a group that has lost its quorum, with its own log or an empty one.
     /// Committed entries can be lost. `first_entry` is applied before any later proposal.
-    pub async fn recreate_group(&self, shard: ShardId, first_entry: Bytes) -> Result<()> {
-        self.submit_request(Request::RecreateGroup { shard, first_entry }).await.map(drop)
+    /// The event loop calls `has_expired` just before, and changes nothing if that returns `true`.
+    pub async fn recreate_group(
+        &self,
+        shard: ShardId,
+        first_entry: Bytes,
+        has_expired: impl Fn() -> bool + Send + 'static,
+    ) -> Result<()> {
+        let (request, (sender, receiver)) = (Request::RecreateGroup { shard, first_entry }, oneshot::channel());
+        let _ = self.events.0.send(Event::ExpiringRequest(request, Box::new(has_expired), sender));
+        PendingReply(receiver).await.map(drop)
     }
 
     pub fn set_faults(&self, faults: FaultInjection) {

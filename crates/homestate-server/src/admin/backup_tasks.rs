@@ -14,7 +14,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use super::BackupProgress;
+use super::{BackupProgress, ClientLease};
 use crate::{NodeError, NodeResult};
 
 /// A request answers "not done" after this long, well within a client's timeout.
@@ -32,6 +32,7 @@ struct Task {
     result: Shared<BoxFuture<'static, TaskResult>>,
     abort_handle: AbortHandle,
     poll_time: Instant,
+    lease: ClientLease,
 }
 
 impl Drop for Task {
@@ -81,6 +82,7 @@ impl BackupTasks {
             }
             let task = tasks.entry(name.clone()).or_insert_with(|| self.spawn_task(step));
             task.poll_time = Instant::now();
+            task.lease.renew_from(&ClientLease::get_current());
             task.result.clone()
         };
         let Ok(result) = timeout(POLL_TIMEOUT, result).await else { return Ok(None) };
@@ -98,13 +100,14 @@ impl BackupTasks {
     }
 
     fn spawn_task(&self, step: impl Future<Output = TaskResult> + Send + 'static) -> Task {
-        let permits = self.permits.clone();
+        let (permits, lease) = (self.permits.clone(), ClientLease::get_current());
+        let step = lease.clone().run_future(step.boxed());
         let handle = tokio::spawn(async move {
             let _permit = permits.acquire().await;
             step.await
         });
         let abort_handle = handle.abort_handle();
         let result = handle.map(|result| result.map_err(NodeError::from_unavailable)?).boxed().shared();
-        Task { result, abort_handle, poll_time: Instant::now() }
+        Task { result, abort_handle, poll_time: Instant::now(), lease }
     }
 }

@@ -28,7 +28,7 @@ use super::{
 };
 use crate::{NodeId, test_controls::TestControls};
 
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A status request also waits for the nodes that the answering node queries.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);

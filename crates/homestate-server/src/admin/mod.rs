@@ -5,6 +5,7 @@ mod backup_tasks;
 mod backup_types;
 mod change_tags;
 mod client;
+mod client_lease;
 mod cluster;
 mod command;
 mod configuration;
@@ -33,6 +34,7 @@ use self::routes::{Binary, Routes};
 pub(crate) use self::{
     backup_tasks::BackupTasks,
     change_tags::{ChangeTags, build_precondition_failure, check_change_tag},
+    client_lease::ClientLease,
     command::parse_command,
     configuration::MAX_TOKEN_COUNT,
     external_ids::{EXTERNAL_ID_COPY_COUNT, replicate_external_ids},

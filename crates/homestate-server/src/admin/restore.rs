@@ -19,7 +19,7 @@ use homestate_core::{
 use homestate_storage::{ShardChange, ShardPhase};
 
 use super::{
-    Done, METADATA_SHARD,
+    ClientLease, Done, METADATA_SHARD,
     backup::{is_archive_location, replace_archive, require_archive},
     backup_types::*,
     external_ids::EXTERNAL_ID_CONCURRENCY,
@@ -58,7 +58,17 @@ pub async fn start_restore(
     let (cluster, setting) = (node.get_cluster_id().await?, node.read_archive_setting().await);
     let (previous, previous_id) = (setting.clone(), setting.as_ref().map(|setting| setting.id));
     let setting = setting.filter(|setting| setting.phase != ArchivePhase::Stopped);
-    let ownership @ (_, owner) = repository.read_owner().await?;
+    let ownership @ (_, mut owner) = repository.read_owner().await?;
+    // A restore that failed has taken the ownership. If the archive has left since, the restore begins again.
+    if owner == Some(cluster)
+        && household.is_none()
+        && let Some(writer) = repository.find_other_writer(cluster, 0..shard_count).await?
+    {
+        match &setting {
+            Some(setting) if is_archive_location(setting, &location, &repository).await? => {}
+            _ => owner = Some(writer),
+        }
+    }
     let (mut copy_gap, mut other_locations) = (None, OtherLocations::default());
     if owner != Some(cluster) && household.is_none() {
         let open_others = async {
@@ -315,19 +325,27 @@ pub async fn recreate_group(
     State(node): State<Arc<Node>>,
     JsonBody(RecreateGroup { shard }): JsonBody<RecreateGroup>,
 ) -> NodeResult<Json<Done>> {
-    if !node.consensus.get_cluster_status().await?.stalled_shards.contains(&shard) {
-        return Err(NodeError::Conflict(format!("shard {shard} has a quorum, so it needs no restore")));
-    }
+    require_stalled_shard(&node, shard).await?;
     let replicas = node.consensus.get_node_report().await?.replicas;
     if shard != METADATA_SHARD && replicas.iter().all(|replica| replica.shard != shard) {
         let result = set_backup_required(&node, shard, true).await;
         // `cluster restore` recreates the metadata group first, but the API does not require that order.
-        if result.is_err() && !node.consensus.get_cluster_status().await?.stalled_shards.contains(&METADATA_SHARD) {
+        if !require_stalled_shard(&node, shard).await?.contains(&METADATA_SHARD) {
             result?;
         }
     }
-    node.consensus.recreate_group(shard, Entry::ChangeShard(ShardChange::RollBack).encode()).await?;
+    let (first_entry, lease) = (Entry::ChangeShard(ShardChange::RollBack).encode(), ClientLease::get_current());
+    node.consensus.recreate_group(shard, first_entry, move || lease.has_expired()).await?;
     Ok(Json(Done {}))
+}
+
+/// Returns all stalled shards. Fails unless they include `shard`.
+async fn require_stalled_shard(node: &Node, shard: ShardId) -> NodeResult<Vec<ShardId>> {
+    let stalled_shards = node.consensus.get_cluster_status().await?.stalled_shards;
+    if !stalled_shards.contains(&shard) {
+        return Err(NodeError::Conflict(format!("shard {shard} has a quorum, so it needs no restore")));
+    }
+    Ok(stalled_shards)
 }
 
 /// The cluster map has this record while the shard's replica may be empty or partly replaced.

@@ -35,7 +35,7 @@ const RENEWAL_CONCURRENCY: usize = 16;
 pub struct LeaseExpiry(Instant, SystemTime);
 
 impl LeaseExpiry {
-    pub(super) fn compute_from_now(duration: Duration) -> Self {
+    pub(crate) fn compute_from_now(duration: Duration) -> Self {
         Self(Instant::now() + duration, SystemTime::now() + duration)
     }
 

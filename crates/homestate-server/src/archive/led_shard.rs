@@ -10,7 +10,7 @@ use homestate_storage::{ShardChange, ShardPhase, Storage};
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedMutexGuard;
 
-use crate::{Node, NodeResult, state_machine::Entry};
+use crate::{Node, NodeResult, admin::ClientLease, state_machine::Entry};
 
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -110,10 +110,16 @@ impl LedShard for NodeShard {
                 self.node.storage.get_shard_status(self.shard).phase,
                 ShardPhase::RolledBack | ShardPhase::Restoring { is_rolled_back: true }
             )
-            && let Err(error) = self.check_recovery_term().await
         {
-            tracing::warn!(shard = self.shard, %error, "not claiming a generation");
-            return Err(self.build_interruption(error));
+            if let Err(error) = self.check_recovery_term().await {
+                tracing::warn!(shard = self.shard, %error, "not claiming a generation");
+                return Err(self.build_interruption(error));
+            }
+            // The only voter of the metadata group confirms its own map.
+            if ClientLease::get_current().has_expired() {
+                tracing::warn!(shard = self.shard, "ending a restore step that its client no longer polls");
+                return Err(self.build_interruption("its client has not polled it recently"));
+            }
         }
         let begins_restore = matches!(entry, ShardEntry::Change(ShardChange::BeginRestore(_)));
         let records_progress = matches!(entry, ShardEntry::Change(ShardChange::RecordProgress(..)));

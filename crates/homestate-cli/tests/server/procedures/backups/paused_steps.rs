@@ -210,3 +210,61 @@ async fn paused_only_voter_does_not_fence_the_group_of_a_repeated_restore() {
     .await;
     put_rule(&cluster, spares[0], household, "archived").await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn paused_only_voter_of_the_metadata_group_does_not_fence_a_repeated_restore() {
+    let (mut cluster, location) = (start_single_shard().await, Location::create());
+    let household = cluster.create_household().await;
+    location.back_up(&cluster).await;
+    let isolation = TestControls { blocked_peers: vec![2, 3], ..Default::default() };
+    cluster.admin.set_test_controls(1, &isolation).await.unwrap();
+    cluster.processes.kill_node(3).unwrap();
+    for shard in [u32::MAX, 0] {
+        let (path, body) = ("/v1/admin/node/recreate-group", json!({"shard": shard}));
+        let recreate = async || cluster.admin.call_node::<Value>(1, Method::POST, path, &body).await.is_ok();
+        wait_until("node 1 has recreated the group", recreate).await;
+    }
+    wait_until("the shard has a leader", async || cluster.read_metric(1, "restoring_shards").await == 1).await;
+    let request = build_command(&cluster, "shards/0/recover", json!({"run_id": 1})).await;
+    let summary_path = list_files(&location.path.join("homestate-v2/backups")).remove(0);
+    let recovery = PausedRequest::start(&cluster, &request, &summary_path).await;
+    cluster.processes.signal_node(1, libc::SIGSTOP).unwrap();
+    wait_for_success(&cluster, "cluster restore --stalled-shards").await;
+    let list_claims = || list_files(&location.path.join("homestate-v2/shards/0/generations"));
+    let claims = list_claims();
+    cluster.processes.signal_node(1, libc::SIGCONT).unwrap();
+    recovery.resume().await;
+    wait_until("the paused step has ended", async || {
+        assert_eq!(list_claims(), claims);
+        read_log(&cluster, 1).contains("its client no longer polls")
+    })
+    .await;
+    put_rule(&cluster, 2, household, "archived").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn paused_recreation_does_not_replace_the_group_of_a_repeated_restore() {
+    let (mut cluster, location) = (start_single_shard().await, Location::create());
+    let household = cluster.create_household().await;
+    location.back_up(&cluster).await;
+    erase_disks(&mut cluster, &[1, 2]);
+    wait_until("node 1 has the cluster map", async || {
+        let archive = cluster.admin.call_node::<Value>(1, Method::GET, "/v1/admin/archive", &()).await;
+        archive.is_ok_and(|archive| archive["location"].is_string())
+    })
+    .await;
+    // A node without a replica waits 4 s for the metadata group, after it has found the shard stalled.
+    let (path, body) = ("/v1/admin/node/recreate-group", json!({"shard": 0}));
+    let client = cluster.admin.clone();
+    // Its connection stays open, as if the client's close were lost.
+    let mut recreation = Box::pin(client.call_node::<Value>(1, Method::POST, path, &body));
+    assert!(tokio::time::timeout(Duration::from_millis(1_500), &mut recreation).await.is_err());
+    cluster.processes.signal_node(1, libc::SIGSTOP).unwrap();
+    wait_for_success(&cluster, "cluster restore --stalled-shards").await;
+    put_rule(&cluster, 3, household, "kept").await;
+    cluster.processes.signal_node(1, libc::SIGCONT).unwrap();
+    let health = cluster.processes.wait_until_healthy().await;
+    assert!(!read_log(&cluster, 1).contains("recreating the group"));
+    health.unwrap();
+    assert_eq!(cluster.list_keys(1, household).await.unwrap(), ["rule"]);
+}

@@ -192,3 +192,29 @@ async fn replaced_cluster_grants_no_share_until_the_dismissal() {
     expect_success(&format!("cluster move-archive {}", archive.option), cluster.get_path()).await;
     wait_until("the device has a share", async || sync_share().await > 0).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_that_failed_runs_again_after_a_fallback_to_another_location() {
+    for has_later_write in [false, true] {
+        let (mut cluster, [archive, second]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+        let household = cluster.create_household().await;
+        archive.back_up(&cluster).await;
+        second.back_up(&cluster).await;
+        erase_cluster(&mut cluster).await;
+        let (data_path, saved_path) = (second.path.join("homestate-v2/shards/0/data"), second.path.join("saved"));
+        let arguments = format!("cluster restore {}", second.option);
+        fs::rename(&data_path, &saved_path).unwrap();
+        expect_refusal(&arguments, cluster.get_path(), "missing or damaged").await;
+        expect_success(&format!("cluster restore {}", archive.option), cluster.get_path()).await;
+        fs::rename(saved_path, data_path).unwrap();
+        if has_later_write {
+            put_rule(&cluster, 1, household, "kept").await;
+        }
+        assert_eq!(expect_success(&arguments, cluster.get_path()).await["existing_count"], 1);
+        second.back_up(&cluster).await;
+        erase_cluster(&mut cluster).await;
+        assert_eq!(expect_success(&arguments, cluster.get_path()).await["snapshot_count"], 0);
+        let leader = cluster.inspect_household(household).await.leader;
+        assert_eq!(cluster.list_keys(leader, household).await.unwrap().len(), usize::from(has_later_write));
+    }
+}

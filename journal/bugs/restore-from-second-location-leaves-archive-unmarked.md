@@ -9,4 +9,4 @@
 - **Test:** `other_locations_name_the_second_location_of_a_restore` failed with the previous program.
 - **Cost:** A new object, which fd4c218 ignores, and one more request for each backup and comparison.
 - **Rejected:** A stop mark: after a failed restore, the intact archive would count as a snapshot.
-- **Limits:** A location that is unreachable during the restore remains an [old copy](../limits/old-copy-of-location.md).
+- **Limits:** A location that is unreachable during the restore has [its own fix](unreachable-archive-misses-restore.md).

@@ -7,4 +7,4 @@
   enrollment replaces the placeholder's identity, and keeps its removal.
 - **Test:** `device_whose_enrollment_a_restore_has_lost_can_be_removed` failed with the previous program. The script passes.
 - **Cost:** In such a household, the removal of a mistyped id succeeds.
-- **Limits:** Until its removal the device [stays unlisted](../open-bugs/lost-enrollment-stays-unlisted.md).
+- **Limits:** The device is [listed](lost-enrollment-stays-unlisted.md) only from its next sync on.

@@ -100,16 +100,16 @@ impl Repository {
         Ok(())
     }
 
-    /// Records that `successor` is restored from here in place of `cluster`.
-    pub async fn write_replacement(&self, cluster: ClusterId, successor: ClusterId) -> Result<()> {
+    /// Records that a restore from here replaces `cluster`. Each call stores a new random id.
+    pub async fn write_replacement(&self, cluster: ClusterId) -> Result<()> {
         // `write_object` needs an owner record, which a lifecycle rule may have deleted.
         let name = locate_replacements().build_name([cluster]);
-        Ok(self.put_bytes(&name, encode_object(&successor), PutMode::Overwrite).await.map(drop)?)
+        Ok(self.put_bytes(&name, encode_object(&rand::random::<u64>()), PutMode::Overwrite).await.map(drop)?)
     }
 
-    /// Returns the `successor` of [`Self::write_replacement`], or 0 if the record is damaged. It calls `on_found` as soon as
+    /// Returns the id of [`Self::write_replacement`], or 0 if the record is damaged. It calls `on_found` as soon as
     /// it knows that there is one.
-    pub async fn read_replacement(&self, cluster: ClusterId, on_found: impl FnOnce()) -> Result<Option<ClusterId>> {
+    pub async fn read_replacement(&self, cluster: ClusterId, on_found: impl FnOnce()) -> Result<Option<u64>> {
         let name = locate_replacements().build_name([cluster]);
         if !self.has_object(&name).await? {
             return Ok(None);

@@ -54,6 +54,10 @@ pub(crate) fn locate_restore_locations() -> Directory<1> {
     Directory(format!("{ROOT}/restore-locations"))
 }
 
+pub(crate) fn locate_continued_clusters() -> Directory<1> {
+    Directory(format!("{ROOT}/continued-clusters"))
+}
+
 pub(crate) fn locate_stream_lengths() -> Directory<1> {
     Directory(format!("{ROOT}/stream-lengths"))
 }

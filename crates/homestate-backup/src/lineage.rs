@@ -25,12 +25,17 @@ pub struct Lineage {
     /// Its last backup was made while the archive was at another location, or it has never had an archive.
     pub is_second_location: bool,
     /// The location of the archive that followed the last one here, after a move or a restore.
-    pub successor: Option<String>,
-    /// A restore from `successor` has replaced the owner, so that restore was no drill.
-    is_restored_at_successor: bool,
+    successor: Option<String>,
+    /// A restore from this location has replaced the owner, so that restore was no drill.
+    pub restore_location: Option<String>,
 }
 
 impl Lineage {
+    /// Returns the locations at which the owner's households have continued.
+    pub fn iter_successors(&self) -> impl Iterator<Item = String> {
+        self.restore_location.iter().chain(&self.successor).cloned()
+    }
+
     pub fn get_running_archive(&self) -> Option<u64> {
         self.get_last_archive(None).filter(|id| !self.stopped_archives.contains(id))
     }
@@ -53,12 +58,13 @@ impl Lineage {
 
     /// Reports whether the archive here, at `location`, began with a restore that has replaced the owner of `other`.
     pub fn has_replaced(&self, other: &Self, location: &str) -> bool {
-        let is_named =
-            other.successor.as_ref().is_some_and(|name| name.trim_end_matches('/') == location.trim_end_matches('/'));
+        let is_named = other
+            .restore_location
+            .as_ref()
+            .is_some_and(|name| name.trim_end_matches('/') == location.trim_end_matches('/'));
         is_named
-            && other.is_restored_at_successor
             && self.owner != other.owner
-            && self.owners.contains(&other.owner)
+            && (self.owners.contains(&other.owner) || self.get_last_archive(None) > other.get_last_archive(None))
             && !self.is_second_location
     }
 
@@ -109,15 +115,11 @@ impl Repository {
             last_summary_id,
             is_second_location,
             successor: None,
-            is_restored_at_successor: false,
+            restore_location: restore_locations.remove(&owner),
         };
         if let Some(id) = lineage.get_last_archive(None).filter(|id| lineage.stopped_archives.contains(id)) {
             lineage.is_second_location = manifest.is_some_and(|manifest| manifest.session.is_none());
             lineage.successor = self.read_successor(id).await?;
-        }
-        if lineage.successor.is_none() {
-            lineage.successor = restore_locations.remove(&owner);
-            lineage.is_restored_at_successor = lineage.successor.is_some();
         }
         Ok(Some(lineage))
     }
@@ -150,6 +152,20 @@ impl Repository {
         self.write_object(locate_restore_locations().build_name([cluster]), &location).await.map(drop)
     }
 
+    /// Returns the `location` of [`Self::write_restore_location`].
+    pub async fn read_restore_location(&self, cluster: ClusterId) -> Result<Option<String>> {
+        self.read_location_name(locate_restore_locations().build_name([cluster])).await
+    }
+
+    /// Records that `cluster` is restored from here, and has itself backed up here. So that restore is no drill.
+    pub async fn mark_cluster_continued(&self, cluster: ClusterId) -> Result<()> {
+        self.write_object(locate_continued_clusters().build_name([cluster]), &()).await.map(drop)
+    }
+
+    pub async fn is_cluster_continued(&self, cluster: ClusterId) -> Result<bool> {
+        self.has_object(&locate_continued_clusters().build_name([cluster])).await
+    }
+
     /// Reverts [`Self::write_restore_location`] for a `cluster` that continues here.
     pub async fn delete_restore_location(&self, cluster: ClusterId) -> Result<()> {
         let name = locate_restore_locations().build_name([cluster]);
@@ -172,7 +188,10 @@ impl Repository {
     }
 
     pub(crate) async fn read_successor(&self, archive_id: u64) -> Result<Option<String>> {
-        let name = locate_successors().build_name([archive_id]);
+        self.read_location_name(locate_successors().build_name([archive_id])).await
+    }
+
+    async fn read_location_name(&self, name: String) -> Result<Option<String>> {
         if self.has_object(&name).await? { ignore_damage(self.read_object(&name).await) } else { Ok(None) }
     }
 

@@ -68,6 +68,19 @@ impl Evaluator<'_> {
         Ok(())
     }
 
+    /// Lists the device of `principal`, whose backlog has ended, if a restore has lost its enrollment.
+    pub fn add_unlisted_device(&mut self, principal: &Principal) -> Result<()> {
+        if self.household.restore.may_lack_enrollments()
+            && principal.device != DeviceId::CLOUD
+            && membership::get_device(&mut self.overlay, principal.device)?.is_none()
+        {
+            self.run_step(&Principal::for_cloud(Role::Owner), |context| {
+                membership::add_placeholder(context, principal)
+            })?;
+        }
+        Ok(())
+    }
+
     fn begin_restore(&mut self, id: RestoreId, source: RestoreSource) -> Result<()> {
         let active_stores = restore::read_activations(&mut self.overlay)?.list_stores();
         let position = self.overlay.get_knowledge()?.cursor.position;

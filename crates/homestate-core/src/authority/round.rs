@@ -294,6 +294,7 @@ impl<'a> Evaluator<'a> {
             session.inbox.push_front(Message::BacklogEnd);
             return self.start_reupload(&session.principal, *upload);
         }
+        self.add_unlisted_device(&session.principal)?;
         session.phase = Phase::Synchronized;
         let device = session.principal.device;
         if device != DeviceId::CLOUD && !self.connected_devices.contains(&device) {

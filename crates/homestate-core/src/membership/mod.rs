@@ -21,7 +21,10 @@ pub use self::records::{
     list_removed_devices,
 };
 use self::records::{HOUSEHOLD_KEY, build_device_key, build_invite_key, get_invite};
-pub(crate) use self::records::{list_devices_removed_after, precedes_enrollment};
+pub(crate) use self::{
+    records::{list_devices_removed_after, precedes_enrollment},
+    unlisted::add_placeholder,
+};
 use crate::{
     DeviceId, Error, HouseholdId, Result, Role, contract, item::Item, limits::MAX_DEVICES_PER_HOUSEHOLD,
     request::Context, restore, system, view::ItemView,
@@ -128,9 +131,14 @@ pub fn handle_request(context: &mut Context<'_>, request: Request) -> Result<Res
     }
 }
 
-/// Returns the item that holds the record of `device`.
+/// Returns the item that holds the record of `device`. It omits a placeholder that is no removal, whose position and
+/// version say nothing about a reported one.
 pub fn get_device_item(view: &mut dyn ItemView, device: DeviceId) -> Result<Item> {
-    view.get_item(&build_device_key(device))
+    let mut item = view.get_item(&build_device_key(device))?;
+    let is_omitted = |record: DeviceRecord| record.is_placeholder() && !record.is_removed();
+    item.versions
+        .retain(|live| !live.value.as_ref().is_some_and(|value| system::decode_value(value).is_ok_and(is_omitted)));
+    Ok(item)
 }
 
 /// The refusal of a removed device's renewal. Its text is part of the enrollment protocol, whose refusals are text.

@@ -1,7 +1,8 @@
-//! Removes the devices whose enrollment a restore has lost, and no store has reported. Their certificates stay valid.
+//! Lists and removes the devices whose enrollment a restore has lost, and no store has reported.
+//! Their certificates stay valid.
 
-use super::{DeviceRecord, Digest, list_devices};
-use crate::{DeviceId, Result, Role, limits::MAX_DEVICES_PER_HOUSEHOLD, request::Context, restore};
+use super::{DeviceRecord, Digest, build_device_key, list_devices};
+use crate::{DeviceId, Principal, Result, Role, limits::MAX_DEVICES_PER_HOUSEHOLD, request::Context, restore, system};
 
 const UNKNOWN_KEY_HASH: Digest = [0; 32];
 
@@ -11,7 +12,7 @@ impl DeviceRecord {
         Self { device, name, member, role, key_hash: UNKNOWN_KEY_HASH, enrolled_at_ms: 0, removed_at_ms: None }
     }
 
-    pub(super) fn is_placeholder(&self) -> bool {
+    pub(crate) fn is_placeholder(&self) -> bool {
         self.key_hash == UNKNOWN_KEY_HASH && self.enrolled_at_ms == 0
     }
 }
@@ -25,4 +26,11 @@ pub(super) fn find_removable_device(context: &mut Context<'_>, device: DeviceId)
     let may_exist = ![DeviceId::CLOUD, DeviceId::PRIVATE].contains(&device)
         && restore::get_state(context.transaction)?.may_lack_enrollments();
     Ok((has_room && may_exist).then(|| DeviceRecord::build_placeholder(device)))
+}
+
+/// Lists the device of `principal`, which has no record. A store may still report the real one.
+pub(crate) fn add_placeholder(context: &mut Context<'_>, principal: &Principal) -> Result<()> {
+    let Principal { device, member, role } = principal.clone();
+    let record = DeviceRecord { member, role, ..DeviceRecord::build_placeholder(device) };
+    system::write_value(context.transaction, &build_device_key(device), &record)
 }

@@ -59,7 +59,7 @@ pub(crate) struct RestoreState {
     /// Never lists a removed device.
     missing_reports: BTreeMap<StoreId, MissingReport>,
     /// Present after a restore from a snapshot, which may lack enrollments. An enrolled device that is not listed here
-    /// becomes awaited, unless an override has ended the hold.
+    /// becomes awaited, unless an override has ended the hold. One with only a placeholder is awaited if it was active.
     known_devices: Option<BTreeSet<DeviceId>>,
 }
 
@@ -119,7 +119,9 @@ impl RestoreState {
         for record in devices {
             if record.is_removed() {
                 self.missing_reports.retain(|store, _| store.device != record.device);
-            } else if self.known_devices.as_mut().is_some_and(|known| known.insert(record.device)) {
+            } else if !record.is_placeholder()
+                && self.known_devices.as_mut().is_some_and(|known| known.insert(record.device))
+            {
                 let report = if is_waived { MissingReport::Overridden } else { MissingReport::Awaited };
                 self.missing_reports.insert(StoreId { device: record.device, holder: None }, report);
             }

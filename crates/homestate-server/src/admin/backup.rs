@@ -61,6 +61,9 @@ pub async fn start_backup(
         true => _ = repository.renew_ownership(cluster).await?,
         false => repository.acquire_ownership(cluster).await?,
     }
+    if is_archive {
+        node.check_restore_location_polled(&repository).await?;
+    }
     if move_archive {
         node.dismiss_replacements().await?;
     }

@@ -39,6 +39,7 @@ pub(crate) use self::{
     configuration::MAX_TOKEN_COUNT,
     external_ids::{EXTERNAL_ID_COPY_COUNT, replicate_external_ids},
     nonces::{Nonces, SIGNATURE_HEADER, build_signed_message},
+    other_locations::{list_unmarked_locations, retry_restore_mark},
 };
 pub use self::{
     backup_types::*,

@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout};
 use super::{
     backup::LOCATION_COMPARISON_TIMEOUT,
     backup_types::ArchiveRecord,
+    other_locations::find_continued_locations,
     restore_losses::{record_gap, tolerate_gap},
 };
 use crate::{
@@ -97,6 +98,7 @@ pub(super) async fn find_copy_gap(
         return Ok(None);
     }
     let own = node.get_archive_setting().map(|setting| ArchiveRecord::new(setting.id, setting.location));
+    let is_own_archive = own.as_ref().is_some_and(|own| own.location == location);
     // Each has whether it may be later than the copy. A move records its target before the archive there has an id.
     let build_successor = |location, may_be_later| (may_be_later, ArchiveRecord::new(0, location));
     let mut known_archives: VecDeque<_> = recorded
@@ -105,7 +107,11 @@ pub(super) async fn find_copy_gap(
         .chain(own)
         .map(|known| (!lineage.has_archive_after(known.id), known))
         .collect();
-    known_archives.extend(lineage.successor.clone().map(|location| build_successor(location, true)));
+    known_archives.extend(lineage.iter_successors().map(|location| build_successor(location, true)));
+    if matches!(scope, CopyScope::Cluster | CopyScope::Verification) && !is_own_archive {
+        let continued = find_continued_locations(&repository, lineage.owner).await?;
+        known_archives.extend(continued.into_iter().map(|location| build_successor(location, true)));
+    }
     // For a household: the id of each archive that has moved, with its next location, and the locations that fail.
     let (mut moves, mut errors) = (BTreeMap::new(), BTreeMap::new());
     if matches!(scope, CopyScope::Household(_)) {
@@ -126,7 +132,7 @@ pub(super) async fn find_copy_gap(
                     let known_id = if original.remove_idle_restores(&mut lineage).await? { 0 } else { known.id };
                     let may_be_later = !copy.lineage.is_successor_of(&lineage, known_id)
                         && !copy.lineage.has_replaced(&lineage, location);
-                    known_archives.extend(lineage.successor.clone().map(|next| build_successor(next, may_be_later)));
+                    known_archives.extend(lineage.iter_successors().map(|next| build_successor(next, may_be_later)));
                     if matches!(scope, CopyScope::Household(_)) {
                         let others = original.list_successors().await?;
                         known_archives.extend(others.values().map(|other| build_successor(other.clone(), false)));
@@ -214,6 +220,17 @@ pub(super) async fn open_original(location: &str) -> NodeResult<Option<(Reposito
     Ok(lineage?.map(|lineage| (original, lineage)))
 }
 
+/// Reports whether two locations may have the same households.
+pub(super) async fn are_related(
+    node: &Node,
+    (repository, lineage): (&Repository, &Lineage),
+    (other, other_lineage): (&Repository, &Lineage),
+) -> NodeResult<bool> {
+    // Each restore changes the owner, and a move leaves the earlier owners behind.
+    Ok(lineage.has_common_owner(other_lineage)
+        || !repository.has_disjoint_households(other, &node.config.data_directory).await?)
+}
+
 struct ComparedCopy {
     repository: Repository,
     lineage: Lineage,
@@ -229,18 +246,17 @@ impl ComparedCopy {
         lineage: &Lineage,
         known_id: u64,
     ) -> NodeResult<bool> {
-        let spool_directory = &node.config.data_directory;
-        // Each restore changes the owner, and a move leaves the earlier owners behind.
-        if !self.lineage.has_common_owner(lineage)
-            && self.repository.has_disjoint_households(original, spool_directory).await?
-        {
+        if !are_related(node, (&self.repository, &self.lineage), (original, lineage)).await? {
             return Ok(false);
         }
         let is_whole = !matches!(self.scope, CopyScope::Household(_) | CopyScope::Shard(_));
         match self.scope {
             CopyScope::Household(id) => self.lacks_changes(node, original, id.shard, Some(id)).await,
             _ if is_whole && self.lacks_settings(original).await? => Ok(true),
-            _ if is_whole && self.has_no_archive() => self.lacks_changes_in_any_shard(node, original).await,
+            // A second location has none of the archive's segments, even once a restore has continued there.
+            _ if is_whole && (self.has_no_archive() || self.repository.is_cluster_continued(lineage.owner).await?) => {
+                self.lacks_changes_in_any_shard(node, original).await
+            }
             // The cluster has whatever it has archived itself, in a restore that failed.
             CopyScope::Cluster if lineage.owner == node.get_cluster_id().await? => {
                 self.lacks_segments(original, Some(known_id)).await

@@ -23,7 +23,7 @@ use super::{
     backup::{is_archive_location, replace_archive, require_archive},
     backup_types::*,
     external_ids::EXTERNAL_ID_CONCURRENCY,
-    other_locations::{OtherLocations, adopt_missed_archive, has_running_archive},
+    other_locations::{OtherLocations, adopt_missed_archive, has_archived_elsewhere, has_running_archive},
     outdated_copies::{CopyScope, check_copy_current, find_copy_gap, find_replica_gap},
     restore_losses::{record_gap, record_replica_gaps, tolerate_gap},
 };
@@ -59,26 +59,34 @@ pub async fn start_restore(
     let (previous, previous_id) = (setting.clone(), setting.as_ref().map(|setting| setting.id));
     let setting = setting.filter(|setting| setting.phase != ArchivePhase::Stopped);
     let ownership @ (_, mut owner) = repository.read_owner().await?;
+    let mut replaced_cluster = owner.filter(|owner| *owner != cluster);
     // A restore that failed has taken the ownership. If the archive has left since, the restore begins again.
     if owner == Some(cluster)
         && household.is_none()
         && let Some(writer) = repository.find_other_writer(cluster, 0..shard_count).await?
     {
+        replaced_cluster = Some(writer);
         match &setting {
             Some(setting) if is_archive_location(setting, &location, &repository).await? => {}
             _ => owner = Some(writer),
         }
     }
     let (mut copy_gap, mut other_locations) = (None, OtherLocations::default());
-    if owner != Some(cluster) && household.is_none() {
+    // The replaced cluster may have continued since the last attempt.
+    let is_repeated = match replaced_cluster {
+        Some(replaced) if owner == Some(cluster) => has_archived_elsewhere(&repository, replaced).await?,
+        _ => false,
+    };
+    if (owner != Some(cluster) || is_repeated) && household.is_none() {
         let open_others = async {
             let stored_locations = decode_backup_locations(&records)?;
-            let others = OtherLocations::open(&location, owner, known_archive.clone(), stored_locations).await?;
-            others.check_cluster_stopped().await.map(|()| others)
+            let others =
+                OtherLocations::open(&node, &location, known_archive.clone(), stored_locations, is_repeated).await?;
+            others.check_cluster_stopped(cluster).await.map(|()| others)
         };
         let (others, replaceability, gap) = tokio::join!(
             open_others,
-            check_replaceable(&repository, cluster, owner, take_over),
+            check_replaceable(&repository, cluster, owner.filter(|_| !is_repeated), take_over),
             find_copy_gap(&node, &location, CopyScope::Cluster, known_archive.clone())
         );
         copy_gap = replaceability.and(gap)?;
@@ -93,6 +101,8 @@ pub async fn start_restore(
     if let Some(gap) = copy_gap {
         gap.accept_loss(&node, allow_gaps).await?;
     }
+    let own_archive =
+        previous.clone().filter(|setting| setting.phase != ArchivePhase::Restoring).map(|setting| setting.location);
     let archive = match setting {
         _ if household.is_some() => None,
         Some(setting)
@@ -114,11 +124,16 @@ pub async fn start_restore(
         node.consensus.change_cluster(ClusterChange::SetShardCount(shard_count)).await?;
     }
     if archive.is_some() {
-        if let Some(owner) = owner.filter(|owner| *owner != cluster) {
-            repository.write_replacement(owner, cluster).await?;
+        if let Some(replaced_cluster) = replaced_cluster {
+            // That cluster may have dismissed the marker of an earlier attempt.
+            repository.write_replacement(replaced_cluster).await?;
+            other_locations.record_restore(&node, &location, replaced_cluster, own_archive.as_deref()).await?;
         }
-        other_locations.record_restore(&location).await;
         repository.take_ownership(cluster, ownership).await?;
+        repository.delete_restore_location(cluster).await?;
+        if let Some(replaced_cluster) = replaced_cluster.filter(|_| other_locations.is_second_location) {
+            repository.mark_cluster_continued(replaced_cluster).await?;
+        }
         tokio::time::sleep(LEASE_DURATION).await;
         node.raise_directive_generation(&records).await?;
         node.restore_outbox_pause(&records).await?;

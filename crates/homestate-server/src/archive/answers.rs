@@ -71,11 +71,16 @@ impl Node {
         if outage.overdue_shards.lock().get(&shard) == Some(&term) {
             return Ok(());
         }
+        // A second location that is slow delays the archive, and is no outage of it.
+        self.wait_for_polls().await?;
         let deadline = outage.flush_started_at.lock().unwrap_or_else(Instant::now) + ANSWER_TIMEOUT;
         tokio::select! {
             biased;
             () = self.wait_until_archived(household, head) => Ok(()),
             () = sleep_until(deadline) => {
+                if self.is_awaiting_poll() {
+                    return Err(NodeError::from_unavailable("the archive waits for another backup location"));
+                }
                 if outage.overdue_shards.lock().insert(shard, term) != Some(term) {
                     tracing::warn!(shard, "confirming changes that the archive lacks, until it is written again");
                 }

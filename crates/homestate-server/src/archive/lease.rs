@@ -77,7 +77,7 @@ impl Node {
             leases.renewal_request.notify_one();
         }
         let renewal = renewals.wait_for(|renewals| is_within(renewals, MAX_RENEWAL_AGE));
-        matches!(timeout(RENEWAL_TIMEOUT, renewal).await, Ok(Ok(_)))
+        matches!(timeout(RENEWAL_TIMEOUT, renewal).await, Ok(Ok(_))) && self.check_cluster_not_replaced().await.is_ok()
     }
 
     /// Returns `None` if the shard of `household` needs no lease, and the present if it has none.
@@ -122,7 +122,8 @@ async fn renew_requested_leases(
     let repository = repository.get_or_try_init(|| open_repository(&setting.location)).await?;
     let (cluster, expiry) = (node.get_cluster_id().await?, LeaseExpiry::compute_from_now(LEASE_DURATION));
     repository.check_mounted().await?;
-    let ownership = &repository.check_ownership(cluster).map_err(NodeError::from).shared();
+    let ownership = repository.check_ownership(cluster).map_err(NodeError::from);
+    let ownership = &futures::future::try_join(ownership, node.check_restore_location_polled(repository)).shared();
     let checks = futures::stream::iter(shards).map(|shard| async move {
         let generation = node.storage.get_shard_status(shard).generation;
         tokio::try_join!(ownership.clone(), repository.check_generation(shard, generation).err_into())?;

@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{Node, NodeError, NodeResult};
 
-/// Followed by the id of the restored cluster, or by the location of a marker whose content is unread.
+/// Followed by the id in a marker, or by the location of a marker whose content is unread.
 const REPLACEMENT_RECORD_PREFIX: &str = "replacement/";
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 /// `stop-archive` is the remedy for a silent archive, so it must fit in one attempt of the client.
@@ -51,8 +51,14 @@ fn format_record_key(suffix: impl std::fmt::Display) -> String {
 
 /// Reports whether a record of the cluster map is that of a dismissed replacement.
 pub(super) fn is_dismissal(key: &str, value: &[u8]) -> bool {
-    key.starts_with(REPLACEMENT_RECORD_PREFIX)
-        && system::decode_value::<ReplacementRecord>(value).is_ok_and(|record| record.is_dismissed)
+    decode_dismissed_location(key, value).is_some()
+}
+
+/// Returns the location of a record for which [`is_dismissal`] holds.
+pub(crate) fn decode_dismissed_location(key: &str, value: &[u8]) -> Option<String> {
+    key.strip_prefix(REPLACEMENT_RECORD_PREFIX)?;
+    let record: ReplacementRecord = system::decode_value(value).ok()?;
+    record.is_dismissed.then_some(record.location)
 }
 
 impl Node {
@@ -91,20 +97,38 @@ impl Node {
         self.get_replacement_expiry().is_some_and(LeaseExpiry::has_passed)
     }
 
+    /// Reports whether only the lack of a recent poll blocks the archive.
+    pub(super) fn is_awaiting_poll(&self) -> bool {
+        self.may_be_replaced() && self.list_replacements().is_empty()
+    }
+
     /// Waits for a recent poll of each location, and fails if a restore has replaced the cluster.
     pub(crate) async fn check_cluster_not_replaced(&self) -> NodeResult<()> {
+        self.wait_for_polls().await?;
+        let Some((_, location)) = self.list_replacements().pop_first() else { return Ok(()) };
+        Err(NodeError::Conflict(format!("a restore has replaced this cluster from {location}; {REPLACEMENT_REMEDY}")))
+    }
+
+    /// Waits for a recent poll of each location, or for a replacement.
+    pub(super) async fn wait_for_polls(&self) -> NodeResult<()> {
         let mut polls = self.archive.replacements.expiries.subscribe();
-        while self.may_be_replaced() {
-            if let Some((_, location)) = self.list_replacements().pop_first() {
-                return Err(NodeError::Conflict(format!(
-                    "a restore has replaced this cluster from {location}; {REPLACEMENT_REMEDY}"
-                )));
-            }
+        while self.is_awaiting_poll() {
             let build_timeout =
                 |_| NodeError::from_unavailable("cannot confirm that no restore has replaced this cluster");
             let _ = timeout(CHECK_TIMEOUT, polls.changed()).await.map_err(build_timeout)?;
         }
         Ok(())
+    }
+
+    /// Fails if `archive` records a restore from a location that the cluster does not poll, and then starts to poll that.
+    /// The cluster's list lacks the locations that only an earlier release has used, and those that it has evicted.
+    pub(crate) async fn check_restore_location_polled(&self, archive: &Repository) -> NodeResult<()> {
+        let location = archive.read_restore_location(self.get_cluster_id().await?).await?;
+        let Some(location) = location.filter(|location| !self.list_backup_locations().contains(location)) else {
+            return Ok(());
+        };
+        self.add_backup_locations(std::slice::from_ref(&location)).await?;
+        Err(NodeError::Unavailable(format!("a restore may have replaced this cluster from {location}")))
     }
 
     /// Lets the cluster continue after every restore that has replaced it so far.

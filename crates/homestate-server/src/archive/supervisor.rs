@@ -15,7 +15,11 @@ use super::{
     ArchivePhase, ArchiveSetting, NodeShard, deactivation::deactivate_idle_stores, lease::renew_leases,
     open_repository, replacement::poll_replacement_marker, writer::run_writer,
 };
-use crate::{Node, NodeResult, state_machine::Entry};
+use crate::{
+    Node, NodeResult,
+    admin::{list_unmarked_locations, retry_restore_mark},
+    state_machine::Entry,
+};
 
 /// A change that failed is tried again after this long.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -34,6 +38,7 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
     let (mut markers, mut ping_responders, mut writer_setting) = (HashMap::new(), HashMap::new(), None);
     let (mut backup_active_at, mut term_starts) = (Instant::now(), HashMap::new());
     let (mut replacement_polls, mut was_replaced, mut archive_locations) = (HashMap::new(), false, HashSet::new());
+    let mut restore_marks = HashMap::new();
     loop {
         let setting = node.get_archive_setting();
         let active = setting.clone().filter(|setting| setting.phase != ArchivePhase::Stopped);
@@ -54,6 +59,7 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
             }
         }
         update_tasks(&mut markers, node.list_unmarked_archives(), |key| retry_stop_mark(node.clone(), key));
+        update_tasks(&mut restore_marks, list_unmarked_locations(&node), |name| retry_restore_mark(node.clone(), name));
         let mut locations = node.list_backup_locations();
         locations.extend(setting.as_ref().map(|setting| setting.location.clone()));
         update_tasks(&mut ping_responders, locations, |location| answer_pings(node.clone(), location));
@@ -191,7 +197,7 @@ async fn answer_pings(node: Arc<Node>, location: String) {
         }
         if let (Some(repository), Ok(cluster)) = (&repository, node.get_cluster_id().await) {
             // The writer reports an unreachable store.
-            let _ = repository.answer_ping(cluster).await;
+            let _ = tokio::join!(repository.answer_ping(cluster), node.check_restore_location_polled(repository));
         }
     }
 }

@@ -53,6 +53,7 @@ struct Writer {
     unreplicated: HashMap<(ShardId, ArchiveSession), ArchivedSet>,
     next_replication_at: Instant,
     next_audit_at: Instant,
+    has_checked_restore_location: bool,
 }
 
 pub(super) async fn run_writer(node: Arc<Node>, setting: ArchiveSetting) {
@@ -69,6 +70,7 @@ pub(super) async fn run_writer(node: Arc<Node>, setting: ArchiveSetting) {
         unreplicated: HashMap::new(),
         next_replication_at: origin,
         next_audit_at: origin,
+        has_checked_restore_location: false,
     };
     let (mut schedule, mut is_failing) = (FlushSchedule::default(), false);
     let get_time_ms = || origin.elapsed().as_millis() as u64;
@@ -118,6 +120,17 @@ impl Writer {
         if let (Some(stream), None) = (&mut self.stream, pending.outcome)
             && !pending.flush.bytes.is_empty()
         {
+            if !self.has_checked_restore_location {
+                self.node.check_restore_location_polled(&open_repository(&self.setting.location).await?).await?;
+                self.has_checked_restore_location = true;
+            }
+            if self.node.is_awaiting_poll() {
+                // This wait does not count toward an outage of the archive.
+                let flush_started_at = &self.node.archive.outage.flush_started_at;
+                let elapsed = flush_started_at.lock().take().map(|started_at| started_at.elapsed());
+                while self.node.wait_for_polls().await.is_err() {}
+                *flush_started_at.lock() = elapsed.map(|elapsed| Instant::now() - elapsed);
+            }
             self.node.check_cluster_not_replaced().await?;
             pending.outcome = Some(stream.write_segment(&mut pending.flush).await?);
         }

@@ -10,6 +10,7 @@ mod outdated_locations;
 mod paused_steps;
 mod repeated_restores;
 mod replaced_clusters;
+mod restore_records;
 mod second_locations;
 
 use std::{
@@ -105,6 +106,21 @@ pub(super) async fn create_customer(cluster: &Cluster, external_id: &str) -> Hou
 
 async fn sum_metric(cluster: &Cluster, nodes: &[NodeId], name: &str) -> u64 {
     futures::future::join_all(nodes.iter().map(|node| cluster.read_metric(*node, name))).await.into_iter().sum()
+}
+
+/// Starts the nodes, and returns once each has noticed that a restore has replaced the cluster.
+async fn start_until_fenced(cluster: &mut Cluster) {
+    (1..=3).for_each(|node| cluster.processes.start_node(node).unwrap());
+    cluster.processes.wait_until_healthy().await.unwrap();
+    let request = json!({"location": "/missing"});
+    for node in 1..=3 {
+        wait_until("the node is fenced", async || {
+            let result =
+                cluster.admin.call_node::<Value>(node, Method::POST, "/v1/admin/backups/start", &request).await;
+            result.is_err_and(|error| error.to_string().contains("a restore has replaced this cluster from"))
+        })
+        .await;
+    }
 }
 
 /// Acts as if the archive had been started from another copy of the cluster directory.

@@ -2,7 +2,7 @@
 
 use super::{location_faults::damage_objects, missed_archives::copy_location, *};
 
-async fn run_at(cluster: &Cluster, command: &str, location: &Location) -> Value {
+pub(super) async fn run_at(cluster: &Cluster, command: &str, location: &Location) -> Value {
     expect_success(&format!("cluster {command} {}", location.option), cluster.get_path()).await
 }
 
@@ -12,12 +12,12 @@ async fn expect_verification_gap(cluster: &Cluster, location: &Location, expecte
     assert!(exit_code == 1 && report["gaps"].to_string().contains(expected), "exit code {exit_code}: {report}");
 }
 
-async fn expect_gap(cluster: &Cluster, location: &Location, expected: &str) {
+pub(super) async fn expect_gap(cluster: &Cluster, location: &Location, expected: &str) {
     expect_refusal(&format!("cluster restore {}", location.option), cluster.get_path(), expected).await;
     expect_verification_gap(cluster, location, expected).await;
 }
 
-async fn expect_restorable(cluster: &Cluster, location: &Location, snapshot_count: u64) {
+pub(super) async fn expect_restorable(cluster: &Cluster, location: &Location, snapshot_count: u64) {
     for command in ["verify-backup", "restore"] {
         let report = run_at(cluster, command, location).await;
         assert_eq!((&report["gaps"], &report["snapshot_count"]), (&json!([]), &json!(snapshot_count)), "{command}");
@@ -25,7 +25,7 @@ async fn expect_restorable(cluster: &Cluster, location: &Location, snapshot_coun
 }
 
 /// Returns a function that resets the cluster directory's archive record to its present content.
-fn save_archive_record(cluster: &Cluster) -> impl Fn() + use<> {
+pub(super) fn save_archive_record(cluster: &Cluster) -> impl Fn() + use<> {
     let path = cluster.get_path().join("archive.json");
     let record = fs::read(&path).unwrap();
     move || fs::write(&path, &record).unwrap()
@@ -425,4 +425,26 @@ async fn backups_of_a_cluster_that_formed_from_empty_disks_keep_the_record_of_th
     assert_eq!(run_at(&cluster, "verify-backup", &unrelated).await["gaps"], json!([]));
     expect_gap(&cluster, &copy, "outdated copy").await;
     expect_restorable(&cluster, &original, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn device_whose_enrollment_a_restore_has_lost_is_listed_after_its_sync() {
+    let (mut cluster, [archive, second]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+    let (household, roots) = (cluster.create_household().await, [(); 2].map(|()| TempDir::new().unwrap()));
+    archive.back_up(&cluster).await;
+    second.back_up(&cluster).await;
+    let unlisted = join_device(&cluster.admin, household, roots[0].path()).await;
+    let reporter = join_device(&cluster.admin, household, roots[1].path()).await;
+    reporter.sync().await.unwrap();
+    let enrolled = reporter.list_devices().unwrap();
+    erase_cluster(&mut cluster).await;
+    archive.unmount();
+    run_at(&cluster, "restore", &second).await;
+    wait_until("the device has synchronized", async || unlisted.sync().await.is_ok()).await;
+    let expected = enrolled.iter().find(|record| record.device == unlisted.get_device_id()).unwrap().get_principal();
+    assert!(unlisted.list_devices().unwrap().iter().any(|record| record.get_principal() == expected));
+    for device in [&reporter, &unlisted] {
+        wait_until("the device has synchronized", async || device.sync().await.is_ok()).await;
+    }
+    assert_eq!(unlisted.list_devices().unwrap(), enrolled);
 }

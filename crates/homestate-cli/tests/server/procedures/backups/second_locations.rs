@@ -218,3 +218,67 @@ async fn restore_that_failed_runs_again_after_a_fallback_to_another_location() {
         assert_eq!(cluster.list_keys(leader, household).await.unwrap().len(), usize::from(has_later_write));
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn dismissal_does_not_cover_a_later_restore_of_the_same_standby() {
+    for is_same_location in [false, true] {
+        let (mut cluster, standby) = tokio::join!(start_single_shard(), start_single_shard());
+        let [archive, second, third] = [(); 3].map(|()| Location::create());
+        let household = cluster.create_household().await;
+        for location in [&archive, &second, &third] {
+            location.back_up(&cluster).await;
+        }
+        (1..=3).for_each(|node| cluster.processes.kill_node(node).unwrap());
+        let (data_path, saved_path) = (second.path.join("homestate-v2/shards/0/data"), second.path.join("saved"));
+        fs::rename(&data_path, &saved_path).unwrap();
+        expect_refusal(&format!("cluster restore {}", second.option), standby.get_path(), "missing or damaged").await;
+        fs::rename(saved_path, data_path).unwrap();
+        start_until_fenced(&mut cluster).await;
+        expect_success(&format!("cluster move-archive {}", archive.option), cluster.get_path()).await;
+        put_rule(&cluster, 1, household, "continued").await;
+        (1..=3).for_each(|node| cluster.processes.kill_node(node).unwrap());
+        let location = if is_same_location { &second } else { &third };
+        expect_success(&format!("cluster restore {} --allow-gaps", location.option), standby.get_path()).await;
+        start_until_fenced(&mut cluster).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn silent_second_location_does_not_confirm_an_unarchived_household() {
+    let (mut cluster, [archive, second]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+    archive.back_up(&cluster).await;
+    second.back_up(&cluster).await;
+    let (_, refusal) = start_single_shard().await.run_command(&format!("cluster backup {}", second.option)).await;
+    let owner = u64::from_str_radix(refusal["error"].as_str().unwrap().split(['(', ')']).nth(1).unwrap(), 16).unwrap();
+    (1..=3).for_each(|node| cluster.processes.kill_node(node).unwrap());
+    // The poll of this marker blocks.
+    let marker_path = second.path.join(format!("homestate-v2/replacements/{owner:016x}"));
+    fs::create_dir(marker_path.parent().unwrap()).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&marker_path).status().unwrap().success());
+    (1..=3).for_each(|node| cluster.processes.start_node(node).unwrap());
+    cluster.processes.wait_until_healthy().await.unwrap();
+    let household = cluster.create_household().await;
+    erase_cluster(&mut cluster).await;
+    let restore = expect_success(&format!("cluster restore {}", archive.option), cluster.get_path()).await;
+    assert_eq!(restore["restored_count"], 1);
+    put_rule(&cluster, 1, household, "served").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn shard_restore_from_a_second_location_takes_the_latest_pause_of_a_stopped_archive() {
+    for is_resumed in [false, true] {
+        let (mut cluster, [archive, second]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+        archive.back_up(&cluster).await;
+        second.back_up(&cluster).await;
+        cluster.processes.kill_node(3).unwrap();
+        let commands = ["pause-outbox", "stop-archive", "resume-outbox", &format!("backup {}", second.option)];
+        for command in &commands[..if is_resumed { 4 } else { 2 }] {
+            wait_for_success(&cluster, &format!("cluster {command}")).await;
+        }
+        start_survivor(&mut cluster).await;
+        expect_success(&format!("cluster restore --stalled-shards {}", second.option), cluster.get_path()).await;
+        // It returns once every node has the cluster map.
+        wait_for_success(&cluster, "cluster revoke-escrow").await;
+        assert_eq!(cluster.admin.get_cluster_status().await.unwrap().outbox_paused, !is_resumed);
+    }
+}

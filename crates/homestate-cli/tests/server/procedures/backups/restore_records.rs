@@ -1,0 +1,176 @@
+//! After a restore from a second location, the former archive is outdated and the second location is not, even with an
+//! old copy of the cluster directory.
+
+use super::{
+    outdated_locations::{expect_gap, expect_restorable, run_at, save_archive_record},
+    *,
+};
+
+struct Deployment {
+    cluster: Cluster,
+    household: HouseholdId,
+    archive: Location,
+    second: Location,
+    reset_record: Box<dyn Fn()>,
+}
+
+impl Deployment {
+    async fn start() -> Self {
+        let (cluster, [archive, second]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+        let household = cluster.create_household().await;
+        archive.back_up(&cluster).await;
+        second.back_up(&cluster).await;
+        Self { reset_record: Box::new(save_archive_record(&cluster)), cluster, household, archive, second }
+    }
+
+    async fn lose_cluster(&mut self) {
+        erase_cluster(&mut self.cluster).await;
+        (self.reset_record)();
+    }
+
+    async fn assert_only_second_restorable(mut self) {
+        put_rule(&self.cluster, 1, self.household, "later").await;
+        self.lose_cluster().await;
+        expect_gap(&self.cluster, &self.archive, &format!("outdated copy of {}", self.second.path.display())).await;
+        expect_restorable(&self.cluster, &self.second, 0).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_is_recorded_at_an_archive_with_a_later_owner() {
+    let mut deployment = Deployment::start().await;
+    deployment.lose_cluster().await;
+    run_at(&deployment.cluster, "restore", &deployment.archive).await;
+    put_rule(&deployment.cluster, 1, deployment.household, "lost").await;
+    let (standby, arguments) =
+        (start_single_shard().await, format!("cluster restore --allow-gaps {}", deployment.second.option));
+    expect_refusal(&arguments, standby.get_path(), "is running, and archives to").await;
+    deployment.lose_cluster().await;
+    expect_success(&arguments, deployment.cluster.get_path()).await;
+    deployment.assert_only_second_restorable().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn fallback_is_recorded_at_the_archive_whose_restore_failed() {
+    let mut deployment = Deployment::start().await;
+    deployment.lose_cluster().await;
+    let Deployment { cluster, archive, second, .. } = &deployment;
+    let (data_path, saved_path) = (archive.path.join("homestate-v2/shards/0/data"), archive.path.join("saved"));
+    fs::rename(&data_path, &saved_path).unwrap();
+    expect_refusal(&format!("cluster restore {}", archive.option), cluster.get_path(), "missing or damaged").await;
+    fs::rename(saved_path, data_path).unwrap();
+    run_at(cluster, "restore", second).await;
+    deployment.assert_only_second_restorable().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_is_recorded_at_both_locations_of_a_move() {
+    for is_target_lost in [false, true] {
+        let (mut deployment, target) = (Deployment::start().await, Location::create());
+        run_at(&deployment.cluster, "move-archive", &target).await;
+        deployment.lose_cluster().await;
+        if is_target_lost {
+            drop(target);
+            run_at(&deployment.cluster, "restore", &deployment.second).await;
+            deployment.assert_only_second_restorable().await;
+        } else {
+            run_at(&deployment.cluster, "restore", &deployment.second).await;
+            let _source = std::mem::replace(&mut deployment.archive, target);
+            deployment.assert_only_second_restorable().await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_under_another_name_of_the_second_location_is_recorded() {
+    for suffix in ["/", "/../backups"] {
+        let mut deployment = Deployment::start().await;
+        deployment.lose_cluster().await;
+        remove_archive_record(&deployment.cluster);
+        let arguments = format!("cluster restore {}{suffix}", deployment.second.option);
+        expect_success(&arguments, deployment.cluster.get_path()).await;
+        deployment.assert_only_second_restorable().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_of_a_third_location_keeps_the_record_of_the_second() {
+    let (mut deployment, third) = (Deployment::start().await, Location::create());
+    third.back_up(&deployment.cluster).await;
+    deployment.lose_cluster().await;
+    let Deployment { cluster, second, .. } = &deployment;
+    for (command, location) in [("restore", second), ("restore", &third), ("move-archive", second)] {
+        run_at(cluster, command, location).await;
+    }
+    deployment.assert_only_second_restorable().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_is_recorded_at_an_archive_that_returns() {
+    let mut deployment = Deployment::start().await;
+    deployment.lose_cluster().await;
+    deployment.archive.unmount();
+    run_at(&deployment.cluster, "restore", &deployment.second).await;
+    deployment.archive.mount();
+    let directory = deployment.archive.path.join("homestate-v2/restore-locations");
+    let is_complete = |path: &PathBuf| path.file_name().unwrap().len() == 16;
+    wait_until("the archive has the record", async || {
+        directory.exists() && list_files(&directory).iter().any(is_complete)
+    })
+    .await;
+    deployment.assert_only_second_restorable().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn archive_without_the_record_outdates_the_second_location_only_by_its_changes() {
+    for has_later_change in [false, true] {
+        let mut deployment = Deployment::start().await;
+        if has_later_change {
+            deployment.cluster.create_household().await;
+        }
+        deployment.lose_cluster().await;
+        deployment.archive.unmount();
+        run_at(&deployment.cluster, "restore", &deployment.second).await;
+        put_rule(&deployment.cluster, 1, deployment.household, "later").await;
+        deployment.second.back_up(&deployment.cluster).await;
+        deployment.lose_cluster().await;
+        deployment.archive.mount();
+        expect_gap(&deployment.cluster, &deployment.archive, "outdated copy").await;
+        match has_later_change {
+            true => expect_gap(&deployment.cluster, &deployment.second, "outdated copy").await,
+            false => expect_restorable(&deployment.cluster, &deployment.second, 0).await,
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn repeated_restore_notices_that_the_replaced_cluster_has_continued() {
+    let (Deployment { mut cluster, household, archive, second, .. }, standby) =
+        tokio::join!(Deployment::start(), start_single_shard());
+    (1..=3).for_each(|node| cluster.processes.kill_node(node).unwrap());
+    let (client, request) = (standby.admin.with_adaptive_timeout(), json!({"location": second.path}));
+    client.call::<Value>(Method::POST, "/v1/admin/restores/start", &request).await.unwrap();
+    start_until_fenced(&mut cluster).await;
+    run_at(&cluster, "move-archive", &archive).await;
+    put_rule(&cluster, 1, household, "later").await;
+    fs::copy(cluster.get_path().join("archive.json"), standby.get_path().join("archive.json")).unwrap();
+    let arguments = format!("cluster restore {}", second.option);
+    expect_refusal(&format!("{arguments} --allow-gaps"), standby.get_path(), "is running").await;
+    (1..=3).for_each(|node| cluster.processes.kill_node(node).unwrap());
+    expect_refusal(&arguments, standby.get_path(), "outdated copy").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_from_a_location_that_the_cluster_does_not_list_fences_it() {
+    let (Deployment { mut cluster, household, archive, second, .. }, standby) =
+        tokio::join!(Deployment::start(), start_single_shard());
+    let others = [(); 8].map(|()| Location::create());
+    for other in &others {
+        other.back_up(&cluster).await;
+    }
+    (1..=3).for_each(|node| cluster.processes.kill_node(node).unwrap());
+    run_at(&standby, "restore", &second).await;
+    start_until_fenced(&mut cluster).await;
+    run_at(&cluster, "move-archive", &archive).await;
+    put_rule(&cluster, 1, household, "continued").await;
+}

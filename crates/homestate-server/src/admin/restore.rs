@@ -275,6 +275,24 @@ async fn resume_shard(
     Ok(finish_restore(target).await?)
 }
 
+/// Runs `step`, and drops it once `archive` hangs, or is stopped or moved. The restore may be from another location.
+async fn watch_archive<T>(
+    node: &Node,
+    archive: Option<&ArchiveSetting>,
+    step: impl Future<Output = NodeResult<T>>,
+) -> NodeResult<T> {
+    let Some(archive) = archive else { return step.await };
+    let is_current = |setting: ArchiveSetting| setting.id == archive.id && setting.phase != ArchivePhase::Stopped;
+    let end = async {
+        let mut maps = node.consensus.watch_cluster_map();
+        while node.get_archive_setting().is_some_and(is_current) && maps.changed().await.is_ok() {}
+    };
+    tokio::select! {
+        result = watch_location(Some(archive.location.clone()), step) => result,
+        () = end => Err(NodeError::from_unavailable("the archive was stopped or moved during the restore")),
+    }
+}
+
 fn get_archive_location(node: &Node) -> Option<String> {
     node.get_archive_setting().filter(|setting| setting.phase != ArchivePhase::Stopped).map(|setting| setting.location)
 }
@@ -426,12 +444,15 @@ pub async fn recover_metadata(
             check_adopted_location(node, location, &body).await?;
         }
         let archive = node.reconcile_archive_setting(body.location.as_deref()).await?;
-        let Some(location) = archive.map(|archive| archive.location).or(body.location) else {
+        let Some(location) = archive.as_ref().map(|archive| &archive.location).or(body.location.as_ref()) else {
             return Ok(BackupProgress::default());
         };
-        let repository = open_repository(&location).await?;
-        let gap = check_recovery_location(node, &repository, body.allow_gaps).await?;
-        node.recover_settings(&repository, body.allow_gaps).await?;
+        let recovery = async {
+            let repository = open_repository(location).await?;
+            let gap = check_recovery_location(node, &repository, body.allow_gaps).await?;
+            node.recover_settings(&repository, body.allow_gaps).await.map(|()| gap)
+        };
+        let gap = watch_archive(node, archive.as_ref(), recovery).await?;
         Ok(BackupProgress { gaps: Vec::from_iter(gap), ..BackupProgress::default() })
     };
     node.backup_tasks.poll_progress(name, watch_location(watched_location, task)).await
@@ -495,10 +516,13 @@ pub async fn recover_shard(
         let options = ReplayOptions { backup: body.backup, allows_gaps: body.allow_gaps };
         let location = body.location.as_ref().or(archive.as_ref().map(|archive| &archive.location));
         let report = recover_households(node, &target, shard, location, options).await?;
-        if let Some(location) = archive.as_ref().map(|archive| &archive.location).or(location) {
-            node.recover_settings(&open_repository(location).await?, body.allow_gaps).await?;
-        }
-        resume_shard(node, &target, shard, archive.as_ref()).await?;
+        let resumption = async {
+            if let Some(location) = archive.as_ref().map(|archive| &archive.location).or(location) {
+                node.recover_settings(&open_repository(location).await?, body.allow_gaps).await?;
+            }
+            resume_shard(node, &target, shard, archive.as_ref()).await
+        };
+        watch_archive(node, archive.as_ref(), resumption).await?;
         Ok(report.into())
     };
     node.backup_tasks.poll_progress(name, watch_location(watched_location, task)).await

@@ -70,6 +70,16 @@ async fn build_command(cluster: &Cluster, path: &str, body: Value) -> String {
     )
 }
 
+/// Makes `node` the only voter of the metadata group and of shard 0.
+async fn recreate_groups(cluster: &Cluster, node: NodeId) {
+    for shard in [u32::MAX, 0] {
+        let (path, body) = ("/v1/admin/node/recreate-group", json!({"shard": shard}));
+        let recreate = async || cluster.admin.call_node::<Value>(node, Method::POST, path, &body).await.is_ok();
+        wait_until("the node has recreated the group", recreate).await;
+    }
+    wait_until("the shard has a leader", async || cluster.read_metric(node, "restoring_shards").await == 1).await;
+}
+
 async fn read_archive_status(cluster: &Cluster) -> Value {
     expect_success("cluster show-archive", cluster.get_path()).await
 }
@@ -219,12 +229,7 @@ async fn paused_only_voter_of_the_metadata_group_does_not_fence_a_repeated_resto
     let isolation = TestControls { blocked_peers: vec![2, 3], ..Default::default() };
     cluster.admin.set_test_controls(1, &isolation).await.unwrap();
     cluster.processes.kill_node(3).unwrap();
-    for shard in [u32::MAX, 0] {
-        let (path, body) = ("/v1/admin/node/recreate-group", json!({"shard": shard}));
-        let recreate = async || cluster.admin.call_node::<Value>(1, Method::POST, path, &body).await.is_ok();
-        wait_until("node 1 has recreated the group", recreate).await;
-    }
-    wait_until("the shard has a leader", async || cluster.read_metric(1, "restoring_shards").await == 1).await;
+    recreate_groups(&cluster, 1).await;
     let request = build_command(&cluster, "shards/0/recover", json!({"run_id": 1})).await;
     let summary_path = list_files(&location.path.join("homestate-v2/backups")).remove(0);
     let recovery = PausedRequest::start(&cluster, &request, &summary_path).await;
@@ -267,4 +272,20 @@ async fn paused_recreation_does_not_replace_the_group_of_a_repeated_restore() {
     assert!(!read_log(&cluster, 1).contains("recreating the group"));
     health.unwrap();
     assert_eq!(cluster.list_keys(1, household).await.unwrap(), ["rule"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn shard_restore_that_hangs_at_the_archive_ends_with_its_stop() {
+    let (mut cluster, [archive, second]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+    let household = cluster.create_household().await;
+    archive.back_up(&cluster).await;
+    second.back_up(&cluster).await;
+    (2..=3).for_each(|node| cluster.processes.kill_node(node).unwrap());
+    recreate_groups(&cluster, 1).await;
+    let request = build_command(&cluster, "shards/0/recover", json!({"run_id": 1, "location": second.path})).await;
+    let settings_path = list_files(&archive.path.join("homestate-v2/settings")).into_iter().max().unwrap();
+    let _recovery = PausedRequest::start(&cluster, &request, &settings_path).await;
+    expect_success("cluster stop-archive", cluster.get_path()).await;
+    let arguments = format!("cluster restore --stalled-shards {}", second.option);
+    tokio::join!(expect_success(&arguments, cluster.get_path()), put_rule(&cluster, 1, household, "served"));
 }

@@ -3,7 +3,7 @@
 **Found by** a model developer, from the code of [a fix](crash-holds-unsent-refuse-action.md). No release had it.
 
 **Symptom.** A process was killed while an action with `on_unavailable: refuse` waited to be sent, and its store was copied. The original
-refused the action at its next open. A copy that ignored the marker, as fd4c218 does, committed it and ran its effect.
+refused the action at its next open. fd4c218 opened the copy and committed it.
 
 **Cause.** Only the marker said that the action must not be submitted.
 

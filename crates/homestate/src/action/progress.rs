@@ -176,16 +176,27 @@ fn can_refuse_locally(step: &mut Step<'_, '_>, entry: &Entry) -> Result<bool> {
 }
 
 /// Refuses an action that has not left by its [`Entry::send_deadline`], and returns whether it has done so.
-fn enforce_send_deadline(step: &mut Step<'_, '_>, entry: &Entry) -> Result<bool> {
+/// It cancels one that only the gate can refuse.
+fn enforce_send_deadline(step: &mut Step<'_, '_>, entry: &mut Entry) -> Result<bool> {
     let is_due = entry.get_send_deadline_ms().is_some_and(|deadline_ms| deadline_ms <= step.now.boot_time.uptime_ms);
     let Some(deadline) = entry.send_deadline.as_ref().filter(|_| is_due) else { return Ok(false) };
     step.output.needs_session = true;
-    // Another instance of a restored store may have sent the action.
-    if step.holder.is_restored || !can_refuse_locally(step, entry)? || step.holder.check_refusal_capacity().is_err() {
+    // A copy of this store has sent the action.
+    if contract::get_record_or_hold(step.transaction, &entry.get_action_id(step.principal.device))?.is_some() {
         deadline.release_submission();
     }
-    let cause = Cause::new(Reason::Unavailable, "the action could not be sent to the gate in time");
-    Ok(deadline.withdraw_submission() && refuse_unsent_entry(step, entry, cause)?)
+    if !deadline.withdraw_submission() {
+        return Ok(false);
+    }
+    if !can_refuse_locally(step, entry)? || step.holder.check_refusal_capacity().is_err() {
+        entry.apply(step.transaction, Event::Cancel)?;
+        return step.publish_status(entry).map(|_| false);
+    }
+    refuse_unsent_entry(
+        step,
+        entry,
+        Cause::new(Reason::Unavailable, "the action could not be sent to the gate in time"),
+    )
 }
 
 /// Refuses an action that was never sent. Any other waits for the gate, as does one that the guard has no room for.

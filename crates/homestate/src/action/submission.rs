@@ -76,7 +76,7 @@ impl Store {
             };
             let device = step.principal.device;
             let build_status = |state| ActionStatus::for_submission(&submission, device, state);
-            Ok(match apply_availability(step, action, &submission, decision, None) {
+            Ok(match apply_availability(step, action, &submission, decision, find_restore_delay(step)) {
                 LocalDecision::Commit(class) => {
                     step.transaction.check_record_quota()?;
                     step.transaction.check_quota(&submission.writes)?;
@@ -84,7 +84,7 @@ impl Store {
                 }
                 LocalDecision::Refuse(cause) => {
                     if checks_refusal {
-                        check_refusal_capacity(step)?;
+                        check_refusal(step, action, &cause)?;
                     }
                     build_status(ActionState::Refused).with_cause(cause)
                 }
@@ -197,16 +197,8 @@ impl Store {
                     }
                     return Ok(status);
                 }
-                // A refusal would tell the caller that no effect ran.
-                LocalDecision::Refuse(cause) if cause.reason == Reason::Unavailable && step.holder.is_restored => {
-                    return Err(Error::from_invalid_input(format!(
-                        "the store is a restore or a copy, so action {:?} may already be committed; synchronize, then \
-                         submit it again",
-                        action.request_id
-                    )));
-                }
                 LocalDecision::Refuse(cause) => {
-                    check_refusal_capacity(step)?;
+                    check_refusal(step, action, &cause)?;
                     if !step.is_removed()? {
                         step.holder.add_commit(Fingerprint::for_refusal(&submission, cause.reason));
                         step.holder.record_revertible_change(step.transaction)?;
@@ -268,8 +260,16 @@ fn resubmit_action(
     Ok(record.get_status(&id))
 }
 
-/// Fails if the store or its guard has no room for a refusal by the device.
-fn check_refusal_capacity(step: &mut Step<'_, '_>) -> Result<()> {
+/// Fails if the device must not refuse `action` for `cause`, or if the store or its guard has no room for that.
+fn check_refusal(step: &mut Step<'_, '_>, action: &Action, cause: &Cause) -> Result<()> {
+    // A refusal would tell the caller that no effect ran.
+    if cause.reason == Reason::Unavailable && step.holder.is_restored {
+        return Err(Error::from_invalid_input(format!(
+            "the store is a restore or a copy, so action {:?} may already be committed; synchronize, then submit it \
+             again",
+            action.request_id
+        )));
+    }
     step.transaction.check_record_quota()?;
     // No replica commits an action of a removed device, and no sync makes room in its guard.
     if step.is_removed()? {
@@ -375,12 +375,20 @@ fn apply_availability(
     LocalDecision::Refuse(Cause::new(Reason::Unavailable, detail))
 }
 
+/// A restored store could not refuse an action at its send deadline, because another instance may have sent it.
+fn find_restore_delay(step: &Step<'_, '_>) -> Option<&'static str> {
+    step.holder.describe_restore()
+}
+
 /// Describes why a connected device would not send `submission` at once.
 fn find_send_delay(
     step: &mut Step<'_, '_>,
     entries: &[Entry],
     submission: &Submission,
 ) -> Result<Option<&'static str>> {
+    if let Some(delay) = find_restore_delay(step) {
+        return Ok(Some(delay));
+    }
     if step.transaction.get_store().actions.is_upload_waiting() {
         return Ok(Some("earlier writes are still waiting for their upload"));
     }

@@ -289,3 +289,36 @@ fn action_whose_release_the_guard_lacks_is_not_sent() {
     let step = link.exchange.run_step(store, Vec::new(), usize::MAX);
     assert!(step.messages.is_empty() && step.error.is_some(), "{step:?}");
 }
+
+#[test]
+fn restored_store_saves_no_action_that_must_not_be_held_until_its_download_ends() {
+    let mut world = World::create_with_shares([0, 0, 0]);
+    let copy_index = world.copy_device(WATCH);
+    world.put_from_cloud("rule", "no taxi");
+    world.open_link(copy_index);
+    world.step_device(copy_index, Vec::new());
+    let mut messages = world.take_cloud_messages(copy_index);
+    let download = messages.split_off(1);
+    world.step_device(copy_index, messages);
+    let (store, action) = (world.get_store(copy_index), build_immediate_booking("taxi"));
+    for result in [store.explain_action(&action), store.submit_action(action.clone())] {
+        assert!(result.unwrap_err().to_string().contains("may already be committed"));
+    }
+    world.step_device(copy_index, download);
+    world.deliver_messages();
+    assert_committed(&world.submit(copy_index, action));
+}
+
+#[test]
+fn overdue_action_is_cancelled_if_the_guard_has_no_room_for_its_refusal() {
+    let mut world = World::create_with_shares([0, 0, 0]);
+    world.connect(WATCH);
+    world.get_store(WATCH).submit_action(build_immediate_booking("taxi")).unwrap();
+    world.disconnect(WATCH);
+    for index in 0..GuardState::MAX_REFUSALS {
+        world.get_store(WATCH).submit_action(build_immediate_booking(&index.to_string())).unwrap();
+    }
+    world.advance_time(5000);
+    world.sync(WATCH);
+    assert_refused(&world.get_status(WATCH, "taxi"), Reason::Cancelled);
+}

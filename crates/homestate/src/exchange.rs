@@ -282,7 +282,7 @@ impl Exchange {
                 partial_messages::store_own_manifest(store, &mut self.session).inspect_err(|_| step.messages.clear())
             })
             .err();
-        let recorded = if self.session.take_release_flag() { store.record_released_submissions() } else { Ok(()) };
+        let recorded = store.record_released_submissions(self.session.take_released_deadlines());
         store.wait_for_guard();
         if let Err(error) = recorded.and_then(|()| store.check_debits_guarded()) {
             step.messages.clear();

@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, OnceLock},
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
 use super::uploader::MAX_BUFFERED_BYTES;
@@ -12,16 +12,18 @@ const MAX_BUFFERED_MS: u64 = 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Resolution {
-    /// A session may have sent the submission.
+    /// A session sends the submission once its release is durable.
     Released,
+    /// A session may have sent the submission.
+    Confirmed,
     Withdrawn,
 }
 
-/// Shared by the submitter and every session that queues the submission. The first release or withdrawal is final.
+/// Shared by the submitter and every session that queues the submission. A confirmed release and a withdrawal are final.
 #[derive(Clone, Debug)]
 pub struct SendDeadline {
     uptime_ms: u64,
-    resolution: Arc<OnceLock<Resolution>>,
+    resolution: Arc<Mutex<Option<Resolution>>>,
 }
 
 impl SendDeadline {
@@ -36,25 +38,41 @@ impl SendDeadline {
 
     /// Returns the deadline, unless the submission was released or withdrawn.
     pub fn get_pending_uptime_ms(&self) -> Option<u64> {
-        self.resolution.get().is_none().then_some(self.uptime_ms)
+        self.lock_resolution().is_none().then_some(self.uptime_ms)
     }
 
     pub fn is_released(&self) -> bool {
-        self.resolution.get() == Some(&Resolution::Released)
+        matches!(*self.lock_resolution(), Some(Resolution::Released | Resolution::Confirmed))
     }
 
-    pub fn is_withdrawn(&self) -> bool {
-        self.resolution.get() == Some(&Resolution::Withdrawn)
+    pub fn is_final(&self) -> bool {
+        matches!(*self.lock_resolution(), Some(Resolution::Confirmed | Resolution::Withdrawn))
     }
 
-    /// Returns whether the submission may be sent.
+    /// Returns whether the submission may be sent after [`Self::confirm_release`].
     pub fn release_submission(&self) -> bool {
-        *self.resolution.get_or_init(|| Resolution::Released) == Resolution::Released
+        *self.lock_resolution().get_or_insert(Resolution::Released) != Resolution::Withdrawn
+    }
+
+    /// Makes a release final.
+    pub fn confirm_release(&self) {
+        if let Some(resolution @ Resolution::Released) = &mut *self.lock_resolution() {
+            *resolution = Resolution::Confirmed;
+        }
+    }
+
+    /// Makes the deadline pending again, unless it is final.
+    pub fn revert_release(&self) {
+        self.lock_resolution().take_if(|resolution| *resolution == Resolution::Released);
     }
 
     /// Returns whether no session has sent the submission, or ever will.
     pub fn withdraw_submission(&self) -> bool {
-        *self.resolution.get_or_init(|| Resolution::Withdrawn) == Resolution::Withdrawn
+        *self.lock_resolution().get_or_insert(Resolution::Withdrawn) == Resolution::Withdrawn
+    }
+
+    fn lock_resolution(&self) -> MutexGuard<'_, Option<Resolution>> {
+        self.resolution.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

@@ -126,8 +126,8 @@ pub struct Session {
     /// By the id of each queued submission that has one.
     send_deadlines: BTreeMap<u64, SendDeadline>,
     release_window: ReleaseWindow,
-    /// See [`Self::take_release_flag`].
-    has_released_submission: bool,
+    /// See [`Self::take_released_deadlines`].
+    released_deadlines: Vec<SendDeadline>,
     events: VecDeque<Event>,
     /// Events that wait for the replica's head to reach a position.
     deferred_events: Vec<(Position, Event)>,
@@ -168,7 +168,7 @@ impl Session {
             submission_ages: SubmissionAges::default(),
             send_deadlines: BTreeMap::new(),
             release_window: ReleaseWindow::default(),
-            has_released_submission: false,
+            released_deadlines: Vec::new(),
             events: VecDeque::new(),
             deferred_events: Vec::new(),
             open_backlog_count: if kind == SessionKind::Peer { 2 } else { 1 },
@@ -265,10 +265,10 @@ impl Session {
         self.send_deadlines.insert(id, deadline);
     }
 
-    /// Reports whether a submission with a [`SendDeadline`] was polled since the last call. Its release must be durable
-    /// before it is sent.
-    pub fn take_release_flag(&mut self) -> bool {
-        std::mem::take(&mut self.has_released_submission)
+    /// Returns the deadlines of the submissions that were polled since the last call. Their releases must be durable
+    /// before they are sent.
+    pub fn take_released_deadlines(&mut self) -> Vec<SendDeadline> {
+        std::mem::take(&mut self.released_deadlines)
     }
 
     /// Returns the lowest id of a request that has yet to leave. Requests leave in the order of their ids.
@@ -494,8 +494,7 @@ impl Session {
             return false;
         }
         if deadline.release_submission() {
-            self.send_deadlines.remove(id);
-            self.has_released_submission = true;
+            self.released_deadlines.extend(self.send_deadlines.remove(id));
             self.release_window.record_release(*id, self.now_ms, self.count_unconfirmed_bytes(id + 1) as u64);
         } else {
             let (request_id, content_hash) = (submission.request_id.clone(), submission.content_hash);

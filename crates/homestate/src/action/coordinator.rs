@@ -262,7 +262,7 @@ impl Coordinator {
                 entries.iter_mut().try_for_each(|entry| entry.apply(transaction, Event::Unreplicate))?;
             }
             let is_restored = holder.is_restored;
-            store.actions.send_deadlines.restore_deadlines(transaction, &mut entries, is_restored)?;
+            store.actions.send_deadlines.restore_deadlines(transaction, &mut entries, is_restored, self.nonce)?;
             for entry in entries.iter_mut().filter(|_| is_restored) {
                 entry.record_restore(transaction)?;
                 if holder.has_cancelled(transaction, &entry.submission)? {

@@ -4,7 +4,7 @@
 //! So a later process that finds the marker can refuse the action, and a restored or copied store must not submit it first.
 //! An earlier release ignores the marker, so the stored phase is [`Phase::Cancelling`] while the marker exists.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, io, time::Duration};
 
 use homestate_core::sync::SendDeadline;
 use parking_lot::Mutex;
@@ -17,22 +17,19 @@ use super::{
 };
 use crate::{Result, Store, StoreTransaction};
 
-/// By entry id. They outlive a reload of the entries, because a session may share them.
+/// By entry id and request id, because an entry id is reused. They outlive a reload of the entries, because a session may share them.
 #[derive(Default)]
-pub(super) struct SendDeadlines(Mutex<BTreeMap<u64, SendDeadline>>);
+pub(super) struct SendDeadlines(Mutex<BTreeMap<(u64, String), SendDeadline>>);
 
 impl SendDeadlines {
     /// Gives the new, last one of `entries` a deadline after `timeout`.
     pub fn add_deadline(&self, step: &Step<'_, '_>, entries: &mut [Entry], timeout: Duration) -> Result<()> {
         let mut deadlines = self.0.lock();
-        deadlines.retain(|id, _| find_entry_index(entries, *id).is_some());
+        deadlines.retain(|(id, _), _| find_entry_index(entries, *id).is_some());
         let entry = entries.last_mut().expect("the entry was inserted");
         let deadline = SendDeadline::new(step.now.boot_time.uptime_ms + timeout.as_millis() as u64);
-        deadlines.insert(entry.id, deadline.clone());
+        deadlines.insert(build_deadline_key(entry), deadline.clone());
         entry.send_deadline = Some(deadline);
-        if step.holder.is_restored {
-            return Ok(());
-        }
         entry.unreleased_nonce = Some(step.process.nonce);
         entry.write_progress(step.transaction)
     }
@@ -47,10 +44,11 @@ impl SendDeadlines {
         transaction: &StoreTransaction<'_>,
         entries: &mut [Entry],
         is_restored: bool,
+        process_nonce: u64,
     ) -> Result<()> {
         let mut deadlines = self.0.lock();
         // The refusal that followed a withdrawal may have been rolled back.
-        deadlines.retain(|_, deadline| !deadline.is_withdrawn());
+        deadlines.retain(|_, deadline| !deadline.is_final());
         for (name, marker) in transaction.list_documents::<UnreleasedMarker>(UNRELEASED_PREFIX)? {
             let index = parse_document_id(&name).and_then(|id| find_entry_index(entries, id));
             let entry = index.map(|index| &mut entries[index]);
@@ -65,11 +63,28 @@ impl SendDeadlines {
             entry.unreleased_nonce = Some(marker.nonce);
             entry.progress.phase = if marker.is_sent { Phase::Sent(cause) } else { Phase::Unsent(cause) };
             if senders.is_some() && !is_restored {
-                entry.send_deadline = Some(deadlines.entry(entry.id).or_insert_with(|| SendDeadline::new(0)).clone());
+                entry.send_deadline =
+                    Some(deadlines.entry(build_deadline_key(entry)).or_insert_with(|| SendDeadline::new(0)).clone());
+            }
+        }
+        // The deletion of a marker is committed before the guard's write, whose failure keeps the action from leaving.
+        for (key, deadline) in deadlines.iter().filter(|_| !is_restored) {
+            if let Some(entry) = find_entry_index(entries, key.0).map(|index| &mut entries[index])
+                && build_deadline_key(entry) == *key
+                && entry.unreleased_nonce.is_none()
+                && entry.progress.senders.as_deref() == Some(&[process_nonce])
+                && matches!(entry.progress.phase, Phase::Sent(_))
+            {
+                (entry.send_deadline, entry.unreleased_nonce) = (Some(deadline.clone()), Some(process_nonce));
+                entry.write_progress(transaction)?;
             }
         }
         Ok(())
     }
+}
+
+fn build_deadline_key(entry: &Entry) -> (u64, String) {
+    (entry.id, entry.submission.request_id.clone())
 }
 
 fn find_entry_index(entries: &[Entry], id: u64) -> Option<usize> {
@@ -77,19 +92,37 @@ fn find_entry_index(entries: &[Entry], id: u64) -> Option<usize> {
 }
 
 impl Store {
-    /// Deletes the markers of the released submissions. None of them may be sent unless it succeeds.
-    pub(crate) fn record_released_submissions(&self) -> Result<()> {
-        self.actions.lock().run_step(self, |step, entries| {
+    /// Deletes the markers of the released submissions. Those with `deadlines` may be sent only if it succeeds, and
+    /// otherwise their deadlines apply again.
+    pub(crate) fn record_released_submissions(&self, mut deadlines: Vec<SendDeadline>) -> Result<()> {
+        if deadlines.is_empty() {
+            return Ok(());
+        }
+        let mut coordinator = self.actions.lock();
+        let result = coordinator.run_step(self, |step, entries| {
+            // Another session's failure may have reverted a release.
+            if !deadlines.iter().all(SendDeadline::release_submission) {
+                return Err(
+                    io::Error::other("an action's send deadline has passed before its release was stored").into()
+                );
+            }
             let mut has_release = false;
             for entry in entries {
-                if entry.send_deadline.take_if(|deadline| deadline.is_released()).is_some() {
+                if let Some(deadline) = entry.send_deadline.take_if(|deadline| deadline.is_released()) {
+                    deadlines.push(deadline);
                     entry.delete_unreleased_marker(step.transaction)?;
                     has_release = true;
                 }
             }
             // A backup that has a marker must be older than the guard.
             if has_release { step.holder.record_revertible_change(step.transaction) } else { Ok(()) }
-        })
+        });
+        deadlines.iter().for_each(if result.is_ok() {
+            SendDeadline::confirm_release
+        } else {
+            SendDeadline::revert_release
+        });
+        result
     }
 
     /// Refuses the actions that have not left by their send deadlines, and returns the time until the next deadline.

@@ -291,6 +291,25 @@ fn action_whose_release_the_guard_lacks_is_not_sent() {
 }
 
 #[test]
+fn action_whose_release_has_failed_keeps_its_send_deadline() {
+    for (outage_ms, expected_reason) in [(4000, None), (5000, Some(Reason::Unavailable))] {
+        let mut world = World::create_with_shares([0, 0, 0]);
+        let guard = Arc::new(ReadOnlyGuard { inner: world.devices[WATCH].guard.clone(), is_writable: true.into() });
+        let options = Options { guard: guard.clone(), clock: world.devices[WATCH].clock.clone(), ..Options::default() };
+        world.devices[WATCH].store = world.take_backup(WATCH).copy_to_memory(&options).unwrap();
+        world.connect(WATCH);
+        let TestDevice { store, link: Some(link), .. } = &mut world.devices[WATCH] else { panic!("no link") };
+        store.submit_action(build_immediate_booking("taxi")).unwrap();
+        guard.is_writable.store(false, Ordering::SeqCst);
+        assert!(link.exchange.run_step(store, Vec::new(), usize::MAX).messages.is_empty());
+        world.advance_time(outage_ms);
+        guard.is_writable.store(true, Ordering::SeqCst);
+        world.sync(WATCH);
+        assert_eq!(world.get_status(WATCH, "taxi").reason, expected_reason);
+    }
+}
+
+#[test]
 fn restored_store_saves_no_action_that_must_not_be_held_until_its_download_ends() {
     let mut world = World::create_with_shares([0, 0, 0]);
     let copy_index = world.copy_device(WATCH);

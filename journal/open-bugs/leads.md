@@ -13,11 +13,8 @@ known issues, and `../bugs/` the limits of each fix.
 - Seen, not traced: some `restore --household` calls returned 404 (none of 1,122 later ones did, beside backups and node kills). One export under S3 faults omitted a delete, and [two causes that fit](../bugs/export-trusts-deposed-leader.md) are fixed.
 
 ## Remainders of fixes
-- A delayed session with over 32 requests or 256 KiB can still undo a write-off.
-- A debit that the guard lacks is still uploaded if the guard is absent, or if damage has destroyed its marker.
 - The authority loads a large conflict whole for markers, reuploads, repeated puts and writes at the quota.
 - An overwritten value can stay flagged if a forbidden write arrives before the owner's overwrite, and the opposite order adds a needless delete marker. A lost policy's flag stays after its lost relaxation is reported (both seen by a model tester).
-- A rebuild takes a `store.identity` that cannot be read for an empty file.
 
 ## Missing tests
 - `commands_fail_while_the_daemon_is_stopped` got "Connection refused" in 1 of 29 runs, so its stopped daemon had ended. The cause is unknown.

@@ -353,10 +353,13 @@ impl Exchange {
             Err(error) => return result.and(Err(error)),
         }
         let is_repair_due = events.iter().any(|event| matches!(event, sync::Event::Synchronized))
-            || (self.is_synchronized && (store.is_repairing() || self.repair_knowledge.is_some()));
+            || (self.is_synchronized && (store.is_repairing() || self.repair_knowledge.is_some()))
+            // The confirmation may complete the peer's sync before this side is synchronized.
+            || (store.is_repairing() && result.is_ok() && self.session.is_backlog_confirmation_due());
         if is_repair_due && store.finish_repair(self.is_cloud(), &mut self.repair_knowledge)? {
-            // A requested sync also waits for the salvaged writes.
+            // A requested sync of either side also waits for the salvaged writes.
             self.needs_sync_ping = true;
+            self.session.defer_backlog_confirmation();
             // The actions of a repair that had to wait have missed `Synchronized`, so a pong confirms their state.
             self.needs_probe |= self.is_synchronized;
             self.start_actions(store);

@@ -34,6 +34,8 @@ use crate::{
     },
 };
 
+const PEER_BACKLOG_CONFIRMATION: Message = Message::BacklogConfirmed { head: 0 };
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SessionKind {
     Cloud,
@@ -289,6 +291,20 @@ impl Session {
     /// [`Event::Pong`] shows a complete exchange.
     pub fn send_ping(&mut self) -> u64 {
         self.queue_request(|id| Message::Ping { id })
+    }
+
+    /// Reports whether a peer's backlog has ended since the last poll, so that the replica has all that the peer held.
+    pub fn is_backlog_confirmation_due(&self) -> bool {
+        self.control_messages.contains(&PEER_BACKLOG_CONFIRMATION)
+    }
+
+    /// Moves a due confirmation behind every write that the replica holds at the next poll. The peer is not synchronized
+    /// until it has them.
+    pub fn defer_backlog_confirmation(&mut self) {
+        if self.is_backlog_confirmation_due() {
+            self.control_messages.retain(|message| *message != PEER_BACKLOG_CONFIRMATION);
+            self.queued_requests.push_back(Queued::new(PEER_BACKLOG_CONFIRMATION));
+        }
     }
 
     /// Reports whether the other side's `Welcome` has listed `feature`.
@@ -600,7 +616,7 @@ impl Session {
             // The driver handles them, because they concern no replica.
             Message::Addresses(_) => {}
             Message::BacklogEnd if is_peer => {
-                self.control_messages.push_back(Message::BacklogConfirmed { head: 0 });
+                self.control_messages.push_back(PEER_BACKLOG_CONFIRMATION);
                 self.close_backlog(0);
             }
             Message::BacklogConfirmed { head } => self.close_backlog(head),

@@ -77,6 +77,29 @@ fn a_peer_with_a_later_epoch_of_the_same_log_repairs_the_store() {
 }
 
 #[test]
+fn a_peer_has_the_salvaged_writes_when_the_repairing_session_is_synchronized() {
+    let scenario = Scenario::build();
+    for has_later_epoch in [true, false] {
+        let directory = write_damaged_files(&scenario);
+        let mut network = scenario.open_network(directory.path());
+        let phone = network.copy_store(PHONE);
+        network.replace_store(PHONE, phone);
+        if has_later_epoch {
+            network.stores[PHONE].put("synced/later", "text").unwrap();
+        }
+        network.sync_cloud(PHONE);
+        assert_eq!(network.stores[LAPTOP].verify().unwrap().repair, Some(Repair::Download));
+        let connection_index = network.connect(PHONE, Some(LAPTOP));
+        while !network.connections[connection_index].is_synchronized {
+            let progress = [1, 0].map(|side| network.run_step(connection_index, side, usize::MAX).unwrap());
+            assert!(progress.contains(&true), "the session stalled");
+        }
+        assert_eq!(network.stores[PHONE].list("unsent/0/").unwrap().items.len(), 1, "later epoch: {has_later_epoch}");
+        assert!(read_items(&network.stores[PHONE]).unwrap() == read_items(&network.stores[LAPTOP]).unwrap());
+    }
+}
+
+#[test]
 fn two_stores_that_need_a_rebuild_end_their_session() {
     let scenario = Scenario::build();
     let directories = [(); 2].map(|()| write_damaged_files(&scenario));

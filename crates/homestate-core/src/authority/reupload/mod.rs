@@ -17,6 +17,7 @@ mod later_settings;
 mod lost_markers;
 mod needless_markers;
 mod recheck;
+mod relaxed_policy;
 mod removed_reports;
 mod repair;
 mod skipped;

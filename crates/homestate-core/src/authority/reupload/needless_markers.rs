@@ -3,14 +3,15 @@
 //! Such a write looks new if a peer without its position delivers it first, or if a further restore separates it from
 //! its report. So the log keeps what each report states about positions, and each reupload ends with this step.
 //!
-//! A marker goes only if one report covers the other live versions of its item, a later log than that report's added
-//! it, and the reporting store had seen every rule for the item from before its own log.
+//! Such a marker goes only if one report covers the other live versions of its item, a later log than that report's added
+//! it, and the reporting store had seen every rule for the item from before its own log. The step also retires
+//! the markers of a [policy that the lost log had replaced](super::relaxed_policy).
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{later_rules::ReturnedPuts, repair::STEP_BYTES, upload};
+use super::{later_rules::ReturnedPuts, relaxed_policy::RelaxedPolicy, repair::STEP_BYTES, upload};
 use crate::{
     DeviceId, Position, Result, Version,
     authority::overlay::Overlay,
@@ -111,15 +112,19 @@ pub(super) struct NeedlessMarkers {
     returned_puts: ReturnedPuts,
     /// Each with the earlier rules that its log may have lacked.
     reports: Vec<(PositionedWrites, Vec<Rule>)>,
+    /// Its scan comes first.
+    relaxed_policy: Option<RelaxedPolicy>,
     scanned_position: Position,
     end_position: Position,
 }
 
 impl NeedlessMarkers {
     /// Call it after the reupload's last marker.
-    pub fn start(overlay: &mut Overlay<'_>, returned_puts: ReturnedPuts) -> Result<Self> {
+    pub fn start(overlay: &mut Overlay<'_>, upload_position: Position, returned_puts: ReturnedPuts) -> Result<Self> {
         let (markers, mut reports) = (RuleMarkers::load(overlay)?, Vec::new());
+        let mut relaxed_policy = None;
         if !markers.is_empty() {
+            relaxed_policy = RelaxedPolicy::start(overlay, upload_position)?;
             let origins = RuleOrigins::load(overlay)?;
             for positioned in list_positioned_writes(overlay)? {
                 let mut rules = list_rules(overlay, |version| !positioned.versions.contains(version))?;
@@ -127,8 +132,8 @@ impl NeedlessMarkers {
                 reports.push((positioned, rules));
             }
         }
-        let end_position = if reports.is_empty() { 0 } else { overlay.get_head_position() };
-        Ok(Self { markers, returned_puts, reports, scanned_position: 0, end_position })
+        let end_position = if reports.is_empty() && relaxed_policy.is_none() { 0 } else { overlay.get_head_position() };
+        Ok(Self { markers, returned_puts, reports, relaxed_policy, scanned_position: 0, end_position })
     }
 
     pub fn is_finished(&self) -> bool {
@@ -137,6 +142,9 @@ impl NeedlessMarkers {
 
     /// Fills an empty round with the retirements for the next part of the log.
     pub fn run_step(&mut self, overlay: &mut Overlay<'_>) -> Result<()> {
+        if let Some(relaxed) = self.relaxed_policy.as_mut().filter(|relaxed| !relaxed.is_finished()) {
+            return relaxed.run_step(overlay, &self.markers);
+        }
         let records = overlay.log.read_records(self.scanned_position, STEP_BYTES)?;
         let headers = records.iter().flat_map(|record| record.iter_entries()).map(|(_, entry)| entry.header);
         let markers = headers.filter(|header| self.markers.find_origin(header.version).is_some());
@@ -157,6 +165,10 @@ impl NeedlessMarkers {
 
     fn select_markers(&self, item: &Item) -> Vec<Version> {
         let mut needless = Vec::new();
+        if let Some(relaxed) = &self.relaxed_policy {
+            let markers = item.versions.iter().filter(|live| relaxed.is_needless(&self.markers, &item.key, live));
+            needless.extend(markers.map(|live| live.version));
+        }
         for (PositionedWrites { restore_id, versions }, rules) in &self.reports {
             let mut others = item.get_version_ids();
             let is_covered = |version: &Version| versions.contains(*version);

@@ -485,7 +485,7 @@ fn list_removal_positions(
     Ok(positions)
 }
 
-fn read_policies(records: &[Record]) -> Result<BTreeMap<Position, StoredPolicy>> {
+pub(super) fn read_policies(records: &[Record]) -> Result<BTreeMap<Position, StoredPolicy>> {
     let mut policies = BTreeMap::new();
     let is_policy =
         |_, Entry { header, .. }: &Entry<'_>| header.key == POLICY_KEY && header.operation == Operation::Put;

@@ -146,7 +146,8 @@ impl Repair {
         if let Some(markers) = self.needless_markers.as_mut().filter(|markers| !markers.is_finished()) {
             markers.run_step(overlay)?;
         } else if self.needless_markers.is_none() && self.scan_and_recheck(overlay)? {
-            self.needless_markers = Some(NeedlessMarkers::start(overlay, std::mem::take(&mut self.returned_puts))?);
+            self.needless_markers =
+                Some(NeedlessMarkers::start(overlay, self.start_position, std::mem::take(&mut self.returned_puts))?);
         }
         Ok(self.needless_markers.as_ref().is_some_and(NeedlessMarkers::is_finished))
     }

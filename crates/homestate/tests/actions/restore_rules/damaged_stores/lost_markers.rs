@@ -190,3 +190,30 @@ fn repaired_report_returns_no_value_that_an_allowed_write_has_replaced() {
         assert_eq!(values, ["allowed", "forbidden"], "removal {is_removal}, damaged {is_damaged}");
     }
 }
+
+#[test]
+fn forbidden_write_stays_flagged_if_a_damaged_store_reports_a_relaxation_without_its_marker() {
+    let value = ["a", "b", "c", "d", "e", "f", "g"].map(build_value).concat();
+    let mut world = ArchivedWorld::new(World::create());
+    world.get_store(PHONE).put(KEY, &value).unwrap();
+    [PHONE, WATCH].into_iter().for_each(|index| world.sync(index));
+    world.get_store(WATCH).put(KEY, "forbidden").unwrap();
+    forbid_watch(&mut world, false);
+    world.advance_archive();
+    world.sync_peers(WATCH, PHONE);
+    world.sync(PHONE);
+    world.advance_time(1);
+    world.send_request(homestate_core::contract::Request::SetPolicy(Default::default())).unwrap();
+    world.sync(PHONE);
+    world.restore();
+    world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+    world.sync(WATCH);
+    damage_values(&mut world, PHONE, &["d"]);
+    for index in [PHONE, LAPTOP, WATCH].repeat(3) {
+        assert!(matches!(try_sync(&mut world, index), Ok(()) | Err(Error::Damaged(_))));
+    }
+    world.sync(PHONE);
+    assert_eq!(homestate_core::contract::get_policy(&mut world.log).unwrap(), Default::default());
+    let item = world.log.get_item(KEY).unwrap();
+    assert!(item.is_conflict() && item.iter_values().any(|live| *live == value));
+}

@@ -287,3 +287,76 @@ fn settings_of_the_hold_outlast_lost_ones_that_have_a_later_time() {
     assert!(world.list_awaited().is_empty());
     world.get_store(WATCH).put("rule/seat", "kim").unwrap_err();
 }
+
+const REPORT_ORDERS: [[usize; 3]; 6] = [
+    [WATCH, LAPTOP, PHONE],
+    [WATCH, PHONE, LAPTOP],
+    [LAPTOP, WATCH, PHONE],
+    [LAPTOP, PHONE, WATCH],
+    [PHONE, WATCH, LAPTOP],
+    [PHONE, LAPTOP, WATCH],
+];
+
+#[test]
+fn last_lost_policy_decides_the_flags_in_any_order_of_the_reports() {
+    const RELAXED: &str = r#"{"kinds": {"*": {}}, "writers": {"rule/door": {"roles": ["owner"]}}}"#;
+    for (order, case) in REPORT_ORDERS.into_iter().flat_map(|order| (0..4).map(move |case| (order, case))) {
+        let [is_archived, is_relaxed] = [1, 2].map(|bit| case & bit != 0);
+        let mut world = create_world(&["rule/edited", "rule/deleted", "rule/door"], "owner");
+        if is_archived {
+            send_policy(&mut world, OWNERS_ONLY);
+            world.advance_archive();
+        }
+        let policies = if is_relaxed { [OWNERS_ONLY, RELAXED] } else { [RELAXED, OWNERS_ONLY] };
+        for (index, policy) in [LAPTOP, PHONE].into_iter().zip(policies) {
+            send_policy(&mut world, policy);
+            world.sync(index);
+        }
+        let store = world.get_store(WATCH);
+        ["rule/edited", "rule/new", "rule/door"].into_iter().for_each(|key| _ = store.put(key, "kim").unwrap());
+        store.delete("rule/deleted").unwrap();
+        world.restore();
+        order.into_iter().for_each(|index| world.sync(index));
+        let expected_values: [&[&str]; 3] = match is_relaxed {
+            true => [&["kim"], &["kim"], &["<deleted>"]],
+            false => [&["kim", "owner"], &["<deleted>", "kim"], &["<deleted>", "owner"]],
+        };
+        let values = ["rule/edited", "rule/new", "rule/deleted"].map(|key| list_values(&mut world, key));
+        assert_eq!(values, expected_values, "{order:?}, case {case}");
+        assert_eq!(list_values(&mut world, "rule/door"), ["kim", "owner"], "{order:?}, case {case}");
+    }
+}
+
+#[test]
+fn lost_relaxation_keeps_the_flag_of_a_write_that_preceded_it() {
+    for order in REPORT_ORDERS {
+        let mut world = create_world(&["rule/seat"], "owner");
+        send_policy(&mut world, OWNERS_ONLY);
+        world.advance_archive();
+        world.get_store(WATCH).put("rule/seat", "kim").unwrap();
+        world.sync_peers(WATCH, PHONE);
+        world.sync(PHONE);
+        send_policy(&mut world, UNRESTRICTED);
+        world.sync(PHONE);
+        world.restore();
+        order.into_iter().for_each(|index| world.sync(index));
+        assert_eq!(list_values(&mut world, "rule/seat"), ["kim", "owner"], "{order:?}");
+    }
+}
+
+#[test]
+fn lost_relaxation_keeps_the_flag_of_a_removed_devices_write() {
+    for reporters in [[LAPTOP, PHONE], [PHONE, LAPTOP]] {
+        let mut world = create_world(&["rule/seat"], "owner");
+        send_policy(&mut world, OWNERS_ONLY);
+        world.advance_archive();
+        world.start_call(build_removal(WATCH));
+        world.sync(LAPTOP);
+        send_policy(&mut world, UNRESTRICTED);
+        world.sync(PHONE);
+        world.get_store(WATCH).put("rule/seat", "kim").unwrap();
+        world.restore();
+        [WATCH].into_iter().chain(reporters).for_each(|index| world.sync(index));
+        assert_eq!(list_values(&mut world, "rule/seat"), ["kim", "owner"], "{reporters:?}");
+    }
+}

@@ -24,6 +24,8 @@ struct StateMachineContents {
     shards: BTreeMap<ShardId, ShardContents>,
     corrupt_shards: BTreeSet<ShardId>,
     damaged_parts: BTreeSet<(ShardId, u64)>,
+    /// The index of the entry that creates each part. Any other part always exists.
+    creation_indexes: BTreeMap<(ShardId, u64), u64>,
     restoring_shards: Vec<ShardId>,
     is_disk_full: bool,
     is_checkpoint_failing: bool,
@@ -63,6 +65,10 @@ impl MemoryStateMachine {
     /// Reports `part` as damaged until it is repaired or the shard is replaced.
     pub fn mark_part_damaged(&self, shard: ShardId, part: u64) {
         self.0.lock().damaged_parts.insert((shard, part));
+    }
+
+    pub fn set_creation_index(&self, shard: ShardId, part: u64, index: u64) {
+        self.0.lock().creation_indexes.insert((shard, part), index);
     }
 
     pub fn set_restoring_shards(&self, shards: &[ShardId]) {
@@ -176,6 +182,11 @@ impl StateMachine for MemoryStateMachine {
         self.open_source(shard, is_rest_intact, damaged_parts)
     }
 
+    fn has_part(&self, shard: ShardId, part: u64) -> bool {
+        let creation_index = self.0.lock().creation_indexes.get(&(shard, part)).copied();
+        creation_index <= Some(self.get_applied_index(shard))
+    }
+
     /// Every part holds all payloads.
     fn open_part(&self, shard: ShardId, part: u64) -> Result<Box<dyn SnapshotSource>, StateMachineError> {
         self.open_source(shard, !self.get_health().damaged_parts.contains(&(shard, part)), &[])
@@ -244,9 +255,10 @@ impl SnapshotSink for MemorySink {
 
     fn would_replace_intact_part(&self) -> bool {
         let Ok((_, declared_parts)) = postcard::take_from_bytes::<Vec<Bytes>>(&self.data) else { return false };
-        let damaged_parts = &self.state_machine.0.lock().damaged_parts;
+        let damaged_parts = self.state_machine.0.lock().damaged_parts.clone();
         let mut declared_parts = declared_parts.as_chunks().0.iter().map(|part| u64::from_le_bytes(*part));
-        declared_parts.any(|part| !damaged_parts.contains(&(self.shard, part)))
+        declared_parts
+            .any(|part| self.state_machine.has_part(self.shard, part) && !damaged_parts.contains(&(self.shard, part)))
     }
 
     fn finish(self: Box<Self>) -> Result<(), StateMachineError> {

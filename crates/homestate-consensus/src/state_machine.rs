@@ -99,6 +99,11 @@ pub trait StateMachine: Send + Sync + 'static {
     /// the parts that it deleted to make room are damaged.
     fn receive_snapshot(&self, shard: ShardId) -> Result<Box<dyn SnapshotSink>, StateMachineError>;
 
+    /// Returns `false` only if the shard has no copy of `part`, intact or not.
+    fn has_part(&self, _shard: ShardId, _part: u64) -> bool {
+        true
+    }
+
     /// As [`open_snapshot`](Self::open_snapshot), for one part. It fails unless the part is intact.
     fn open_part(&self, shard: ShardId, part: u64) -> Result<Box<dyn SnapshotSource>, StateMachineError> {
         Err(format!("shard {shard} has no part {part}").into())

@@ -135,6 +135,10 @@ impl StateMachine for StorageStateMachine {
         Ok(Box::new(Sink(self.storage.import_shard(shard))))
     }
 
+    fn has_part(&self, shard: ShardId, suffix: u64) -> bool {
+        self.storage.get_household(HouseholdId { shard, suffix }).is_some()
+    }
+
     fn open_part(&self, shard: ShardId, suffix: u64) -> Result<Box<dyn SnapshotSource>, StateMachineError> {
         Ok(Box::new(Source(self.storage.export_household(HouseholdId { shard, suffix })?)))
     }

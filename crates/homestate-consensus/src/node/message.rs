@@ -150,7 +150,7 @@ pub enum Message {
         nonce: u64,
         report: NodeReport,
     },
-    /// Precedes a `RepairRefusal` if the sender's copy of the part is damaged too.
+    /// Precedes a `RepairRefusal` if the sender's copy of the part is damaged too, or absent.
     RepairSourceDamaged {
         transfer_id: u64,
     },

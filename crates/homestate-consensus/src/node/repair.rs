@@ -62,7 +62,7 @@ struct Attempts {
     expiry_count: u32,
     /// The disk had no room for the copy at some attempt.
     was_refused: bool,
-    /// The members whose own copy is damaged, with the time of their last answer.
+    /// The members whose own copy is damaged or absent, with the time of their last answer.
     damaged_sources: BTreeMap<NodeId, u64>,
 }
 
@@ -229,21 +229,23 @@ impl Node {
             }
             return;
         }
-        let has_copy = self.replicas.get(&shard).is_some_and(|replica| {
-            replica.membership.find_member(from) == Some(recipient)
-                && replica.has_usable_state()
-                && replica.get_state_index() >= min_index
-        });
+        let is_usable =
+            |replica: &&Replica| replica.membership.find_member(from) == Some(recipient) && replica.has_usable_state();
+        let state_index = self.replicas.get(&shard).filter(is_usable).map(Replica::get_state_index);
         let is_damaged = self.context.health.damaged_parts.contains(&(shard, part));
         if is_damaged && !self.context.health.unreadable_parts.contains(&(shard, part)) {
             self.context.send(from, Message::RepairSourceDamaged { transfer_id });
         }
-        if !has_copy || offset > 0 || is_damaged {
+        if state_index.is_none() || offset > 0 || is_damaged {
             return self.context.send(from, Message::RepairRefusal { transfer_id });
         }
         let outgoing = Outgoing { recipient: from, extent: None, is_task_running: true, progress_ms: now_ms };
         self.repairs.outgoing.insert(transfer_id, outgoing);
-        self.context.outputs.push(Output::Task(Task::OpenPart { transfer_id, shard, part }));
+        // A replica that is behind may need a snapshot, which waits until it is known to have no intact copy.
+        self.context.outputs.push(Output::Task(match state_index >= Some(min_index) {
+            true => Task::OpenPart { transfer_id, shard, part },
+            false => Task::FindPart { transfer_id, shard, part },
+        }));
     }
 
     fn read_repair_chunk(&mut self, transfer_id: u64, offset: u64) {
@@ -340,6 +342,11 @@ impl Node {
             }
             (TaskResult::ChunkRead { offset, data, .. }, Some(extent)) => {
                 Message::RepairChunk(build_chunk(extent, offset, data))
+            }
+            (TaskResult::PartAbsent { .. }, _) => {
+                // It shares the lane of the refusal, which ends the transfer.
+                self.context.send_on_lane(recipient, Lane::Background, Message::RepairSourceDamaged { transfer_id });
+                Message::RepairRefusal { transfer_id }
             }
             _ => Message::RepairRefusal { transfer_id },
         };

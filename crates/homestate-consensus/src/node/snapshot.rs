@@ -279,7 +279,7 @@ impl Node {
                     incoming.is_awaiting_durability = true;
                 }
             }
-            TaskResult::CheckpointEnded | TaskResult::RepairBegun { .. } => {}
+            TaskResult::CheckpointEnded | TaskResult::RepairBegun { .. } | TaskResult::PartAbsent { .. } => {}
         }
     }
 

@@ -24,6 +24,12 @@ pub enum Task {
         shard: ShardId,
         part: u64,
     },
+    /// Its result is `PartAbsent`, or else `TransferFailed`.
+    FindPart {
+        transfer_id: u64,
+        shard: ShardId,
+        part: u64,
+    },
     /// The transfer's chunks then replace that part, not the shard.
     BeginRepair {
         transfer_id: u64,
@@ -73,6 +79,9 @@ pub enum TaskResult {
     RepairBegun {
         transfer_id: u64,
     },
+    PartAbsent {
+        transfer_id: u64,
+    },
     /// The state machine is unchanged.
     TransferFailed {
         transfer_id: u64,
@@ -97,6 +106,7 @@ impl TaskResult {
             | Self::ChunkRead { transfer_id, .. }
             | Self::ChunkWritten { transfer_id }
             | Self::RepairBegun { transfer_id }
+            | Self::PartAbsent { transfer_id }
             | Self::TransferFailed { transfer_id }
             | Self::TransferRefused { transfer_id, .. }
             | Self::InstallationFailed { transfer_id } => Some(transfer_id),
@@ -117,6 +127,7 @@ impl TaskRunner {
             Task::Checkpoint => Some(TaskResult::CheckpointEnded),
             Task::OpenSnapshot { transfer_id, .. }
             | Task::OpenPart { transfer_id, .. }
+            | Task::FindPart { transfer_id, .. }
             | Task::BeginRepair { transfer_id, .. }
             | Task::ReadChunk { transfer_id, .. }
             | Task::WriteChunk { transfer_id, .. } => Some(TaskResult::TransferFailed { transfer_id }),
@@ -152,6 +163,10 @@ impl TaskRunner {
             Task::OpenPart { transfer_id, shard, part } => {
                 Some(self.insert_source(transfer_id, state_machine.open_part(shard, part)?))
             }
+            Task::FindPart { transfer_id, shard, part } => Some(match state_machine.has_part(shard, part) {
+                true => TaskResult::TransferFailed { transfer_id },
+                false => TaskResult::PartAbsent { transfer_id },
+            }),
             Task::BeginRepair { transfer_id, shard, part } => {
                 self.sinks.insert(transfer_id, state_machine.receive_part(shard, part)?);
                 Some(TaskResult::RepairBegun { transfer_id })

@@ -224,6 +224,23 @@ fn snapshot_with_damage_does_not_replace_a_copy_that_was_repaired_during_a_parti
 }
 
 #[test]
+fn voter_that_missed_the_creation_of_an_unrepairable_part_gets_a_snapshot() {
+    let options = Options { checkpoint_bytes: 1_000, retained_log_bytes: 1_000, ..Options::default() };
+    let (mut world, [leader, lagging, follower]) = start_world(options);
+    world.run_for(5_000);
+    world.isolate_node(lagging);
+    let state_machine = world.machines[&lagging].disk.state_machine.clone();
+    state_machine.set_creation_index(0, 1, state_machine.get_applied_index(0) + 10);
+    (0..50).for_each(|_| _ = world.commit_entry(0, 1_000));
+    world.run_for(30_000);
+    [leader, follower].iter().for_each(|node| world.machines[node].disk.state_machine.mark_part_damaged(0, 1));
+    world.run_for(2_000);
+    world.network.blocked.clear();
+    world.run_for(60_000);
+    assert_eq!(state_machine.get_applied_index(0), world.machines[&leader].disk.state_machine.get_applied_index(0));
+}
+
+#[test]
 fn paused_follower_that_is_short_of_space_catches_up_from_the_log() {
     for seed in 0..10 {
         let mut world = World::start(seed, 3, 1, Options::default());

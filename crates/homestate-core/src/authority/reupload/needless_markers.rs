@@ -151,7 +151,8 @@ impl NeedlessMarkers {
         // The items are read first, because a read costs more with each write of the round.
         let mut needless = BTreeSet::new();
         for key in BTreeSet::from_iter(markers.map(|header| header.key)) {
-            needless.extend(self.select_markers(&overlay.log.get_item(key)?).into_iter().map(|version| (key, version)));
+            needless
+                .extend(self.select_markers(&overlay.log.get_versions(key)?).into_iter().map(|version| (key, version)));
         }
         if !needless.is_empty() {
             overlay.run_transaction(DeviceId::CLOUD, |overlay| {

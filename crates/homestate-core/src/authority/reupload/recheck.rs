@@ -332,7 +332,7 @@ impl Recheck {
             if let Some(keys) = self.unflagged_keys.as_mut().filter(|_| repair.was_live(position))
                 && overlay
                     .log
-                    .get_item(header.key)?
+                    .get_versions(header.key)?
                     .versions
                     .iter()
                     .all(|live| self.forbidden_writes.contains_key(&live.version))
@@ -345,7 +345,7 @@ impl Recheck {
 
     /// Reports whether the item of the forbidden write `header` has only forbidden versions, and deletes of the cloud.
     fn lacks_allowed_write(&self, overlay: &mut Overlay<'_>, header: &WriteHeader<'_>) -> Result<bool> {
-        let versions = overlay.log.get_item(header.key)?.versions;
+        let versions = overlay.log.get_versions(header.key)?.versions;
         let mut allowed = versions.iter().filter(|live| live.version != header.version && self.is_allowed(live));
         Ok(allowed.all(|live| live.device == DeviceId::CLOUD && live.value.is_none()))
     }
@@ -421,9 +421,11 @@ impl Recheck {
             }
             item_count += 1;
             let value = Bytes::copy_from_slice(value);
-            let is_copy = |live: &LiveVersion| self.is_allowed(live) && live.value.as_ref() == Some(&value);
-            if let Some(copy) = overlay.log.get_item(key)?.versions.into_iter().find(is_copy) {
-                live_copies.push((copy.version, version));
+            let versions = overlay.log.get_versions(key)?.versions;
+            if let Some(copy) =
+                overlay.find_equal_value(key, versions.iter().filter(|live| self.is_allowed(live)), &value)?
+            {
+                live_copies.push((copy, version));
             } else if copies.insert((key.to_owned(), value.clone())) {
                 let marker = overlay
                     .run_transaction(DeviceId::CLOUD, |overlay| overlay.add_marker(key.to_owned(), Some(value)))?;
@@ -444,7 +446,7 @@ impl Recheck {
         let mut markers = Vec::new();
         for _ in 0..MAX_STEP_ITEMS {
             let Some(key) = self.keys.pop_first() else { break };
-            let item = overlay.log.get_item(&key)?;
+            let item = overlay.log.get_versions(&key)?;
             if !self.is_repeated && !item.is_absent() && !item.versions.iter().any(|live| self.is_allowed(live)) {
                 markers.push(overlay.run_transaction(DeviceId::CLOUD, |overlay| overlay.add_marker(key, None))?);
             }

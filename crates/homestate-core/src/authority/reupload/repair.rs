@@ -206,7 +206,7 @@ impl Repair {
         // The items are read first, because a read costs more with each write of the round.
         let mut flagged_keys = Vec::new();
         for key in suspect_keys {
-            if self.needs_marker(&overlay.log.get_item(key)?) {
+            if self.needs_marker(&overlay.log.get_versions(key)?) {
                 flagged_keys.push(key);
             }
         }

@@ -13,7 +13,7 @@ known issues, and `../bugs/` the limits of each fix.
 - Seen, not traced: some `restore --household` calls returned 404 (none of 1,122 later ones did, beside backups and node kills). One export under S3 faults omitted a delete, and [two causes that fit](../bugs/export-trusts-deposed-leader.md) are fixed.
 
 ## Remainders of fixes
-- The authority loads a large conflict whole for markers, reuploads, repeated puts and writes at the quota.
+- A large conflict is loaded whole by a replica digest, by `household export`, and when a report duplicates a write of the cloud service.
 - An overwritten value can stay flagged if a forbidden write arrives before the owner's overwrite, and the opposite order adds a needless delete marker. A lost policy's flag stays after its lost relaxation is reported (both seen by a model tester).
 
 ## Missing tests

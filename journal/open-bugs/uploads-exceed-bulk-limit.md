@@ -12,3 +12,7 @@ passed, but [slow uploads made another household's action fail](../bugs/slow-upl
 **Not tried.** A node could charge bytes as they arrive, and end the session of the largest incomplete frame as soon as the budget is full.
 That must still let every slow upload finish. Other designs spool frames to a disk that may be full, or upload in fragments that the node
 can refuse, which changes the protocol.
+
+**Rejected from a reading of the code.** A node could stop reading a household's further large frames while it holds one and the budget
+is full. That delays no other household, and the script, which has one household, would probably pass. But the memory would still grow
+with the number of households and with the incomplete frames, so it is no fix.

@@ -9,7 +9,7 @@ known issues, and `../bugs/` the limits of each fix.
 ## Backup and restore
 - One of 240 random histories on the real programs left a value twice in a conflict after a restore had lost a policy. It was not traced.
 - A household that is held at the archive's end is restored with its overwritten writes, which can fill a disk. The lost cluster kept those of the hold too, so this needs a hold that began without a restore.
-- One run of five lacked a new shard's backup after 8 s.
+- One run of five lacked a new shard's backup after 8 s. In 40 later additions to a directory, each had one within 0.1 s of the command.
 - Seen, not traced: some `restore --household` calls returned 404 (none of 1,122 later ones did, beside backups and node kills). One export under S3 faults omitted a delete, and [two causes that fit](../bugs/export-trusts-deposed-leader.md) are fixed.
 
 ## Remainders of fixes

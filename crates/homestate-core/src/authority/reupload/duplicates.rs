@@ -22,7 +22,7 @@ pub(super) fn retire_duplicate_writes(
     upload_position: Position,
 ) -> Result<bool> {
     let max_write_count = overlay.count_free_bytes() as usize / MAX_KEY_BYTES;
-    let is_seen = |version| repair.is_seen_on_device(version);
+    let is_seen = |version| repair.was_seen_before_download(version);
     let transactions = WriteId::take_repeated_transactions(overlay, upload_position, max_write_count, is_seen)?;
     if transactions.is_empty() {
         return Ok(true);
@@ -47,9 +47,8 @@ pub(super) fn retire_duplicate_writes(
             } else if let Some(position) = find_position(repetition) {
                 // The lost log superseded the original. The repetition stays, flagged, if it replaced anything more.
                 let supersedes = read_supersedes(overlay, position)?;
-                if supersedes
-                    .is_some_and(|versions| versions.into_iter().all(|version| repair.is_superseded_on_device(version)))
-                {
+                let was_superseded = |version| repair.find_liveness_before_download(version) == Some(false);
+                if supersedes.is_some_and(|versions| versions.into_iter().all(was_superseded)) {
                     overlay.retire(key, repetition)?;
                 }
             }

@@ -78,3 +78,26 @@ fn repeated_put_waits_for_the_report_of_its_first_version() {
     world.sync(PHONE);
     assert_eq!((put_note(&mut world), world.list_awaited()), (versions, vec![LAPTOP]));
 }
+
+#[test]
+fn late_report_drops_a_repeated_put_only_if_that_replaced_no_later_value() {
+    for (is_repaired, has_later_value) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut world = ArchivedWorld::create();
+        archive_photo(&mut world);
+        put_note(&mut world);
+        world.sync(PHONE);
+        world.get_store(PHONE).get("note").unwrap();
+        world.get_store(PHONE).put("note", "overwrite").unwrap();
+        world.sync(PHONE);
+        overrides::restore_and_override(&mut world);
+        world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+        if has_later_value {
+            world.put_from_cloud("note", "later");
+        }
+        put_note(&mut world);
+        assert_eq!(world.log.get_item("note").unwrap().versions.len(), 1);
+        send_report(&mut world, PHONE, is_repaired);
+        let version_count = world.log.get_item("note").unwrap().versions.len();
+        assert_eq!(version_count, 1 + usize::from(has_later_value), "is_repaired is {is_repaired}");
+    }
+}

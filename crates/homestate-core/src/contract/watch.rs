@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ActionId, Transition, apply_transition, get_record};
+use super::{ACTION_PREFIX, ActionId, Transition, apply_transition, get_record};
 use crate::{
     DeviceId, Position, Result,
     batch::{Operation, WriteHeader},
@@ -16,7 +16,7 @@ use crate::{
     request::Context,
     restore::Reuploads,
     system,
-    token::{Read, ReadSet, Selector, SelectorSet, is_under_prefix},
+    token::{Read, ReadSet, SeenCommits, Selector, SelectorSet, is_under_prefix},
     view::{ItemView, Transaction},
 };
 
@@ -41,6 +41,9 @@ struct Watch {
     /// The log prefix against which the reads were checked.
     position: Position,
     committed_at_ms: i64,
+    /// The `position` that [`Watch::locate_commit`] has replaced.
+    #[serde(skip)]
+    stored_position: Option<Position>,
 }
 
 impl system::SystemValue for Watch {}
@@ -57,10 +60,27 @@ impl Watch {
     /// Replaces a stored position that may be of a lost log with that of the watch's write `live`. A slot, which has no
     /// `reuploads`, is written with the commit. A queued watch is so only if a reupload has brought both.
     fn locate_commit(self, live: &LiveVersion, reuploads: Option<&Reuploads>) -> Self {
+        let Some(position) = self.find_position(live, reuploads) else { return self };
+        Self { position, stored_position: Some(self.position), ..self }
+    }
+
+    fn find_position(&self, live: &LiveVersion, reuploads: Option<&Reuploads>) -> Option<Position> {
         let is_with_commit = |position: &Position| {
             reuploads.is_none_or(|reuploads| reuploads.find_fork(*position).is_some_and(|fork| self.position >= fork))
         };
-        Self { position: live.position.filter(is_with_commit).map_or(self.position, |position| position - 1), ..self }
+        live.position.filter(is_with_commit).map(|position| position - 1)
+    }
+
+    fn build_record_key(&self) -> String {
+        ActionId::new(&self.request_id, DeviceId::CLOUD).build_key(ACTION_PREFIX)
+    }
+
+    /// `write` is not of a reupload.
+    fn is_contested_by(&self, write: &WriteHeader<'_>, (seen, reuploads): &(SeenCommits, Reuploads)) -> bool {
+        let is_reported = |_: &Position| reuploads.find_fork(self.position + 1) == Some(write.read_position);
+        let find_lost_position = || self.stored_position.filter(is_reported).map(|position| position + 1);
+        write.contests(DeviceId::CLOUD, &self.reads, self.position + 1)
+            && !seen.was_seen_before_repair(&self.build_record_key(), write, find_lost_position())
     }
 
     fn is_expired(&self, now_ms: i64) -> bool {
@@ -178,7 +198,13 @@ pub(super) fn add_watch(
     } else {
         reads.iter().cloned().collect()
     };
-    let watch = Watch { request_id: request_id.to_owned(), reads, position, committed_at_ms: context.now_ms };
+    let watch = Watch {
+        request_id: request_id.to_owned(),
+        reads,
+        position,
+        committed_at_ms: context.now_ms,
+        stored_position: None,
+    };
     let sequence = get_watch_count(context.transaction)?;
     if sequence >= MAX_WATCHED_ACTIONS as u64 {
         Overflow::take_slot(context.transaction, &build_slot_key(sequence), context.now_ms)?;
@@ -243,20 +269,26 @@ impl ServiceWatches {
         visit_writes: impl Fn(&T, &SelectorSet<'_>, &mut dyn FnMut(&WriteHeader<'_>)),
     ) -> Result<ContestedWatches> {
         let is_unseen = |watch: &Watch| watch.position >= oldest_read && !watch.is_expired(now_ms);
-        let find_contested = |transaction: &T, mut watches: Vec<(Position, &Watch)>| {
+        let compare_writes = |transaction: &T, mut watches: Vec<(Position, &Watch)>, lost_logs: &_| {
             let mut contested = ContestedWatches::new();
             let selectors = SelectorSet::for_reads(watches.iter().flat_map(|&(_, watch)| &watch.reads));
             visit_writes(transaction, &selectors, &mut |write| {
-                let is_contested = |(_, watch): &mut (Position, &Watch)| {
-                    write.contests(DeviceId::CLOUD, &watch.reads, watch.position + 1)
-                };
+                let is_contested = |(_, watch): &mut (Position, &Watch)| watch.is_contested_by(write, lost_logs);
                 let found = watches.extract_if(.., is_contested);
                 contested.extend(found.map(|(position, watch)| (position, watch.request_id.clone())));
             });
             contested
         };
+        let find_contested = |transaction: &mut T, watches: Vec<(Position, &Watch)>| -> Result<_> {
+            // Most rounds contest nothing, and so read no item.
+            if compare_writes(transaction, watches.clone(), &Default::default()).is_empty() {
+                return Ok(ContestedWatches::new());
+            }
+            let lost_logs = (SeenCommits::load(transaction)?, Reuploads::load(transaction)?);
+            Ok(compare_writes(transaction, watches, &lost_logs))
+        };
         let unseen = self.watches.iter().map(|(_, watch)| watch).filter(|watch| is_unseen(watch));
-        let mut contested = find_contested(transaction, unseen.map(|watch| (watch.position + 1, watch)).collect());
+        let mut contested = find_contested(transaction, unseen.map(|watch| (watch.position + 1, watch)).collect())?;
         self.watches.retain(|(_, watch)| !contested.contains_key(&(watch.position + 1)));
         // Newest first, up to the first watch that every writer had seen.
         let mut indexes = (self.overflow.first_index..self.overflow.end_index).rev();
@@ -273,7 +305,7 @@ impl ServiceWatches {
                 has_more = page.len() > previous_length;
             }
             let watches = page.iter().map(|(position, watch)| (*position, watch));
-            contested.extend(find_contested(transaction, watches.collect()));
+            contested.extend(find_contested(transaction, watches.collect())?);
         }
         Ok(contested)
     }
@@ -282,10 +314,21 @@ impl ServiceWatches {
 /// Compares the watches with the writes that a reupload brings, and the watches that it brings with earlier writes.
 #[derive(Debug)]
 pub(crate) struct ReuploadWatches {
-    /// Each with the position of its write.
-    watches: Vec<(Position, Watch, CommitOrigin)>,
+    watches: Vec<ReuploadWatch>,
+    seen_commits: SeenCommits,
     upload_position: Position,
     pub contested: ContestedWatches,
+}
+
+#[derive(Debug)]
+struct ReuploadWatch {
+    /// Its `position` may be of a lost log.
+    watch: Watch,
+    origin: CommitOrigin,
+    /// Of the watch's write.
+    position: Position,
+    /// In this log.
+    commit_position: Position,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -306,39 +349,54 @@ impl ReuploadWatches {
             // A decoding error would repeat in each round, and block the household.
             let decoded = items.iter().filter_map(|item| decode_watches(item).ok()).flatten();
             for (live, mut watch) in decoded.filter(|(_, watch)| !watch.is_expired(now_ms)) {
+                let located_position =
+                    watch.find_position(&live, (key == OVERFLOW_KEY).then_some(&reuploads)).unwrap_or(watch.position);
                 if live.position <= Some(fork) {
-                    watch = watch.locate_commit(&live, (key == OVERFLOW_KEY).then_some(&reuploads));
+                    watch.position = located_position;
                 }
-                let origin = if watch.position < fork {
+                let origin = if located_position < fork {
                     CommitOrigin::Earlier
                 } else if live.position > Some(upload_position) {
                     CommitOrigin::Upload
-                } else if view.is_requested_write(live.version, live.device, live.position)? {
+                } else if watch.position >= fork && view.is_requested_write(live.version, live.device, live.position)? {
                     CommitOrigin::RestoredLog
                 } else {
                     CommitOrigin::Earlier
                 };
-                watches.push((live.position.unwrap_or_default(), watch, origin));
+                let position = live.position.unwrap_or_default();
+                watches.push(ReuploadWatch { watch, origin, position, commit_position: located_position + 1 });
             }
         }
-        Ok(Self { watches, upload_position, contested: ContestedWatches::new() })
+        Ok(Self {
+            watches,
+            seen_commits: SeenCommits::load(view)?,
+            upload_position,
+            contested: ContestedWatches::new(),
+        })
     }
 
     /// `write` follows the fork. If it `was_positioned` in the uploader's log, that log has compared it with its commits.
     pub fn check_write(&mut self, position: Position, write: &WriteHeader<'_>, was_positioned: bool) {
-        let is_contested = |(_, watch, origin): &mut (Position, Watch, CommitOrigin)| {
-            let commit_position = match (position > self.upload_position, *origin) {
-                (true, CommitOrigin::RestoredLog) => Position::MAX,
-                _ if was_positioned => return false,
-                (true, _) => watch.position + 1,
+        let is_contested = |ReuploadWatch { watch, origin, commit_position, .. }: &mut ReuploadWatch| {
+            if !write.contests(DeviceId::CLOUD, &watch.reads, Position::MAX) {
+                return false;
+            }
+            match (position > self.upload_position, *origin) {
+                (true, CommitOrigin::RestoredLog) => true,
+                _ if was_positioned => false,
+                (true, _) => {
+                    let (seen, key, stored_position) =
+                        (&self.seen_commits, watch.build_record_key(), watch.position + 1);
+                    write.read_position
+                        < seen.translate_position(&key, write.version, *commit_position, stored_position)
+                        && !seen.was_seen_before_repair(&key, write, Some(stored_position))
+                }
                 // An author that had seen the commit would have uploaded it first.
-                (false, CommitOrigin::Upload) => Position::MAX,
-                (false, _) => return false,
-            };
-            write.contests(DeviceId::CLOUD, &watch.reads, commit_position)
+                (false, origin) => origin == CommitOrigin::Upload,
+            }
         };
         let found = self.watches.extract_if(.., is_contested);
-        self.contested.extend(found.map(|(position, watch, _)| (position, watch.request_id)));
+        self.contested.extend(found.map(|found| (found.position, found.watch.request_id)));
     }
 }
 

@@ -17,7 +17,7 @@ pub use self::{
     lost_log::{LostLog, translate_lost_cursor},
     point::{JournalRange, Origin, ReadPoint},
     read_set::{ReadSet, has_seen},
-    seen_commits::{LostCommits, SeenCommits},
+    seen_commits::{LostCommit, LostCommits, SeenCommits},
 };
 use crate::{
     Error, Position, Result, Version,

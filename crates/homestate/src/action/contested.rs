@@ -258,8 +258,9 @@ impl Watches {
         }
         let mut candidates = BTreeMap::<u64, Vec<&[&Change]>>::new();
         for (&selector, group) in &groups {
-            let read_positions = group.iter().flat_map(|change| [Some(change.header.read_position), change.fork]);
-            let oldest_read = read_positions.flatten().fold(Position::MAX, Position::min);
+            // A reuploaded write may have read a log that left this one before the fork of its reupload.
+            let read_positions = group.iter().map(|change| change.fork.map_or(change.header.read_position, |_| 0));
+            let oldest_read = read_positions.fold(Position::MAX, Position::min);
             let last_position = group.iter().map(|change| change.get_sort_position()).fold(0, Position::max);
             visit_unseen_watches(transaction, selector, oldest_read, last_position, |_, id| {
                 candidates.entry(id).or_default().push(group);
@@ -271,7 +272,7 @@ impl Watches {
             return Ok(contested);
         }
         let mut moved = MovedCommits::load(transaction)?;
-        moved.load_seen_commits(transaction, changes)?;
+        moved.load_seen_commits(transaction)?;
         let (keys, mut cache) = (changes.iter().map(|change| change.key.as_bytes()).collect(), None);
         for (id, groups) in candidates {
             let Some(watch) = read_watch(transaction, id)? else { continue };
@@ -357,8 +358,12 @@ impl Watches {
 }
 
 impl Change {
+    fn build_header(&self) -> WriteHeader<'_> {
+        WriteHeader { key: &self.key, ..self.header.clone() }
+    }
+
     fn contests(&self, device: DeviceId, watch: &Watch, commit_position: Position) -> bool {
-        let header = WriteHeader { key: &self.key, ..self.header.clone() };
+        let header = self.build_header();
         // No write of a copy has the device `CLOUD`, so none is exempt as the submitter's.
         let device = if self.is_from_copy { DeviceId::CLOUD } else { device };
         watch.reads.groups.iter().any(|(knowledge, reads)| {

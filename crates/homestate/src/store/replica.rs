@@ -285,10 +285,7 @@ impl Replica for StoreTransaction<'_> {
             // The pending writes of an unfinished reupload have read positions of an earlier log.
             let commits = if was_reuploading { None } else { this.describe_lost_commits(fork)? };
             this.unposition_writes(fork)?;
-            let Some(commits) = commits else { return Ok(()) };
-            let device = this.get_store().get_principal().device;
-            core::token::SeenCommits::add_log(this, device, commits)?;
-            this.end_local_transaction()
+            commits.map_or(Ok(()), |(commits, ranges)| this.note_lost_commits(commits, ranges))
         })?)
     }
 

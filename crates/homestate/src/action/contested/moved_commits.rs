@@ -38,11 +38,9 @@ impl MovedCommits {
         Ok(transaction.read_document(DOCUMENT_NAME)?.unwrap_or_default())
     }
 
-    /// Call it before [`Self::translate_position`] gets one of `changes`.
-    pub fn load_seen_commits(&mut self, transaction: &mut StoreTransaction<'_>, changes: &[Change]) -> Result<()> {
-        if changes.iter().any(|change| change.fork.is_some()) {
-            self.seen_commits = SeenCommits::load(transaction)?;
-        }
+    /// Call it before [`Self::translate_position`].
+    pub fn load_seen_commits(&mut self, transaction: &mut StoreTransaction<'_>) -> Result<()> {
+        self.seen_commits = SeenCommits::load(transaction)?;
         Ok(())
     }
 
@@ -55,14 +53,18 @@ impl MovedCommits {
         commit_position: Position,
         change: &Change,
     ) -> Position {
+        let key = ActionId::new(&watch.request_id, device).build_key(ACTION_PREFIX);
+        let find_lost_position = |fork| self.lost_positions.get(&(watch.request_id.clone(), fork)).copied();
+        let header = change.build_header();
+        if self.seen_commits.was_seen_before_repair(&key, &header, find_lost_position(header.read_position)) {
+            return 0;
+        }
         let Some(fork) = change.fork else { return commit_position };
         let inferred_position = match fork < commit_position {
-            true => self.lost_positions.get(&(watch.request_id.clone(), fork)).map_or(Position::MAX, |lost| *lost),
+            true => find_lost_position(fork).unwrap_or(Position::MAX),
             false => commit_position,
         };
-        let key = ActionId::new(&watch.request_id, device).build_key(ACTION_PREFIX);
-        // The store that noted a position may have had only a later version of the record.
-        self.seen_commits.find_position(&key, change.header.version).into_iter().fold(inferred_position, Position::min)
+        self.seen_commits.translate_position(&key, change.header.version, commit_position, inferred_position)
     }
 }
 
@@ -161,7 +163,7 @@ impl Watches {
             let commit_positions = transaction.list_commit_positions(start_position)?;
             record_positions.extend(commit_positions.into_iter().map(|(key, position)| (key, Some(position))));
         }
-        moved.load_seen_commits(transaction, changes)?;
+        moved.load_seen_commits(transaction)?;
         for (id, watch) in watches {
             let key = ActionId::new(&watch.request_id, device).build_key(ACTION_PREFIX);
             let record_position = record_positions.get(&key).copied().flatten().filter(|position| *position <= head);

@@ -98,6 +98,7 @@ impl StoreTransaction<'_> {
             // A `read_position` of the lost log is valid only within a reupload.
             let mut has_lost_reads = false;
             if is_forked {
+                self.note_salvaged_reads(&log, fork)?;
                 self.visit_independent_writes(&salvage, &arrivals, &lost.sequences, |header| {
                     has_lost_reads |= header.read_position > fork && !is_system_key(header.key);
                 })?;

@@ -227,7 +227,7 @@ impl<'a> Liveness<'a> {
 }
 
 /// Calls `visit` with the intact writes that had a position.
-fn visit_positioned_writes(
+pub(super) fn visit_positioned_writes(
     connection: &Connection,
     log: &FormerLog,
     mut visit: impl FnMut(Position, &WriteHeader<'_>, &[u8]) -> Result<()>,

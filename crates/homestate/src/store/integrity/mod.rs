@@ -28,6 +28,7 @@ mod replay;
 mod reported_rules;
 mod salvage;
 mod salvaged_items;
+mod salvaged_reads;
 mod skipped_writes;
 pub(super) mod spare;
 pub(super) mod vfs;

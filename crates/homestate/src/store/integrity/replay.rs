@@ -335,11 +335,11 @@ impl StoreTransaction<'_> {
     }
 }
 
-/// A `read_position` after `fork` belongs to the lost log. A put gets `fork` in its place, so that the authority flags it
-/// if it has purged a later delete by the time of the upload.
+/// A `read_position` after `fork` belongs to the lost log. A write gets `fork` in its place, so that it contests the commits
+/// that its author had not seen, and the authority flags a put if it has purged a later delete by the time of the upload.
 fn decode_salvaged_header<'r>(row: &'r PendingRow<'_>, fork: Option<Position>) -> Result<WriteHeader<'r>> {
     let mut header = row.decode_header()?;
-    if let Some(fork) = fork.filter(|_| header.operation == Operation::Put) {
+    if let Some(fork) = fork {
         header.read_position = header.read_position.min(fork);
     }
     Ok(header)

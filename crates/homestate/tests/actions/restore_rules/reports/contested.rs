@@ -1,5 +1,7 @@
 //! A restore that loses a commit changes neither when nor whether it is contested.
 
+mod lost_positions;
+
 use super::*;
 
 /// The laptop and the cloud service each commit an action that has read the phone's rule. None of it is archived.

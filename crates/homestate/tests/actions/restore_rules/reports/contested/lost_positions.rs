@@ -1,0 +1,117 @@
+//! A `read_position` is compared only with the positions of the log that its author had read.
+
+use super::*;
+
+fn extend_log(world: &mut ArchivedWorld, write_count: usize) {
+    (0..write_count).for_each(|index| world.put_from_cloud(&format!("note/{index}"), "text"));
+}
+
+#[test]
+fn write_between_two_restores_contests_only_if_its_author_had_not_seen_the_commit() {
+    let mut failed_cases = Vec::new();
+    for bits in 0..32 {
+        let [is_concurrent, is_first_log_longer, has_one_fork, is_phone_first, does_laptop_report] =
+            [1, 2, 4, 8, 16].map(|mask| bits & mask > 0);
+        let mut world = ArchivedWorld::create();
+        let first_backup = world.log.clone();
+        if is_first_log_longer {
+            write_rule_and_notes(&mut world);
+        }
+        submit_actions(&mut world);
+        if !is_concurrent && !does_laptop_report {
+            world.sync(PHONE);
+        }
+        world.restore();
+        extend_log(&mut world, if is_first_log_longer { 1 } else { 30 });
+        let backup = if has_one_fork { first_backup } else { world.log.clone() };
+        extend_log(&mut world, 1);
+        world.sync(PHONE);
+        if does_laptop_report {
+            world.sync(LAPTOP);
+        }
+        if !is_concurrent {
+            world.sync(PHONE);
+        }
+        world.get_store(PHONE).put("rule/meal", "vegan").unwrap();
+        world.restore_snapshot(backup);
+        world.sync(if is_phone_first { PHONE } else { LAPTOP });
+        let flags = list_contested_flags(&mut world);
+        failed_cases.extend((flags != [is_concurrent; 2]).then(|| format!("{bits:05b}: {flags:?}")));
+    }
+    assert!(failed_cases.is_empty(), "{failed_cases:?}");
+}
+
+#[test]
+fn write_whose_author_read_an_earlier_lost_log_contests_the_commits_of_a_later_one() {
+    for first in [PHONE, LAPTOP] {
+        let mut world = ArchivedWorld::create();
+        let backup = world.log.clone();
+        extend_log(&mut world, 200);
+        world.sync(PHONE);
+        world.get_store(PHONE).put("rule/seat", "window").unwrap();
+        overrides::restore_and_override(&mut world);
+        world.sync(LAPTOP);
+        submit_actions(&mut world);
+        world.restore_snapshot(backup);
+        world.sync(first);
+        assert_eq!(list_contested_flags(&mut world), [true; 2], "store {first} reports first");
+    }
+}
+
+#[test]
+fn write_that_follows_a_destroyed_one_contests_only_if_its_author_had_not_seen_the_commit() {
+    let mut failed_cases = Vec::new();
+    for bits in 0..128 {
+        let [
+            is_concurrent,
+            is_delete,
+            is_restored_log_longer,
+            is_phone_first,
+            keeps_version,
+            is_rewound,
+            loses_commits,
+        ] = [1, 2, 4, 8, 16, 32, 64].map(|mask| bits & mask > 0);
+        let mut world = prepare_logs();
+        world.sync(PHONE);
+        submit_actions(&mut world);
+        if !is_concurrent {
+            world.sync(PHONE);
+        }
+        world.get_store(PHONE).put("photo", ["a", "b", "c", "d", "e", "f", "g"].map(build_value).concat()).unwrap();
+        if keeps_version {
+            world.restart_device(PHONE);
+        }
+        let store = world.get_store(PHONE);
+        store.get("rule/seat").unwrap();
+        if is_delete { store.delete("rule/seat") } else { store.put("rule/seat", "window") }.unwrap();
+        world.restore();
+        extend_log(&mut world, if is_restored_log_longer { 100 } else { 0 });
+        if is_rewound {
+            world.open_link(PHONE);
+            world.step_device(PHONE, Vec::new());
+            let messages = world.take_cloud_messages(PHONE);
+            assert!(messages.iter().any(|message| matches!(message, Message::Diverged { .. })));
+            world.step_device(PHONE, messages);
+            world.change_leader();
+        }
+        let mut patterns = vec![build_value("d")[..32].to_vec()];
+        if loses_commits {
+            patterns.extend([b"trip".to_vec(), b"service".to_vec()]);
+        }
+        world.damage_device(PHONE, |bytes| {
+            for offset in 0..bytes.len() {
+                if patterns.iter().any(|pattern| bytes[offset..].starts_with(pattern)) {
+                    bytes[offset] ^= 0xff;
+                }
+            }
+        });
+        if !is_phone_first {
+            world.sync(LAPTOP);
+        }
+        repair_store(&mut world, PHONE);
+        let flags = list_contested_flags(&mut world);
+        assert_eq!(world.get_store(PHONE).get_losses().unwrap().write_count, 1);
+        failed_cases.extend((flags != [is_concurrent; 2]).then(|| format!("{bits:07b}: {flags:?}")));
+    }
+    assert!(failed_cases.is_empty(), "{failed_cases:?}");
+}

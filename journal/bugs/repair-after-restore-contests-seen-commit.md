@@ -13,7 +13,7 @@ in it unchanged.
 
 **Test.** `reports::contested::write_whose_author_saw_the_commit_does_not_contest_although_a_store_is_repaired` failed without the fix.
 
-**Cost.** Such a repair takes a second session. A put still gets the fork, and may contest needlessly, if it follows a destroyed unsent write or
+**Cost.** Such a repair takes a second session. A put still gets the fork, and [needs a note](write-after-destroyed-one-contests-seen-commit.md), if it follows a destroyed unsent write or
 the restored log has purged a delete after the fork.
 
 **Failed attempts.** Leaving those writes out of a reupload that passes a damaged write cost a second reupload. So did the writes whose gap the

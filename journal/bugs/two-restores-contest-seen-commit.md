@@ -13,5 +13,4 @@ the submitter knew the commit's position only in the logs that it had downloaded
 
 **Cost.** Two more scans of the lost log, and one system item of up to 20 KiB for each device, which fd4c218 ignores.
 
-**Limit.** The item has the last 384 commits and 128 actors of each of three logs. fd4c218, a repair and an unfinished reupload note nothing.
-The submitter then infers the log from the fork. [Two cases](../open-bugs/contested-after-two-restores.md) are open.
+[A later fix](two-restores-miss-contested.md) extends the item.

@@ -1,8 +1,10 @@
 # `contested` after two restores
 
-These remain of [a fix](../bugs/two-restores-contest-seen-commit.md). Each has a script, and neither fix below has been tried.
+This remains of [a fix](../bugs/two-restores-miss-contested.md). If `\0seen-commits/` does not describe a write, the log that its author had read is
+inferred from the fork of its reupload. After two restores that can be the wrong log, so `contested` can be missed or set needlessly.
 
-- **`two-restores-miss-contested`.** If two lost logs have one fork, a write of the second is compared with the commit's position in the first.
-  `\0seen-commits/` shows only that an author had seen a commit. To show the opposite, every rewind would have to write a complete list.
-- **`lost-report-contests-seen-service-commit`.** The authority compares the write with the position of the service's commit in the first lost
-  log. `ReuploadWatches::check_write` should use `SeenCommits::find_position`, as a device does.
+- **The writer runs fd4c218**, which notes nothing (`two-restores-miss-contested`). Its `read_position` names no log, and its rewind deletes the epochs
+  that did. Marking every such write would contest commits that its author had seen.
+- **A list is full.** The item has the last 384 commits and 1,024 actors of each of a device's last three lost logs. It counts against the quota, and
+  [unbounded items](restored-store-forgets-watch.md) have exhausted that. From the code, and not run.
+- **The write was saved during an unfinished reupload**, or only a peer reports it. From the code, and not run.

@@ -17,10 +17,10 @@ use crate::{
 
 /// Followed by the device.
 const KEY_PREFIX: &str = "\0seen-commits/";
-/// These bound an item to about 200 KiB. The oldest are dropped.
+/// These bound an item to about 250 KiB. The oldest are dropped.
 const MAX_LOGS: usize = 3;
 const MAX_COMMITS: usize = 384;
-const MAX_ACTORS: usize = 128;
+const MAX_ACTORS: usize = 1024;
 const MAX_SALVAGED_KEYS: usize = 2048;
 
 /// Describes one lost log. Each list is oldest first.
@@ -132,6 +132,11 @@ impl SeenCommits {
     fn decode_values(values: impl Iterator<Item = impl AsRef<[u8]>>) -> Self {
         let decoded = values.filter_map(|value| system::decode_value::<Self>(value.as_ref()).ok());
         Self(decoded.flat_map(|seen| seen.0).collect())
+    }
+
+    /// Returns the fork of the lost log that the author of `version` had read.
+    pub fn find_fork(&self, version: Version) -> Option<Position> {
+        self.0.iter().filter(|log| log.has_write(version)).map(|log| log.fork.position).min()
     }
 
     /// Returns where the commit at `record_key` is visible in the log that the author of the reuploaded `version` had read.

@@ -15,7 +15,7 @@ use homestate_core::{
     contract::{ActionId, ActionRecord, Submission, get_record, have_stores_coexisted},
     knowledge::VersionVector,
     restore::{self, Reuploads},
-    token::{Read, Selector},
+    token::{Read, SeenCommits, Selector},
     view::ItemView,
 };
 use rustc_hash::FxHashSet;
@@ -257,10 +257,14 @@ impl Watches {
             selectors.for_each(|selector| groups.entry(selector).or_default().push(change));
         }
         let mut candidates = BTreeMap::<u64, Vec<&[&Change]>>::new();
+        let has_reupload = changes.iter().any(|change| change.fork.is_some());
+        let seen = if has_reupload { SeenCommits::load(transaction)? } else { SeenCommits::default() };
         for (&selector, group) in &groups {
             // A reuploaded write may have read a log that left this one before the fork of its reupload.
-            let read_positions = group.iter().map(|change| change.fork.map_or(change.header.read_position, |_| 0));
-            let oldest_read = read_positions.fold(Position::MAX, Position::min);
+            let read_positions = group.iter().flat_map(|Change { header, fork, .. }| {
+                [Some(header.read_position), *fork, seen.find_fork(header.version)]
+            });
+            let oldest_read = read_positions.flatten().fold(Position::MAX, Position::min);
             let last_position = group.iter().map(|change| change.get_sort_position()).fold(0, Position::max);
             visit_unseen_watches(transaction, selector, oldest_read, last_position, |_, id| {
                 candidates.entry(id).or_default().push(group);

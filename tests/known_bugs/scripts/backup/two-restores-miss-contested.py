@@ -1,20 +1,25 @@
-"""A restore loses a laptop's commit. A phone reads the restored log beyond that commit's position, and writes offline
-under its reads. A second restore ends at the same point before the laptop has synchronized. The write does not set
-`contested`, although its author never saw the commit.
+"""A restore loses a laptop's commit. A phone that runs fd4c218 reads the restored log beyond that commit's position, and
+writes offline under its reads. A second restore ends at the same point before the laptop has synchronized. The write
+does not set `contested`, although its author never saw the commit.
 
-The control omits the second restore.
+In the control the phone runs the current release. Needs FD4C218_HOMESTATE.
 """
 
+import os
 import shutil
 
-from common import IS_CONTROL, Cluster, check_equal, require, run_script
+from common import BINARY, IS_CONTROL, Cluster, Device, check_equal, require, run_script
 
 
 def run_scenario(root):
     cluster = Cluster(root)
     household = cluster.create_household()
     location = cluster.create_location("backups")
-    laptop, phone = (cluster.join_device(household, name) for name in ("laptop", "phone"))
+    laptop = cluster.join_device(household, "laptop")
+    phone = Device(root, "phone", BINARY if IS_CONTROL else os.environ["FD4C218_HOMESTATE"])
+    invite = cluster.run("household", "invite", "--household", household, "--member", "gisela", "--role", "owner")
+    phone.run("join", "--name", "phone", invite["invite"])
+    phone.run("sync")
 
     def restore_cluster(source, *options):
         cluster.replace_all_disks()
@@ -31,8 +36,7 @@ def run_scenario(root):
         phone.run("put", f"note/{index}", "text")
     phone.run("sync")
     phone.run("put", "rule/seat", "aisle")
-    if not IS_CONTROL:
-        restore_cluster(copy, "--allow-gaps")
+    restore_cluster(copy, "--allow-gaps")
     for device in (phone, laptop, laptop):
         device.run("sync")
     require(laptop.get_values("rule/seat") == ["aisle"], "the laptop has the write")

@@ -203,6 +203,7 @@ The verdicts come from the diff up to b71e12ab. Changes that only add tests or c
 | `held_submission_is_not_answered_with_the_reported_commit_of_other_content` | Undeclared. Its action gained a write of one byte, to share the setup with a test of large actions | As strict: same status. It no longer has an action without writes |
 | `DeviceTest.kt` | Undeclared. It also stalls a callback beyond its permit | Stricter |
 | The script `restored-store-forgets-watch` | It deletes the guard, to show what its fix left | Accepted: still an expected failure. `restored_store_watches_a_commit_that_is_not_resubmitted` has the fixed case |
+| The script `two-restores-miss-contested` | Its phone runs fd4c218, to show what its fix left. The former case is its control | Awaiting a second check |
 | The script `copied-peer-contests-received-commit` | It became `fd4c218-peer-contests-received-commit` | Accepted: still an expected failure. A Rust test has the fixed case, with the exact flags of 20 commits |
 | The script `positioned-relay-after-backlog-refuses` | Undeclared. As `large-backlog-refuses-fd4c218-device`, its new device runs fd4c218 | Accepted: same workload and check, and still an expected failure |
 | The scripts `export-misses-unarchived-removal`, `unmounted-interim-location-is-no-gap` | Undeclared. Removed with their fixes | As strict: Rust tests run the commands on real nodes, and require the refusal. The second does not go on to restore from the remounted location |

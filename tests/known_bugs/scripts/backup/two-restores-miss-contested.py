@@ -1,6 +1,6 @@
-"""A restore loses a laptop's commit. A phone that runs fd4c218 reads the restored log beyond that commit's position, and
-writes offline under its reads. A second restore ends at the same point before the laptop has synchronized. The write
-does not set `contested`, although its author never saw the commit.
+"""A restore loses a laptop's commit. A phone that runs fd4c218 reads the restored log beyond that commit's position,
+and writes offline under its reads. A second restore ends at the same point before the laptop has synchronized. The
+write does not set `contested`, although its author never saw the commit.
 
 In the control the phone runs the current release. Needs FD4C218_HOMESTATE.
 """

@@ -7,14 +7,15 @@ known issues, and `../bugs/` the limits of each fix.
 - Once a cluster stayed unhealthy for 60 s after a node's pause during `move-archive`. In 174 moves between directories under load, with pauses of 0.4 to 16 s, it was healthy within 0.3 s of their end.
 
 ## Backup and restore
-- One of 240 random histories on the real programs left a value twice in a conflict after a restore had lost a policy. It was not traced.
+- A conflict can have a replaced value twice if both the lost and the restored log have flagged a forbidden write, and its author has since overwritten that (1 of 6 orders of the reports, on the real programs). Nothing is lost, the flag is right, and the replicas agree.
 - A household that is held at the archive's end is restored with its overwritten writes, which can fill a disk. The lost cluster kept those of the hold too, so this needs a hold that began without a restore.
 - One run of five lacked a new shard's backup after 8 s. In 40 later additions to a directory, each had one within 0.1 s of the command.
 - Seen, not traced: some `restore --household` calls returned 404 (none of 1,122 later ones did, beside backups and node kills). One export under S3 faults omitted a delete, and [two causes that fit](../bugs/export-trusts-deposed-leader.md) are fixed.
 
 ## Remainders of fixes
 - A large conflict is loaded whole by a replica digest, by `household export`, and when a report duplicates a write of the cloud service.
-- An overwritten value can stay flagged if a forbidden write arrives before the owner's overwrite, and the opposite order adds a needless delete marker. A lost policy's flag stays after its lost relaxation is reported (both seen by a model tester).
+- If a forbidden write arrives before an owner's concurrent put or delete, the value that both replaced stays beside them, flagged, as `writers` documents. In the opposite order a forbidden put gets a needless delete marker. In all eight cases on the real programs nothing was lost, and the replicas agreed.
+- A lost policy's flag [can outlast](../bugs/flag-outlasts-lost-relaxation.md) the report of its relaxation, as after an override or a repaired store's report.
 
 ## Missing tests
 - `commands_fail_while_the_daemon_is_stopped` got "Connection refused" in 1 of 29 runs, so its stopped daemon had ended. The cause is unknown.

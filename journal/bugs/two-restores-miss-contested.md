@@ -14,3 +14,5 @@ replaces the inferred one, unless compaction may have removed an earlier version
 fd4c218 on the phone, to show [what remains](../open-bugs/contested-after-two-restores.md).
 
 **Cost.** Every rewind with a write that has read past the fork stores a note, of about 14 bytes for each actor and commit.
+
+The same change fixed `repair-contests-seen-held-action`, in which a model tester of the core saw a needless flag after two restores and a repair.

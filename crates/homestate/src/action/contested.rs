@@ -11,8 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use homestate_core::{
     DeviceId, Knowledge, Position, Version,
-    batch::WriteHeader,
-    contract::{ActionId, ActionRecord, Submission, get_record, have_stores_coexisted},
+    batch::{Operation, WriteHeader},
+    contract::{ACTION_PREFIX, ActionId, ActionRecord, Submission, get_record, have_stores_coexisted},
     knowledge::VersionVector,
     restore::{self, Reuploads},
     token::{Read, SeenCommits, Selector},
@@ -94,7 +94,7 @@ impl Watches {
     /// Starts watching the reads of a committed action, or keeps those of a refused one.
     pub fn add_action(
         &mut self,
-        transaction: &StoreTransaction<'_>,
+        transaction: &mut StoreTransaction<'_>,
         submission: &Submission,
         record: &ActionRecord,
         now: LocalTime,
@@ -102,15 +102,19 @@ impl Watches {
         if submission.reads.groups.is_empty() {
             return Ok(());
         }
-        let watch = Watch {
+        let build_watch = || Watch {
             request_id: submission.request_id.clone(),
             reads: submission.reads.clone(),
             position: record.position,
             is_gated: record.decided_at_ms.is_some(),
             committed_at: now,
         };
+        let watch = build_watch();
         if record.get_commit().is_none() {
             return self.refusals.add_watch(transaction, submission, watch);
+        }
+        if self.has_passed_fork_of_commit(transaction, submission, record)? {
+            self.refusals.add_watch(transaction, submission, build_watch())?;
         }
         self.index.remove_expired(transaction, now)?;
         self.insert_watch(transaction, &watch)?;
@@ -120,6 +124,24 @@ impl Watches {
             self.new_gated_watches.push(watch);
         }
         Ok(())
+    }
+
+    /// Reports whether the position of `record` is of a lost log whose fork precedes the last check.
+    fn has_passed_fork_of_commit(
+        &self,
+        transaction: &mut StoreTransaction<'_>,
+        submission: &Submission,
+        record: &ActionRecord,
+    ) -> Result<bool> {
+        if record.decided_at_ms.is_none() || !record.precedes_restore(transaction)? {
+            return Ok(false);
+        }
+        let Some(fork) = restore::get_restore_position(transaction)? else { return Ok(false) };
+        let id = ActionId::new(&submission.request_id, transaction.get_store().get_principal().device);
+        let versions = transaction.get_item(&id.build_key(ACTION_PREFIX))?.versions;
+        let is_kept = versions.iter().all(|live| live.position.is_some_and(|position| position <= fork))
+            && get_record(transaction, &id)?.is_some_and(|stored| stored.get_commit().is_some());
+        Ok(!is_kept && fork <= record.position && fork < self.checked_position)
     }
 
     fn insert_watch(&mut self, transaction: &StoreTransaction<'_>, watch: &Watch) -> Result<()> {
@@ -200,7 +222,9 @@ impl Watches {
             }
         }
         for (watch, lost_position) in self.refusals.take_committed(transaction, now)? {
-            contested.extend(self.add_reported_watch(transaction, watch, lost_position, now)?);
+            if !contested.contains(&watch.request_id) {
+                contested.extend(self.add_reported_watch(transaction, watch, lost_position, now)?);
+            }
             has_changes = true;
         }
         (self.checked_position, self.received_position) = (cursor.position, cursor.position);
@@ -409,6 +433,10 @@ fn mark_omitted_versions(transaction: &mut StoreTransaction<'_>, changes: Vec<&m
         }
         if has_omitted(&omitted) {
             change.header.read_position = 0;
+            // The omitted write may be a put, which changes the read of an absent key.
+            if change.header.operation == Operation::Delete {
+                change.header.operation = Operation::Put;
+            }
         }
     }
     Ok(())

@@ -132,6 +132,9 @@ impl Watches {
     ) -> Result<Vec<String>> {
         let (mut moved, request_id, fork) =
             (MovedCommits::load(transaction)?, watch.request_id.clone(), watch.position);
+        for (id, known) in list_watches(transaction)?.iter().filter(|(_, known)| known.request_id == request_id) {
+            self.index.remove_watch(transaction, *id, known)?;
+        }
         self.add_lost_watches(transaction, vec![watch])?;
         let head = transaction.get_knowledge()?.cursor.position;
         let (changes, _) = self.collect_changes(transaction, head, false)?;

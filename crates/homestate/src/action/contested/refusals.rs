@@ -1,5 +1,5 @@
 //! Keeps the reads of the actions that the gate has refused after a cloud restore. A late report may replace such a
-//! refusal by the commit that the restore has lost.
+//! refusal by the commit that the restore has lost. A lost commit that follows no refusal waits here for its record too.
 
 use homestate_core::{
     Cursor, Position,

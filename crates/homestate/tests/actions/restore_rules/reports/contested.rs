@@ -457,3 +457,17 @@ fn repaired_submitter_follows_a_commit_that_another_store_has_reported() {
         assert_eq!(list_contested_flags(&mut world), [is_concurrent; 2]);
     }
 }
+
+#[test]
+fn deleted_put_that_a_repair_does_not_download_contests_the_read_of_an_absent_key() {
+    let mut world = ArchivedWorld::create();
+    archive_photo(&mut world);
+    let reads = vec![world.get_store(LAPTOP).get("rule").unwrap().token];
+    assert_committed(&world.submit_and_sync(LAPTOP, Action { reads, ..Action::new("trip", "book") }));
+    world.get_store(PHONE).put("rule", "concurrent").unwrap();
+    world.sync(PHONE);
+    world.get_store(PHONE).delete("rule").unwrap();
+    world.sync(PHONE);
+    send_report(&mut world, LAPTOP, true);
+    assert!(world.get_status(LAPTOP, "trip").contested);
+}

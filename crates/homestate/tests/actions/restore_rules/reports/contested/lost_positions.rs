@@ -115,3 +115,26 @@ fn write_that_follows_a_destroyed_one_contests_only_if_its_author_had_not_seen_t
     }
     assert!(failed_cases.is_empty(), "{failed_cases:?}");
 }
+
+#[test]
+fn commit_that_its_submitter_first_receives_from_a_report_is_contested_as_any_other() {
+    for is_concurrent in [true, false] {
+        let mut world = ArchivedWorld::new(World::create());
+        let reads = vec![world.get_store(LAPTOP).list("rule/").unwrap().token];
+        let action = Action { reads, fresh_from: vec![get_device_id(PHONE)], ..Action::new("trip", "book") };
+        assert_held(&world.submit_and_sync(LAPTOP, action), Reason::FreshFrom);
+        world.advance_archive();
+        extend_log(&mut world, 100);
+        (0..2).for_each(|_| world.sync(PHONE));
+        if !is_concurrent {
+            world.sync(WATCH);
+        }
+        world.get_store(WATCH).put("rule/seat", "window").unwrap();
+        world.advance_time(1000);
+        world.restore();
+        [LAPTOP, WATCH, LAPTOP, PHONE, LAPTOP, LAPTOP].into_iter().for_each(|index| world.sync(index));
+        let status = world.get_status(LAPTOP, "trip");
+        assert_committed(&status);
+        assert_eq!(status.contested, is_concurrent);
+    }
+}

@@ -127,7 +127,7 @@ fn deleted_values_leave_the_files_after_the_erase_interval() {
 
 fn begin_restore_hold(fixture: &Fixture) {
     let device = DeviceId(1);
-    let (name, member, key_hash) = ("phone".to_owned(), "kim".to_owned(), [0; 32]);
+    let (name, member, key_hash) = ("phone".to_owned(), "kim".to_owned(), [1; 32]);
     let record =
         DeviceRecord { device, name, member, role: Role::Owner, key_hash, enrolled_at_ms: 0, removed_at_ms: None };
     fixture.write_batch([Write::put(format!("\0device/{device}"), system::encode_value(&record).unwrap())]);

@@ -184,7 +184,7 @@ impl Evaluator<'_> {
                 }
             }
             if let Some(prefix) = accepted.find_prefix(&batch)? {
-                let rules = accepted.build_rules(&mut self.overlay, purge_horizon)?;
+                let rules = accepted.build_prefix_rules(&mut self.overlay, purge_horizon, &prefix)?;
                 if !self.append_uploaded_writes(&reupload.principal, &rules, prefix)? {
                     break;
                 }

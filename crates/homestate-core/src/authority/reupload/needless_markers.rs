@@ -50,6 +50,12 @@ pub(super) fn collect_positioned_versions(overlay: &mut Overlay<'_>) -> Result<V
     Ok(versions)
 }
 
+/// Returns the earliest log in which, according to a report, all of `versions` had positions.
+pub(super) fn find_accepting_log(overlay: &mut Overlay<'_>, versions: &VersionVector) -> Result<Option<RestoreId>> {
+    let reports = list_positioned_writes(overlay)?.into_iter();
+    Ok(reports.filter(|report| report.versions.contains_all(versions)).map(|report| report.restore_id).min())
+}
+
 /// Logs which writes had a position according to the finished upload of `device`, before its batches are appended.
 pub(super) fn record_positioned_writes(
     overlay: &mut Overlay<'_>,

@@ -321,3 +321,24 @@ fn report_after_an_override_repeats_no_write_if_the_later_rule_has_forbidden_non
         }
     }
 }
+
+#[test]
+fn rule_of_an_earlier_hold_returns_no_value_beside_the_overwrite_of_an_accepted_write() {
+    for (rule, is_sent_later) in
+        [Rule::Policy, Rule::Removal].into_iter().flat_map(|rule| [(rule, false), (rule, true)])
+    {
+        let mut world = lose_accepted_writes(&[]);
+        set_rule(&mut world, rule);
+        world.advance_archive();
+        world.advance_time(1);
+        world.restore();
+        if is_sent_later {
+            world.sync(LAPTOP);
+        }
+        world.get_store(LAPTOP).get(KEYS[0]).unwrap();
+        world.get_store(LAPTOP).put(KEYS[0], "later").unwrap();
+        world.sync(LAPTOP);
+        let version_counts = KEYS.map(|key| world.log.get_item(key).unwrap().versions.len());
+        assert_eq!(version_counts, [1; 3], "{rule:?}, is_sent_later is {is_sent_later}");
+    }
+}

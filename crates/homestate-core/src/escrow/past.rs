@@ -22,7 +22,9 @@ impl PastCharges {
         time_zone: &str,
     ) -> Result<Self> {
         let [week, month] = find_week_and_month(now_ms, time_zone)?;
-        let estimated_periods = estimates.iter().flat_map(|estimate| &estimate.0).map(|(period, _)| *period);
+        // A period without a charge would only join an earlier week or month to the current one.
+        let charged_estimates = estimates.iter().flat_map(|estimate| &estimate.0).filter(|(_, charged)| *charged > 0);
+        let estimated_periods = charged_estimates.map(|(period, _)| *period);
         let mut periods = Vec::from_iter(estimated_periods.chain(amounts.iter().map(|(period, _)| *period)));
         periods.retain(|period| period.start_ms < now_ms && period.end_ms > week.start_ms.min(month.start_ms));
         periods.sort_unstable_by_key(|period| period.start_ms);

@@ -40,7 +40,7 @@ pub(super) fn retire_duplicate_writes(
         uploaded_receipt.into_iter().try_for_each(|(key, version)| overlay.retire(&key, version))?;
         for (original, repetition) in version_pairs {
             let Some(key) = keys.get(&original).or(keys.get(&repetition)) else { continue };
-            let item = overlay.get_item(key)?;
+            let item = overlay.get_versions(key)?;
             let find_position = |version| item.versions.iter().find(|live| live.version == version)?.position;
             if find_position(original).is_some() {
                 overlay.retire(key, original)?;

@@ -16,5 +16,4 @@ that has no record.
 
 **Cost.** A merge reads the action records once more. A week can count a whole overlapping month of another version.
 
-**Limits.** A write-off or an overdraft has no time. An ended period keeps it only as far as one version's charge exceeds the spends of
-all versions. In a budget that has had one, up to that amount of a reported refund can stay charged to an ended period.
+**Later.** It [charged a previous week](late-report-charges-previous-week.md), and [could not date a write-off](late-report-drops-write-off.md).

@@ -17,6 +17,7 @@ use super::{
     list_ledgers,
     missing_charges::list_past_charges,
     past::PastCharges,
+    past_adjustments::{record_adjustments, roll_over_ledger},
     past_spends::{find_charge_time_ms, record_past_spends},
     received::update_received_transfers,
     split::{SplitInputs, rebalance_shares},
@@ -85,9 +86,18 @@ fn update_ledger_in_transaction<T>(
         let time_ms = context.now_ms.min(ledger.period.end_ms - 1);
         apply_period_length(context.transaction, &mut ledger, time_ms)?;
     }
+    for version in stored.concurrent_versions.iter().filter(|version| version.period.start_ms < ledger.period.start_ms)
+    {
+        record_adjustments(context.transaction, version, ledger.period.start_ms)?;
+    }
     let mut past_spends = list_ended_spends(&ledger, &stored.concurrent_versions);
-    past_spends.extend(roll_over_shorter_period(&mut ledger, &stored.concurrent_versions, context.now_ms)?);
-    past_spends.extend(ledger.roll_over(context.now_ms)?);
+    past_spends.extend(roll_over_shorter_period(
+        context.transaction,
+        &mut ledger,
+        &stored.concurrent_versions,
+        context.now_ms,
+    )?);
+    past_spends.extend(roll_over_ledger(context.transaction, &mut ledger, context.now_ms)?);
     ledger.reservations.retain(|reservation| context.now_ms < reservation.deadline_ms + RESERVATION_RETENTION_MS);
     reopen_accounts(context.transaction, &mut ledger, &holders, stored.is_forked)?;
     // While the time may be behind, the period may have ended: it is neither charged for spends nor granted from.
@@ -277,7 +287,15 @@ pub(crate) fn credit_budget(
             }
             funding => ledger.resolve_funding(funding, decided_at_ms),
         };
-        let charge_time_ms = find_charge_time_ms(view, &ledger.name, funding)?;
+        // A merge may have charged a gated spend to the period of its decision, which starts later than the named one.
+        let charge_time_ms = match (funding, decided_at_ms) {
+            (Funding::Gate { period_start_ms }, Some(time_ms))
+                if time_ms >= period_start_ms && ledger.past_charges.contains_time(time_ms) =>
+            {
+                Some(time_ms)
+            }
+            _ => find_charge_time_ms(view, &ledger.name, funding)?,
+        };
         ledger.add_charge(funding, charge_time_ms, -credit);
         Ok(funding)
     })

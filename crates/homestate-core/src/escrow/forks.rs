@@ -9,12 +9,13 @@ use super::{
     account::list_closed_accounts,
     missing_charges::sum_undated_spends,
     past::PastCharges,
+    past_adjustments::{list_adjustments, roll_over_ledger},
     past_spends::{SpendRange, find_latest_time_ms, list_dated_amounts, read_ranges},
 };
 use crate::{
     Result,
     contract::{ActionRecord, Charge, list_lost_charges},
-    view::ItemView,
+    view::{ItemView, Transaction},
 };
 
 /// Returns the budget's charges according to the action records, each with its `decided_at_ms`.
@@ -31,6 +32,7 @@ pub(super) fn list_charges(view: &mut dyn ItemView, ledger: &Ledger) -> Result<V
 /// As [`Ledger::roll_over`], if the period of one of `versions` outlasts the merged one. The escrow spends and write-offs
 /// that only such versions have charged may be as late as their end, so they move to the period of that time.
 pub(super) fn roll_over_shorter_period(
+    transaction: &mut dyn Transaction,
     ledger: &mut Ledger,
     versions: &[Ledger],
     now_ms: i64,
@@ -51,8 +53,9 @@ pub(super) fn roll_over_shorter_period(
             account.written_off = account.written_off.max(known.written_off_before_period);
         }
         (account.spent, account.written_off) = (account.spent.min(spent), account.written_off.min(written_off));
+        ledger.adjustment -= i128::from(written_off - account.written_off);
     }
-    let past_spends = ledger.roll_over(time_ms)?;
+    let past_spends = roll_over_ledger(transaction, ledger, time_ms)?;
     for (account, (spent, written_off)) in ledger.accounts.iter_mut().zip(totals) {
         let write_off = written_off - account.written_off;
         ledger.charged = ledger.charged.saturating_add(spent - account.spent).saturating_add(write_off);
@@ -64,8 +67,8 @@ pub(super) fn roll_over_shorter_period(
 
 /// Computes the charges of the ended periods again. Afterwards `charged` is outdated.
 ///
-/// A write-off, an overdraft and an escrow spend without a range have no time. Up to their total, a period keeps what one
-/// of `versions` has charged beyond its spends.
+/// An earlier release recorded no period for an adjustment or an escrow spend. Up to their total, a period keeps what one
+/// of `versions` has charged beyond its dated amounts.
 pub(super) fn rebuild_past_charges(
     view: &mut dyn ItemView,
     ledger: &mut Ledger,
@@ -92,7 +95,15 @@ pub(super) fn rebuild_past_charges(
     let mut accounts: BTreeMap<_, _> = list_closed_accounts(view, &ledger.name)?;
     accounts.extend(ledger.accounts.iter().map(|account| (account.holder, account.clone())));
     let adjustments = accounts.values().flat_map(|account| [account.written_off_before_period, account.overdraft]);
-    let undated_amount = adjustments.fold(sum_undated_spends(view, ledger, &ranges)?, u64::saturating_add);
+    let mut undated_amount = adjustments.fold(sum_undated_spends(view, ledger, &ranges)?, u64::saturating_add);
+    for adjustment in list_adjustments(view, &ledger.name)? {
+        // A holder's report may have replaced its write-off with spends.
+        let amount = adjustment.amount.min(undated_amount);
+        if amount > 0 && adjustment.period.end_ms <= ledger.period.start_ms {
+            undated_amount -= amount;
+            amounts.push((adjustment.period, i128::from(amount)));
+        }
+    }
     let list_ended_periods = |version: &Ledger| {
         let has_ended = version.period.end_ms <= ledger.period.start_ms;
         let own_charge = if has_ended { version.charged.saturating_sub(version.get_carried_charge()) } else { 0 };

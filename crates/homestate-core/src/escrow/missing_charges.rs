@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::{
     Funding, HolderId, Ledger, Period, PeriodLength, get_counters,
+    holders::clamp_amount,
     past_spends::{SpendRange, find_horizon_ms, read_ranges, record_past_spends},
 };
 use crate::{
@@ -59,12 +60,14 @@ pub(super) fn sum_undated_spends(view: &mut dyn ItemView, ledger: &Ledger, range
     let recent = spends
         .filter(|spend| spend.is_undated && spend.latest_ms >= first_week.end_ms)
         .filter(|spend| spend.written_at_ms >= first_week.end_ms || spend.written_at_ms < spend.earliest_ms);
-    Ok(recent.fold(0, |sum, spend| sum.saturating_add(spend.amount)))
+    Ok(recent.fold(0, |sum, spend| sum.saturating_add(spend.net_amount)))
 }
 
 /// What the log shows of the time of one escrow spend.
 struct RecordedSpend {
     amount: u64,
+    /// Without its credits.
+    net_amount: u64,
     /// It was charged to an ended period, and no range has it.
     is_undated: bool,
     /// The timestamp of its record, which is by the device's wall clock unless the authority has rewritten that.
@@ -85,7 +88,7 @@ fn collect_spends(
         records.iter().filter_map(|(_, record)| Some((record.position, record.decided_at_ms?))).collect();
     let mut spends: BTreeMap<HolderId, BTreeMap<u64, _>> = BTreeMap::new();
     for (id, record) in records {
-        if let Some(Charge { funding: funding @ Funding::Share { holder, spent }, spend, .. }) =
+        if let Some(Charge { funding: funding @ Funding::Share { holder, spent }, spend, credited, .. }) =
             record.get_commit().and_then(|commit| commit.charge.as_ref())
             && spend.budget == ledger.name
             && spend.amount > 0
@@ -97,6 +100,7 @@ fn collect_spends(
             let enrolled_at_ms = get_device(view, id.device)?.map_or(i64::MIN, |device| device.enrolled_at_ms);
             let recorded = RecordedSpend {
                 amount: spend.amount,
+                net_amount: clamp_amount(i128::from(spend.amount) - i128::from(*credited)),
                 is_undated: !ledger.is_charged_now(*funding)
                     && !known_ranges.iter().any(|range| range.contains(*holder, *spent)),
                 written_at_ms: versions.iter().map(|live| live.timestamp_ms).min().unwrap_or(i64::MAX),

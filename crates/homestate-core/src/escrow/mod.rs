@@ -30,6 +30,7 @@ mod ledger;
 mod lost_transfers;
 mod missing_charges;
 mod past;
+mod past_adjustments;
 mod past_spends;
 mod received;
 mod recorded_spends;

@@ -66,6 +66,10 @@ impl PastCharges {
         overlapping.fold(0, |sum, (_, charged)| sum.saturating_add(*charged))
     }
 
+    pub fn contains_time(&self, time_ms: i64) -> bool {
+        self.0.iter().any(|(period, _)| (period.start_ms..period.end_ms).contains(&time_ms))
+    }
+
     /// Adds a period that has ended, and drops those that neither the week nor the month of `now_ms` overlaps.
     pub fn add_period(&mut self, ended: Period, charged: u64, now_ms: i64, time_zone: &str) -> Result<()> {
         let [week, month] = find_week_and_month(now_ms, time_zone)?;

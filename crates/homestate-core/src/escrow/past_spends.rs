@@ -76,8 +76,7 @@ pub(super) fn find_charge_time_ms(view: &mut dyn ItemView, budget: &str, funding
         Funding::Gate { period_start_ms } => return Ok(Some(period_start_ms)),
         Funding::Share { holder, spent } => (holder, spent),
     };
-    let is_match = |range: &SpendRange| range.contains(holder, spent);
-    Ok(read_ranges(view, budget)?.into_iter().filter(is_match).map(|range| range.time_ms).min())
+    Ok(find_latest_time_ms(&Vec::from_iter(read_ranges(view, budget)?), holder, spent))
 }
 
 /// Returns a time in the last period that has charged the spend which raised the counter of `holder` to `spent`.

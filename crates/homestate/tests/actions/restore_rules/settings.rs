@@ -210,13 +210,15 @@ fn reported_spend_of_an_earlier_day_adds_to_that_of_the_restored_log() {
 
 #[test]
 fn reported_refund_of_an_earlier_day_lowers_the_longer_period() {
-    let mut world = create_world_with_share(PeriodLength::Day);
+    assert_lost_refund_applies(create_world_with_share(PeriodLength::Day));
+}
+
+fn assert_lost_refund_applies(mut world: ArchivedWorld) {
     assert_committed(&world.submit_and_sync(PHONE, build_booking("first", 600)));
     world.advance_time(DAY_MS);
     set_period(&mut world, PeriodLength::Month);
     [LAPTOP, PHONE].into_iter().for_each(|index| world.activate(index));
-    let refund = contract::Request::Refund { request_id: "first".into(), refund_id: "refund".into(), amount: 500 };
-    world.send_request(refund).unwrap();
+    refund_spend(&mut world, "first", 500);
     world.sync(PHONE);
     overrides::restore_and_override(&mut world);
     assert_committed(&world.submit_and_sync(LAPTOP, build_booking("second", 10)));
@@ -227,11 +229,7 @@ fn reported_refund_of_an_earlier_day_lowers_the_longer_period() {
 #[test]
 fn write_off_of_an_earlier_day_stays_charged_after_a_report() {
     let mut world = create_world_with_share(PeriodLength::Day);
-    world
-        .send_request(contract::Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(LAPTOP) })
-        .unwrap();
-    world.activate(PHONE);
-    assert_eq!(world.get_budget().spent, 300);
+    write_off_share(&mut world);
     world.advance_time(DAY_MS);
     set_period(&mut world, PeriodLength::Month);
     world.activate(PHONE);
@@ -257,5 +255,58 @@ fn reported_month_does_not_add_the_previous_week_to_the_current_one() {
     world.advance_time(2 * DAY_MS);
     set_period(&mut world, PeriodLength::Week);
     world.activate(PHONE);
+    assert_eq!(world.get_budget().spent, 0);
+}
+
+fn write_off_share(world: &mut ArchivedWorld) {
+    let request = contract::Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(LAPTOP) };
+    world.send_request(request).unwrap();
+    world.activate(PHONE);
+    assert_eq!(world.get_budget().spent, 300);
+}
+
+fn refund_spend(world: &mut ArchivedWorld, request_id: &str, amount: u64) {
+    let request = contract::Request::Refund { request_id: request_id.into(), refund_id: "refund".into(), amount };
+    world.send_request(request).unwrap();
+}
+
+#[test]
+fn write_off_adds_to_the_spends_that_both_logs_have_made_on_its_day() {
+    let mut world = create_world_with_share(PeriodLength::Day);
+    write_off_share(&mut world);
+    assert_committed(&world.submit_and_sync(PHONE, build_booking("lost", 300)));
+    world.restore();
+    world.start_call(OVERRIDE);
+    world.advance_archive();
+    world.send_request(contract::Request::SubmitAction(build_booking("second", 300))).unwrap();
+    world.advance_time(DAY_MS);
+    set_period(&mut world, PeriodLength::Month);
+    assert_eq!(world.get_budget().spent, 600);
+    world.activate(PHONE);
+    assert_eq!(world.get_budget().spent, 900);
+}
+
+#[test]
+fn write_off_of_an_earlier_month_does_not_cancel_a_reported_refund() {
+    let mut world = create_world_with_share(PeriodLength::Day);
+    write_off_share(&mut world);
+    advance_to_next_month(&mut world);
+    world.activate(PHONE);
+    assert_lost_refund_applies(world);
+}
+
+#[test]
+fn refund_finds_the_day_to_which_a_merge_has_moved_its_spend() {
+    let mut world = create_world_with_share(PeriodLength::Day);
+    set_period(&mut world, PeriodLength::Month);
+    world.advance_time(DAY_MS);
+    assert_committed(&world.submit_and_sync(PHONE, build_booking("first", 600)));
+    overrides::restore_and_override(&mut world);
+    set_period(&mut world, PeriodLength::Day);
+    world.activate(PHONE);
+    world.advance_time(DAY_MS);
+    set_period(&mut world, PeriodLength::Month);
+    assert_eq!(world.get_budget().spent, 600);
+    refund_spend(&mut world, "first", 600);
     assert_eq!(world.get_budget().spent, 0);
 }

@@ -13,7 +13,8 @@ known issues, and `../bugs/` the limits of each fix.
 - Seen, not traced: some `restore --household` calls returned 404 (none of 1,122 later ones did, beside backups and node kills). One export under S3 faults omitted a delete, and [two causes that fit](../bugs/export-trusts-deposed-leader.md) are fixed.
 
 ## Remainders of fixes
-- A large conflict is loaded whole by a replica digest, by `household export`, and when a report duplicates a write of the cloud service.
+- A large conflict is loaded whole by a replica digest and by `household export`.
+- A merge of ledgers only estimates [a write-off in a period that fd4c218 ended](../bugs/late-report-drops-write-off.md), and can [join a previous week](../bugs/late-report-charges-previous-week.md) to the current one.
 - If a forbidden write arrives before an owner's concurrent put or delete, the value that both replaced stays beside them, flagged, as `writers` documents. In the opposite order a forbidden put gets a needless delete marker. In all eight cases on the real programs nothing was lost, and the replicas agreed.
 - A lost policy's flag [can outlast](../bugs/flag-outlasts-lost-relaxation.md) the report of its relaxation, as after an override or a repaired store's report.
 

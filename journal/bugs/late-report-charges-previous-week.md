@@ -7,8 +7,9 @@ raised that week's `spent` from 0 to the weekend's 910.
 
 **Cause.** The lost version's unfinished period joined the weekend and the new week into one entry, although it had no past charge.
 
-**Fix.** Only a period with a charge joins others.
+**Fix.** Only a period with a past charge joins others, and a gated spend is dated by its decision. With the first rule alone, a lost spend
+on Monday still joined the two weeks.
 
 **Test.** `reported_month_does_not_add_the_previous_week_to_the_current_one` failed without the fix, and the script passes.
 
-**Limits.** If the lost period has a gated spend in the new week, it still joins them, so that a refund finds its entry.
+**Limits.** Ended periods of two versions that overlap and both have a charge still become one.

@@ -76,19 +76,19 @@ pub(super) fn rebuild_past_charges(
     charges: &[(Charge, Option<i64>)],
 ) -> Result<()> {
     let ranges = Vec::from_iter(read_ranges(view, &ledger.name)?);
-    let build_period = |start_ms: i64, last_ms: i64| Period { start_ms, end_ms: last_ms.max(start_ms) + 1 };
+    let build_period = |start_ms: i64| Period { start_ms, end_ms: start_ms + 1 };
     let escrow_spends = list_dated_amounts(&ranges, ledger).into_iter();
     let mut amounts =
-        Vec::from_iter(escrow_spends.map(|(time_ms, amount)| (build_period(time_ms, time_ms), i128::from(amount))));
+        Vec::from_iter(escrow_spends.map(|(time_ms, amount)| (build_period(time_ms), i128::from(amount))));
     for (charge, decided_at_ms) in charges.iter().filter(|(charge, _)| !ledger.is_charged_now(charge.funding)) {
         let credit = i128::from(charge.credited);
         amounts.extend(match charge.funding {
             Funding::Gate { period_start_ms } => {
-                let period = build_period(period_start_ms, decided_at_ms.unwrap_or(period_start_ms));
+                let period = build_period(period_start_ms.max(decided_at_ms.unwrap_or(i64::MIN)));
                 Some((period, i128::from(charge.spend.amount) - credit))
             }
             Funding::Share { holder, spent } => {
-                find_latest_time_ms(&ranges, holder, spent).map(|time_ms| (build_period(time_ms, time_ms), -credit))
+                find_latest_time_ms(&ranges, holder, spent).map(|time_ms| (build_period(time_ms), -credit))
             }
         });
     }

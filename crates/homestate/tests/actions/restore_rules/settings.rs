@@ -242,20 +242,26 @@ fn write_off_of_an_earlier_day_stays_charged_after_a_report() {
 
 #[test]
 fn reported_month_does_not_add_the_previous_week_to_the_current_one() {
-    let mut world = create_world_with_share(PeriodLength::Day);
-    let week = Period::find_containing(world.now_ms + 7 * DAY_MS, PeriodLength::Week, "UTC").unwrap();
-    let duration_ms = week.end_ms - DAY_MS / 2 - world.now_ms;
-    world.advance_time(duration_ms);
-    [LAPTOP, PHONE].into_iter().for_each(|index| world.activate(index));
-    assert_committed(&world.submit_and_sync(PHONE, build_booking("sunday", 600)));
-    world.advance_archive();
-    set_period(&mut world, PeriodLength::Month);
-    world.sync(PHONE);
-    overrides::restore_and_override(&mut world);
-    world.advance_time(2 * DAY_MS);
-    set_period(&mut world, PeriodLength::Week);
-    world.activate(PHONE);
-    assert_eq!(world.get_budget().spent, 0);
+    for monday_amount in [0, 20] {
+        let mut world = create_world_with_share(PeriodLength::Day);
+        let week = Period::find_containing(world.now_ms + 7 * DAY_MS, PeriodLength::Week, "UTC").unwrap();
+        let duration_ms = week.end_ms - DAY_MS / 2 - world.now_ms;
+        world.advance_time(duration_ms);
+        [LAPTOP, PHONE].into_iter().for_each(|index| world.activate(index));
+        assert_committed(&world.submit_and_sync(PHONE, build_booking("sunday", 600)));
+        world.advance_archive();
+        set_period(&mut world, PeriodLength::Month);
+        if monday_amount > 0 {
+            world.advance_time(DAY_MS);
+            assert_committed(&world.submit_and_sync(PHONE, build_booking("monday", monday_amount)));
+        }
+        world.sync(PHONE);
+        overrides::restore_and_override(&mut world);
+        world.advance_time(2 * DAY_MS);
+        set_period(&mut world, PeriodLength::Week);
+        world.activate(PHONE);
+        assert_eq!(world.get_budget().spent, monday_amount);
+    }
 }
 
 fn write_off_share(world: &mut ArchivedWorld) {

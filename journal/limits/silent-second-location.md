@@ -7,5 +7,4 @@ If the archive was unreachable during the restore, the cluster then has the same
 outage, or is lost for good. That one must serve, because a second location is only a copy. So any timeout has a slower answer that
 comes too late, and without one each further location would be a single point of failure.
 
-A restore that reaches the archive leaves a record there. A node that finds it could wait for the second location without a timeout.
-That is not implemented: it starts to poll the location, with the same 10 s.
+A restore that reaches the archive leaves a record there, which [fences the cluster](../bugs/unreadable-second-location-does-not-fence.md).

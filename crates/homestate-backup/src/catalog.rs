@@ -100,11 +100,11 @@ impl Repository {
         Ok(())
     }
 
-    /// Records that a restore from here replaces `cluster`. Each call stores a new random id.
-    pub async fn write_replacement(&self, cluster: ClusterId) -> Result<()> {
+    /// Records that a restore from here replaces `cluster`. Each call stores and returns a new random id.
+    pub async fn write_replacement(&self, cluster: ClusterId) -> Result<u64> {
         // `write_object` needs an owner record, which a lifecycle rule may have deleted.
-        let name = locate_replacements().build_name([cluster]);
-        Ok(self.put_bytes(&name, encode_object(&rand::random::<u64>()), PutMode::Overwrite).await.map(drop)?)
+        let (name, id) = (locate_replacements().build_name([cluster]), rand::random::<u64>());
+        Ok(self.put_bytes(&name, encode_object(&id), PutMode::Overwrite).await.map(|_| id)?)
     }
 
     /// Returns the id of [`Self::write_replacement`], or 0 if the record is damaged. It calls `on_found` as soon as

@@ -21,7 +21,7 @@
 //! | `stream-lengths/<stream>` | the stream's length, which covers every segment that counts as archived |
 //! | `pings/<cluster>` | nothing: the cluster deletes it to show that it is running |
 //! | `replacements/<cluster>` | the id of the cluster that was restored from here in its place |
-//! | `restore-locations/<cluster>` | the other location from which the cluster was restored |
+//! | `restore-locations/<cluster>` | the other location from which the cluster was restored, and the id of its marker |
 //! | `stopped/<archive>` | nothing: the cluster went on without that archive |
 //! | `successors/<archive>` | the location of the cluster's next archive |
 //! | `coverage/<archive>-<time>-<random>` | the shards that the stopped archive has through that Unix time |
@@ -66,7 +66,7 @@ pub use self::{
     export::CurrentLog,
     exported_items::ExportedItems,
     layout::{BackupId, BackupSummary, ClusterId},
-    lineage::Lineage,
+    lineage::{Lineage, RestoreRecord},
     replay::{ReplayOptions, VerifyReport},
     repository::Repository,
     restore::{RestoreReport, finish_restore, restore_from_replica},

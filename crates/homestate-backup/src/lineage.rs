@@ -4,11 +4,21 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt};
 use homestate_storage::ArchiveSession;
-use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     BackupSummary, ClusterId, Repository, Result, catalog::REQUEST_CONCURRENCY, error::ignore_damage, layout::*,
 };
+
+/// What a restore stores at each other location of the cluster that it replaces.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RestoreRecord {
+    pub location: String,
+    /// The result of [`Repository::write_replacement`] at `location`. `None` if the restore is the owner's own.
+    pub replacement_id: Option<u64>,
+    /// It was written after the restore, which may not have compared the two locations.
+    pub is_late: bool,
+}
 
 #[derive(Debug, Default)]
 pub struct Lineage {
@@ -26,14 +36,14 @@ pub struct Lineage {
     pub is_second_location: bool,
     /// The location of the archive that followed the last one here, after a move or a restore.
     successor: Option<String>,
-    /// A restore from this location has replaced the owner, so that restore was no drill.
-    pub restore_location: Option<String>,
+    /// This restore has replaced the owner, so it was no drill.
+    pub restore: Option<RestoreRecord>,
 }
 
 impl Lineage {
     /// Returns the locations at which the owner's households have continued.
     pub fn iter_successors(&self) -> impl Iterator<Item = String> {
-        self.restore_location.iter().chain(&self.successor).cloned()
+        self.restore.iter().map(|restore| &restore.location).chain(&self.successor).cloned()
     }
 
     pub fn get_running_archive(&self) -> Option<u64> {
@@ -41,7 +51,7 @@ impl Lineage {
     }
 
     /// Returns the last archive of `cluster` or, without one, of any.
-    fn get_last_archive(&self, cluster: Option<ClusterId>) -> Option<u64> {
+    pub fn get_last_archive(&self, cluster: Option<ClusterId>) -> Option<u64> {
         self.archives.iter().rfind(|(_, other)| cluster.is_none_or(|cluster| cluster == **other)).map(|(id, _)| *id)
     }
 
@@ -56,13 +66,16 @@ impl Lineage {
             > other.get_last_archive(None).max(Some(known_id))
     }
 
+    pub fn is_restored_from(&self, location: &str) -> bool {
+        self.restore
+            .as_ref()
+            .is_some_and(|restore| restore.location.trim_end_matches('/') == location.trim_end_matches('/'))
+    }
+
     /// Reports whether the archive here, at `location`, began with a restore that has replaced the owner of `other`.
     pub fn has_replaced(&self, other: &Self, location: &str) -> bool {
-        let is_named = other
-            .restore_location
-            .as_ref()
-            .is_some_and(|name| name.trim_end_matches('/') == location.trim_end_matches('/'));
-        is_named
+        other.is_restored_from(location)
+            && other.restore.as_ref().is_some_and(|restore| !restore.is_late)
             && self.owner != other.owner
             && (self.owners.contains(&other.owner) || self.get_last_archive(None) > other.get_last_archive(None))
             && !self.is_second_location
@@ -92,7 +105,7 @@ impl Repository {
             self.read_intact_objects::<BackupSummary>(locate_archive_summaries()),
             self.read_newest_manifest(0),
             self.list_numbers(&stopped_directory),
-            self.read_intact_objects::<String>(locate_restore_locations()),
+            self.read_intact_objects::<RestoreRecord>(locate_restore_locations()),
         )?;
         let Some(owner) = owner else {
             let is_legacy = !self.list_legacy_summaries().await?.is_empty();
@@ -115,7 +128,7 @@ impl Repository {
             last_summary_id,
             is_second_location,
             successor: None,
-            restore_location: restore_locations.remove(&owner),
+            restore: restore_locations.remove(&owner),
         };
         if let Some(id) = lineage.get_last_archive(None).filter(|id| lineage.stopped_archives.contains(id)) {
             lineage.is_second_location = manifest.is_some_and(|manifest| manifest.session.is_none());
@@ -147,14 +160,14 @@ impl Repository {
         self.write_object(locate_successors().build_name([archive_id]), &location).await.map(drop)
     }
 
-    /// Records that `cluster` is restored from `location`. The archive here stays continuous, because that restore may fail.
-    pub async fn write_restore_location(&self, cluster: ClusterId, location: &str) -> Result<()> {
-        self.write_object(locate_restore_locations().build_name([cluster]), &location).await.map(drop)
+    /// Records that `cluster` is restored from elsewhere. The archive here stays continuous, because that restore may fail.
+    pub async fn write_restore_location(&self, cluster: ClusterId, record: &RestoreRecord) -> Result<()> {
+        self.write_object(locate_restore_locations().build_name([cluster]), record).await.map(drop)
     }
 
-    /// Returns the `location` of [`Self::write_restore_location`].
-    pub async fn read_restore_location(&self, cluster: ClusterId) -> Result<Option<String>> {
-        self.read_location_name(locate_restore_locations().build_name([cluster])).await
+    /// Returns the `record` of [`Self::write_restore_location`].
+    pub async fn read_restore_location(&self, cluster: ClusterId) -> Result<Option<RestoreRecord>> {
+        self.read_intact_object(locate_restore_locations().build_name([cluster])).await
     }
 
     /// Records that `cluster` is restored from here, and has itself backed up here. So that restore is no drill.
@@ -188,10 +201,10 @@ impl Repository {
     }
 
     pub(crate) async fn read_successor(&self, archive_id: u64) -> Result<Option<String>> {
-        self.read_location_name(locate_successors().build_name([archive_id])).await
+        self.read_intact_object(locate_successors().build_name([archive_id])).await
     }
 
-    async fn read_location_name(&self, name: String) -> Result<Option<String>> {
+    async fn read_intact_object<T: DeserializeOwned>(&self, name: String) -> Result<Option<T>> {
         if self.has_object(&name).await? { ignore_damage(self.read_object(&name).await) } else { Ok(None) }
     }
 

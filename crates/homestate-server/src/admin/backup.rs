@@ -61,11 +61,10 @@ pub async fn start_backup(
         true => _ = repository.renew_ownership(cluster).await?,
         false => repository.acquire_ownership(cluster).await?,
     }
-    if is_archive {
-        node.check_restore_location_polled(&repository).await?;
-    }
-    if move_archive {
-        node.dismiss_replacements().await?;
+    node.record_replacement_from(&repository).await?;
+    match move_archive {
+        true => node.dismiss_replacements().await?,
+        false => node.check_cluster_not_replaced().await?,
     }
     repository.delete_restore_location(cluster).await?;
     let backup = repository.allocate_backup_id(SystemClock.get_wall_time_ms()).await?;

@@ -8,7 +8,7 @@ use std::{
 };
 
 use futures::future::join_all;
-use homestate_backup::{ClusterId, Lineage, Repository};
+use homestate_backup::{ClusterId, Lineage, Repository, RestoreRecord};
 use homestate_consensus::ClusterChange;
 use homestate_core::system::{self, SystemValue};
 use serde::{Deserialize, Serialize};
@@ -22,8 +22,8 @@ use super::{
 use crate::{
     Node, NodeError, NodeResult,
     archive::{
-        ArchivePhase, ArchiveSetting, ClusterState, PING_TIMEOUT, decode_backup_locations, decode_dismissed_location,
-        open_repository, watch_location,
+        ArchivePhase, ArchiveSetting, ClusterState, PING_TIMEOUT, decode_backup_locations, decode_dismissed_id,
+        decode_dismissed_location, open_repository, watch_location,
     },
 };
 
@@ -35,10 +35,22 @@ const UNMARKED_RECORD_PREFIX: &str = "unmarked_restore/";
 #[derive(Serialize, Deserialize)]
 struct UnmarkedRestore {
     replaced_cluster: ClusterId,
-    restore_location: String,
+    restore: RestoreRecord,
+    /// The archive that the restore has started.
+    archive_id: u64,
 }
 
 impl SystemValue for UnmarkedRestore {}
+
+impl UnmarkedRestore {
+    /// Reports whether `other` has the restored households, and no archive that began after the restore.
+    async fn has_replaced_owner(&self, node: &Node, other: &Repository) -> NodeResult<bool> {
+        let lineages = (open_original(&self.restore.location).await?, other.read_lineage().await?);
+        let (Some((repository, lineage)), Some(other_lineage)) = lineages else { return Ok(false) };
+        Ok(other_lineage.get_last_archive(None) < Some(self.archive_id)
+            && are_related(node, (&repository, &lineage), (other, &other_lineage)).await?)
+    }
+}
 
 /// The locations of the cluster that a whole restore replaces, without that of the restore.
 #[derive(Default)]
@@ -130,21 +142,31 @@ impl OtherLocations {
         node: &Node,
         location: &str,
         replaced_cluster: ClusterId,
+        replacement_id: u64,
         own_archive: Option<&str>,
     ) -> NodeResult<()> {
+        let own_cluster = node.get_cluster_id().await?;
+        let build_record = |owner| RestoreRecord {
+            location: location.to_owned(),
+            replacement_id: (owner != own_cluster).then_some(replacement_id),
+            is_late: false,
+        };
         let unmarked = self
             .readable
             .iter()
-            .filter(|(.., lineage)| own_archive.is_none() || lineage.restore_location.as_deref() != own_archive);
+            .filter(|(.., lineage)| own_archive.is_none_or(|own_archive| !lineage.is_restored_from(own_archive)));
         let writes = unmarked.map(|(name, repository, lineage)| async move {
-            let result = timeout(MARK_TIMEOUT, repository.write_restore_location(lineage.owner, location)).await;
+            let record = build_record(lineage.owner);
+            let result = timeout(MARK_TIMEOUT, repository.write_restore_location(lineage.owner, &record)).await;
             (!matches!(result, Ok(Ok(())))).then_some((name, lineage.owner))
         });
         let mut failed = Vec::from_iter(join_all(writes).await.into_iter().flatten());
         failed.extend(self.unreadable.iter().map(|name| (name, replaced_cluster)));
+        let archive_id = node.get_archive_setting().map_or(0, |setting| setting.id);
         for (name, replaced_cluster) in failed {
             tracing::warn!(location = name, "cannot record the restore at another location; retrying");
-            let record = UnmarkedRestore { replaced_cluster, restore_location: location.to_owned() };
+            let restore = RestoreRecord { is_late: true, ..build_record(replaced_cluster) };
+            let record = UnmarkedRestore { replaced_cluster, restore, archive_id };
             let (key, value) = (format!("{UNMARKED_RECORD_PREFIX}{name}"), Some(system::encode_value(&record)?.into()));
             node.consensus.change_cluster(ClusterChange::SetRecord { key, value }).await?;
         }
@@ -171,8 +193,13 @@ pub(crate) async fn retry_restore_mark(node: Arc<Node>, location: String) {
 async fn write_restore_mark(node: &Node, location: &str) -> NodeResult<()> {
     let (key, repository) = (format!("{UNMARKED_RECORD_PREFIX}{location}"), open_repository(location).await?);
     let (_, Some(owner)) = repository.read_owner().await? else { return Ok(()) };
-    if let Some(record) = node.get_setting::<UnmarkedRestore>(&key).filter(|record| record.replaced_cluster == owner) {
-        repository.write_restore_location(owner, &record.restore_location).await?;
+    if let Some(mut record) = node.get_setting::<UnmarkedRestore>(&key)
+        && (record.replaced_cluster == owner || record.has_replaced_owner(node, &repository).await?)
+    {
+        if owner == node.get_cluster_id().await? {
+            record.restore.replacement_id = None;
+        }
+        repository.write_restore_location(owner, &record.restore).await?;
     }
     Ok(node.consensus.change_cluster(ClusterChange::SetRecord { key, value: None }).await.map(drop)?)
 }
@@ -197,6 +224,13 @@ pub(super) async fn find_continued_locations(repository: &Repository, owner: Clu
         matches!(timeout(LOCATION_COMPARISON_TIMEOUT, read).await, Ok(Ok(true))).then_some(name)
     });
     Ok(join_all(reads).await.into_iter().flatten().collect())
+}
+
+/// Returns the marker ids of the restores after which the writer of `repository` has continued.
+pub(super) async fn read_dismissed_ids(repository: &Repository) -> NodeResult<BTreeSet<u64>> {
+    let Some((_, _, state)) = repository.read_attributed_cluster_state().await? else { return Ok(BTreeSet::new()) };
+    let ClusterState { records, .. } = system::decode_value(&state)?;
+    Ok(records.iter().filter_map(|(key, value)| decode_dismissed_id(key, value)).collect())
 }
 
 pub(super) async fn has_running_archive(repository: &Repository) -> NodeResult<bool> {

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use homestate_backup::{Lineage, Repository, RestoreReport};
+use homestate_backup::{ClusterId, Lineage, Repository, RestoreReport};
 use homestate_consensus::ShardId;
 use homestate_core::{HouseholdId, system};
 use tokio::time::{Instant, timeout};
@@ -15,12 +15,12 @@ use tokio::time::{Instant, timeout};
 use super::{
     backup::LOCATION_COMPARISON_TIMEOUT,
     backup_types::ArchiveRecord,
-    other_locations::find_continued_locations,
+    other_locations::{find_continued_locations, read_dismissed_ids},
     restore_losses::{record_gap, tolerate_gap},
 };
 use crate::{
     Node, NodeError, NodeResult,
-    archive::{ClusterState, open_repository, watch_location},
+    archive::{ArchivePhase, ClusterState, open_repository, watch_location},
     settings::BACKED_UP_RECORDS,
 };
 
@@ -57,13 +57,14 @@ impl CopyGap {
     /// Fails unless `allows_gaps`. Unless the scope is a household, the archive at the location then counts as stopped.
     pub async fn accept_loss(self, node: &Node, allows_gaps: bool) -> NodeResult<()> {
         let gap = tolerate_gap(self.description, self.remedy, allows_gaps)?;
-        let (ComparedCopy { repository, lineage, scope }, cluster) = (self.copy, node.get_cluster_id().await?);
+        let has_own_restore = self.copy.has_own_restore(node);
+        let (ComparedCopy { repository, lineage, scope, .. }, cluster) = (self.copy, node.get_cluster_id().await?);
         if let CopyScope::Household(household) = scope {
             let report = RestoreReport { gaps: vec![gap], ..RestoreReport::default() };
             return Ok(repository.record_losses(cluster, Some(household), &report).await?);
         }
         record_gap(&repository, cluster, &gap).await?;
-        let Some(id) = lineage.get_running_archive() else { return Ok(()) };
+        let Some(id) = lineage.get_running_archive().filter(|_| !has_own_restore) else { return Ok(()) };
         Ok(repository.mark_archive_stopped(id).await?)
     }
 }
@@ -89,7 +90,7 @@ pub(super) async fn find_copy_gap(
     recorded: Option<ArchiveRecord>,
 ) -> NodeResult<Option<CopyGap>> {
     let repository = open_repository(location).await?;
-    let Some(lineage) = repository.read_lineage().await? else { return Ok(None) };
+    let Some(mut lineage) = repository.read_lineage().await? else { return Ok(None) };
     // A cluster that still serves is always ahead of its second location.
     if lineage.is_second_location
         && matches!(scope, CopyScope::Verification | CopyScope::Metadata)
@@ -97,6 +98,13 @@ pub(super) async fn find_copy_gap(
     {
         return Ok(None);
     }
+    // `stop-archive` also dismisses a restore, and may have preceded the end of the replaced cluster.
+    let has_continued = lineage.get_running_archive().is_some() || lineage.is_second_location;
+    let dismissed_ids = if has_continued { read_dismissed_ids(&repository).await? } else { BTreeSet::new() };
+    let remove_dismissed_restore = |lineage: &mut Lineage| {
+        lineage.restore.take_if(|restore| restore.replacement_id.is_some_and(|id| dismissed_ids.contains(&id)));
+    };
+    remove_dismissed_restore(&mut lineage);
     let own = node.get_archive_setting().map(|setting| ArchiveRecord::new(setting.id, setting.location));
     let is_own_archive = own.as_ref().is_some_and(|own| own.location == location);
     // Each has whether it may be later than the copy. A move records its target before the archive there has an id.
@@ -121,13 +129,15 @@ pub(super) async fn find_copy_gap(
         known_archives.extend(others.map(|other| build_successor(other, false)));
     }
     known_archives.make_contiguous().sort_by_key(|(may_be_later, known)| std::cmp::Reverse((*may_be_later, known.id)));
-    let (copy, mut visited) = (ComparedCopy { repository, lineage, scope }, BTreeSet::from([location.to_owned()]));
+    let copy = ComparedCopy { location: location.to_owned(), repository, lineage, scope };
+    let mut visited = BTreeSet::from([location.to_owned()]);
     while let Some((may_be_later, known)) = known_archives.pop_front() {
         if !visited.insert(known.location.clone()) {
             continue;
         }
         let is_behind = match open_original(&known.location).await {
             Ok(Some((original, mut lineage))) => {
+                remove_dismissed_restore(&mut lineage);
                 let comparison = async {
                     let known_id = if original.remove_idle_restores(&mut lineage).await? { 0 } else { known.id };
                     let may_be_later = !copy.lineage.is_successor_of(&lineage, known_id)
@@ -144,7 +154,7 @@ pub(super) async fn find_copy_gap(
                 watch_location(Some(known.location.clone()), comparison).await
             }
             Ok(None) => continue,
-            Err(_) if copy.lineage.is_second_location => continue,
+            Err(_) if copy.lineage.is_second_location || copy.has_own_restore(node) => continue,
             Err(error) if may_be_later => Err(error),
             Err(error) => {
                 errors.insert(known.location, error);
@@ -232,12 +242,34 @@ pub(super) async fn are_related(
 }
 
 struct ComparedCopy {
+    location: String,
     repository: Repository,
     lineage: Lineage,
     scope: CopyScope,
 }
 
 impl ComparedCopy {
+    /// Reports whether the archive at the copy is that of this cluster's unfinished restore, which is repeated.
+    fn has_own_restore(&self, node: &Node) -> bool {
+        let setting = node.get_archive_setting().filter(|setting| setting.phase == ArchivePhase::Restoring);
+        self.scope == CopyScope::Cluster
+            && setting.is_some_and(|setting| self.lineage.get_running_archive() == Some(setting.id))
+    }
+
+    /// Reports whether `owner` has continued at `original` after the last restore from the copy. Their logs have then
+    /// forked, so positions do not order them.
+    async fn is_dismissed(&self, original: &Repository, owner: ClusterId) -> NodeResult<bool> {
+        let Some(id) = self.repository.read_replacement(owner, || ()).await? else { return Ok(false) };
+        Ok(read_dismissed_ids(original).await?.contains(&id))
+    }
+
+    /// Reports whether a restore from the copy, as a second location, has replaced the owner of `lineage`.
+    async fn has_continued(&self, lineage: &Lineage) -> NodeResult<bool> {
+        let has_late_record =
+            lineage.is_restored_from(&self.location) && lineage.restore.as_ref().is_some_and(|restore| restore.is_late);
+        Ok(has_late_record || self.repository.is_cluster_continued(lineage.owner).await?)
+    }
+
     /// `lineage` is that of `original`, which has had archive `known_id`.
     async fn is_behind(
         &self,
@@ -253,8 +285,9 @@ impl ComparedCopy {
         match self.scope {
             CopyScope::Household(id) => self.lacks_changes(node, original, id.shard, Some(id)).await,
             _ if is_whole && self.lacks_settings(original).await? => Ok(true),
+            _ if is_whole && self.is_dismissed(original, lineage.owner).await? => Ok(true),
             // A second location has none of the archive's segments, even once a restore has continued there.
-            _ if is_whole && (self.has_no_archive() || self.repository.is_cluster_continued(lineage.owner).await?) => {
+            _ if is_whole && (self.has_no_archive() || self.has_continued(lineage).await?) => {
                 self.lacks_changes_in_any_shard(node, original).await
             }
             // The cluster has whatever it has archived itself, in a restore that failed.

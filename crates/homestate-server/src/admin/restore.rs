@@ -126,8 +126,10 @@ pub async fn start_restore(
     if archive.is_some() {
         if let Some(replaced_cluster) = replaced_cluster {
             // That cluster may have dismissed the marker of an earlier attempt.
-            repository.write_replacement(replaced_cluster).await?;
-            other_locations.record_restore(&node, &location, replaced_cluster, own_archive.as_deref()).await?;
+            let replacement_id = repository.write_replacement(replaced_cluster).await?;
+            other_locations
+                .record_restore(&node, &location, replaced_cluster, replacement_id, own_archive.as_deref())
+                .await?;
         }
         repository.take_ownership(cluster, ownership).await?;
         repository.delete_restore_location(cluster).await?;

@@ -24,6 +24,12 @@ pub(crate) fn decode_backup_locations(records: &BTreeMap<String, Vec<u8>>) -> No
     Ok(record.transpose()?.unwrap_or_default().0)
 }
 
+/// Evicts the last of `older` first.
+pub(super) fn merge_locations(recent: &[String], older: &[String]) -> Vec<String> {
+    let others = older.iter().filter(|location| !recent.contains(location));
+    recent.iter().chain(others).take(MAX_LOCATION_COUNT).cloned().collect()
+}
+
 impl Node {
     pub(crate) fn list_backup_locations(&self) -> Vec<String> {
         self.get_setting::<LocationsRecord>(LOCATIONS_RECORD).unwrap_or_default().0
@@ -39,8 +45,7 @@ impl Node {
         loop {
             let map = self.read_cluster_map().await?;
             let current = decode_backup_locations(&map.records)?;
-            let others = current.iter().filter(|location| !recent.contains(location));
-            let locations: Vec<_> = recent.iter().chain(others).take(MAX_LOCATION_COUNT).cloned().collect();
+            let locations = merge_locations(recent, &current);
             if locations == current {
                 return Ok(());
             }

@@ -123,7 +123,7 @@ async fn renew_requested_leases(
     let (cluster, expiry) = (node.get_cluster_id().await?, LeaseExpiry::compute_from_now(LEASE_DURATION));
     repository.check_mounted().await?;
     let ownership = repository.check_ownership(cluster).map_err(NodeError::from);
-    let ownership = &futures::future::try_join(ownership, node.check_restore_location_polled(repository)).shared();
+    let ownership = &futures::future::try_join(ownership, node.record_replacement_from(repository)).shared();
     let checks = futures::stream::iter(shards).map(|shard| async move {
         let generation = node.storage.get_shard_status(shard).generation;
         tokio::try_join!(ownership.clone(), repository.check_generation(shard, generation).err_into())?;

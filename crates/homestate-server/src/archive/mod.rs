@@ -42,7 +42,7 @@ pub(crate) use self::{
     lease::{LEASE_DURATION, LeaseExpiry},
     led_shard::NodeShard,
     location::{open_repository, open_responsive_repository, watch_location},
-    replacement::decode_dismissed_location,
+    replacement::{decode_dismissed_id, decode_dismissed_location},
     setting::{ArchivePhase, ArchiveSetting, ClusterState, check_archive_unchanged, try_write_stop_mark},
     supervisor::{PING_TIMEOUT, supervise_archive},
 };

@@ -2,11 +2,11 @@
 //!
 //! The restore leaves a marker there, and waits for [`super::LEASE_DURATION`]. Each node polls for it, and what waits for the
 //! archive also waits for a recent poll. A location that fails or stays silent blocks nothing, because the cluster does
-//! not depend on it.
+//! not depend on it. So the restore also stores the marker's id at the cluster's other locations.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use homestate_backup::Repository;
+use homestate_backup::{Repository, RestoreRecord};
 use homestate_consensus::ClusterChange;
 use homestate_core::system::{self, SystemValue};
 use parking_lot::Mutex;
@@ -59,6 +59,11 @@ pub(crate) fn decode_dismissed_location(key: &str, value: &[u8]) -> Option<Strin
     key.strip_prefix(REPLACEMENT_RECORD_PREFIX)?;
     let record: ReplacementRecord = system::decode_value(value).ok()?;
     record.is_dismissed.then_some(record.location)
+}
+
+/// Returns the marker id of a record for which [`is_dismissal`] holds.
+pub(crate) fn decode_dismissed_id(key: &str, value: &[u8]) -> Option<u64> {
+    key.strip_prefix(REPLACEMENT_RECORD_PREFIX)?.parse().ok().filter(|_| is_dismissal(key, value))
 }
 
 impl Node {
@@ -120,27 +125,34 @@ impl Node {
         Ok(())
     }
 
-    /// Fails if `archive` records a restore from a location that the cluster does not poll, and then starts to poll that.
-    /// The cluster's list lacks the locations that only an earlier release has used, and those that it has evicted.
-    pub(crate) async fn check_restore_location_polled(&self, archive: &Repository) -> NodeResult<()> {
-        let location = archive.read_restore_location(self.get_cluster_id().await?).await?;
-        let Some(location) = location.filter(|location| !self.list_backup_locations().contains(location)) else {
-            return Ok(());
-        };
-        self.add_backup_locations(std::slice::from_ref(&location)).await?;
-        Err(NodeError::Unavailable(format!("a restore may have replaced this cluster from {location}")))
+    /// Fences the cluster if `repository` records a restore from another location, which may be unreadable or unlisted.
+    pub(crate) async fn record_replacement_from(&self, repository: &Repository) -> NodeResult<()> {
+        let record = repository.read_restore_location(self.get_cluster_id().await?).await?;
+        if let Some(RestoreRecord { location, replacement_id: Some(id), .. }) = record {
+            self.archive.replacements.markers.lock().insert(format_record_key(id), location.clone());
+            try_insert_record(self, format_record_key(id), &location, false).await;
+        }
+        Ok(())
     }
 
     /// Lets the cluster continue after every restore that has replaced it so far.
     pub(crate) async fn dismiss_replacements(&self) -> NodeResult<()> {
-        let mut replacements = self.list_replacements();
+        let mut replacements = BTreeMap::new();
         // The nodes poll the archive's location once the archive has left it.
-        if let Some(location) = self.get_archive_setting().map(|setting| setting.location)
-            && let Ok(Ok(Some(key))) =
-                timeout(DISMISSAL_READ_TIMEOUT, self.read_marker(&location, &OnceCell::new(), || ())).await
-        {
-            replacements.insert(key, location);
+        if let Some(location) = self.get_archive_setting().map(|setting| setting.location) {
+            let repository = &OnceCell::new();
+            let read_record = async {
+                self.record_replacement_from(repository.get_or_try_init(|| open_repository(&location)).await?).await
+            };
+            let (marker, _) = tokio::join!(
+                timeout(DISMISSAL_READ_TIMEOUT, self.read_marker(&location, repository, || ())),
+                timeout(DISMISSAL_READ_TIMEOUT, read_record)
+            );
+            if let Ok(Ok(Some(key))) = marker {
+                replacements.insert(key, location);
+            }
         }
+        replacements.extend(self.list_replacements());
         for (key, location) in replacements {
             self.set_setting(&key, &ReplacementRecord { location, is_dismissed: true }).await?;
         }
@@ -191,18 +203,29 @@ pub(super) async fn poll_replacement_marker(node: Arc<Node>, location: String, w
             markers.extend(key.clone().map(|key| (key, location.clone())));
             key
         };
-        if let Some(key) = key.filter(|key| !node.consensus.get_cluster_map().records.contains_key(key)) {
-            // The next poll repeats it.
-            let _ = timeout(CHECK_TIMEOUT, insert_record(&node, key, &location)).await;
+        if let Some(key) = key {
+            if !node.get_setting::<ReplacementRecord>(&key).is_some_and(|record| record.is_dismissed) {
+                try_insert_record(&node, key, &location, false).await;
+            } else if !node.has_replacement_record(&location) {
+                // The dismissal has the restore's name for the location, which differs from the cluster's.
+                try_insert_record(&node, unread_key.clone(), &location, true).await;
+            }
         }
         publish_expiry(expiry);
         sleep_until(next_poll_at).await;
     }
 }
 
-async fn insert_record(node: &Node, key: String, location: &str) -> NodeResult<()> {
-    let value = system::encode_value(&ReplacementRecord { location: location.to_owned(), is_dismissed: false })?.into();
-    node.change_cluster(ClusterChange::InsertRecord { key, value }).await?;
-    tracing::error!(location, "recorded that a restore has replaced this cluster; its webhooks and grants wait");
-    Ok(())
+/// After a failure, the next read of the marker repeats it.
+async fn try_insert_record(node: &Node, key: String, location: &str, is_dismissed: bool) {
+    if node.consensus.get_cluster_map().records.contains_key(&key) {
+        return;
+    }
+    let insertion = async {
+        let value = system::encode_value(&ReplacementRecord { location: location.to_owned(), is_dismissed })?.into();
+        node.change_cluster(ClusterChange::InsertRecord { key, value }).await
+    };
+    if matches!(timeout(CHECK_TIMEOUT, insertion).await, Ok(Ok(()))) && !is_dismissed {
+        tracing::error!(location, "recorded that a restore has replaced this cluster; its webhooks and grants wait");
+    }
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::{
-    backup_locations::{LOCATIONS_RECORD, decode_backup_locations},
+    backup_locations::{LOCATIONS_RECORD, decode_backup_locations, merge_locations},
     open_repository,
     replacement::is_dismissal,
 };
@@ -125,7 +125,11 @@ impl Node {
         {
             self.set_setting_unless_changed(map_version, OUTBOX_PAUSED_RECORD, &is_paused).await?;
         }
-        self.add_backup_locations(&decode_backup_locations(&records)?).await?;
+        let mut locations = decode_backup_locations(&records)?;
+        if is_command_later(&map, LOCATIONS_RECORD, version)? == Some(true) {
+            locations = merge_locations(&decode_backup_locations(&map.records)?, &locations);
+        }
+        self.add_backup_locations(&locations).await?;
         for (key, value) in records {
             if is_dismissal(&key, &value) && map.records.get(&key) != Some(&value) {
                 self.change_cluster(ClusterChange::SetRecord { key, value: Some(value) }).await?;
@@ -313,10 +317,13 @@ impl Node {
 
     /// Tries to record the stop of the archive under `key`. A restore would take that archive for complete.
     pub(super) async fn mark_stopped_archive(&self, key: String) {
-        if let Some(setting) = self.get_setting::<ArchiveSetting>(&key)
-            && let successor = self.get_archive_setting().filter(|current| current.id > setting.id)
-            && write_stop_mark(&setting, successor.as_ref().map(|current| current.location.as_str())).await
-        {
+        let (Some(setting), current) = (self.get_setting::<ArchiveSetting>(&key), self.get_archive_setting()) else {
+            return;
+        };
+        // The next archive would not record itself as the successor of one whose start the cluster map has missed.
+        let is_missed = current.as_ref().is_none_or(|current| current.id < setting.id);
+        let successor = current.filter(|current| current.id > setting.id).map(|current| current.location);
+        if write_stop_mark(&setting, successor.as_deref()).await && !is_missed {
             tracing::info!(id = setting.id, location = setting.location, "recorded the archive's stop");
             // After a failure the mark is written again.
             let _ = self.consensus.change_cluster(ClusterChange::SetRecord { key, value: None }).await;

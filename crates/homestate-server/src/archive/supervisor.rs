@@ -197,7 +197,7 @@ async fn answer_pings(node: Arc<Node>, location: String) {
         }
         if let (Some(repository), Ok(cluster)) = (&repository, node.get_cluster_id().await) {
             // The writer reports an unreachable store.
-            let _ = tokio::join!(repository.answer_ping(cluster), node.check_restore_location_polled(repository));
+            let _ = tokio::join!(repository.answer_ping(cluster), node.record_replacement_from(repository));
         }
     }
 }

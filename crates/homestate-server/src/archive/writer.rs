@@ -121,7 +121,7 @@ impl Writer {
             && !pending.flush.bytes.is_empty()
         {
             if !self.has_checked_restore_location {
-                self.node.check_restore_location_polled(&open_repository(&self.setting.location).await?).await?;
+                self.node.record_replacement_from(&open_repository(&self.setting.location).await?).await?;
                 self.has_checked_restore_location = true;
             }
             if self.node.is_awaiting_poll() {

@@ -52,6 +52,12 @@ impl Location {
         fs::rename(self.path.join("homestate-v2"), self.root.path().join("unmounted")).unwrap();
     }
 
+    /// A file that is still being written does not count.
+    fn has_object_in(&self, directory_name: &str) -> bool {
+        let directory = self.path.join("homestate-v2").join(directory_name);
+        directory.exists() && list_files(&directory).iter().any(|path| path.file_name().unwrap().len() == 16)
+    }
+
     fn assert_mount_point_empty(&self) {
         assert_eq!(fs::read_dir(&self.path).unwrap().count(), 0, "{:?}", list_files(&self.path));
     }

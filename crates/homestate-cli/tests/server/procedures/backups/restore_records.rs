@@ -28,6 +28,14 @@ impl Deployment {
         (self.reset_record)();
     }
 
+    /// Returns once the archive is back, and has the record of the restore.
+    async fn restore_during_archive_outage(&self) {
+        self.archive.unmount();
+        run_at(&self.cluster, "restore", &self.second).await;
+        self.archive.mount();
+        wait_until("the archive has the record", async || self.archive.has_object_in("restore-locations")).await;
+    }
+
     async fn assert_only_second_restorable(mut self) {
         put_rule(&self.cluster, 1, self.household, "later").await;
         self.lose_cluster().await;
@@ -107,18 +115,16 @@ async fn restore_of_a_third_location_keeps_the_record_of_the_second() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn restore_is_recorded_at_an_archive_that_returns() {
-    let mut deployment = Deployment::start().await;
-    deployment.lose_cluster().await;
-    deployment.archive.unmount();
-    run_at(&deployment.cluster, "restore", &deployment.second).await;
-    deployment.archive.mount();
-    let directory = deployment.archive.path.join("homestate-v2/restore-locations");
-    let is_complete = |path: &PathBuf| path.file_name().unwrap().len() == 16;
-    wait_until("the archive has the record", async || {
-        directory.exists() && list_files(&directory).iter().any(is_complete)
-    })
-    .await;
-    deployment.assert_only_second_restorable().await;
+    for has_later_owner in [false, true] {
+        let mut deployment = Deployment::start().await;
+        deployment.lose_cluster().await;
+        if has_later_owner {
+            run_at(&deployment.cluster, "restore", &deployment.archive).await;
+            deployment.lose_cluster().await;
+        }
+        deployment.restore_during_archive_outage().await;
+        deployment.assert_only_second_restorable().await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -173,4 +179,91 @@ async fn restore_from_a_location_that_the_cluster_does_not_list_fences_it() {
     start_until_fenced(&mut cluster).await;
     run_at(&cluster, "move-archive", &archive).await;
     put_rule(&cluster, 1, household, "continued").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn record_at_the_archive_fences_a_cluster_that_cannot_read_the_second_location() {
+    let (Deployment { mut cluster, household, archive, second, .. }, third) =
+        (Deployment::start().await, Location::create());
+    third.back_up(&cluster).await;
+    // The first dismissal does not cover the second restore.
+    for (location, suffix) in [(&second, "/../backups"), (&third, "")] {
+        let standby = start_single_shard().await;
+        (1..=3).for_each(|node| cluster.processes.kill_node(node).unwrap());
+        expect_success(&format!("cluster restore --allow-gaps {}{suffix}", location.option), standby.get_path()).await;
+        drop(standby);
+        location.unmount();
+        start_until_fenced(&mut cluster).await;
+        run_at(&cluster, "move-archive", &archive).await;
+        location.mount();
+        put_rule(&cluster, 1, household, &format!("continued-{}", suffix.len())).await;
+    }
+    archive.back_up(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn late_record_does_not_hide_the_later_changes_of_the_archive() {
+    let mut deployment = Deployment::start().await;
+    deployment.cluster.create_household().await;
+    deployment.lose_cluster().await;
+    deployment.restore_during_archive_outage().await;
+    deployment.lose_cluster().await;
+    expect_gap(&deployment.cluster, &deployment.second, "outdated copy").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn location_of_a_dismissed_restore_is_the_outdated_one() {
+    for is_record_late in [false, true] {
+        let (mut deployment, mut standby) = tokio::join!(Deployment::start(), start_single_shard());
+        let (Deployment { cluster, household, archive, second, reset_record }, third) =
+            (&mut deployment, Location::create());
+        (1..=3).for_each(|node| cluster.processes.kill_node(node).unwrap());
+        if is_record_late {
+            archive.unmount();
+        }
+        run_at(&standby, "restore", second).await;
+        put_rule(&standby, 1, *household, "dismissed").await;
+        (1..=3).for_each(|node| standby.processes.kill_node(node).unwrap());
+        if is_record_late {
+            archive.mount();
+        }
+        start_until_fenced(cluster).await;
+        let target = if is_record_late { &*archive } else { &third };
+        run_at(cluster, "move-archive", target).await;
+        if is_record_late {
+            (1..=3).for_each(|node| standby.processes.start_node(node).unwrap());
+            wait_until("the archive has the record", async || archive.has_object_in("restore-locations")).await;
+            (1..=3).for_each(|node| standby.processes.kill_node(node).unwrap());
+        }
+        put_rule(cluster, 1, *household, "continued").await;
+        erase_cluster(cluster).await;
+        reset_record();
+        expect_gap(cluster, second, &format!("outdated copy of {}", target.path.display())).await;
+        expect_restorable(cluster, target, 0).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn repeated_restore_needs_no_archive_and_does_not_stop_its_own() {
+    for has_gap in [false, true] {
+        let mut cluster = Cluster::start_with(|options| options.shard_count = Some(2)).await;
+        let [archive, second] = [(); 2].map(|()| Location::create());
+        while cluster.create_household().await.shard != 1 {}
+        archive.back_up(&cluster).await;
+        second.back_up(&cluster).await;
+        cluster.create_household().await;
+        erase_cluster(&mut cluster).await;
+        archive.unmount();
+        let (data_path, saved_path) = (second.path.join("homestate-v2/shards/1/data"), second.path.join("saved"));
+        fs::rename(&data_path, &saved_path).unwrap();
+        let arguments = format!("cluster restore --concurrency 1 {}", second.option);
+        expect_refusal(&arguments, cluster.get_path(), "missing or damaged").await;
+        fs::rename(saved_path, data_path).unwrap();
+        if has_gap {
+            archive.mount();
+        }
+        let report = run_at(&cluster, if has_gap { "restore --allow-gaps" } else { "restore" }, &second).await;
+        assert_eq!(report["gaps"] != json!([]), has_gap, "{report}");
+        assert!(!second.has_object_in("stopped"));
+    }
 }

@@ -282,3 +282,43 @@ async fn shard_restore_from_a_second_location_takes_the_latest_pause_of_a_stoppe
         assert_eq!(cluster.admin.get_cluster_status().await.unwrap().outbox_paused, !is_resumed);
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn shard_restore_from_an_older_location_does_not_evict_a_later_one() {
+    let (mut cluster, standby) = tokio::join!(start_single_shard(), start_single_shard());
+    let locations @ [.., older, later] = &[(); 9].map(|()| Location::create());
+    for location in locations {
+        location.back_up(&cluster).await;
+    }
+    expect_success("cluster stop-archive", cluster.get_path()).await;
+    erase_disks(&mut cluster, &[1, 2]);
+    expect_success(&format!("cluster restore --stalled-shards {}", older.option), cluster.get_path()).await;
+    cluster.processes.wait_until_healthy().await.unwrap();
+    let arguments = format!("cluster restore {} --allow-gaps", later.option);
+    expect_refusal(&arguments, standby.get_path(), "has no archive there").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn missed_archive_that_was_unreadable_in_a_shard_restore_names_the_next_one() {
+    let (mut cluster, [archive, second, next]) = (start_single_shard().await, [(); 3].map(|()| Location::create()));
+    let household = cluster.create_household().await;
+    cluster.processes.wait_until_healthy().await.unwrap();
+    wait_until("node 3 has the household", async || cluster.list_keys(3, household).await.is_some()).await;
+    cluster.processes.kill_node(3).unwrap();
+    for location in [&archive, &second] {
+        wait_for_success(&cluster, &format!("cluster backup {}", location.option)).await;
+    }
+    let reset_record = outdated_locations::save_archive_record(&cluster);
+    start_survivor(&mut cluster).await;
+    archive.unmount();
+    expect_success(&format!("cluster restore --stalled-shards {}", second.option), cluster.get_path()).await;
+    archive.mount();
+    wait_until("the archive has a stop mark", async || archive.has_object_in("stopped")).await;
+    wait_for_success(&cluster, &format!("cluster backup {}", next.option)).await;
+    put_rule(&cluster, 3, household, "later").await;
+    wait_until("the archive names its successor", async || archive.has_object_in("successors")).await;
+    erase_cluster(&mut cluster).await;
+    reset_record();
+    let expected = format!("outdated copy of {}", next.path.display());
+    expect_refusal(&format!("cluster restore {}", archive.option), cluster.get_path(), &expected).await;
+}

@@ -7,4 +7,4 @@
 - **Fix:** The first open by this release restores them.
 - **Test:** `the_first_open_restores_the_boundaries_of_transactions_from_which_an_earlier_release_deleted_rows` failed without the fix.
 - **Cost:** That open scans the pending writes.
-- **Limits:** It needs intact pending rows and disk space at that open. In a damaged table, a deleted row looks like a destroyed one.
+- **Limits:** It needs intact pending rows and disk space at that open. Otherwise [the rebuild](rebuild-at-upgrade-drops-intact-write.md) restores them.

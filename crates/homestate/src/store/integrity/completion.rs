@@ -17,6 +17,7 @@ use super::{
     former_log::{self, FormerLog},
     replay::Replay,
     salvage::{self, Salvage},
+    split_transactions::PendingEvidence,
 };
 use crate::{
     Error, Result, StoreTransaction,
@@ -61,7 +62,19 @@ impl StoreTransaction<'_> {
             sync_time::answer_sync_request(self, (device, None))?;
             return Ok(RepairProgress::Idle);
         };
-        let mut arrivals: Arrivals = self.read_document(arrivals::DOCUMENT_NAME)?.unwrap_or_default();
+        let arrivals: Option<Arrivals> = self.read_document(arrivals::DOCUMENT_NAME)?;
+        // Only the rebuild of an earlier release leaves no such document.
+        if arrivals.is_none() && self.state.is_repairing && !salvage.is_incomplete {
+            PendingEvidence {
+                pending: salvage.pending.clone(),
+                confirmed: salvage.confirmed.clone(),
+                row_ids: &Default::default(),
+                has_current_ids: false,
+                is_one_page_damaged: false,
+            }
+            .restore_boundaries(self.connection)?;
+        }
+        let mut arrivals = arrivals.unwrap_or_default();
         if self.state.is_reuploading {
             return Ok(RepairProgress::Waiting);
         }

@@ -31,6 +31,7 @@ mod salvaged_items;
 mod salvaged_reads;
 mod skipped_writes;
 pub(super) mod spare;
+mod split_transactions;
 pub(super) mod vfs;
 mod wal;
 mod wal_frames;

@@ -25,6 +25,7 @@ use super::{
     page::{Condition, PAGE_BYTES, Page, RESERVED_BYTES_OFFSET},
     read_errors::build_unreadable_error,
     spare,
+    split_transactions::PendingEvidence,
 };
 use crate::{
     Error, Result, StoreTransaction,
@@ -156,6 +157,28 @@ impl Collector<'_> {
             && state.unpositioned.contains(row.version)
             && !self.salvage.confirmed.contains(row.version);
         if is_pending { self.collect_write(row, false) } else { Ok(()) }
+    }
+
+    fn restore_boundaries(&self, source: &dyn PageSource, witness: Option<&Witness>) -> Result<()> {
+        let mut damaged_page_count = 0;
+        source.visit_pages(&mut |_, condition| {
+            damaged_page_count += usize::from(condition == Condition::Damaged);
+            Ok(())
+        })?;
+        let (row_ids, has_current_ids) =
+            (&self.arrivals.row_ids, source.is_current() && self.earlier_versions.is_empty());
+        let is_one_page_damaged = has_current_ids && damaged_page_count == 1;
+        let pending = match &self.state {
+            Some(state) => state.unpositioned.clone(),
+            None if is_one_page_damaged => {
+                row_ids.keys().copied().chain(witness.iter().flat_map(|witness| witness.pending.iter())).collect()
+            }
+            None => return Ok(()),
+        };
+        let recent_versions = self.state.iter().flat_map(|state| state.actors.iter_recent_versions());
+        let confirmed = self.salvage.confirmed.iter().chain(recent_versions).collect();
+        PendingEvidence { pending, confirmed, row_ids, has_current_ids, is_one_page_damaged }
+            .restore_boundaries(self.target)
     }
 
     /// `spare` is `None` if it cannot be read.
@@ -312,6 +335,7 @@ fn create_target(
         source.visit_outdated_pages(&mut |page| {
             cells::visit_rows(source, page, Condition::Intact, |row| collector.collect_outdated_row(row))
         })?;
+        collector.restore_boundaries(source, witness.as_ref())?;
         collector.finish((scope == Scope::Rebuild).then_some(source), witness, spare)
     })
 }

@@ -330,6 +330,23 @@ fn round_that_the_next_leader_has_appended_to_reports_a_leader_change_and_sends_
     assert_eq!(cloud.authority.poll_reply(LAPTOP), None);
 }
 
+#[test]
+fn removal_that_a_failed_authority_proposed_is_not_missed_between_the_rounds_of_its_successor() {
+    let mut cloud = Cloud::new();
+    let request = Request::Membership(membership::Request::RemoveDevice { device: DeviceId(PHONE) });
+    cloud.authority.receive(OPERATOR, Message::Request { id: 1, request });
+    let Some(Round::Append(append)) = cloud.authority.prepare_round(&mut cloud.log, 0).unwrap() else { panic!() };
+    cloud.authority = Authority::new(EpochId(78));
+    cloud.connect(LAPTOP, Knowledge::default());
+    assert!(cloud.log.apply(&append).unwrap());
+    cloud.open_session(PHONE);
+    cloud.authority.receive(PHONE, build_hello(Knowledge::default()));
+    let round = cloud.authority.prepare_round(&mut cloud.log, 0);
+    let result = round.and_then(|round| round.map(|_| cloud.authority.finish_round(&mut cloud.log)).transpose());
+    assert_eq!(cloud.authority.poll_reply(PHONE), None);
+    assert!(matches!(result, Err(Error::LeaderChanged(_))), "{result:?}");
+}
+
 /// Fails every lookup of a user item, which on a node decompresses values, and counts the scans.
 struct ScanOnlyView(MemoryLog, usize);
 

@@ -159,6 +159,8 @@ pub struct Authority {
     is_evaluation_requested: bool,
     /// The head that the log has once the round in flight has committed.
     expected_head: Option<Cursor>,
+    /// Between rounds: the end of the log for which `household` is valid.
+    last_head: Cursor,
     /// The time of the last round. It affects only pacing.
     now_ms: i64,
     may_time_be_behind: bool,
@@ -183,6 +185,7 @@ impl Authority {
             repair: None,
             is_evaluation_requested: false,
             expected_head: None,
+            last_head: Cursor::default(),
             now_ms: 0,
             may_time_be_behind: false,
             archive_progress: ArchiveProgress::Disabled,
@@ -287,6 +290,15 @@ impl Authority {
         if self.expected_head.is_some() {
             return Ok(None);
         }
+        // The entry of an authority that failed in this term can commit between two rounds.
+        let head = log.get_head()?;
+        if head != self.last_head && self.household.as_ref().is_some_and(|household| !household.was_log_empty) {
+            return Err(Error::LeaderChanged(format!(
+                "the log ends at {head:?}, but the last round ended at {:?}",
+                self.last_head
+            )));
+        }
+        self.last_head = head;
         let progress = self.archive_progress;
         self.sessions.values_mut().for_each(|session| session.release_archive_output(progress, now_ms));
         self.advance_probes(now_ms);
@@ -401,6 +413,7 @@ impl Authority {
                 "the log ends at {head:?}, but the round expected {expected_head:?}"
             )));
         }
+        self.last_head = head;
         self.sessions.values_mut().for_each(|session| session.confirm_replies());
         Ok(())
     }

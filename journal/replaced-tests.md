@@ -79,7 +79,7 @@ The tests' seeds pass with the corrections. These other seeds failed with the ch
 | `test_close_ends_a_watch_and_releases_the_store` | `pytest.raises` ran in a thread, where it could not fail the test | Accepted: stricter |
 | `backup_refuses_the_empty_mount_point_of_its_archive_under_any_name`, and the other users of `unmount` | It once found an entry in the mount point. From reading, a write in progress at the unmount creates one, and is not confirmed. The tests clear the mount point, and require that their commands then leave it empty | It hid [a bug](bugs/write-races-with-unmount.md). Restored: no test clears the mount point, and `mount` asserts that it is empty |
 | `add_node_takes_its_id_from_the_cluster_and_may_be_repeated_beside_a_dead_node` | Its random port once equalled that of a member that had not started. It excludes the members' ports | Accepted: same assertion, and only the id can cause the refusal |
-| `terminated_leader_records_the_outcome_of_its_running_webhook` | It [terminated the wrong node](bugs/drain-test-terminates-wrong-node.md) after a leader change. It terminates the node that has the webhook's connection, with the same assertions | No second model has checked it |
+| `terminated_leader_records_the_outcome_of_its_running_webhook` | It [terminated the wrong node](bugs/drain-test-terminates-wrong-node.md) after a leader change. It terminates the node that has the webhook's connection, with the same assertions | As strict: every attempt has all assertions, a failed one is not retried, and a pass needs a leader |
 
 The other changes to tests between e1171e8 and 4034252 add tests or their support, and remove no assertion.
 
@@ -159,7 +159,7 @@ or move support code are omitted.
 |---|---|---|
 | `effect_whose_permit_expires_after_its_start_record_runs_only_with_a_new_one` | It expected `not_run`. The permit is now [renewed](bugs/slow-guard-sync-drops-effects.md), so it expects `succeeded`, and still fails if the handler runs under the expired permit | As strict: the outcome is exact, and a run under the first permit panics |
 | `simultaneous_actions_that_must_not_be_held_each_wait_for_capacity` | It asserted that a refusal takes 3 s. It runs the library on a paused clock, in place of the daemon, and requires that five actions wait and all six succeed. `an_action_without_capacity_is_refused_if_it_must_not_be_held_and_is_otherwise_unsent` has the refusal | Stricter on the result. **Weaker in scope:** it bypasses the daemon, and neither test requires that a refusal waits until its deadline. Partly restored: the second test requires that again, for one action |
-| `write_that_precedes_the_download_of_its_callers_commit_replaces_that_commits_write`, `forbidden_write_that_precedes_the_download_keeps_its_callers_commit` | Removed when [their fix was undone](bugs/fd4c218-feed-misses-retired-write.md). `gate/report-conflicts-with-own-action-write` is an expected failure again | Awaiting a second check |
+| `write_that_precedes_the_download_of_its_callers_commit_replaces_that_commits_write`, `forbidden_write_that_precedes_the_download_keeps_its_callers_commit` | Removed when [their fix was undone](bugs/fd4c218-feed-misses-retired-write.md). `gate/report-conflicts-with-own-action-write` is an expected failure again | **Weaker:** eight passing cases became one expected failure. Accepted: they assert the undone fix, and the README lists the bug. The second test guarded a retirement that no longer exists |
 | `write_supersedes_its_callers_commit_that_is_not_downloaded` | Removed with [its fix](bugs/peer-shows-superseded-action-write.md). The expected failure `gate/report-conflicts-with-own-action-write` shows the bug | **Weaker:** a passing test became an expected failure. 74af8de8 had neither the test nor the fix. Restored with a new fix: `write_that_precedes_the_download_of_its_callers_commit_replaces_that_commits_write` |
 | `new_shards_whose_initial_voter_died_are_started_by_a_shard_restore` | It asserted the stall. As `new_shards_start_although_an_initial_voter_died` it requires leaders without a restore, and keeps its other steps | Stricter. It no longer restores a shard that never started |
 | `former_members_that_return_with_their_disks_rejoin_the_recreated_group` | The restarted sole voter gets `ConfirmDisk`, because leading without it [was a bug](bugs/old-disk-of-sole-voter.md). Same assertions | Same assertions, but **weaker on availability:** the voter no longer has to lead by itself, which is that fix's cost |
@@ -203,7 +203,7 @@ The verdicts come from the diff up to b71e12ab. Changes that only add tests or c
 | `held_submission_is_not_answered_with_the_reported_commit_of_other_content` | Undeclared. Its action gained a write of one byte, to share the setup with a test of large actions | As strict: same status. It no longer has an action without writes |
 | `DeviceTest.kt` | Undeclared. It also stalls a callback beyond its permit | Stricter |
 | The script `restored-store-forgets-watch` | It deletes the guard, to show what its fix left | Accepted: still an expected failure. `restored_store_watches_a_commit_that_is_not_resubmitted` has the fixed case |
-| The script `two-restores-miss-contested` | Its phone runs fd4c218, to show what its fix left. The former case is its control | Awaiting a second check |
+| The script `two-restores-miss-contested` | Its phone runs fd4c218, to show what its fix left. The former case is its control | Accepted: same check, and still an expected failure. CI runs no control, but a Rust test has the fixed case among 32 with exact flags |
 | The script `copied-peer-contests-received-commit` | It became `fd4c218-peer-contests-received-commit` | Accepted: still an expected failure. A Rust test has the fixed case, with the exact flags of 20 commits |
 | The script `positioned-relay-after-backlog-refuses` | Undeclared. As `large-backlog-refuses-fd4c218-device`, its new device runs fd4c218 | Accepted: same workload and check, and still an expected failure |
 | The scripts `export-misses-unarchived-removal`, `unmounted-interim-location-is-no-gap` | Undeclared. Removed with their fixes | As strict: Rust tests run the commands on real nodes, and require the refusal. The second does not go on to restore from the remounted location |
@@ -222,11 +222,28 @@ The verdicts come from the diff up to b71e12ab. Changes that only add tests or c
 | `RepairRestarts` | A download counts for the restore of its reupload. A [third restart](bugs/repair-reuploads-twice.md) is allowed if it retires a version of an item whose write the first plan lacked | **Weaker:** it raises a limit that seeds 134777 and 327698 exceeded. Two tests bound it, but it is wider than its reason: any later write of the item suffices, destroyed or not. Narrowed, see below |
 | `Registers::add_earlier_actions` | An action need not supersede one whose [local record is destroyed](limits/destroyed-copies.md), reported and not resubmitted | **Weaker.** Accepted: it admits only a conflict, and no lost value. `lost_submitter_excuses_a_conflict_only_until_the_resubmission` rejects four neighbours. Seeds 8515 and 8538 are now in the suite |
 | `max_batch_bytes`, `max_entry_bytes` | Undeclared. New options, and a check of an entry's size | Stricter: the defaults set no limit |
-| `LoggedWrites::read_log` | A repair's [copy of a replaced value](bugs/simulator-misreads-copy-of-replaced-value.md) never gets its original's version. Seed 1000077869 passes with no change of the product. The copy is still a finding unless a removed device wrote its key | Awaiting a second check |
+| `LoggedWrites::read_log` | A repair's [copy of a replaced value](bugs/simulator-misreads-copy-of-replaced-value.md) never gets its original's version. Seed 1000077869 passes with no change of the product. The copy is still a finding unless a removed device wrote its key | **Weaker.** Accepted: it exempts only a copy whose version is derived from the one write that it supersedes, and the rule for markers then applies. A test rejects another predecessor, and a writer that is not removed |
+
+## Changes since b71e12ab
+
+The verdicts come from the diff up to c63783db. All of these were undeclared. Changes that only add tests, assertions or seeds are omitted.
+
+| Test, script or check | Change and reason | Verdict |
+|---|---|---|
+| `export_takes_less_memory_than_its_values`, two tests in `restore_rules/settings.rs` | Their steps moved to shared functions | As strict: same limits and values. The first also requires exit 0 |
+| `begin_restore_hold` in the compaction tests | Its device gets a key hash, because a record without one is now a [placeholder](bugs/lost-enrollment-stays-unlisted.md), which begins no hold | As strict: same assertions, and an enrolled device has a key |
+| `World::send_packet` | A node of Raft protocol 2 also receives no later message | As strict: it follows the product, and no assertion changed |
+| `MemoryStateMachine`, the setup in `added_shards.rs` | The test double follows two new methods of the product, and steps moved to shared functions | As strict: no assertion changed |
+| `RACE_SCRIPT_NAMES` | Removed. `added-shard-stalls-rolling-upgrade` and `fd4c218-relay-drops-replaced-value` must pass, with unchanged steps | Stricter: every expected failure is strict |
+| The script `lost-enrollment-stays-unlisted` | Removed with its fix | As strict on the record, on real nodes. The Rust test reads the device's list, and not that of `household inspect` |
+| The script `two-restores-contest-seen-commit` | Removed with its fix | **Weaker in scope:** its Rust tests run in one process |
+| The scripts that were added and removed since b71e12ab | Their bugs are fixed, and the tests that `bugs/` names exist | Not compared assertion by assertion. Most of those tests run in one process |
 
 ## Narrowed waivers
 
-The model that gave the verdicts since 52c745d8 wrote these, and no second model has checked them. Each only adds a condition.
+The model that gave the verdicts since 52c745d8 wrote these. A second model read them and ran their tests: each only adds a condition,
+so each is stricter than its waiver, and still weaker than no waiver. The fourth accepts a write that was pending in any damaged store, even
+an intact one. The tests of the first and the last two supply the conditions themselves, so only seeds cover how the simulator derives those.
 
 | Waiver | Now | Test |
 |---|---|---|

@@ -80,6 +80,7 @@ The tests' seeds pass with the corrections. These other seeds failed with the ch
 | `backup_refuses_the_empty_mount_point_of_its_archive_under_any_name`, and the other users of `unmount` | It once found an entry in the mount point. From reading, a write in progress at the unmount creates one, and is not confirmed. The tests clear the mount point, and require that their commands then leave it empty | It hid [a bug](bugs/write-races-with-unmount.md). Restored: no test clears the mount point, and `mount` asserts that it is empty |
 | `add_node_takes_its_id_from_the_cluster_and_may_be_repeated_beside_a_dead_node` | Its random port once equalled that of a member that had not started. It excludes the members' ports | Accepted: same assertion, and only the id can cause the refusal |
 | `terminated_leader_records_the_outcome_of_its_running_webhook` | It [terminated the wrong node](bugs/drain-test-terminates-wrong-node.md) after a leader change. It terminates the node that has the webhook's connection, with the same assertions | As strict: every attempt has all assertions, a failed one is not retried, and a pass needs a leader |
+| `reads_are_repeated_at_the_next_leader_when_their_replica_moves` | Its wait for the move once panicked at the 503 of a digest that overlapped the replica's removal. It polls again after an error, with the same timeout and assertion | Awaiting a second check |
 
 The other changes to tests between e1171e8 and 4034252 add tests or their support, and remove no assertion.
 

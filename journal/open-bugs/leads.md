@@ -4,6 +4,7 @@ Suspected bugs with no script, model-labelled. Each comes from reading the code 
 known issues, and `../bugs/` the limits of each fix.
 
 ## Cluster and nodes
+- `added_node_gets_the_targets_and_one_without_them_leads_nothing` once timed out on a loaded machine, while it waited for a healthy cluster with settled leaders. It was not traced.
 - Once a cluster stayed unhealthy for 60 s after a node's pause during `move-archive`. In 174 moves between directories under load, with pauses of 0.4 to 16 s, it was healthy within 0.3 s of their end.
 
 ## Backup and restore

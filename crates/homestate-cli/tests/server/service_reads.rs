@@ -206,7 +206,9 @@ async fn reads_are_repeated_at_the_next_leader_when_their_replica_moves() {
         fs::rename(log.original_path, log.path).unwrap();
         let (code, output) = cluster.run_command(&format!("cluster drain-node --node {}", blocked.node)).await;
         assert_eq!(code, 0, "{output}");
-        let has_moved = async || cluster.list_keys(other.node, other.household).await.is_none();
+        // A digest that overlaps the replica's removal gets 503.
+        let has_moved =
+            async || matches!(cluster.admin.get_replica_digest(other.node, other.household).await, Ok(None));
         wait_until("the replica has moved", has_moved).await;
         fs::File::options().read(true).write(true).open(log.fifo_path).unwrap()
     };

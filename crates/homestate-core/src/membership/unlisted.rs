@@ -7,7 +7,7 @@ use crate::{DeviceId, Principal, Result, Role, limits::MAX_DEVICES_PER_HOUSEHOLD
 const UNKNOWN_KEY_HASH: Digest = [0; 32];
 
 impl DeviceRecord {
-    fn build_placeholder(device: DeviceId) -> Self {
+    pub(crate) fn build_placeholder(device: DeviceId) -> Self {
         let (name, member, role) = ("unknown".to_owned(), "unknown".to_owned(), Role::Member);
         Self { device, name, member, role, key_hash: UNKNOWN_KEY_HASH, enrolled_at_ms: 0, removed_at_ms: None }
     }

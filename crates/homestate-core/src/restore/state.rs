@@ -59,7 +59,7 @@ pub(crate) struct RestoreState {
     /// Never lists a removed device.
     missing_reports: BTreeMap<StoreId, MissingReport>,
     /// Present after a restore from a snapshot, which may lack enrollments. An enrolled device that is not listed here
-    /// becomes awaited, unless an override has ended the hold. One with only a placeholder is awaited if it was active.
+    /// becomes awaited, unless an override has ended the hold. A placeholder counts only if it precedes the restore.
     known_devices: Option<BTreeSet<DeviceId>>,
 }
 
@@ -97,6 +97,7 @@ impl RestoreState {
             Input::Override => true,
             _ => !self.is_held() && !self.missing_reports.is_empty(),
         };
+        let awaits_placeholders = matches!(input, Input::Begin { source: RestoreSource::Snapshot, .. });
         match input {
             Input::Begin { id, source, position, now_ms, active_stores } => {
                 assert!(id > self.id, "restore {id:?} does not follow {:?}", self.id);
@@ -119,7 +120,7 @@ impl RestoreState {
         for record in devices {
             if record.is_removed() {
                 self.missing_reports.retain(|store, _| store.device != record.device);
-            } else if !record.is_placeholder()
+            } else if (awaits_placeholders || !record.is_placeholder())
                 && self.known_devices.as_mut().is_some_and(|known| known.insert(record.device))
             {
                 let report = if is_waived { MissingReport::Overridden } else { MissingReport::Awaited };
@@ -191,5 +192,24 @@ impl RestoreState {
 impl StoreId {
     pub(super) fn is_reported_by(self, device: DeviceId, holder: HolderId) -> bool {
         self.device == device && self.holder.is_none_or(|own| own == holder)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn placeholder_is_awaited_only_by_a_later_restore_from_a_snapshot() {
+        let build_begin = |generation, source| {
+            let id = RestoreId { generation: Generation(generation), rollback_count: 0 };
+            Input::Begin { id, source, position: 1, now_ms: 0, active_stores: Vec::new() }
+        };
+        let devices = [DeviceRecord::build_placeholder(DeviceId(7))];
+        let state = RestoreState::default().apply(build_begin(1, RestoreSource::Snapshot), &[]);
+        let state = state.apply(Input::Upload, &devices).apply(build_begin(2, RestoreSource::ArchiveEnd), &devices);
+        assert!(!state.is_held());
+        let state = state.apply(build_begin(3, RestoreSource::Snapshot), &devices);
+        assert_eq!(state.list_awaited_devices(), [DeviceId(7)]);
     }
 }

@@ -9,9 +9,11 @@ use homestate::{
         EpochId,
         authority::{Authority, Round, is_reupload_running},
         batch::Operation,
+        escrow::HolderId,
         membership,
         memory_log::MemoryLog,
         request::Request,
+        restore,
         sync::resumption::{MIN_PREVIEWED_BYTES, build_preview},
         wire::{Fragment, FragmentKind, Message},
     },
@@ -126,6 +128,22 @@ impl Network {
         self.authority.receive(0, Message::Request { id: 0, request });
         self.run_rounds();
         self.authority.close_session(0);
+    }
+
+    /// Reports each store to a restore that awaits it, as the action coordinator does after a sync. Returns whether any was due.
+    pub fn send_due_reports(&mut self) -> bool {
+        let (holder, mut has_reported) = (HolderId(1), false);
+        for index in 0..self.stores.len() {
+            let device = self.stores[index].get_principal().device;
+            let Some(id) = restore::find_due_report(&mut self.log, device, holder).unwrap() else { continue };
+            let connection_index = self.connect(index, None);
+            self.run_until_idle(connection_index).unwrap();
+            let (_, exchange) = self.connections[connection_index].endpoints[0].replica.as_mut().unwrap();
+            exchange.send_request(Request::Restore(restore::Request::Report { id, holder }));
+            self.run_until_idle(connection_index).unwrap();
+            has_reported = true;
+        }
+        has_reported
     }
 
     fn generate_id(&mut self) -> u64 {
@@ -289,14 +307,19 @@ impl Network {
         Ok(has_moved)
     }
 
+    fn run_until_idle(&mut self, connection_index: usize) -> Result<(), Error> {
+        let (replicas, mut step_count) = (self.get_replicas(connection_index), 0);
+        while self.run_step(connection_index, 0, usize::MAX)? | self.run_step(connection_index, 1, usize::MAX)? {
+            step_count += 1;
+            assert!(step_count < 5000, "the session of replicas {replicas:?} never becomes idle");
+        }
+        Ok(())
+    }
+
     /// Runs a new connection until it is idle, and closes it.
     pub fn try_sync(&mut self, index: usize, peer: Option<usize>) -> Result<(), Error> {
         let connection_index = self.connect(index, peer);
-        let mut step_count = 0;
-        while self.run_step(connection_index, 0, usize::MAX)? | self.run_step(connection_index, 1, usize::MAX)? {
-            step_count += 1;
-            assert!(step_count < 5000, "the session of replica {index} with {peer:?} never becomes idle");
-        }
+        self.run_until_idle(connection_index)?;
         assert!(
             self.connections[connection_index].is_synchronized,
             "the session of replica {index} with {peer:?} stalled"

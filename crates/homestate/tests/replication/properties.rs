@@ -353,6 +353,9 @@ impl History {
     fn check_convergence(&mut self) {
         self.trace(format_args!("sync all"));
         self.network.sync_all();
+        if self.network.send_due_reports() {
+            self.network.sync_all();
+        }
         let expected: Vec<Item> =
             self.network.log.iter_items().filter(|item| !is_system_key(&item.key) && !item.is_absent()).collect();
         for index in 0..self.network.stores.len() {

@@ -200,6 +200,7 @@ The verdicts come from the diff up to b71e12ab. Changes that only add tests or c
 | Test or script | Change and reason | Verdict |
 |---|---|---|
 | `reads_are_repeated_at_the_next_leader_when_their_replica_moves` | Its FIFO [no longer blocks a snapshot](bugs/replica-move-test-blocks-snapshot.md), and it waits until a read is blocked | As strict: same assertion, and one read is now certain to span the move. The other three may pass the FIFO |
+| `check_convergence` in `replication/properties.rs` | Its stores have only placeholders, which a restore [now awaits](bugs/placeholder-device-is-not-awaited.md). They send their due reports after the last step. The seeds, steps and assertions are the same | Awaiting a second check |
 | `read_response` in `service_reads.rs` | Undeclared. It joins a chunked body | Stricter: it requires the last chunk |
 | `held_submission_is_not_answered_with_the_reported_commit_of_other_content` | Undeclared. Its action gained a write of one byte, to share the setup with a test of large actions | As strict: same status. It no longer has an action without writes |
 | `DeviceTest.kt` | Undeclared. It also stalls a callback beyond its permit | Stricter |

@@ -8,7 +8,6 @@
 - **Test:** `device_whose_enrollment_a_restore_has_lost_is_listed_after_its_sync` failed with the previous program. The script passes.
 - **Cost:** One more lookup for each session of a household that was restored without a continuous archive.
 - **Failed attempt:** Awaiting a placeholder in the next restore. The stores of three replication property tests neither enroll nor
-  report, so their holds never ended.
-- **Limits:** As before, the next restore awaits the device only if it was active.
-  Its name is `unknown`. A relayed session does not carry its key, so until a store reports its record, a
+  report, so their holds never ended. A [later fix](placeholder-device-is-not-awaited.md) makes them report.
+- **Limits:** Its name is `unknown`. A relayed session does not carry its key, so until a store reports its record, a
   [new issuer](../limits/enrollment-lost-before-new-issuer.md) still locks it out. A renewal has the key, and could store it.

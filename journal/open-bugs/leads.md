@@ -6,8 +6,10 @@ known issues, and `../bugs/` the limits of each fix.
 ## Cluster and nodes
 - `added_node_gets_the_targets_and_one_without_them_leads_nothing` once timed out on a loaded machine, while it waited for a healthy cluster with settled leaders. It was not traced.
 - Once a cluster stayed unhealthy for 60 s after a node's pause during `move-archive`. In 174 moves between directories under load, with pauses of 0.4 to 16 s, it was healthy within 0.3 s of their end.
+- A metadata leader of fd4c218 counts `added_shards` toward its 64 KiB of records, so thousands of unstarted shards could make it refuse a setting. Two runs with 2,500 beside a dead node refused none, but did not establish which node led.
 
 ## Backup and restore
+- Seen in a test: `restore --allow-gaps` from the location of a dismissed restore replaces only that restore's cluster. The continued one is not fenced, as after a restore from a copy.
 - A conflict can have a replaced value twice if both the lost and the restored log have flagged a forbidden write, and its author has since overwritten that (1 of 6 orders of the reports, on the real programs). Nothing is lost, the flag is right, and the replicas agree.
 - A household that is held at the archive's end is restored with its overwritten writes, which can fill a disk. The lost cluster kept those of the hold too, so this needs a hold that began without a restore.
 - One run of five lacked a new shard's backup after 8 s. In 40 later additions to a directory, each had one within 0.1 s of the command.

@@ -17,14 +17,19 @@ known issues, and `../bugs/` the limits of each fix.
 
 ## Remainders of fixes
 - A large conflict is loaded whole by a replica digest and by `household export`.
-- A merge of ledgers only estimates [a write-off in a period that fd4c218 ended](../bugs/late-report-drops-write-off.md), and can [join a previous week](../bugs/late-report-charges-previous-week.md) to the current one.
+- A merge of ledgers counts only [the larger of two versions' overdrafts](../bugs/late-report-drops-write-off.md) in a period. It can also charge too much: it [joins overlapping periods](../bugs/late-report-charges-previous-week.md), counts [earlier days' escrow spends](../bugs/late-period-change-drops-escrow-spend.md) in a shortened period, and lets [an old, partly refunded escrow spend](../bugs/write-off-cancels-reported-refund.md) cancel a refund.
 - If a forbidden write arrives before an owner's concurrent put or delete, the value that both replaced stays beside them, flagged, as `writers` documents. In the opposite order a forbidden put gets a needless delete marker. In all eight cases on the real programs nothing was lost, and the replicas agreed.
-- A lost policy's flag [can outlast](../bugs/flag-outlasts-lost-relaxation.md) the report of its relaxation, as after an override or a repaired store's report.
+- A lost policy's flag [can outlast](flag-outlasts-late-relaxation.md) the report of its relaxation after a reported purge, or on a key with another forbidden write.
+- An fd4c218 relay still [withholds the value](../bugs/fd4c218-relay-drops-replaced-value.md) that a forbidden write replaced, if an earlier release saved that write.
+- If damage hides which puts were live, a repaired store's report [returns a value that it deleted](../bugs/repair-returns-own-deleted-value.md), or [keeps a repeated put](../bugs/repaired-report-drops-repetition.md) as a conflict.
+- An unsent write that follows a destroyed one [sets `contested` needlessly](../bugs/write-after-destroyed-one-contests-seen-commit.md) if its key is not among the last 2,048.
+- A kill [between its release and the socket](../bugs/crash-holds-unsent-refuse-action.md) leaves an unsent action with `on_unavailable: refuse` held.
+- Two shard restores at once, on two sides of a partition, [restore two groups](../bugs/paused-metadata-voter-fences-repeated-restore.md).
+- A stopped archive still [follows the record of a restore](../bugs/dismissed-restore-outdates-archive.md), so it can be called outdated although it is not.
 
 ## Missing tests
 - `commands_fail_while_the_daemon_is_stopped` got "Connection refused" in 1 of 29 runs, so its stopped daemon had ended. The cause is unknown.
-- `commands_fail_while_the_daemon_is_stopped` once got "Connection refused" from the stopped daemon. It was not traced, and 28 further runs passed.
-- Not tried on the real programs: tombstone purges, Kotlin and Swift under faults.
+- Not tried on the real programs: Kotlin and Swift under faults.
 - The record checker has named checks for about 50 promises. It lacks SEC-3, SEC-7, SEC-8, UPG-4, LIM-6 to LIM-8, B6 to B8, WEB-4 and WEB-5, among others.
 - The simulator's kind `policy` has no overrides, removals, damaged stores or overwrites.
 - `../seeded-restore-bugs.patch` was not refreshed for today's code. The checks of copies, grants and pending effects were seeded by hand.

@@ -5,6 +5,7 @@ import ctypes
 import http.server
 import json
 import os
+import random
 import shutil
 import signal
 import subprocess
@@ -23,6 +24,7 @@ OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 PROCESSES = []
 MOUNTS = []
 WEBHOOK_PORT = 20900
+PHOTO = random.Random(1).randbytes(20_000)
 
 
 class SetupError(Exception):
@@ -215,6 +217,22 @@ class Device:
 
     def submit_action(self, action, *options):
         return self.run("action", "submit", "-", *options, stdin=json.dumps(action))
+
+    def put_photo(self):
+        """Uploads `PHOTO` in a record of its own, which the store does not compress."""
+        path = self.directory.parent / "photo"
+        path.write_bytes(PHOTO)
+        self.run("put", "photo", "--file", path)
+        self.run("sync")
+
+    def damage_photo(self):
+        path = self.directory / "store.sqlite"
+        content = path.read_bytes()
+        # A page boundary splits at most one of the two ranges.
+        for offset in (10_000, 11_000):
+            content = content.replace(PHOTO[offset : offset + 32], bytes(32))
+        path.write_bytes(content)
+        require(self.try_run("verify").exit_code == 1, "verify finds the damage")
 
 
 class Cluster:

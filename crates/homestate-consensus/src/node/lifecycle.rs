@@ -200,6 +200,15 @@ impl Node {
         matches!(bootstrap.origin, Origin::Unregistered | Origin::AddedInThisBoot | Origin::AddedEarlier { .. })
     }
 
+    /// Reports whether a snapshot for `recipient` must wait until this node has created that replica durably. A crash in the
+    /// installation would otherwise leave an orphan, beside which the node never creates it.
+    pub(super) fn awaits_initial_replica(&mut self, shard: ShardId, recipient: ReplicaId) -> bool {
+        let Some(replica) = self.replicas.get(&shard) else {
+            return self.bootstraps.contains_key(&shard) && self.join_added_shard(shard, recipient);
+        };
+        replica.raft.get_last_index() == 0 && replica.last_write_sequence > self.context.wal.durable_sequence
+    }
+
     /// After this report, an initial voter without a replica has lost its disk.
     pub(super) fn report_replicated_shards(&mut self) {
         let is_replicated = |replica: &Replica| {

@@ -335,6 +335,9 @@ impl Node {
         if header.map.is_none() && (is_unidentified || !self.context.map.contains_shard(shard)) {
             return;
         }
+        if self.awaits_initial_replica(shard, header.recipient) {
+            return;
+        }
         let build_reply = |progress| Message::SnapshotReply { shard, transfer_id, progress };
         let is_needed = self.evaluate_snapshot(&header);
         let is_superseded = |incoming: &Incoming| match incoming.header.transfer_id == transfer_id {

@@ -519,7 +519,7 @@ impl StoreTransaction<'_> {
             }
             Ok(())
         })?;
-        lost.sequences = VersionVector::default();
+        (lost.intact_writes, lost.sequences) = Default::default();
         self.add_copies(&rows)
     }
 

@@ -79,3 +79,35 @@ fn one_reupload_retires_the_value_that_its_unsent_write_replaces() {
     assert_eq!((results, world.get_store(PHONE).is_repairing()), ([false, false, true], false));
     assert!(world.log.get_item("first").unwrap().iter_values().eq([&build_value("intact")]));
 }
+
+#[test]
+fn reupload_for_an_unsent_write_has_a_skipped_write_only_as_its_copy() {
+    let mut world = ArchivedWorld::new(World::create());
+    world.sync_all();
+    world.advance_archive();
+    for key in OVERWRITTEN_KEYS {
+        world.get_store(PHONE).put(key, build_value(key)).unwrap();
+        [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+    }
+    // Its `read_position` belongs to the lost log, so it needs a reupload.
+    world.get_store(LAPTOP).put("unsent", "value").unwrap();
+    world.restore();
+    damage_overwrite(&mut world, PHONE, "second");
+    world.damage_device(LAPTOP, |_| {});
+    world.start_call(OVERRIDE);
+    world.advance_archive();
+    world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+    (0..3).for_each(|_| _ = try_sync(&mut world, PHONE));
+    assert!(world.log.get_item("second").unwrap().is_absent());
+    (0..3).for_each(|_| _ = try_sync(&mut world, LAPTOP));
+    world.sync_all();
+    for index in [PHONE, LAPTOP, WATCH] {
+        for key in OVERWRITTEN_KEYS.into_iter().chain(["unsent"]) {
+            assert_eq!(
+                world.get_store(index).get(key).unwrap().item.iter_values().count(),
+                1,
+                "{key} in store {index}"
+            );
+        }
+    }
+}

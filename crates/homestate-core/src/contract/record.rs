@@ -107,6 +107,9 @@ impl system::SystemValue for ActionRecord {
 }
 
 impl ActionRecord {
+    /// The `read_position` of a record that a repair has written again under a new version. No other record has it.
+    pub const REWRITE_READ_POSITION: Position = 2;
+
     /// Returns the initial state of an action that has reached the gate.
     pub(super) fn for_arrival(content_hash: ContentHash, kind: &str, spend: Option<Spend>, expires_at_ms: i64) -> Self {
         let hold = Hold { cause: Cause::new(Reason::NeedsGate, ""), spend, expires_at_ms, is_cancel_requested: false };
@@ -408,9 +411,10 @@ pub(crate) fn find_repeated_charges(view: &mut dyn ItemView) -> Result<Vec<Charg
             for live in item.versions.iter().filter(|live| !crate::restore::may_be_copy_version(live.version)) {
                 let Some(record) = live.value.as_deref().map(system::decode_value).transpose()? else { continue };
                 let Some((identity, charge)) = identify_commit(&record) else { continue };
-                // Only the commit itself writes an unchanged record, so two equal ones are two commits.
-                let is_repeated =
-                    record.get_commit().is_some_and(Commit::is_unchanged) && !unchanged_identities.insert(identity);
+                // Besides a repair, only the commit writes an unchanged record, so two equal ones are two commits.
+                let is_repeated = live.read_position != ActionRecord::REWRITE_READ_POSITION
+                    && record.get_commit().is_some_and(Commit::is_unchanged)
+                    && !unchanged_identities.insert(identity);
                 charges.extend((identities.insert(identity) || is_repeated).then_some(charge));
             }
         }

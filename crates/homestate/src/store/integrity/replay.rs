@@ -11,6 +11,7 @@ use bytes::Bytes;
 use homestate_core::{
     DeviceId, Position, Version,
     batch::{Operation, WriteHeader},
+    contract::{ACTION_PREFIX, ActionRecord},
     damage::Losses,
     item::{Basis, LiveVersion, PreparedWrite},
     knowledge::VersionVector,
@@ -254,7 +255,9 @@ impl StoreTransaction<'_> {
             if header.operation == Operation::Retire || self.has_write(row.version)? {
                 continue;
             }
-            let mut basis = Basis { read_position: header.read_position, ..Basis::default() };
+            let is_record = header.key.starts_with(ACTION_PREFIX);
+            let read_position = if is_record { ActionRecord::REWRITE_READ_POSITION } else { header.read_position };
+            let mut basis = Basis { read_position, ..Basis::default() };
             basis.supersedes.extend(self.map_predecessors(&header, new_versions)?);
             let value = (header.operation == Operation::Put).then(|| Bytes::copy_from_slice(&row.value));
             let write = PreparedWrite { key: header.key.to_owned(), value, basis };

@@ -24,3 +24,20 @@ fn budget_counts_a_spend_of_which_only_the_report_returns() {
     }
     assert!(!world.log.get_item("order").unwrap().is_absent());
 }
+
+#[test]
+fn spend_that_two_repairs_write_again_is_charged_once() {
+    let mut world = ArchivedWorld::new(World::create_with_shares([0, 0, 200]));
+    world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+    world.sync_all();
+    world.get_store(WATCH).put("note", "precedes the spend").unwrap();
+    assert_committed(&world.submit(WATCH, build_purchase("pizza", 26)));
+    let copy = world.copy_device(WATCH);
+    [WATCH, copy].into_iter().for_each(|index| damage_text(&mut world, index, "precedes the spend"));
+    [copy, WATCH, copy, WATCH, PHONE].into_iter().for_each(|index| world.sync(index));
+    let records = world.log.list_items("\0action/pizza", None, 1).unwrap();
+    assert_eq!(records[0].versions.len(), 2);
+    for budget in [world.get_budget(), world.get_store(PHONE).get_budget(BUDGET).unwrap()] {
+        assert_eq!((budget.spent, budget.overdraft), (26, 0));
+    }
+}

@@ -10,3 +10,7 @@
 - **Cost:** Above 16 MiB the keys need disk space too. With `--with-deletions` the current keys need it up to twice.
 - **Limits:** A merge holds 8 KiB for each run, the live positions are a bitmap, and one item is encoded whole, with every value of its
   conflict. The operator's command still holds the whole response.
+- **The test's first form** failed once in CI with 519 MB, and in 5 of 8 concurrent runs. It also measured the storage's backlog of
+  unindexed keys, which grows while the low-priority indexer lacks CPU time, and which the replay after SIGKILL builds again. A node that
+  only idled after such a restart took about 170 MiB more. The test now waits for the index and stops the node with SIGTERM. It passed 16
+  concurrent runs, with 82 to 93 MiB on all cores, and 131 to 170 MiB with four runs on two cores. That difference was not traced.

@@ -149,7 +149,7 @@ async fn export_takes_less_memory_than_its_values() {
             .await;
     }
     location.back_up(&cluster).await;
-    let items = export_within_memory(&cluster, household, "", VALUE_COUNT * VALUE_BYTES).await;
+    let items = export_within_memory(&cluster, &[1, 2, 3], household, "", VALUE_COUNT * VALUE_BYTES).await;
     assert!(items.map(|mut item| item["value"].take()).eq((0..VALUE_COUNT).map(build_value)));
 }
 
@@ -159,7 +159,9 @@ async fn export_takes_less_memory_than_its_keys() {
     const KEY_BYTES: usize = 1_000;
     const KEY_COUNT: usize = 300_000;
     const TRANSACTION_KEY_COUNT: usize = 1_000;
-    let (mut cluster, location) = (start_single_shard().await, Location::create());
+    const INDEX_INTERVAL_KEY_COUNT: usize = 30_000;
+    let mut cluster = crate::procedures::commands::start_nodes(1, 1).await;
+    let location = Location::create();
     let (household, service) = (cluster.create_household().await, build_service_client(&cluster, 1));
     let build_key = |index: usize| format!("{index:08}").repeat(KEY_BYTES / 8);
     for start in (0..KEY_COUNT).step_by(TRANSACTION_KEY_COUNT) {
@@ -169,13 +171,25 @@ async fn export_takes_less_memory_than_its_keys() {
         let body = json!({"writes": writes, "request_id": start.to_string()});
         wait_until("the write is confirmed", async || service.call::<Value>(Method::POST, &path, &body).await.is_ok())
             .await;
+        // The node indexes at low priority, and a backlog would take memory during the export. The caches of the
+        // authority and of the queries hold the unindexed keys, and a request refreshes each.
+        let is_indexed = async || {
+            let list_path = format!("/v1/households/{household}/list");
+            service.call::<Value>(Method::POST, &path, &body).await.is_ok()
+                && service.call::<Value>(Method::POST, &list_path, &json!({"limit": 1})).await.is_ok()
+                && cluster.read_metric(1, "storage_cache_bytes").await < 48 << 20
+        };
+        if (start + TRANSACTION_KEY_COUNT).is_multiple_of(INDEX_INTERVAL_KEY_COUNT) {
+            wait_until("the keys are indexed", is_indexed).await;
+        }
     }
     location.back_up(&cluster).await;
-    // A new process has not had the peak of the writes.
-    (1..=3).for_each(|node| cluster.processes.kill_node(node).unwrap());
-    (1..=3).for_each(|node| cluster.processes.start_node(node).unwrap());
+    // A new process has not had the peak of the writes. After a kill it would replay the last of them, and index them again.
+    cluster.processes.signal_node(1, libc::SIGTERM).unwrap();
+    wait_until("the node has stopped", async || !cluster.processes.reap_exited().unwrap().is_empty()).await;
+    cluster.processes.start_node(1).unwrap();
     cluster.processes.wait_until_healthy().await.unwrap();
-    let items = export_within_memory(&cluster, household, "--with-deletions", KEY_COUNT * KEY_BYTES).await;
+    let items = export_within_memory(&cluster, &[1], household, "--with-deletions", KEY_COUNT * KEY_BYTES).await;
     assert!(items.map(|mut item| item["key"].take()).eq((0..KEY_COUNT).map(build_key)));
 }
 
@@ -183,6 +197,7 @@ async fn export_takes_less_memory_than_its_keys() {
 #[cfg(target_os = "linux")]
 async fn export_within_memory(
     cluster: &Cluster,
+    nodes: &[NodeId],
     household: HouseholdId,
     options: &str,
     max_bytes: usize,
@@ -192,7 +207,7 @@ async fn export_within_memory(
         let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
         1024 * line.split_whitespace().next().unwrap().parse::<usize>().unwrap()
     };
-    let initial_bytes = [1, 2, 3].map(|node| (node, read_peak_bytes(node)));
+    let initial_bytes = Vec::from_iter(nodes.iter().map(|&node| (node, read_peak_bytes(node))));
     let time_ms = jiff::Timestamp::now().as_millisecond() + 60_000;
     let arguments = format!("household export --household {household} --at {time_ms} {options} --cluster");
     let mut command = tokio::process::Command::new(PROGRAM);

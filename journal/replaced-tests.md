@@ -258,4 +258,9 @@ The first two still suspend the check for superseded values of the write's key. 
 
 Of seeds 400000 to 400599 and 401000 to 406999 with `--kinds device-damage restore-cycle`, none reaches the third. Only 406362 failed,
 as it did before: its repair named a version of an action's write that no status had shown. That run preceded the fourth row.
+
+## The memory of an export
+
+| Test | Change | Strictness |
+|---|---|---|
 | `export_takes_less_memory_than_its_keys` | It also [measured a backlog of indexing](bugs/export-keeps-keys-in-memory.md). It now has one node, waits for the index while it writes, and restarts with SIGTERM | The keys, the limit and the check of the output are unchanged. It no longer measures two followers. Awaiting a second check |

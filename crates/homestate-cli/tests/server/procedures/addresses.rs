@@ -324,7 +324,7 @@ async fn node_that_is_added_after_a_restore_ignores_a_replaced_issuer_in_its_fil
     let expected = cluster.admin.get_configuration().await.unwrap().trust_root;
 
     std::fs::write(&path, outdated_authority).unwrap();
-    expect_success("cluster add-node", &directory).await;
+    expect_success(&format!("cluster add-node --node zone-1={}", choose_host("127.0.0.1")), &directory).await;
     cluster.processes.start_node(4).unwrap();
     let address = ClusterDirectory::open(&directory).unwrap().get_nodes()[3].http_address.clone();
     let client = cluster.admin.with_nodes(vec![(4, address)]);

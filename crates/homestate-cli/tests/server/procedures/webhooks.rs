@@ -26,14 +26,17 @@ async fn added_node_gets_the_targets_and_one_without_them_leads_nothing() {
     let load = Load::start_with_executor(&cluster.admin, "cloud").await;
     let load_config =
         |directory: &Path, node: u64| Config::load(&directory.join(format!("nodes/{node}/node.toml"))).unwrap();
-    for node in [4, 5] {
-        expect_success("cluster add-node --weight 8", cluster.get_path()).await;
+    for (node, zone) in [(4, "zone-1"), (5, "zone-2")] {
+        // Ports that `add-node` chooses are reserved only until it exits, so a concurrent test could take them.
+        let arguments = format!("cluster add-node --weight 8 --node {zone}={}", choose_host("127.0.0.1"));
+        expect_success(&arguments, cluster.get_path()).await;
         assert_eq!(load_config(cluster.get_path(), node).webhooks, load_config(cluster.get_path(), 1).webhooks);
     }
     let without_targets = Config { webhooks: Default::default(), ..load_config(cluster.get_path(), 5) };
     without_targets.save(&cluster.processes.get_directory().get_config_path(5)).unwrap();
     [4, 5].into_iter().for_each(|node| cluster.processes.start_node(node).unwrap());
     wait_until("node 4 leads and node 5 only follows", async || {
+        assert_eq!(cluster.processes.reap_exited().unwrap(), [], "a node has exited");
         let status = cluster.admin.get_cluster_status().await.unwrap();
         let [.., agreeing, different] = &status.nodes[..] else { return false };
         status.healthy

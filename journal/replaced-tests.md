@@ -80,7 +80,7 @@ The tests' seeds pass with the corrections. These other seeds failed with the ch
 | `backup_refuses_the_empty_mount_point_of_its_archive_under_any_name`, and the other users of `unmount` | It once found an entry in the mount point. From reading, a write in progress at the unmount creates one, and is not confirmed. The tests clear the mount point, and require that their commands then leave it empty | It hid [a bug](bugs/write-races-with-unmount.md). Restored: no test clears the mount point, and `mount` asserts that it is empty |
 | `add_node_takes_its_id_from_the_cluster_and_may_be_repeated_beside_a_dead_node` | Its random port once equalled that of a member that had not started. It excludes the members' ports | Accepted: same assertion, and only the id can cause the refusal |
 | `terminated_leader_records_the_outcome_of_its_running_webhook` | It [terminated the wrong node](bugs/drain-test-terminates-wrong-node.md) after a leader change. It terminates the node that has the webhook's connection, with the same assertions | As strict: every attempt has all assertions, a failed one is not retried, and a pass needs a leader |
-| `reads_are_repeated_at_the_next_leader_when_their_replica_moves` | Its wait for the move once panicked at the 503 of a digest that overlapped the replica's removal. It polls again after an error, with the same timeout and assertion | Awaiting a second check |
+| `reads_are_repeated_at_the_next_leader_when_their_replica_moves` | Its wait for the move once panicked at the 503 of a digest that overlapped the replica's removal. It polls again after an error, with the same timeout and assertion | As strict on the reads: only a 404 ends the wait, and a lasting error fails at the same timeout. It tolerates any passing error of the digest, not only 503 |
 
 The other changes to tests between e1171e8 and 4034252 add tests or their support, and remove no assertion.
 
@@ -200,7 +200,7 @@ The verdicts come from the diff up to b71e12ab. Changes that only add tests or c
 | Test or script | Change and reason | Verdict |
 |---|---|---|
 | `reads_are_repeated_at_the_next_leader_when_their_replica_moves` | Its FIFO [no longer blocks a snapshot](bugs/replica-move-test-blocks-snapshot.md), and it waits until a read is blocked | As strict: same assertion, and one read is now certain to span the move. The other three may pass the FIFO |
-| `check_convergence` in `replication/properties.rs` | Its stores have only placeholders, which a restore [now awaits](bugs/placeholder-device-is-not-awaited.md). They send their due reports after the last step. The seeds, steps and assertions are the same | Awaiting a second check |
+| `check_convergence` in `replication/properties.rs` | Its stores have only placeholders, which a restore [now awaits](bugs/placeholder-device-is-not-awaited.md). They send their due reports after the last step. The seeds, steps and assertions are the same | Same assertions. Accepted: without the reports, nine runs of a seed fail, all on `unsynced_writes`, which a hold keeps above 0. **Weaker in scope:** those runs now reupload during a hold, and no longer without one |
 | `read_response` in `service_reads.rs` | Undeclared. It joins a chunked body | Stricter: it requires the last chunk |
 | `held_submission_is_not_answered_with_the_reported_commit_of_other_content` | Undeclared. Its action gained a write of one byte, to share the setup with a test of large actions | As strict: same status. It no longer has an action without writes |
 | `DeviceTest.kt` | Undeclared. It also stalls a callback beyond its permit | Stricter |
@@ -241,6 +241,17 @@ The verdicts come from the diff up to c63783db. All of these were undeclared. Ch
 | The script `two-restores-contest-seen-commit` | Removed with its fix | **Weaker in scope:** its Rust tests run in one process |
 | The scripts that were added and removed since b71e12ab | Their bugs are fixed, and the tests that `bugs/` names exist | Not compared assertion by assertion. Most of those tests run in one process |
 
+## Changes since c63783db
+
+The verdicts come from the diff up to 4d2b973e. Changes that only add tests or seeds, or that have a row elsewhere, are omitted.
+
+| Test, script or check | Change and reason | Verdict |
+|---|---|---|
+| `restore_is_recorded_at_an_archive_that_returns`, `reported_month_does_not_add_the_previous_week_to_the_current_one` | Undeclared. Each gained a second case | Stricter: the first case has the former steps and assertions |
+| `Network::try_sync` | Undeclared. Its loop moved to a shared function | As strict: same limit of steps |
+| `scripts/simulator/common.py` | Undeclared. Removed | Accepted: no script used it |
+| `added_node_gets_the_targets_and_one_without_them_leads_nothing`, `node_that_is_added_after_a_restore_ignores_a_replaced_issuer_in_its_files` | They [reserve their added nodes' ports](bugs/added-node-ports-are-unreserved.md), and the first fails if a node exits. Same zones, limits and workload | No second model has checked it |
+
 ## Narrowed waivers
 
 The model that gave the verdicts since 52c745d8 wrote these. A second model read them and ran their tests: each only adds a condition,
@@ -263,4 +274,4 @@ as it did before: its repair named a version of an action's write that no status
 
 | Test | Change | Strictness |
 |---|---|---|
-| `export_takes_less_memory_than_its_keys` | It also [measured a backlog of indexing](bugs/export-keeps-keys-in-memory.md). It now has one node, waits for the index while it writes, and restarts with SIGTERM | The keys, the limit and the check of the output are unchanged. It no longer measures two followers. Awaiting a second check |
+| `export_takes_less_memory_than_its_keys` | It also [measured a backlog of indexing](bugs/export-keeps-keys-in-memory.md). It now has one node, waits for the index while it writes, and restarts with SIGTERM | The keys, the limit and the check of the output are unchanged. It no longer measures two followers. **Weaker in scope:** the workload changed after a failure, and no longer has replication, a kill or a backlog. Accepted for the export, whose node is measured. The memory of a backlog is not fixed, and is [a lead](open-bugs/leads.md) |

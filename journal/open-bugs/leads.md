@@ -5,7 +5,7 @@ known issues, and `../bugs/` the limits of each fix.
 
 ## Cluster and nodes
 - Indexing and a list hold all of a household's unindexed keys in memory. Under CPU load those [exceeded a tail's 8 MiB](../bugs/export-keeps-keys-in-memory.md) several times over (seen with keys of 1,000 bytes).
-- `added_node_gets_the_targets_and_one_without_them_leads_nothing` once timed out on a loaded machine, while it waited for a healthy cluster with settled leaders. It was not traced.
+- `added_node_gets_the_targets_and_one_without_them_leads_nothing` once timed out on a loaded machine, while it waited for a healthy cluster with settled leaders. A [race for its ports](../bugs/added-node-ports-are-unreserved.md) is fixed, but was not shown to be the cause.
 - Once a cluster stayed unhealthy for 60 s after a node's pause during `move-archive`. In 174 moves between directories under load, with pauses of 0.4 to 16 s, it was healthy within 0.3 s of their end.
 - A metadata leader of fd4c218 counts `added_shards` toward its 64 KiB of records, so thousands of unstarted shards could make it refuse a setting. Two runs with 2,500 beside a dead node refused none, but did not establish which node led.
 

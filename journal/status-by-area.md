@@ -27,8 +27,7 @@ A lead counts as run if a test or a script tried it.
 
 ## Device store
 
-- **Remains:** a store can still lose its last commits without a report, if a power loss is followed by the loss of `store.lock` and damage
-  to the WAL's end. `docs/integrity.md` says so. Syncing `store.commit` at each commit was not tried, and no script shows the case.
+- The review found [one unreported loss](bugs/power-loss-outdates-commit-copy.md), which is now fixed.
 - **Limits:** [long read errors](limits/long-read-errors.md), and the [peers of a write of fd4c218](limits/what-earlier-releases-did-not-record.md).
 - **Only read:** the lock on Android, which was changed, and the downloads of a daemon with a full disk, which were [dismissed](dismissed-sync-leads.md).
 
@@ -42,9 +41,7 @@ A lead counts as run if a test or a script tried it.
 ## Backup
 
 - **Remains:** the model test drives the library on one shard, so no random sequence has the commands or `add-shards`.
-- **Remains:** a replaced cluster can send webhooks beside a [silent second location](limits/silent-second-location.md). That argument
-  holds only if the restore could not reach the archive, and it names an unbuilt fix for the other case.
-- **Limits:** [an old copy of a location](limits/old-copy-of-location.md), [a survivor without the archive's record](limits/survivor-without-archive-record.md),
+- **Limits:** a [silent second location](limits/silent-second-location.md), [an old copy of a location](limits/old-copy-of-location.md), [a survivor without the archive's record](limits/survivor-without-archive-record.md),
   [a pause inside the send call](limits/pause-in-send-call.md), and two refused exports.
 - **Only read:** the other users of an incomplete listing, and the restore of a household that 0.1.0 deleted. `replay_household` goes on to earlier manifests.
 

@@ -25,6 +25,8 @@ mod latency;
 mod life_cycle;
 mod mcp;
 mod migration;
+#[cfg(target_os = "linux")]
+mod power_loss;
 mod quota;
 mod restore;
 mod service_api;

@@ -139,7 +139,7 @@ impl Monitor {
     /// A `witness` of `None` keeps the current one.
     fn store_record(&self, commits: &mut Commits, witness: Option<Witness>, wal: WalStatus) -> io::Result<()> {
         let previous = commits.confirmed.clone().unwrap_or_default();
-        let starts_wal = matches!((previous.wal, wal), (None | Some(WalStatus::Obsolete), WalStatus::Required(_)));
+        let requires_wal = matches!(wal, WalStatus::Required(_));
         let witness = witness.unwrap_or(previous.witness);
         let (wal_digest, page_hashes) = match wal {
             WalStatus::Required(end) => self.wal_frames.lock().summarize_pages(end.frame_count),
@@ -158,7 +158,7 @@ impl Monitor {
             let _ = self.rewrite_outdated_file(commits);
             return Err(error);
         }
-        record.write_copy(&self.copy_path, &page_hashes, starts_wal && self.is_sync_enabled());
+        record.write_copy(&self.copy_path, &page_hashes, requires_wal && self.is_sync_enabled());
         (commits.confirmed, commits.is_file_outdated) = (Some(record), false);
         Ok(())
     }

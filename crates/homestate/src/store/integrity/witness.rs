@@ -2,8 +2,8 @@
 //!
 //! SQLite takes a damaged, truncated or missing WAL for an earlier end of the log, and recovers a commit whose sync
 //! failed. So a commit succeeds only once the lock file durably names its last frame, and a checkpoint only once that
-//! file says that the WAL is obsolete. A copy, which is synced only at the first commit of each WAL, replaces a lock
-//! file that is damaged or missing. After its record, the copy lists the pages of the WAL.
+//! file says that the WAL is obsolete. A copy, which is also synced at each commit, replaces a lock file that is
+//! damaged or missing. After its record, the copy lists the pages of the WAL.
 
 use std::{
     fs::{self, File},

@@ -369,7 +369,7 @@ impl Watches {
         }
         if write_count != head.saturating_sub(after) {
             let is_new = |change: &&mut Change| change.position > Some(self.received_position);
-            mark_omitted_versions(transaction, changes.iter_mut().filter(is_new).collect())?;
+            mark_omitted_versions(transaction, changes.iter_mut().filter(is_new).collect(), self.received_position)?;
         }
         Ok((changes, own_changes))
     }
@@ -406,7 +406,11 @@ impl Change {
 }
 
 /// Sets the `read_position` to 0 in each change that supersedes a version that is not in the log and that no watch read.
-fn mark_omitted_versions(transaction: &mut StoreTransaction<'_>, changes: Vec<&mut Change>) -> Result<()> {
+fn mark_omitted_versions(
+    transaction: &mut StoreTransaction<'_>,
+    changes: Vec<&mut Change>,
+    received_position: Position,
+) -> Result<()> {
     let superseded = changes.iter().flat_map(|change| change.header.supersedes.iter().copied());
     // A device's own delete marker has the sequence 0, and is never sent.
     let mut omitted: FxHashSet<Version> = superseded.filter(|version| version.sequence > 0).collect();
@@ -415,8 +419,15 @@ fn mark_omitted_versions(transaction: &mut StoreTransaction<'_>, changes: Vec<&m
     }
     let keys: BTreeSet<&[u8]> = changes.iter().map(|change| change.key.as_bytes()).collect();
     let is_changed = |key: &[u8]| keys.contains(key);
-    transaction
-        .scan_headers(0, &VersionVector::default(), is_changed, |header, _| _ = omitted.remove(&header.version))?;
+    // The checked writes of those keys and what they supersede, which a repair downloads again.
+    let mut checked_versions = VersionVector::default();
+    transaction.scan_headers(0, &VersionVector::default(), is_changed, |header, position| {
+        omitted.remove(&header.version);
+        if position.is_some_and(|position| position <= received_position) {
+            checked_versions.extend(header.supersedes.iter().copied().chain([header.version]));
+        }
+    })?;
+    let (catch_up_start, known_versions) = transaction.read_catch_up_start()?;
     let mut examined_ids = FxHashSet::default();
     for change in changes {
         let has_omitted = |omitted: &FxHashSet<_>| change.header.supersedes.iter().any(|old| omitted.contains(old));
@@ -433,8 +444,14 @@ fn mark_omitted_versions(transaction: &mut StoreTransaction<'_>, changes: Vec<&m
         }
         if has_omitted(&omitted) {
             change.header.read_position = 0;
-            // The omitted write may be a put, which changes the read of an absent key.
-            if change.header.operation == Operation::Delete {
+            let is_known = |old: Version| {
+                checked_versions.contains(old)
+                    || (change.position > Some(catch_up_start) && known_versions.contains(old))
+            };
+            // An omitted write that is new to this store may be a put, which changes the read of an absent key.
+            if change.header.operation == Operation::Delete
+                && change.header.supersedes.iter().any(|old| omitted.contains(old) && !is_known(*old))
+            {
                 change.header.operation = Operation::Put;
             }
         }

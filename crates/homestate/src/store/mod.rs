@@ -15,6 +15,7 @@
 
 mod blocks;
 mod caller;
+mod catch_up_start;
 mod changes;
 mod chunk;
 mod commits;

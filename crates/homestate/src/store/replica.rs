@@ -264,6 +264,7 @@ impl Replica for StoreTransaction<'_> {
             this.flush_index()?;
             let mut required = this.get_staged_required_writes()?;
             required.extend(end.required_writes.iter());
+            this.record_catch_up_start(&end.actors)?;
             (this.state.head, this.state.compaction_horizon, this.state.staged) = (end.head, end.head.position, None);
             this.state.is_reuploading = false;
             let dropped_writes = this.read_dropped_writes(&end.actors)?;

@@ -44,6 +44,37 @@ fn concurrent_edit_contests_even_if_a_later_edit_supersedes_it() {
 }
 
 #[test]
+fn repeated_delete_contests_the_read_of_an_absent_key_only_after_a_concurrent_put() {
+    for (is_concurrent, is_overwritten) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut world = World::create();
+        world.get_store(PHONE).put("rule", "any").unwrap();
+        [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+        if is_overwritten {
+            world.get_store(LAPTOP).put("rule", "no red-eye").unwrap();
+            world.sync(LAPTOP);
+        }
+        world.get_store(LAPTOP).delete("rule").unwrap();
+        world.sync(LAPTOP);
+        world.get_store(LAPTOP).compact().unwrap();
+        let reads = vec![world.get_store(LAPTOP).get("rule").unwrap().token];
+        assert_committed(&world.submit_and_sync(LAPTOP, Action { reads, ..Action::new("trip", "book") }));
+        if is_concurrent {
+            world.get_store(PHONE).put("rule", "concurrent").unwrap();
+            world.sync(PHONE);
+        }
+        world.get_store(PHONE).delete("rule").unwrap();
+        for value in ["first", "second"] {
+            world.get_store(PHONE).put("note", value).unwrap();
+            world.sync(PHONE);
+        }
+        world.log.compact().unwrap();
+        world.restart_device(LAPTOP);
+        world.sync(LAPTOP);
+        assert_eq!(world.get_status(LAPTOP, "trip").contested, is_concurrent, "{is_overwritten}");
+    }
+}
+
+#[test]
 fn device_action_is_watched_for_a_week_however_many_follow_it() {
     for kind in ["book", "timer"] {
         let mut world = World::create();

@@ -216,6 +216,8 @@ impl Collector<'_> {
         document_names.remove(revocations::DOCUMENT_NAME);
         // Its loss only repeats the comparison.
         document_names.remove(crate::store::COMPARISON_DOCUMENT);
+        // Without it, a superseded write that the log lacks counts as omitted.
+        document_names.remove(crate::store::catch_up_start::DOCUMENT_NAME);
         for name in document_names {
             if documents::read_bytes(target, &name)?.is_none() {
                 salvage.lost_documents.insert(name);

@@ -77,6 +77,11 @@ impl Account {
         self.written_off > self.written_off_before_period
     }
 
+    /// Returns the part of `written_off` that is charged to the current period.
+    pub(super) fn get_charged_write_off(&self) -> i128 {
+        i128::from(self.written_off.saturating_sub(self.written_off_before_period))
+    }
+
     /// Marks everything that was charged so far as belonging to an earlier period.
     pub(super) fn end_period(&mut self) {
         (self.spent_before_period, self.written_off_before_period) = (self.spent, self.written_off);

@@ -288,9 +288,11 @@ pub(crate) fn credit_budget(
             funding => ledger.resolve_funding(funding, decided_at_ms),
         };
         // A merge may have charged a gated spend to the period of its decision, which starts later than the named one.
+        // A period without an entry gets one at the decision, which may be in a later month than its start.
+        let has_entry = |time_ms| ledger.past_charges.contains_time(time_ms);
         let charge_time_ms = match (funding, decided_at_ms) {
             (Funding::Gate { period_start_ms }, Some(time_ms))
-                if time_ms >= period_start_ms && ledger.past_charges.contains_time(time_ms) =>
+                if time_ms >= period_start_ms && (has_entry(time_ms) || !has_entry(period_start_ms)) =>
             {
                 Some(time_ms)
             }

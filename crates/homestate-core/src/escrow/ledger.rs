@@ -256,15 +256,21 @@ impl Ledger {
         }
     }
 
+    /// Returns the part of `adjustment` that no account's write-off explains.
+    fn get_unassigned_adjustment(&self) -> i128 {
+        self.adjustment - self.accounts.iter().map(Account::get_charged_write_off).sum::<i128>()
+    }
+
     /// Combines versions that a cloud restore made concurrent. `charged` is then an estimate,
     /// which the authority computes again from the action records.
     fn merge(self, other: Self, last_change: LastChange) -> Self {
         let (mut merged, mut older) = if other.period > self.period { (other, self) } else { (self, other) };
         let is_same_period = merged.period.start_ms == older.period.start_ms;
+        let is_overlapping = !is_same_period && older.period.end_ms > merged.period.start_ms;
         if is_same_period {
             merged.charged = merged.charged.max(older.charged);
-            merged.adjustment = merged.adjustment.max(older.adjustment);
-        } else if older.period.end_ms > merged.period.start_ms {
+            merged.adjustment += (older.get_unassigned_adjustment() - merged.get_unassigned_adjustment()).max(0);
+        } else if is_overlapping {
             // The periods overlap, so nothing proves that an escrow spend precedes the later one.
             older.accounts.iter_mut().for_each(|account| account.written_off_before_period = account.written_off);
         } else {
@@ -283,14 +289,21 @@ impl Ledger {
             (merged.definition, merged.targets, merged.revoked) = (older.definition, older.targets, older.revoked);
         }
         for account in older.accounts {
-            match merged.accounts.iter_mut().find(|known| known.holder == account.holder) {
-                Some(known) if is_same_period => *known = known.clone().merge(account),
-                Some(known) => {
-                    let spent_before_period = known.spent_before_period;
-                    *known = Account { spent_before_period, ..known.clone().merge(account) };
-                }
-                None => merged.accounts.push(account),
+            let Some(known) = merged.accounts.iter_mut().find(|known| known.holder == account.holder) else {
+                merged.adjustment += account.get_charged_write_off();
+                merged.accounts.push(account);
+                continue;
+            };
+            // A write-off leaves this period only if an ended period has charged the same share.
+            let is_same_share = (known.granted, known.spent) == (account.granted, account.spent);
+            let (write_off, spent_before_period) = (known.get_charged_write_off(), known.spent_before_period);
+            let min_write_off =
+                if is_same_share && !is_overlapping { 0 } else { write_off.max(account.get_charged_write_off()) };
+            *known = known.clone().merge(account);
+            if !is_same_period {
+                known.spent_before_period = spent_before_period;
             }
+            merged.adjustment += known.get_charged_write_off().max(min_write_off) - write_off;
         }
         merged
     }
@@ -367,4 +380,51 @@ fn merge_versions(view: &mut dyn ItemView, mut versions: Vec<Ledger>) -> Result<
         let has_outdated_period = !periods.contains(&get_period(&ledger)) || periods.iter().any(is_carried);
         StoredLedger { ledger, is_forked: true, has_outdated_period, concurrent_versions: versions }
     }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Builds a ledger for `days` with two shares of `granted`, of which that of `holder_index` is written off.
+    fn build_ledger(days: std::ops::Range<i64>, granted: u64, holder_index: usize) -> Ledger {
+        let mut accounts = [1, 2].map(|id| Account { granted, ..Account::new(HolderId(id), DeviceId::CLOUD) });
+        accounts[holder_index].written_off = granted;
+        Ledger {
+            name: "food".into(),
+            definition: BudgetDefinition {
+                limit: 1000,
+                currency: "EUR".into(),
+                period: PeriodLength::Day,
+                escrow: 800,
+            },
+            time_zone: "UTC".into(),
+            configured_at_ms: 0,
+            targets: None,
+            revoked: BTreeSet::new(),
+            period: Period { start_ms: days.start * DAY_MS, end_ms: days.end * DAY_MS },
+            counted_from_ms: days.start * DAY_MS,
+            past_charges: PastCharges::default(),
+            charged: granted,
+            adjustment: granted.into(),
+            accounts: accounts.into(),
+            reservations: Vec::new(),
+            demand_decayed_at_ms: 0,
+        }
+    }
+
+    #[test]
+    fn merge_charges_each_write_off_once() {
+        let cases = [
+            ("other holder", build_ledger(1..2, 300, 1), 600),
+            ("same holder", build_ledger(1..2, 300, 0), 300),
+            ("same share in an ended period", build_ledger(0..1, 300, 0), 0),
+            ("other holder in an ended period", build_ledger(0..1, 300, 1), 300),
+            ("other grant in an ended period", build_ledger(0..1, 200, 0), 300),
+            ("overlapping period", build_ledger(0..7, 300, 0), 300),
+        ];
+        let expected = cases.each_ref().map(|(name, _, adjustment)| (*name, *adjustment));
+        let merge_version = |other| build_ledger(1..2, 300, 0).merge(other, LastChange::default());
+        assert_eq!(cases.map(|(name, other, _)| (name, merge_version(other).adjustment)), expected);
+    }
 }

@@ -316,3 +316,23 @@ fn refund_finds_the_day_to_which_a_merge_has_moved_its_spend() {
     refund_spend(&mut world, "first", 600);
     assert_eq!(world.get_budget().spent, 0);
 }
+
+#[test]
+fn refund_finds_a_late_charge_of_a_week_that_began_in_the_previous_month() {
+    let mut world = ArchivedWorld::create();
+    advance_to_next_month(&mut world);
+    let find_start_ms = |time_ms, length| Period::find_containing(time_ms, length, "UTC").unwrap().start_ms;
+    while find_start_ms(world.now_ms, PeriodLength::Week) >= find_start_ms(world.now_ms, PeriodLength::Month) {
+        advance_to_next_month(&mut world);
+    }
+    set_period(&mut world, PeriodLength::Week);
+    [LAPTOP, PHONE].into_iter().for_each(|index| world.activate(index));
+    assert_committed(&world.submit_and_sync(PHONE, build_booking("first", 0)));
+    world.advance_time(7 * DAY_MS);
+    let report = contract::Report { charged: Some(600), ..Outcome::Succeeded.into() };
+    world.send_request(contract::Request::Report { request_id: "first".into(), report }).unwrap();
+    set_period(&mut world, PeriodLength::Month);
+    assert_eq!(world.get_budget().spent, 600);
+    refund_spend(&mut world, "first", 600);
+    assert_eq!(world.get_budget().spent, 0);
+}

@@ -1,0 +1,5 @@
+"""An interrupted chunk is sent again from its start after compaction has dropped its last record."""
+
+from common import check_seed
+
+check_seed(1200033616, "device 3 sent and received", "--links")

@@ -55,6 +55,11 @@ impl Lineage {
         self.archives.iter().rfind(|(_, other)| cluster.is_none_or(|cluster| cluster == **other)).map(|(id, _)| *id)
     }
 
+    /// Reports whether an archive runs here, and none has preceded it.
+    pub fn has_only_running_archive(&self) -> bool {
+        self.archives.len() == 1 && self.stopped_archives.is_empty()
+    }
+
     pub fn has_common_owner(&self, other: &Self) -> bool {
         self.owners.iter().any(|owner| other.owners.contains(owner))
     }

@@ -142,9 +142,10 @@ pub(super) async fn find_copy_gap(
                     let is_idle = !has_listed_location(&original, lineage.owner).await?
                         && original.remove_idle_restores(&mut lineage).await?;
                     let known_id = if is_idle { 0 } else { known.id };
-                    let may_be_later = !copy.lineage.is_successor_of(&lineage, known_id)
-                        && !copy.lineage.has_replaced(&lineage, location);
+                    let may_be_later = !copy.lineage.is_successor_of(&lineage, known_id);
+                    // A replaced owner may have dismissed the restore, and have continued at a successor.
                     known_archives.extend(lineage.iter_successors().map(|next| build_successor(next, may_be_later)));
+                    let may_be_later = may_be_later && !copy.lineage.has_replaced(&lineage, location);
                     if matches!(scope, CopyScope::Household(_)) {
                         let others = original.list_successors().await?;
                         known_archives.extend(others.values().map(|other| build_successor(other.clone(), false)));
@@ -156,7 +157,9 @@ pub(super) async fn find_copy_gap(
                 watch_location(Some(known.location.clone()), comparison).await
             }
             Ok(None) => continue,
-            Err(_) if copy.lineage.is_second_location || copy.has_own_restore(node) => continue,
+            Err(_) if copy.lineage.is_second_location => continue,
+            // The copy was a second location before the first attempt.
+            Err(_) if copy.has_own_restore(node) && copy.lineage.has_only_running_archive() => continue,
             Err(error) if may_be_later => Err(error),
             Err(error) => {
                 errors.insert(known.location, error);

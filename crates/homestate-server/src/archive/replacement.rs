@@ -4,9 +4,13 @@
 //! archive also waits for a recent poll. A location that fails or stays silent blocks nothing, because the cluster does
 //! not depend on it. So the restore also stores the marker's id at the cluster's other locations.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
-use homestate_backup::{Repository, RestoreRecord};
+use homestate_backup::Repository;
 use homestate_consensus::ClusterChange;
 use homestate_core::system::{self, SystemValue};
 use parking_lot::Mutex;
@@ -43,6 +47,8 @@ pub(super) struct Replacements {
     expiries: watch::Sender<BTreeMap<String, LeaseExpiry>>,
     /// By record key, the location of each marker that this node has read. The metadata group may have no leader.
     markers: Mutex<BTreeMap<String, String>>,
+    /// The keys of the restore records that their own location has contradicted. It may be unreadable at the next check.
+    invalid_keys: Mutex<BTreeSet<String>>,
 }
 
 fn format_record_key(suffix: impl std::fmt::Display) -> String {
@@ -126,13 +132,44 @@ impl Node {
     }
 
     /// Fences the cluster if `repository` records a restore from another location, which may be unreadable or unlisted.
+    /// If this cluster reads that location, the marker there can invalidate the record.
     pub(crate) async fn record_replacement_from(&self, repository: &Repository) -> NodeResult<()> {
-        let record = repository.read_restore_location(self.get_cluster_id().await?).await?;
-        if let Some(RestoreRecord { location, replacement_id: Some(id), .. }) = record {
-            self.archive.replacements.markers.lock().insert(format_record_key(id), location.clone());
-            try_insert_record(self, format_record_key(id), &location, false).await;
+        let Some((record_key, location)) = self.read_restore_record(repository).await? else { return Ok(()) };
+        let Replacements { markers, invalid_keys, .. } = &self.archive.replacements;
+        if invalid_keys.lock().contains(&record_key) || self.get_setting::<ReplacementRecord>(&record_key).is_some() {
+            return Ok(());
+        }
+        let key = match timeout(CHECK_TIMEOUT, self.resolve_record_key(&record_key, &location)).await {
+            Ok(Ok(key)) => key,
+            _ => Some(record_key.clone()),
+        };
+        markers.lock().extend(key.clone().map(|key| (key, location.clone())));
+        if key.as_ref() != Some(&record_key) {
+            invalid_keys.lock().insert(record_key);
+        }
+        if let Some(key) = key {
+            try_insert_record(self, key, &location, false).await;
         }
         Ok(())
+    }
+
+    /// Returns the record key and the location of the restore that, according to `repository`, has replaced this cluster.
+    async fn read_restore_record(&self, repository: &Repository) -> NodeResult<Option<(String, String)>> {
+        let record = repository.read_restore_location(self.get_cluster_id().await?).await?;
+        Ok(record.and_then(|record| Some((format_record_key(record.replacement_id?), record.location))))
+    }
+
+    /// Returns the key of the marker at `location`, which is that of the restore's last attempt, or else `record_key`.
+    /// `None` if this cluster owns `location` without a marker: a restore writes that first, so it was from a copy.
+    async fn resolve_record_key(&self, record_key: &str, location: &str) -> NodeResult<Option<String>> {
+        let (repository, cluster) = (open_repository(location).await?, self.get_cluster_id().await?);
+        // An empty mount point has no marker either, so the owner is read before and after the marker.
+        let was_owner = repository.read_owner().await?.1 == Some(cluster);
+        Ok(match repository.read_replacement(cluster, || ()).await? {
+            Some(id) => Some(format_record_key(id)),
+            None if was_owner && repository.read_owner().await?.1 == Some(cluster) => None,
+            None => Some(record_key.to_owned()),
+        })
     }
 
     /// Lets the cluster continue after every restore that has replaced it so far.
@@ -142,12 +179,15 @@ impl Node {
         if let Some(location) = self.get_archive_setting().map(|setting| setting.location) {
             let repository = &OnceCell::new();
             let read_record = async {
-                self.record_replacement_from(repository.get_or_try_init(|| open_repository(&location)).await?).await
+                self.read_restore_record(repository.get_or_try_init(|| open_repository(&location)).await?).await
             };
-            let (marker, _) = tokio::join!(
+            let (marker, record) = tokio::join!(
                 timeout(DISMISSAL_READ_TIMEOUT, self.read_marker(&location, repository, || ())),
                 timeout(DISMISSAL_READ_TIMEOUT, read_record)
             );
+            if let Ok(Ok(record)) = record {
+                replacements.extend(record);
+            }
             if let Ok(Ok(Some(key))) = marker {
                 replacements.insert(key, location);
             }

@@ -286,3 +286,74 @@ async fn take_over_without_a_later_write_outdates_an_abandoned_location() {
     expect_gap(&cluster, &abandoned, "outdated copy").await;
     expect_restorable(&cluster, &third, 0).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn record_of_a_restore_from_a_copy_does_not_fence_the_owner_of_the_original() {
+    let (Deployment { mut cluster, household, archive, second, .. }, drill) =
+        tokio::join!(Deployment::start(), start_single_shard());
+    (1..=3).for_each(|node| cluster.processes.kill_node(node).unwrap());
+    let saved_path = second.root.path().join("original");
+    assert!(std::process::Command::new("cp").arg("-a").args([&second.path, &saved_path]).status().unwrap().success());
+    run_at(&drill, "restore", &second).await;
+    drop(drill);
+    fs::rename(&second.path, second.root.path().join("copy")).unwrap();
+    fs::rename(saved_path, &second.path).unwrap();
+    assert!(archive.has_object_in("restore-locations"));
+    (1..=3).for_each(|node| cluster.processes.start_node(node).unwrap());
+    archive.back_up(&cluster).await;
+    put_rule(&cluster, 1, household, "continued").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn dismissal_covers_the_record_of_an_earlier_attempt() {
+    let (Deployment { mut cluster, household, archive, second, .. }, standby) =
+        tokio::join!(Deployment::start(), start_single_shard());
+    (1..=3).for_each(|node| cluster.processes.kill_node(node).unwrap());
+    let (client, request) = (standby.admin.with_adaptive_timeout(), json!({"location": second.path}));
+    client.call::<Value>(Method::POST, "/v1/admin/restores/start", &request).await.unwrap();
+    archive.unmount();
+    client.call::<Value>(Method::POST, "/v1/admin/restores/start", &request).await.unwrap();
+    start_until_fenced(&mut cluster).await;
+    let third = Location::create();
+    run_at(&cluster, "move-archive", &third).await;
+    archive.mount();
+    archive.back_up(&cluster).await;
+    put_rule(&cluster, 1, household, "continued").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn unreadable_archive_after_a_dismissed_restore_is_a_gap() {
+    let (mut deployment, standby) = tokio::join!(Deployment::start(), start_single_shard());
+    (1..=3).for_each(|node| deployment.cluster.processes.kill_node(node).unwrap());
+    run_at(&standby, "restore", &deployment.second).await;
+    drop(standby);
+    start_until_fenced(&mut deployment.cluster).await;
+    let third = Location::create();
+    run_at(&deployment.cluster, "move-archive", &third).await;
+    deployment.lose_cluster().await;
+    third.unmount();
+    let arguments = format!("cluster restore {}", deployment.second.option);
+    expect_refusal(&arguments, deployment.cluster.get_path(), "--allow-gaps").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn unreadable_archive_is_a_gap_in_a_repeated_restore_from_a_stopped_one() {
+    let start_cluster = || Cluster::start_with(|options| options.shard_count = Some(2));
+    let (mut cluster, standby) = tokio::join!(start_cluster(), start_cluster());
+    let [stopped, archive] = [(); 2].map(|()| Location::create());
+    while cluster.create_household().await.shard != 1 {}
+    stopped.back_up(&cluster).await;
+    expect_success("cluster stop-archive", cluster.get_path()).await;
+    (1..=3).for_each(|node| cluster.processes.kill_node(node).unwrap());
+    let (data_path, saved_path) = (stopped.path.join("homestate-v2/shards/1/data"), stopped.path.join("saved"));
+    fs::rename(&data_path, &saved_path).unwrap();
+    let arguments = format!("cluster restore --concurrency 1 {}", stopped.option);
+    expect_refusal(&arguments, standby.get_path(), "missing or damaged").await;
+    fs::rename(saved_path, data_path).unwrap();
+    start_until_fenced(&mut cluster).await;
+    run_at(&cluster, "move-archive", &archive).await;
+    (1..=3).for_each(|node| cluster.processes.kill_node(node).unwrap());
+    fs::copy(cluster.get_path().join("archive.json"), standby.get_path().join("archive.json")).unwrap();
+    archive.unmount();
+    expect_refusal(&arguments, standby.get_path(), "--allow-gaps").await;
+}

@@ -8,6 +8,7 @@ known issues, and `../bugs/` the limits of each fix.
 - `added_node_gets_the_targets_and_one_without_them_leads_nothing` once timed out on a loaded machine, while it waited for a healthy cluster with settled leaders. A [race for its ports](../bugs/added-node-ports-are-unreserved.md) is fixed, but was not shown to be the cause.
 - Once a cluster stayed unhealthy for 60 s after a node's pause during `move-archive`. In 174 moves between directories under load, with pauses of 0.4 to 16 s, it was healthy within 0.3 s of their end.
 - A metadata leader of fd4c218 counts `added_shards` toward its 64 KiB of records, so thousands of unstarted shards could make it refuse a setting. Two runs with 2,500 beside a dead node refused none, but did not establish which node led.
+- Seen by a model tester: garbage in the WAL's `format` file stops a node's start, and causes no rejoin.
 
 ## Backup and restore
 - Seen in a test: `restore --allow-gaps` from the location of a dismissed restore replaces only that restore's cluster. The continued one is not fenced, as after a restore from a copy.
@@ -15,6 +16,7 @@ known issues, and `../bugs/` the limits of each fix.
 - A household that is held at the archive's end is restored with its overwritten writes, which can fill a disk. The lost cluster kept those of the hold too, so this needs a hold that began without a restore.
 - One run of five lacked a new shard's backup after 8 s. In 40 later additions to a directory, each had one within 0.1 s of the command.
 - Seen, not traced: some `restore --household` calls returned 404 (none of 1,122 later ones did, beside backups and node kills). One export under S3 faults omitted a delete, and [two causes that fit](../bugs/export-trusts-deposed-leader.md) are fixed.
+- Seen by a model tester while nodes of fd4c218 still ran, and not isolated: two stale exports, and a restore that lacked confirmed service writes.
 
 ## Remainders of fixes
 - A large conflict is loaded whole by a replica digest and by `household export`.
@@ -27,11 +29,14 @@ known issues, and `../bugs/` the limits of each fix.
 - A kill [between its release and the socket](../bugs/crash-holds-unsent-refuse-action.md) leaves an unsent action with `on_unavailable: refuse` held.
 - Two shard restores at once, on two sides of a partition, [restore two groups](../bugs/paused-metadata-voter-fences-repeated-restore.md).
 - A stopped archive still [follows the record of a restore](../bugs/dismissed-restore-outdates-archive.md), so it can be called outdated although it is not.
+- Seen by a model tester, with no passing control: a restore loses a holder's report that replaced its write-off, and the next day's merge charges both.
+- Seen in random histories, not traced: `contested` differs after repairs between two restores, and the order of reports decides whether a marker is duplicated.
+- A repeated delete that first arrives in a repair, of a version that was superseded twice, can set `contested` needlessly.
 
 ## Missing tests
-- `commands_fail_while_the_daemon_is_stopped` got "Connection refused" in 1 of 29 runs, so its stopped daemon had ended. The cause is unknown.
+- `commands_fail_while_the_daemon_is_stopped` got "Connection refused" in 1 of 29 runs, so its stopped daemon had ended during that command, which had still found its lock. The cause is unknown, and 1,500 further runs passed, 60 at a time. A model tester's daemon once ended by a SIGHUP from an unknown sender.
 - Not tried on the real programs: Kotlin and Swift under faults.
-- The record checker has named checks for about 50 promises. It lacks SEC-3, SEC-7, SEC-8, UPG-4, LIM-6 to LIM-8, B6 to B8, WEB-4 and WEB-5, among others.
+- The testers' record checks lack RAF-5, RAF-8, BAK-2, BAK-8, STO-6, STO-7, CLI-11 and CLI-21 to CLI-23, and cover others only in part. ACT-17 was inconclusive: the stale effect did not run, but had no outcome after `sync --exec`.
 - The simulator's kind `policy` has no overrides, removals, damaged stores or overwrites.
 - `../seeded-restore-bugs.patch` was not refreshed for today's code. The checks of copies, grants and pending effects were seeded by hand.
 - The backup model test drives the library, not the commands.

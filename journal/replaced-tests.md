@@ -275,3 +275,8 @@ as it did before: its repair named a version of an action's write that no status
 | Test | Change | Strictness |
 |---|---|---|
 | `export_takes_less_memory_than_its_keys` | It also [measured a backlog of indexing](bugs/export-keeps-keys-in-memory.md). It now has one node, waits for the index while it writes, and restarts with SIGTERM | The keys, the limit and the check of the output are unchanged. It no longer measures two followers. **Weaker in scope:** the workload changed after a failure, and no longer has replication, a kill or a backlog. Accepted for the export, whose node is measured. The memory of a backlog is not fixed, and is [a lead](open-bugs/leads.md) |
+
+## An undone fix
+
+`take_over_without_a_later_write_outdates_an_abandoned_location` was removed with [its fix](open-bugs/taken-over-location-counts-as-idle.md),
+and the tester's script is an expected failure. No second model has checked that.

@@ -233,13 +233,6 @@ pub(super) async fn read_dismissed_ids(repository: &Repository) -> NodeResult<BT
     Ok(records.iter().filter_map(|(key, value)| decode_dismissed_id(key, value)).collect())
 }
 
-/// Reports whether the settings that `owner` has stored in `repository` list a location. The list starts empty in each
-/// cluster, so a restore by that owner may have uploaded households that it had before.
-pub(super) async fn has_listed_location(repository: &Repository, owner: ClusterId) -> NodeResult<bool> {
-    let Some((writer, _, state)) = repository.read_attributed_cluster_state().await? else { return Ok(false) };
-    Ok(writer == owner && !decode_backup_locations(&system::decode_value::<ClusterState>(&state)?.records)?.is_empty())
-}
-
 pub(super) async fn has_running_archive(repository: &Repository) -> NodeResult<bool> {
     Ok(repository.read_lineage().await?.is_some_and(|lineage| lineage.get_running_archive().is_some()))
 }

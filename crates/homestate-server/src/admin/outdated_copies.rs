@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout};
 use super::{
     backup::LOCATION_COMPARISON_TIMEOUT,
     backup_types::ArchiveRecord,
-    other_locations::{find_continued_locations, has_listed_location, read_dismissed_ids},
+    other_locations::{find_continued_locations, read_dismissed_ids},
     restore_losses::{record_gap, tolerate_gap},
 };
 use crate::{
@@ -139,9 +139,7 @@ pub(super) async fn find_copy_gap(
             Ok(Some((original, mut lineage))) => {
                 remove_dismissed_restore(&mut lineage);
                 let comparison = async {
-                    let is_idle = !has_listed_location(&original, lineage.owner).await?
-                        && original.remove_idle_restores(&mut lineage).await?;
-                    let known_id = if is_idle { 0 } else { known.id };
+                    let known_id = if original.remove_idle_restores(&mut lineage).await? { 0 } else { known.id };
                     let may_be_later = !copy.lineage.is_successor_of(&lineage, known_id);
                     // A replaced owner may have dismissed the restore, and have continued at a successor.
                     known_archives.extend(lineage.iter_successors().map(|next| build_successor(next, may_be_later)));

@@ -351,12 +351,7 @@ pub async fn complete_restore(
     JsonBody(plan): JsonBody<BackupPlan>,
 ) -> NodeResult<Json<Done>> {
     if let Some(setting) = require_archive(&node, &plan).await? {
-        let completion = node.set_archive_phase(setting, ArchivePhase::Running);
-        // The stored list tells a take-over from an idle restore.
-        match node.list_backup_locations().is_empty() {
-            true => completion.await?,
-            false => node.archive_setting_change(completion).await?,
-        }
+        node.set_archive_phase(setting, ArchivePhase::Running).await?;
     }
     Ok(Json(Done {}))
 }

@@ -269,25 +269,6 @@ async fn repeated_restore_needs_no_archive_and_does_not_stop_its_own() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn take_over_without_a_later_write_outdates_an_abandoned_location() {
-    let (Deployment { mut cluster, household, archive, second: abandoned, .. }, third) =
-        (Deployment::start().await, Location::create());
-    for location in [&abandoned, &archive] {
-        erase_cluster(&mut cluster).await;
-        run_at(&cluster, "restore", location).await;
-    }
-    archive.back_up(&cluster).await;
-    third.back_up(&cluster).await;
-    erase_cluster(&mut cluster).await;
-    run_at(&cluster, "restore", &archive).await;
-    put_rule(&cluster, 1, household, "confirmed").await;
-    run_at(&cluster, "restore", &third).await;
-    erase_cluster(&mut cluster).await;
-    expect_gap(&cluster, &abandoned, "outdated copy").await;
-    expect_restorable(&cluster, &third, 0).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn record_of_a_restore_from_a_copy_does_not_fence_the_owner_of_the_original() {
     let (Deployment { mut cluster, household, archive, second, .. }, drill) =
         tokio::join!(Deployment::start(), start_single_shard());

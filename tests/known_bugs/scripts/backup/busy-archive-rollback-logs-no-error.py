@@ -1,3 +1,5 @@
+# Known issue, rank 3: The archive's location returns to an earlier state while writes continue. The nodes may log no
+# error, although `verify-backup` fails.
 """The archive's location returns to an earlier state while a household is written. No node logs the loss.
 
 In the control no write follows the rollback.

@@ -1,3 +1,5 @@
+# Known issue, rank 2: A restore loses a write-off and an action of the next period. If the write-off is repeated after
+# an override, a late report charges it twice.
 """A restore loses the write-off of a lost watch's share of 300 of a daily budget, and the start of the next day. A new
 phone repeats it on that day, and makes the budget monthly. When the absent laptop reports the first, `spent` is 600.
 

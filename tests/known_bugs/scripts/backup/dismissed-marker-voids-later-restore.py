@@ -1,3 +1,5 @@
+# Known issue, rank 1: A cluster continues after a standby was restored from its second location and stopped. A later
+# restore from there with `--allow-gaps` does not stop it, so two clusters confirm writes.
 """A standby is restored from the second location and retired with `stop-archive`, and the original continues with
 `move-archive`. In a later outage of the original an empty standby is restored from there again, and records that at the
 original's archive. The original then starts, and confirms writes beside the standby.

@@ -1,3 +1,5 @@
+# Known issue, rank 3: A drill reaches the running cluster's archive, and has its copy of a second location at the
+# original's path. Its restore is refused.
 """A drill restores from a copy of the second location, without `archive.json`, as documented. Its hosts have the
 copy at the original's path, and reach the archive. The restore is refused, with the advice to do what was done.
 

@@ -1,3 +1,5 @@
+# Known issue, rank 2: After a drill from a copy at the original's path, the running cluster restarts without its second
+# location. It counts as replaced, and answers writes with 503.
 """A drill restores from a copy of the second location at the original's path, and reaches a third location but not the
 archive. The cluster later restarts while its second location is unmounted, and is fenced.
 

@@ -1,3 +1,5 @@
+# Known issue, rank 3: After the upgrade, `household export --at` refuses a time before the first write of a new 0.2.0
+# leader.
 """After the upgrade, `household export --at` refuses a time before the first write of a restarted fd4c218 node.
 
 Nothing was unarchived at the restart. The control leaves the upgrade out.

@@ -1,3 +1,5 @@
+# Known issue, rank 2: A store reports the lost refund of an earlier period's spend after an override. That stays
+# charged, up to the write-offs of the periods that 0.2.0 ended.
 """Under fd4c218 a lost watch's share of 300 is written off, and that period ends. After the upgrade, in the next month,
 the daily budget becomes monthly, and a restore loses the refund of yesterday's spend of 600. The absent laptop reports
 it after an override. `spent` is 310 and not 10, and a spend within the limit is refused.

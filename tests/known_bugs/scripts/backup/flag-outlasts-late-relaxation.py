@@ -1,3 +1,5 @@
+# Known issue, rank 2: A restore loses a `writers` rule and its relaxation. If that is reported after an override or by
+# a repaired store, an allowed write stays in conflict with the value that it replaced.
 """An owner reserves a rule for owners and then lifts that restriction. A restore loses both policies. A member's
 offline edit and the first policy arrive, and the operator overrides the hold. After the report of the second policy,
 the value that the edit replaced stays as a conflict.

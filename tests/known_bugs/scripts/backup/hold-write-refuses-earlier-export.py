@@ -1,3 +1,5 @@
+# Known issue, rank 3: After a new write during a restore hold, `household export --at` refuses the last state before
+# the restore.
 """After a restore, `household export --at` refuses every time between a household's last write and that restore, if a
 device uploads a new write during the hold. In the control the device writes after the hold."""
 

@@ -1,3 +1,5 @@
+# Known issue, rank 1: A restore without a continuous archive loses a device's enrollment, and `replace-device-issuer`
+# runs before any store has reported it. The device is locked out, with its writes.
 """A device joins after the last backup at a second location. After a restore from there the device issuer is replaced
 before that device returns. It can then neither renew nor report, and its confirmed write never reaches the cloud.
 

@@ -1,3 +1,5 @@
+# Known issue, rank 1: A store reports lost spends after an override. A budget whose period is lengthened can then omit
+# a write-off of a period that 0.2.0 ended, and overspend.
 """Under fd4c218 an owner writes off a lost watch's spent share, 300 of a daily budget. On the next day a restore loses
 the laptop's spends of 310, and after an override the phone spends 300. After the upgrade the budget becomes monthly,
 and the laptop reports. `spent` is 610 and not 910, so 1,210 of 1,000 are spent.

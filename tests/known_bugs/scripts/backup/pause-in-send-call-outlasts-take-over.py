@@ -1,3 +1,5 @@
+# Known issue, rank 2: A node that is paused inside the system call that sends a webhook completes it after `restore
+# --take-over`.
 """A node that is paused inside the system call that sends a webhook completes it after `restore --take-over`.
 
 A preloaded library stops the process at the start of that call. The control pauses it one call earlier, at `connect`.

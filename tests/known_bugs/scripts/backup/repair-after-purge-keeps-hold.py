@@ -1,3 +1,5 @@
+# Known issue, rank 2: A restore loses a tombstone's purge, and a store with an unsent put of that key is repaired. It
+# reports a possible loss although there is none, so the hold needs an override.
 """A phone deletes a note before a backup. The cloud purges the tombstone, and months later the phone puts the note
 again offline. A restore from that backup loses the purge, and the phone repairs a page whose content the cloud has.
 Nothing is lost, but the repair reports `is_incomplete`, so the hold does not end.

@@ -1,3 +1,5 @@
+# Known issue, rank 2: A repair or a catch-up omits a superseded write under the reads of a commit. That sets
+# `contested` even if its author had seen the commit.
 """A tablet receives a phone's commit, and then edits the rule that the action read twice. The phone repairs an
 unrelated page. Its download omits the first edit, and it sets `contested`.
 

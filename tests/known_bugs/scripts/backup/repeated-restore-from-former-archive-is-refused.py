@@ -1,3 +1,5 @@
+# Known issue, rank 3: While the archive is unreadable, an interrupted restore from a second location that once held it
+# needs `--allow-gaps` to run again.
 """The archive moves, and its former location stays in use as the second location. Every disk is lost and the archive
 is an empty mount point. A restore from the second location fails after shard 0, and its repetition is refused.
 

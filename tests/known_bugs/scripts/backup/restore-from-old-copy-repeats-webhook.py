@@ -1,3 +1,5 @@
+# Known issue, rank 1: A restore from an old copy of a location that is gone cannot detect that, and a resubmitted
+# action repeats its webhook.
 """The location is lost with the disks. A restore from an old copy of it sends a webhook again when the cloud service
 resubmits its action.
 

@@ -1,3 +1,5 @@
+# Known issue, rank 1: If every disk is lost during an outage of the backup location of over 5 s, a restore lacks the
+# cloud service's writes of that time that reached no device. So it does those of a replaced cluster's first 3 s.
 """A put that the cloud service made while the location was unreachable is lost if every disk is lost then.
 
 No device has synchronized. The control lets the location return before the disks are lost.

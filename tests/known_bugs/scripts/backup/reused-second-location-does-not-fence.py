@@ -1,3 +1,4 @@
+# Known issue, rank 1: Two clusters also confirm writes if that first standby was discarded without `stop-archive`.
 """A standby is restored from the second location and discarded, and the original continues with `move-archive`. In a
 later outage of the original an empty standby is restored from there again, with the current `archive.json`. That leaves
 no record for the original, which then starts, reads every location, and confirms writes beside the standby.

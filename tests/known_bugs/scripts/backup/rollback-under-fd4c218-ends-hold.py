@@ -1,3 +1,5 @@
+# Known issue, rank 1: A store that is rolled back past writes which it synchronized under 0.2.0 ends a restore hold
+# without them (no evidence remains).
 """A store that fd4c218 synchronized is rolled back and upgraded, and ends a restore hold without its confirmed put.
 
 In the control fd4c218 writes only the backup, and the new release sends the put. Needs FD4C218_HOMESTATE.

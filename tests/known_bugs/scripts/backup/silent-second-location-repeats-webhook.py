@@ -1,3 +1,5 @@
+# Known issue, rank 1: A cluster and its archive are down during a restore from its second location, which is silent for
+# 10 s when it starts. Both clusters then send webhooks.
 """A cluster and its archive are down during a restore from its second location. That location is silent when the
 cluster starts, so it does not learn of the restore, and both clusters send the webhook of one action.
 

@@ -1,3 +1,6 @@
+# Known issue, rank 2: A drill at a second location's path, a dismissed attempt or a replaced cluster leaves the record
+# of a restore at another location. If the named location is unreadable, that fences the running cluster until
+# `move-archive`.
 """A drill restores from a copy of the second location, without `archive.json`, as documented. Its hosts have the copy
 at the original's path, and do not reach the archive. They reach a third location, and the record that the drill writes
 there fences the running cluster, for which the second location is an empty mount point.

@@ -1,3 +1,5 @@
+# Known issue, rank 3: The archive is unmounted during a restore from a second location, and the replaced cluster later
+# runs `stop-archive`. A restore then refuses each location as an outdated copy of the other.
 """A cluster is restored from a current second location while the archive is unmounted. The archive returns, and the
 replaced cluster is retired with `stop-archive`. After the loss of the restored cluster, each location is refused as an
 outdated copy of the other.

@@ -1,3 +1,5 @@
+# Known issue, rank 1: If the only surviving node and the cluster directory both missed the first backup, `restore
+# --stalled-shards` without `--location` loses archived writes.
 """Node 3 is down during the cluster's first backup, which runs from another copy of the cluster directory. Nodes 1
 and 2 lose their disks, and `restore --stalled-shards` loses an archived write.
 

@@ -1,3 +1,5 @@
+# Known issue, rank 1: A restored cluster takes another location over with `restore`, and is lost before its next write.
+# A restore from a location that it had abandoned reports no gap and lacks confirmed writes.
 """A restored cluster confirms a write, takes its second location over as a refused backup advises, and is lost. A
 restore from a location that an earlier cluster abandoned then reports no gap, and lacks the write.
 

@@ -1,3 +1,5 @@
+# Known issue, rank 2: After two restores `contested` can be wrong if the writer has not noted which log it read, as
+# under 0.2.0 or with over 384 lost commits.
 """A restore loses a laptop's commit. A phone that runs fd4c218 reads the restored log beyond that commit's position,
 and writes offline under its reads. A second restore ends at the same point before the laptop has synchronized. The
 write does not set `contested`, although its author never saw the commit.

@@ -1,3 +1,5 @@
+# Known issue, rank 3: A device that still runs 0.2.0 imports the output of `household export`. A key in conflict keeps
+# the other writer's version, flagged.
 """A device of fd4c218 imports the output of `household export` with exit 0, and keeps the conflicting version that it
 should undo. Needs FD4C218_HOMESTATE.
 

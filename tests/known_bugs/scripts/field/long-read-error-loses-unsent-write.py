@@ -1,3 +1,5 @@
+# Known issue, rank 2: A read error of some pages that lasts through a sync counts as damage, so their unsent writes are
+# lost even if it then ends.
 """A read error of one page lasts through a sync and then ends, and the unsent write on that page is lost.
 
 In the control the error ends before the sync.

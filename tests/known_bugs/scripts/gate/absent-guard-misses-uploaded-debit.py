@@ -1,3 +1,5 @@
+# Known issue, rank 1: A crash keeps a debit out of the guard, and the store then synchronizes while the guard's volume
+# is unmounted. If that returns and the store is restored, it spends the amount again.
 """A store uploads a transfer that its rollback guard lacks, while that guard is absent. The guard returns, the store is
 restored, and it spends the amount again.
 

@@ -1,3 +1,5 @@
+# Known issue, rank 3: A store is copied in the seconds before it sends an action with `on_unavailable: refuse`. If
+# 0.2.0 synchronizes the copy, it cancels the action that the gate holds.
 """A store is copied while an action with `on_unavailable: refuse` is unsent. The original then sends it, and the gate
 holds it for `fresh_from`. fd4c218 synchronizes the copy, which cancels the action although the gate has it.
 

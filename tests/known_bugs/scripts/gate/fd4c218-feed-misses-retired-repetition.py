@@ -1,3 +1,5 @@
+# Known issue, rank 2: A restored store repeats a put, and a peer that runs 0.2.0 gets it ahead of the cloud. That
+# peer's change feed misses its removal, so a mirror keeps the conflict.
 """A restored store repeats an overwritten put, and a peer that runs fd4c218 gets it ahead of the cloud. The
 cloud retires the repetition. The peer's change feed has neither the key nor a reset, so a mirror keeps the conflict.
 

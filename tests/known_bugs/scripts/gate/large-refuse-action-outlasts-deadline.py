@@ -1,3 +1,5 @@
+# Known issue, rank 3: A large action with `on_unavailable: refuse` begins to leave on a slow link. It stays held
+# although most of it is unsent, and commits late.
 """An action with `on_unavailable: refuse` is held although most of it has not left, and a later sync commits it.
 
 Trigger: it writes 7 MB, and the uplink stalls after 50 KB until the daemon has ended. In the control it does not stall.

@@ -1,3 +1,5 @@
+# Known issue, rank 2: A restore loses a held action, and the store lacks its guard, as on a new machine. Its original
+# may still run the effect, so that stays pending, and its spend charged, until its expiry or `action cancel`.
 """A device's only store is restored on a new machine while the gate holds its action. The effect of the later commit
 stays pending until its expiry.
 

@@ -1,3 +1,4 @@
+# Known issue, rank 3: A caller's write conflicts with that of its earlier action which is held and commits later.
 """The write of a caller's action conflicts with that of its earlier action, which the gate holds and commits later.
 
 The control ends the hold before the second action.

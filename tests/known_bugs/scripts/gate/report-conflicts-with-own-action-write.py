@@ -1,3 +1,5 @@
+# Known issue, rank 2: A caller's action commits ahead of a long download. Until that ends, the caller's put, delete,
+# report or local commit of the same key conflicts with the action's write.
 """A named caller's action commits ahead of a long download. The caller's report then writes the same key, and conflicts
 with the action's write.
 

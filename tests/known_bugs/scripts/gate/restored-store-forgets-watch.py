@@ -1,3 +1,5 @@
+# Known issue, rank 2: A store is restored from before a commit, and its guard lacks the reads, as on a new machine. A
+# concurrent write under them sets `contested` only if the action is resubmitted.
 """A gated commit does not become `contested` once its submitter's store is restored from before it without its
 guard, as on a new machine.
 

@@ -1,3 +1,4 @@
+# Known issue, rank 2: An offline store cancels a held action that its copy has already run, which it cannot know.
 """An offline cancellation must not answer `refused` for a held action that a copy of the store has run."""
 
 import copy

@@ -1,3 +1,5 @@
+# Known issue, rank 1: A repair has no record of the peers that have a damaged write, as when 0.2.0 saved it. A copy of
+# such a peer's store ends the wait, and later writes are uploaded without it.
 """A copy of a peer's store ends a repair's wait for a write that fd4c218 saved and sent to the original.
 
 In the control the original synchronizes in place of the copy. Needs FD4C218_HOMESTATE.

@@ -1,3 +1,5 @@
+# Known issue, rank 1: A budget's period is lengthened in the month of its upgrade from 0.1.0. It omits an escrow spend
+# under a slow clock that was corrected before the device's last two periods with a spend.
 """A daily budget of 0.1.0 becomes weekly, and omits Monday's escrow spend, at which the device's clock was slow.
 
 In the control the clock is always right. Needs OLD_HOMESTATE and faketime.

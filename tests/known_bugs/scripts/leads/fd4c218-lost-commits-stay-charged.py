@@ -1,3 +1,5 @@
+# Known issue, rank 2: A restore of a store loses several commits of 0.2.0. Its guard has no amounts, so a `failed`
+# report on one frees no money.
 """A restore loses two escrow commits of fd4c218, and a `failed` report on one frees no money.
 
 In the control this release makes them. Needs FD4C218_HOMESTATE.

@@ -1,3 +1,5 @@
+# Known issue, rank 2: A restore of a store loses a transfer that 0.2.0 spent. Its guard has no donor, so that donor's
+# write-off charges the amount again.
 """fd4c218 spends a transfer that a restore of its store then loses. The donor's write-off charges the amount again.
 
 In the control this release spends it. Needs FD4C218_HOMESTATE.

@@ -1,3 +1,5 @@
+# Known issue, rank 2: A store that runs 0.2.0 gets a local commit ahead of the cloud, from a peer or as a copy. It does
+# not record that, so its later write under the reads sets `contested`.
 """The write of a device that runs fd4c218 sets `contested` for a commit that it had received from a peer.
 
 In the control it runs this release. Needs FD4C218_HOMESTATE.

@@ -1,3 +1,5 @@
+# Known issue, rank 2: 0.2.0 applies a report that agrees with an executor's `failed`. That hides the outcome's origin,
+# so an offline report of `succeeded` replaces it and is charged.
 """After fd4c218 has added a result to an executor's `failed`, an offline report of `succeeded` replaces that outcome.
 
 In the control this release adds the result. Needs FD4C218_HOMESTATE.

@@ -1,3 +1,5 @@
+# Known issue, rank 2: A peer's log lacks a value whose overwrite follows over 12 MiB of unsent writes. A new device
+# that runs 0.2.0 cannot take its catch-up until the peer has reached the cloud.
 """A peer with over 12 MiB of unsent writes serves no new device of fd4c218, if it is relayed a put without its value,
 with its overwrite, and then learns the position of only the put.
 

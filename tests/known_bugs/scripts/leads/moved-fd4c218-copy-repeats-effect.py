@@ -1,3 +1,5 @@
+# Known issue, rank 1: Under 0.2.0 a store's copy was moved, ran a `local` action offline and was deleted. Its guard
+# looks like another device's, so the upgraded original runs a resubmission again.
 """An upgraded store repeats the offline effect of its fd4c218 copy, which was moved and then deleted.
 
 In the control the copy is not moved. Needs FD4C218_HOMESTATE.

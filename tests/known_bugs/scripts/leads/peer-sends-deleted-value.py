@@ -1,3 +1,5 @@
+# Known issue, rank 2: A peer gives a new device a pending value that another device deleted, because withholding it
+# could lose it.
 """A peer gives a new device a value that was deleted before that device joined.
 
 The put and the delete are pending. Trigger: another device deletes the value. In the control its author does.

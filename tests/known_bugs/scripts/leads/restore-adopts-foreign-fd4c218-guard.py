@@ -1,3 +1,5 @@
+# Known issue, rank 2: A store is restored or upgraded beside the guard of another device's deleted 0.2.0 store. An
+# action with the request id and content of one in that guard counts as committed and is not run.
 """A restored store takes the action of another device's deleted fd4c218 store for its own, and does not run it.
 
 In the control this release has synchronized that store. Needs FD4C218_HOMESTATE.

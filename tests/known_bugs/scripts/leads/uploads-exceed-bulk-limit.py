@@ -1,3 +1,5 @@
+# Known issue, rank 3: Online devices that upload faster than a node commits make it hold more than
+# `admission.max_bulk_bytes`.
 """Devices that are already online upload 1 MB each to a node with a slow disk, which holds more than twice its
 `admission.max_bulk_bytes`. In the control only one of them uploads."""
 

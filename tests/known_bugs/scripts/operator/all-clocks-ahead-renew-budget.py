@@ -1,3 +1,5 @@
+# Known issue, rank 1: If a majority starts after a stop of all nodes and all their clocks have the same error, that
+# cannot be told from another downtime: budgets renew early or expired webhooks are sent.
 """All three nodes restart with clocks that are 20 days ahead, and then with right ones. Cluster time, which budget
 periods follow, must not stay ahead. In the control one clock is right. Needs faketime."""
 

@@ -1,3 +1,5 @@
+# Known issue, rank 2: If every initial node starts with an empty disk while no added node reaches it, they form a
+# second cluster, which answers 404.
 """The initial node of a grown cluster starts with an empty disk while no added node reaches it. It forms a second
 cluster, which denies the first one's household. In the control the partition ends before that start."""
 

@@ -1,3 +1,5 @@
+# Known issue, rank 2: A node dies during `add-shards` while another still runs 0.2.0. The new shards may wait until it
+# returns.
 """A shard is added while node 1 runs fd4c218, and node 3 dies before node 1 has heard from it. The two other voters
 must start the shard. In the control node 1 is upgraded too. Needs FD4C218_HOMESTATE."""
 

@@ -1,3 +1,5 @@
+# Known issue, rank 2: A restart beside a dead node stalls their shards until that returns or `confirm-disk` runs,
+# because an old disk cannot be ruled out.
 """Node 3 is dead, and node 2 restarts with its own disk. Two of three replicas must accept a write. In the control
 node 2 keeps running."""
 

@@ -99,7 +99,7 @@ impl Repository {
         manifest.deleted_households = storage.list_deleted_households(shard);
         manifest.households.retain(|household| !storage.is_deleted(household.id));
         manifest.finished_at_ms =
-            if target.may_time_be_behind() { UNKNOWN_TIME_MS } else { target.get_time_ms()? as u64 };
+            if target.is_clock_unconfirmed() { UNKNOWN_TIME_MS } else { target.get_time_ms()? as u64 };
         // Otherwise the households of a replica that moved away would pass for deleted.
         target.confirm_leadership().await?;
         let changed = manifest.households.iter().filter_map(|backup| {

@@ -8,9 +8,9 @@ use std::{
     path::Path,
 };
 
+use homestate_authority::begin_generation;
 use homestate_core::{
     EpochId, HouseholdId,
-    authority::begin_generation,
     membership::directory::is_directory,
     record::Append,
     restore::{Generation, RestoreSource, get_restore_id},

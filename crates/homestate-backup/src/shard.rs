@@ -29,7 +29,7 @@ pub trait LedShard: Sync {
     fn get_time_ms(&self) -> Result<i64>;
 
     /// Reports whether the shard's clock may lack a downtime. Call it before [`Self::get_time_ms`].
-    fn may_time_be_behind(&self) -> bool {
+    fn is_clock_unconfirmed(&self) -> bool {
         false
     }
 

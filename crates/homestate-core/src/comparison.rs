@@ -50,7 +50,7 @@ impl PageDigest {
     }
 
     /// Reports whether `view` has the same items, or returns `None` if its log ends elsewhere.
-    pub(crate) fn compare(&self, view: &mut dyn ItemView) -> Result<Option<bool>> {
+    pub fn compare(&self, view: &mut dyn ItemView) -> Result<Option<bool>> {
         if view.get_knowledge()?.cursor.position != self.head {
             return Ok(None);
         }

@@ -77,7 +77,7 @@ impl Delegation {
         delegation
     }
 
-    pub(crate) fn validate(&self) -> Result<()> {
+    pub fn validate(&self) -> Result<()> {
         limits::validate_count("allowed_prefixes", self.allowed_prefixes.len(), limits::MAX_ALLOWED_PREFIXES)?;
         self.allowed_prefixes.iter().try_for_each(|prefix| validate_allowed_prefix(prefix))
     }

@@ -134,7 +134,7 @@ implement_serde!(HouseholdId, (u32, [u8; 8]), |id| (id.shard, id.suffix.to_le_by
 
 impl ActorId {
     /// Returns the actor under which the authority of `epoch` writes for `device`.
-    pub(crate) fn for_authority(epoch: EpochId, device: DeviceId) -> Self {
+    pub fn for_authority(epoch: EpochId, device: DeviceId) -> Self {
         Self(epoch.0 ^ device.0.rotate_left(29))
     }
 

@@ -54,14 +54,14 @@ impl Item {
 
     /// Returns the basis of a write by `device` that names no read: the only version or all
     /// tombstones, and in a conflict only the device's own versions.
-    pub fn get_blind_basis(&self, device: DeviceId, cursor_position: Position) -> Basis {
+    pub fn get_blind_basis(&self, device: DeviceId, cursor_position: Position) -> CausalContext {
         if !self.is_conflict() {
-            return Basis { supersedes: self.get_version_ids(), read_position: cursor_position };
+            return CausalContext { supersedes: self.get_version_ids(), read_position: cursor_position };
         }
         let own_versions = self.versions.iter().filter(|live| live.device == device);
         let may_hide_delete = self.may_hide_delete();
         let puts = self.versions.iter().filter(|live| may_hide_delete && live.value.is_some());
-        Basis {
+        CausalContext {
             supersedes: own_versions.map(|live| live.version).collect(),
             read_position: puts.map(|live| live.read_position).fold(cursor_position, Position::min),
         }
@@ -77,15 +77,23 @@ impl Item {
     }
 
     /// Returns the basis of a write whose caller read `versions` at `read_position`.
-    pub fn get_read_basis(&self, versions: &[Version], read_position: Position, cursor_position: Position) -> Basis {
+    pub fn get_read_basis(
+        &self,
+        versions: &[Version],
+        read_position: Position,
+        cursor_position: Position,
+    ) -> CausalContext {
         let is_current = self.versions.iter().map(|live| &live.version).eq(versions);
-        Basis { supersedes: versions.to_vec(), read_position: if is_current { cursor_position } else { read_position } }
+        CausalContext {
+            supersedes: versions.to_vec(),
+            read_position: if is_current { cursor_position } else { read_position },
+        }
     }
 }
 
 /// What the caller of a write had read.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Basis {
+pub struct CausalContext {
     pub supersedes: Vec<Version>,
     pub read_position: Position,
 }
@@ -96,5 +104,5 @@ pub struct PreparedWrite {
     pub key: String,
     /// `None` for a delete.
     pub value: Option<Bytes>,
-    pub basis: Basis,
+    pub basis: CausalContext,
 }

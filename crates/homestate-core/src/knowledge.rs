@@ -100,7 +100,7 @@ impl EpochHistory {
     }
 
     /// Keeps only the last `epoch_count` epochs that start at or before `position`.
-    pub(crate) fn retain_recent(&mut self, position: Position, epoch_count: usize) {
+    pub fn retain_recent(&mut self, position: Position, epoch_count: usize) {
         self.truncate(position);
         self.0.drain(..self.0.len().saturating_sub(epoch_count));
     }

@@ -4,8 +4,8 @@
 //! one causal log: user data, and the [`system`] items that hold policy, membership, escrow
 //! counters and decisions. Storage is reached through the traits in [`view`] and [`log`].
 
-pub mod authority;
 pub mod batch;
+pub mod changes;
 pub mod comparison;
 pub mod contract;
 pub mod damage;

@@ -13,7 +13,7 @@ use crate::{
     record::Record,
     token::{SelectorSet, is_under_prefix},
     view::ItemView,
-    wire::{CatchUpEnd, EarlyLedger, LogChunk, ReuploadActor, StagedCatchUp},
+    wire::{CatchUpEnd, LogChunk, OutOfBandLedger, ReuploadActor, StagedCatchUp},
 };
 
 const SCAN_STEP_BYTES: usize = 256 << 10;
@@ -187,8 +187,8 @@ pub trait Replica: LogSource {
     /// head are discarded, and the whole staged catch-up if the head reaches its end.
     fn apply_chunk(&mut self, chunk: &LogChunk) -> Result<()>;
 
-    /// Keeps `ledgers` for [`ItemView::find_early_ledger`], in place of earlier ones with their keys.
-    fn add_early_ledgers(&mut self, ledgers: Vec<EarlyLedger>);
+    /// Keeps `ledgers` for [`ItemView::find_out_of_band_ledger`], in place of earlier ones with their keys.
+    fn add_out_of_band_ledgers(&mut self, ledgers: Vec<OutOfBandLedger>);
 
     fn get_staged(&mut self) -> Result<Option<StagedCatchUp>>;
 
@@ -207,10 +207,10 @@ pub trait Replica: LogSource {
 
     fn discard_staged(&mut self) -> Result<()>;
 
-    /// Returns what [`Self::write_pinned_ends`] last stored. It is only a cache.
-    fn read_pinned_ends(&mut self) -> Result<crate::sync::PinnedEnds>;
+    /// Returns what [`Self::write_catch_up_ends`] last stored. It is only a cache.
+    fn read_catch_up_ends(&mut self) -> Result<crate::sync::CatchUpEndCache>;
 
-    fn write_pinned_ends(&mut self, pinned: &crate::sync::PinnedEnds) -> Result<()>;
+    fn write_catch_up_ends(&mut self, pinned: &crate::sync::CatchUpEndCache) -> Result<()>;
 
     /// Returns what [`Self::write_takeovers`] last stored.
     fn read_takeovers(&mut self) -> Result<crate::sync::Takeovers>;

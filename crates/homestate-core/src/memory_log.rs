@@ -157,9 +157,9 @@ impl LogSource for MemoryLog {
         let max_bytes = self.max_read_bytes.map_or(max_bytes, |limit| limit.min(max_bytes));
         let mut byte_count = 0;
         let records = self.get_records_after(after).iter().take_while(|record| {
-            let has_room = byte_count == 0 || byte_count < max_bytes;
+            let has_capacity = byte_count == 0 || byte_count < max_bytes;
             byte_count += record.batch.get_encoded_bytes();
-            has_room
+            has_capacity
         });
         Ok(records.cloned().collect())
     }

@@ -14,7 +14,7 @@ use crate::{
 
 pub const DEFAULT_QUOTA_BYTES: u64 = 1 << 30;
 pub const MIN_QUOTA_BYTES: u64 = 1 << 20;
-pub(crate) const QUOTA_KEY: &str = "\0quota";
+pub const QUOTA_KEY: &str = "\0quota";
 
 /// The usage at which a kind of write is refused. Each leaves room for the next, which is more important.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,7 +45,7 @@ impl Limit {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct StoredQuota {
+pub struct StoredQuota {
     pub set_at_ms: i64,
     quota_bytes: u64,
 }
@@ -57,7 +57,7 @@ pub fn get_quota_bytes(view: &mut (impl ItemView + ?Sized)) -> Result<u64> {
     Ok(system::read_value(view, QUOTA_KEY, select_latest)?.map_or(DEFAULT_QUOTA_BYTES, |stored| stored.quota_bytes))
 }
 
-pub(crate) fn set_quota(context: &mut Context<'_>, quota_bytes: u64) -> Result<()> {
+pub fn set_quota(context: &mut Context<'_>, quota_bytes: u64) -> Result<()> {
     if (context.principal.device, context.principal.role) != (DeviceId::CLOUD, Role::Owner) {
         return Err(Error::PermissionDenied("only the operator may set the quota".to_owned()));
     }

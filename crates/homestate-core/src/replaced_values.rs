@@ -11,7 +11,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::{
     Error, Result, Version,
     batch::{Batch, BatchBuilder, Operation, WriteHeader},
-    item::{Basis, PreparedWrite},
+    item::{CausalContext, PreparedWrite},
     system,
     view::Transaction,
 };
@@ -22,7 +22,7 @@ const KEY_PREFIX: &str = "\0replaced/";
 /// Repeats the `value` of the pending put `version`.
 pub fn write_value_copy(transaction: &mut dyn Transaction, version: Version, value: Bytes) -> Result<()> {
     let key = format!("{KEY_PREFIX}{version}");
-    let basis = Basis { supersedes: transaction.get_item(&key)?.get_version_ids(), read_position: 0 };
+    let basis = CausalContext { supersedes: transaction.get_item(&key)?.get_version_ids(), read_position: 0 };
     transaction.write(PreparedWrite { key: key.clone(), value: Some(value), basis })?;
     system::delete_value(transaction, &key)
 }
@@ -47,7 +47,7 @@ fn list_withheld_versions(batch: &Batch) -> FxHashSet<Version> {
 }
 
 /// Moves the value of each withheld put back from its copy, so `batch` keeps its size.
-pub(crate) fn restore_withheld_values(batch: Batch) -> Result<Batch> {
+pub fn restore_withheld_values(batch: Batch) -> Result<Batch> {
     if !batch.keys.may_contain(KEY_PREFIX) {
         return Ok(batch);
     }

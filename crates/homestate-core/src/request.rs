@@ -38,7 +38,7 @@ pub struct ChangeId {
 
 impl Request {
     /// Reports whether the request succeeds only once it is archived. It takes effect at once.
-    pub(crate) fn must_outlive_restore(&self) -> bool {
+    pub fn requires_archive_acknowledgement(&self) -> bool {
         matches!(self, Self::Membership(membership::Request::Enroll { .. } | membership::Request::RemoveDevice { .. }))
     }
 }
@@ -72,7 +72,7 @@ pub struct Context<'a> {
     /// Until then, the devices that were connected to the previous leader may still be reconnecting.
     pub reconnect_deadline_ms: i64,
     /// `now_ms` may lack the duration of a stop of all nodes.
-    pub may_time_be_behind: bool,
+    pub is_clock_unconfirmed: bool,
     /// Every restore brings back the log through this position. [`Position::MAX`] if the cluster has no archive.
     pub archived_position: Position,
 }

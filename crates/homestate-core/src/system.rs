@@ -10,7 +10,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::{
     Error, Position, Result,
     encoding::append_document,
-    item::{Basis, Item, PreparedWrite},
+    item::{CausalContext, Item, PreparedWrite},
     view::{ItemView, Transaction},
 };
 
@@ -21,9 +21,11 @@ pub const PURGE_HORIZON_KEY: &str = "\0purge";
 pub const DAMAGED_REPORT_KEY: &str = "\0damaged-report";
 /// Holds the position of the last reupload's end. A receiver behind it gets a staged catch-up,
 /// because it may hold superseded writes that the log counts as seen but never got back.
-pub(crate) const REPAIR_HORIZON_KEY: &str = "\0repair";
+pub const REPAIR_HORIZON_KEY: &str = "\0repair";
 /// Written with each retirement that may change a user item's values. Only its position matters.
-pub(crate) const RETIREMENT_KEY: &str = "\0retirement";
+pub const RETIREMENT_KEY: &str = "\0retirement";
+/// Holds the progress of a running reupload. Format version 1 chose the key.
+pub const REUPLOAD_KEY: &str = "\0recovery";
 
 /// Holds an action's record, or a ledger with a few accounts, without a reallocation.
 const TYPICAL_VALUE_BYTES: usize = 256;
@@ -46,6 +48,8 @@ impl SystemValue for bool {}
 impl SystemValue for i64 {}
 impl SystemValue for u64 {}
 impl SystemValue for crate::HouseholdId {}
+impl SystemValue for crate::batch::Batch {}
+impl SystemValue for crate::knowledge::VersionVector {}
 
 #[inline]
 pub fn is_system_key(key: &str) -> bool {
@@ -119,7 +123,7 @@ pub fn delete_value(transaction: &mut (impl Transaction + ?Sized), key: &str) ->
 
 fn replace_item(transaction: &mut (impl Transaction + ?Sized), key: &str, value: Option<Bytes>) -> Result<()> {
     let supersedes = with_item(transaction, key, |_, item| Ok(item.get_version_ids()))?;
-    let basis = Basis { supersedes, read_position: 0 };
+    let basis = CausalContext { supersedes, read_position: 0 };
     transaction.write(PreparedWrite { key: key.to_owned(), value, basis }).map(drop)
 }
 
@@ -136,8 +140,14 @@ pub fn get_change_horizon(view: &mut (impl ItemView + ?Sized)) -> Result<Positio
 }
 
 /// Returns the position at which the last reupload after a cloud restore ended, or 0.
-pub(crate) fn get_repair_horizon(view: &mut (impl ItemView + ?Sized)) -> Result<Position> {
+pub fn get_repair_horizon(view: &mut (impl ItemView + ?Sized)) -> Result<Position> {
     Ok(read_value(view, REPAIR_HORIZON_KEY, Position::max)?.unwrap_or(0))
+}
+
+/// Reports whether the log ends within a reupload, so that its items are not causally closed. Any
+/// request to the authority is answered only after the reupload's end.
+pub fn is_reupload_running(view: &mut (impl ItemView + ?Sized)) -> Result<bool> {
+    Ok(!view.get_item(REUPLOAD_KEY)?.is_absent())
 }
 
 #[cfg(test)]

@@ -2,7 +2,7 @@
 
 use crate::{
     ActorId, Cursor, DeviceId, EpochId, HouseholdId, Knowledge, Position, Result, Version,
-    item::{Basis, Item, PreparedWrite},
+    item::{CausalContext, Item, PreparedWrite},
     knowledge::VersionVector,
     limits::MAX_PAGE_VALUE_BYTES,
     token::{JournalRange, ReadPoint, SelectorSet},
@@ -95,7 +95,7 @@ pub trait ItemView {
     }
 
     /// Returns the basis of a write by `device` to `item` that names no read.
-    fn get_implicit_basis(&mut self, item: &Item, device: DeviceId) -> Result<Basis> {
+    fn get_implicit_basis(&mut self, item: &Item, device: DeviceId) -> Result<CausalContext> {
         let mut basis = item.get_blind_basis(device, self.get_knowledge()?.cursor.position);
         // A marker has the cloud's device too.
         for live in item.versions.iter().filter(|_| device == DeviceId::CLOUD && item.is_conflict()) {
@@ -125,7 +125,7 @@ pub trait ItemView {
     }
 
     /// Returns the value of the ledger `key` if the authority has sent one ahead of this view's log.
-    fn find_early_ledger(&self, _key: &str) -> Option<&[u8]> {
+    fn find_out_of_band_ledger(&self, _key: &str) -> Option<&[u8]> {
         None
     }
 }
@@ -141,7 +141,7 @@ pub trait Transaction: ItemView {
     fn set_author(&mut self, _device: DeviceId) {}
 
     /// Returns `false` once work that can be continued must be left to a later transaction.
-    fn has_room(&self) -> bool {
+    fn has_capacity(&self) -> bool {
         true
     }
 }

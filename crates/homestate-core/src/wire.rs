@@ -108,7 +108,7 @@ pub enum Message {
         fragment_count: u32,
     },
     /// Ledgers that have changed in a part of the log that is still waiting for the link.
-    EarlyLedgers(Vec<EarlyLedger>),
+    OutOfBandLedgers(Vec<OutOfBandLedger>),
     /// A keepalive: the store's activation, or the reply to a removal, waits for the cloud's archive.
     AwaitingArchive,
     /// Carries the unbounded parts of `Hello` and of its answers.
@@ -149,7 +149,7 @@ impl Message {
     }
 
     /// Returns the request, and the size of the reads that packing has removed from it.
-    pub(crate) fn get_request(&self) -> Option<(&Request, usize)> {
+    pub fn get_request(&self) -> Option<(&Request, usize)> {
         match self {
             Self::Request { request, .. } => Some((request, 0)),
             Self::Packed(packed) => packed.get_request(),
@@ -278,7 +278,7 @@ pub struct AddressList {
 /// A ledger's counters are cumulative, so a share computed from it and from older counters of the
 /// other holders is never too large.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct EarlyLedger {
+pub struct OutOfBandLedger {
     pub key: String,
     pub position: Position,
     pub value: Bytes,
@@ -367,3 +367,5 @@ pub fn decode_positions(bytes: &[u8]) -> Result<roaring::RoaringTreemap> {
     roaring::RoaringTreemap::deserialize_from(bytes)
         .map_err(|error| Error::Malformed(format!("invalid position bitmap: {error}")))
 }
+
+impl crate::system::SystemValue for Vec<ReuploadActor> {}

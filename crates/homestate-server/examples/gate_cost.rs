@@ -6,9 +6,9 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
+use homestate_authority::{Authority, Round};
 use homestate_core::{
     EpochId, HouseholdId, Principal, Role,
-    authority::{Authority, Round},
     contract::{self, Action, ActionState, Spend},
     escrow::{BudgetDefinition, PeriodLength},
     item::PreparedWrite,

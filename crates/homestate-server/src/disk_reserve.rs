@@ -14,8 +14,9 @@ use std::{
     time::Duration,
 };
 
+use homestate_authority::SYSTEM_ALLOWANCE_BYTES;
 use homestate_consensus::ShardId;
-use homestate_core::{HouseholdId, authority::SYSTEM_ALLOWANCE_BYTES};
+use homestate_core::HouseholdId;
 use homestate_storage::FreeSpace;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;

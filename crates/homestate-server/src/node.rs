@@ -4,13 +4,12 @@ use std::sync::Arc;
 
 use homestate_consensus::{Consensus, ShardId};
 use homestate_core::{
-    Error, HouseholdId, Position, Principal, Role,
-    authority::is_reupload_running,
-    contract,
+    Error, HouseholdId, Position, Principal, Role, contract,
     log::HouseholdLog,
     membership::{self, directory::is_directory},
     memory_log::MemoryLog,
     request::{Request, Response},
+    system::is_reupload_running,
     wire::CloseReason,
 };
 use homestate_executor::{Executor, run_blocking};

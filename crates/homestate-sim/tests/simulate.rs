@@ -61,7 +61,7 @@ fn fixed_seeds_violate_no_promise_and_reach_the_rare_paths() {
         "gate.expired",
         "gate.over_budget",
         "gate.stale_read",
-        "message.early_ledgers",
+        "message.out_of_band_ledgers",
         "message.fragment",
         "message.frame_progress",
         "message.packed",

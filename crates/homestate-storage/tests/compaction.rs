@@ -4,9 +4,9 @@ mod support;
 
 use std::{fs, time::Duration};
 
+use homestate_authority::begin_generation;
 use homestate_core::{
     ActorId, DeviceId, EpochId, HouseholdId, Role, Version,
-    authority::begin_generation,
     batch::{BatchBuilder, Operation, WriteHeader},
     log::{HouseholdLog, LogSource},
     membership::DeviceRecord,

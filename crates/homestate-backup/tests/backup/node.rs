@@ -6,10 +6,10 @@ use std::{
 };
 
 use bytes::Bytes;
+use homestate_authority::{Authority, Round};
 use homestate_backup::*;
 use homestate_core::{
     DeviceId, EpochId, HouseholdId, Position, Principal, Role,
-    authority::{Authority, Round},
     contract::{self, Action, ActionState},
     membership,
     memory_log::MemoryLog,
@@ -79,7 +79,7 @@ impl LedShard for Node {
         Ok((read_clock_ms() + self.clock_offset_ms) as i64)
     }
 
-    fn may_time_be_behind(&self) -> bool {
+    fn is_clock_unconfirmed(&self) -> bool {
         if let Some(append) = self.late_append.lock().unwrap().take() {
             self.late_time_ms.store(read_clock_ms(), Relaxed);
             assert!(self.storage.apply(SHARD, self.get_next_index(), HOUSEHOLD, append).unwrap());

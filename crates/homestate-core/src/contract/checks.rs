@@ -17,12 +17,12 @@ const DEFAULT_EXPIRY_S: u64 = 7 * 24 * 3600;
 const MAX_LISTED_KINDS: usize = 20;
 
 /// The policy of a submission's kind, and its objection to the submission, if any.
-pub(super) struct Terms {
+pub(super) struct PolicyEvaluation {
     pub policy: KindPolicy,
     pub violation: Option<Cause>,
 }
 
-impl Terms {
+impl PolicyEvaluation {
     pub fn evaluate(view: &mut dyn ItemView, principal: &Principal, submission: &Submission) -> Result<Self> {
         let mut household_policy = find_policy(view)?;
         let policy = match take_kind_policy(&mut household_policy, &submission.kind) {
@@ -56,7 +56,7 @@ fn take_kind_policy(policy: &mut Option<Policy>, kind: &str) -> Result<KindPolic
 
 /// Checks the policy, the reads and the grant against `view`, without side effects.
 pub fn find_refusal(view: &mut dyn ItemView, principal: &Principal, submission: &Submission) -> Result<Option<Cause>> {
-    let terms = Terms::evaluate(view, principal, submission)?;
+    let terms = PolicyEvaluation::evaluate(view, principal, submission)?;
     match terms.violation.or_else(|| find_flagged_reads(submission)) {
         Some(cause) => Ok(Some(cause)),
         None => find_changed_state(view, &terms.policy, &submission.reads, &[]),

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     ActionId, ActionRecord, Cause, Charge, Commit, Consistency, Decision, Executor, Hold, Predecessors, Process,
     Reason, Submission, Transition,
-    checks::{Terms, build_expiry_cause, find_changed_state, find_flagged_reads},
+    checks::{PolicyEvaluation, build_expiry_cause, find_changed_state, find_flagged_reads},
     get_lost_commit,
     hold::{self, Condition, Content, HoldIndex, IndexEntry},
     idempotency::{build_idempotency_key, find_duplicate, take_idempotency_key},
@@ -107,11 +107,7 @@ impl GateInput {
 }
 
 /// Reports whether a new submission of `device` has another executor than a policy that was set after it was prepared.
-pub(crate) fn has_outdated_executor(
-    view: &mut dyn ItemView,
-    device: DeviceId,
-    submission: &Submission,
-) -> Result<bool> {
+pub fn has_outdated_executor(view: &mut dyn ItemView, device: DeviceId, submission: &Submission) -> Result<bool> {
     let is_newer = |live: &LiveVersion| live.position > Some(submission.cursor.position);
     Ok(view.get_item(POLICY_KEY)?.versions.iter().any(is_newer)
         && get_kind_policy(view, &submission.kind)?
@@ -125,7 +121,7 @@ pub(super) fn evaluate_action(context: &mut Context<'_>, input: GateInput) -> Re
     let GateInput { id, content: Content { principal, submission }, attempt, .. } = &input;
     let stored = get_record_or_hold(context.transaction, id)?;
     let mut waits = SyncWaits::load(context.transaction)?;
-    let terms = Terms::evaluate(context.transaction, principal, submission)?;
+    let terms = PolicyEvaluation::evaluate(context.transaction, principal, submission)?;
     let submitted_at_ms = context.now_ms.saturating_sub(attempt.age_ms.max(0));
     let submitted_at_ms = attempt.not_before_ms.map_or(submitted_at_ms, |bound| submitted_at_ms.max(bound));
     let expires_at_ms = input.expires_at_ms.unwrap_or(submitted_at_ms.saturating_add(terms.get_expiry_ms(submission)));
@@ -182,7 +178,7 @@ pub(super) fn evaluate_action(context: &mut Context<'_>, input: GateInput) -> Re
 fn check_action(
     context: &mut Context<'_>,
     GateInput { id, content: Content { submission, .. }, .. }: &GateInput,
-    terms: &Terms,
+    terms: &PolicyEvaluation,
     waits: &mut SyncWaits,
     hold: &Hold,
     is_expired: bool,

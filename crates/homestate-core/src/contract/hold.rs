@@ -76,7 +76,7 @@ impl system::SystemValue for Content {}
 
 /// In order of arrival.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct HoldIndex(Vec<(ActionId, IndexEntry)>);
+pub struct HoldIndex(Vec<(ActionId, IndexEntry)>);
 
 impl system::SystemValue for HoldIndex {}
 

@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{
     Result,
-    item::{Basis, PreparedWrite},
+    item::{CausalContext, PreparedWrite},
     system,
     view::{ItemView, Transaction},
 };
@@ -27,7 +27,7 @@ pub(super) fn take_idempotency_key(transaction: &mut dyn Transaction, key: Strin
     let value = system::encode_value(id)?;
     let is_missing = transaction.get_item(&key)?.iter_values().all(|known| *known != value);
     if is_missing {
-        transaction.write(PreparedWrite { key, value: Some(value), basis: Basis::default() })?;
+        transaction.write(PreparedWrite { key, value: Some(value), basis: CausalContext::default() })?;
     }
     Ok(is_missing)
 }

@@ -316,7 +316,7 @@ impl Commit {
 
     /// Clears all that a report, or the executor of a removed submitter, may have set. Returns `false`, without a change,
     /// if the authority has credited this state.
-    pub(crate) fn clear_report(&mut self, is_submitter_removed: bool) -> bool {
+    pub fn clear_report(&mut self, is_submitter_removed: bool) -> bool {
         if self.charge.as_ref().is_some_and(|charge| charge.credit_count > 0) && self.find_due_credit().is_none() {
             return false;
         }

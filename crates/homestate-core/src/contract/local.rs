@@ -2,7 +2,7 @@
 
 use super::{
     ActionId, ActionRecord, Cause, Charge, Commit, Consistency, Decision, Executor, Process, Reason, Submission,
-    checks::{Terms, find_changed_state, find_flagged_reads},
+    checks::{PolicyEvaluation, find_changed_state, find_flagged_reads},
     record::{apply_writes, insert_record},
 };
 use crate::{
@@ -47,7 +47,7 @@ pub fn evaluate_locally(
     context: &LocalContext<'_>,
     submission: &Submission,
 ) -> Result<LocalDecision> {
-    let terms = Terms::evaluate(view, context.principal, submission)?;
+    let terms = PolicyEvaluation::evaluate(view, context.principal, submission)?;
     let hold = |cause| Ok(LocalDecision::Hold { cause, expiry_ms: terms.get_expiry_ms(submission) });
     // This copy of the policy or the grant may be outdated, so a reachable gate has the last word.
     // After a restore, the gate may already have committed the action.
@@ -102,14 +102,14 @@ pub fn build_no_handler_cause() -> Cause {
 
 /// Reports whether only the gate may decide the action, whatever the state of this copy.
 pub fn is_gated(view: &mut dyn ItemView, principal: &Principal, submission: &Submission) -> Result<bool> {
-    Ok(find_gate_requirement(&Terms::evaluate(view, principal, submission)?, submission).is_some())
+    Ok(find_gate_requirement(&PolicyEvaluation::evaluate(view, principal, submission)?, submission).is_some())
 }
 
-fn get_class(terms: &Terms, submission: &Submission) -> Consistency {
+fn get_class(terms: &PolicyEvaluation, submission: &Submission) -> Consistency {
     submission.consistency.unwrap_or(terms.policy.consistency)
 }
 
-fn find_gate_requirement(terms: &Terms, submission: &Submission) -> Option<&'static str> {
+fn find_gate_requirement(terms: &PolicyEvaluation, submission: &Submission) -> Option<&'static str> {
     if get_class(terms, submission) == Consistency::Gated {
         Some("the action is gated")
     } else if submission.idempotency_key.is_some() {

@@ -125,7 +125,7 @@ pub enum Request {
 
 impl Request {
     /// Reports whether the request changes the policy or a budget, so that a late copy could undo a later change.
-    pub(crate) fn is_owner_change(&self) -> bool {
+    pub fn is_owner_change(&self) -> bool {
         matches!(
             self,
             Self::SetPolicy(_)
@@ -155,7 +155,7 @@ pub enum Response {
 }
 
 impl Response {
-    pub(crate) fn is_decision(&self) -> bool {
+    pub fn is_decision(&self) -> bool {
         match self {
             Self::Gate { reply, .. } => matches!(reply, GateReply::Decided { .. }),
             Self::Status(status) => status.state != ActionState::Held,

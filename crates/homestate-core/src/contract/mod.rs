@@ -46,7 +46,7 @@ mod permit;
 mod policy;
 mod predecessors;
 mod record;
-pub(crate) mod repetition;
+pub mod repetition;
 mod restore;
 mod resume;
 mod status;
@@ -61,18 +61,8 @@ mod write_basis;
 
 pub(crate) use self::{
     action::validate_name,
-    gate::has_outdated_executor,
-    hold::HoldIndex,
     lost_report::list_lost_charges,
-    policy::StoredPolicy,
     record::{find_charges, find_records, find_repeated_charges},
-    restore::{apply_deferred_charges, apply_reported_writes, continue_settlement, has_due_reported_writes},
-    resume::{Answer, DeferredRequest, postpone_action, resume_action},
-    summary::SummaryPass,
-    sync_wait::{get_version_1_restore_hold, has_revertible_write_off},
-    untrusted::UntrustedResult,
-    watch::{ContestedWatches, ReuploadWatches, ServiceWatches, contest_action, decode_watched_id},
-    write::{RepeatedTransaction, save_writes},
 };
 pub use self::{
     action::{Action, Consistency, ContentHash, Executor, MAX_RESULT_BYTES, OnUnavailable, Spend, Submission},
@@ -83,8 +73,8 @@ pub use self::{
         have_stores_coexisted, record_store_sync,
     },
     dispatcher::{Command, Delivery, Dispatcher, Input, TargetTerms},
-    gate::{Attempt, GateReply},
-    hold::{MAX_HELD_ACTIONS, build_missing_content_cause, count_free_hold_slots, get_held_submission},
+    gate::{Attempt, GateReply, has_outdated_executor},
+    hold::{HoldIndex, MAX_HELD_ACTIONS, build_missing_content_cause, count_free_hold_slots, get_held_submission},
     json::{ActionWrite, JsonText},
     lifecycle::{Charge, Commit, Decision, Hold, Transition},
     local::{
@@ -98,8 +88,8 @@ pub use self::{
     outcome::{EffectResult, PreparedReport, Report, record_not_run, record_outcome, report_outcome},
     permit::{Permit, stop_forgotten_effects},
     policy::{
-        GRANT_PREFIX, KindPolicy, POLICY_KEY, Policy, Writers, check_write_permission, get_kind_policy, get_policy,
-        list_policies,
+        GRANT_PREFIX, KindPolicy, POLICY_KEY, Policy, StoredPolicy, Writers, check_write_permission, get_kind_policy,
+        get_policy, list_policies,
     },
     predecessors::Predecessors,
     record::{
@@ -107,14 +97,20 @@ pub use self::{
         get_record_position, list_actions, resolve_action, write_record,
     },
     restore::{
-        abandon_forgotten_effects, build_removal_cause, has_due_settlement, has_reported_writes, restore_decision,
+        abandon_forgotten_effects, apply_deferred_charges, apply_reported_writes, build_removal_cause,
+        continue_settlement, has_due_reported_writes, has_due_settlement, has_reported_writes, restore_decision,
     },
+    resume::{Answer, DeferredRequest, postpone_action, resume_action},
     status::{ActionState, ActionStatus, Cause, Outcome, Reason},
-    sync_wait::build_full_gate_cause,
-    sync_wait::list_sync_wait_ids,
+    summary::SummaryPass,
+    sync_wait::{build_full_gate_cause, get_version_1_restore_hold, has_revertible_write_off, list_sync_wait_ids},
+    untrusted::UntrustedResult,
     version_1::ActionRecordV1,
-    watch::{MAX_WATCHED_ACTIONS, WATCH_DURATION_MS},
-    write::WriteId,
+    watch::{
+        ContestedWatches, MAX_WATCHED_ACTIONS, ReuploadWatches, ServiceWatches, WATCH_DURATION_MS, contest_action,
+        decode_watched_id,
+    },
+    write::{RepeatedTransaction, WriteId, save_writes},
 };
 use self::{
     gate::GateInput,
@@ -143,7 +139,7 @@ pub fn handle_request(context: &mut Context<'_>, request: Request) -> Result<Res
 }
 
 /// As [`handle_request`], but a submission that waits for a recall is left to the caller.
-pub(crate) fn begin_request(context: &mut Context<'_>, request: Request) -> Result<Answer> {
+pub fn begin_request(context: &mut Context<'_>, request: Request) -> Result<Answer> {
     check_request_permission(context, &request)?;
     let (submission, attempt, expects_status) = match request {
         Request::Submit { submission, attempt } => (submission, attempt, false),

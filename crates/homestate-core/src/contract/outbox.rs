@@ -15,9 +15,7 @@ use super::{
     outcome::{credit_action, record_not_run, record_outcome},
     restore::build_removal_cause,
 };
-use crate::{
-    Cursor, DeviceId, EpochId, Result, authority, request::Context, restore, system, token::ReadSet, view::ItemView,
-};
+use crate::{Cursor, DeviceId, EpochId, Result, request::Context, restore, system, token::ReadSet, view::ItemView};
 
 pub const OUTBOX_KEY: &str = "\0outbox";
 const EFFECT_PREFIX: &str = "\0effect/";
@@ -268,7 +266,7 @@ pub(super) fn abandon_unlisted_effect(context: &mut Context<'_>, id: &ActionId) 
     let Some(commit) = record.as_ref().and_then(|record| record.get_commit()) else { return Ok(()) };
     if commit.class == Consistency::Gated
         && commit.is_pending()
-        && (authority::is_reupload_running(context.transaction)?
+        && (system::is_reupload_running(context.transaction)?
             || commit.executor == Executor::Cloud && !get_outbox(context.transaction)?.contains_key(id))
     {
         abandon_effect(context, id)?;

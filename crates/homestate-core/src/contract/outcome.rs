@@ -206,7 +206,7 @@ impl PreparedReport {
 
 impl ActionRecord {
     /// Merges concurrent versions, which `records` has in the order of the log.
-    pub(crate) fn merge_in_order(records: impl Iterator<Item = Self>) -> Option<Self> {
+    pub fn merge_in_order(records: impl Iterator<Item = Self>) -> Option<Self> {
         records.reduce(Self::merge_later)
     }
 }
@@ -264,7 +264,7 @@ pub(super) fn apply_while_room<T>(
 ) -> Result<bool> {
     let min_position = context.transaction.get_knowledge()?.cursor.position + MIN_STEP_WRITES;
     for item in items {
-        if !context.transaction.has_room() && context.transaction.get_knowledge()?.cursor.position >= min_position {
+        if !context.transaction.has_capacity() && context.transaction.get_knowledge()?.cursor.position >= min_position {
             return Ok(false);
         }
         step(context, item)?;

@@ -71,7 +71,7 @@ pub struct Writers {
 
 /// Of concurrent versions, the one that was set last wins.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct StoredPolicy {
+pub struct StoredPolicy {
     pub set_at_ms: i64,
     pub policy: Policy,
 }

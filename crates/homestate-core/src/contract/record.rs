@@ -23,7 +23,7 @@ use super::{
 use crate::{
     Cursor, DeviceId, Error, Position, Result, Version,
     escrow::HolderId,
-    item::{Basis, Item, PreparedWrite},
+    item::{CausalContext, Item, PreparedWrite},
     membership, system,
     view::{ItemView, Transaction},
 };
@@ -282,7 +282,9 @@ pub fn apply_transition(
 /// Writes the record of an action that has none, without a second lookup.
 pub(super) fn insert_record(transaction: &mut dyn Transaction, id: &ActionId, record: &ActionRecord) -> Result<()> {
     let value = Some(system::encode_value(record)?);
-    transaction.write(PreparedWrite { key: id.build_key(ACTION_PREFIX), value, basis: Basis::default() }).map(drop)
+    transaction
+        .write(PreparedWrite { key: id.build_key(ACTION_PREFIX), value, basis: CausalContext::default() })
+        .map(drop)
 }
 
 /// Applies an action's user writes, and returns the value of [`Commit::writes`].

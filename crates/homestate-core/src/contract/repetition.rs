@@ -22,7 +22,7 @@ use crate::{
 
 /// The writes of one uploaded batch that repeat earlier writes.
 #[derive(Default)]
-pub(crate) struct Repetitions {
+pub struct Repetitions {
     /// The first receipt of each key that the batch writes.
     first_receipts: BTreeMap<String, Receipt>,
     /// By the version of the repetition.
@@ -30,7 +30,7 @@ pub(crate) struct Repetitions {
 }
 
 /// A user write of the batch, and the earlier copy of it.
-pub(crate) struct RepeatedWrite {
+pub struct RepeatedWrite {
     pub key: String,
     pub version: Version,
     original_version: Version,

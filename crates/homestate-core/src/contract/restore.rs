@@ -76,7 +76,7 @@ pub fn has_due_settlement(view: &mut dyn ItemView) -> Result<bool> {
 }
 
 /// Continues the outcomes and credits for which [`merge_reports`] had no room.
-pub(crate) fn continue_settlement(context: &mut Context<'_>) -> Result<()> {
+pub fn continue_settlement(context: &mut Context<'_>) -> Result<()> {
     let Some(settlement) = system::read_value(context.transaction, SETTLEMENT_KEY, Settlement::max)? else {
         return Ok(());
     };
@@ -97,8 +97,8 @@ fn end_gated_effects(context: &mut Context<'_>) -> Result<bool> {
 }
 
 /// Charges what arrived while the time may have been behind. What the transaction has no room for stays due.
-pub(crate) fn apply_deferred_charges(context: &mut Context<'_>) -> Result<()> {
-    let Some(deferral) = escrow::get_deferral(context.transaction)?.filter(|_| !context.may_time_be_behind) else {
+pub fn apply_deferred_charges(context: &mut Context<'_>) -> Result<()> {
+    let Some(deferral) = escrow::get_deferral(context.transaction)?.filter(|_| !context.is_clock_unconfirmed) else {
         return Ok(());
     };
     // The end of a restore hold takes the same steps.
@@ -139,13 +139,13 @@ fn list_reported_writes(view: &mut dyn ItemView) -> Result<Vec<Item>> {
 
 /// Applies the reported writes whose originals no store had. They take new versions, so this waits for the end of the
 /// hold, until which the originals may return. Those that the transaction has no room for stay due.
-pub(crate) fn apply_reported_writes(context: &mut Context<'_>) -> Result<()> {
+pub fn apply_reported_writes(context: &mut Context<'_>) -> Result<()> {
     let transaction = &mut *context.transaction;
     if restore::get_awaited_devices(transaction)?.is_some() {
         return Ok(());
     }
     for item in list_reported_writes(transaction)? {
-        if !transaction.has_room() {
+        if !transaction.has_capacity() {
             break;
         }
         if let Some(ReportedWrites { id, cursor, mut writes }) = system::decode_item(&item, |first, _| first)?
@@ -166,7 +166,7 @@ pub(crate) fn apply_reported_writes(context: &mut Context<'_>) -> Result<()> {
     Ok(())
 }
 
-pub(crate) fn has_due_reported_writes(transaction: &mut dyn Transaction) -> Result<bool> {
+pub fn has_due_reported_writes(transaction: &mut dyn Transaction) -> Result<bool> {
     Ok(!transaction.list_items(REPORTED_WRITES_PREFIX, None, 1)?.is_empty()
         && restore::get_awaited_devices(transaction)?.is_none())
 }

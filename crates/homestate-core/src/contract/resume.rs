@@ -17,14 +17,14 @@ use super::{
 use crate::{DeviceId, Error, Principal, Result, membership, request::Context};
 
 /// The result of a request that may wait for a recall.
-pub(crate) enum Answer {
+pub enum Answer {
     Ready(Response),
     Deferred(DeferredRequest),
 }
 
 /// A submission that only the authority's memory holds. It is unanswered, so its submitter repeats it after a failure.
 #[derive(Debug)]
-pub(crate) struct DeferredRequest {
+pub struct DeferredRequest {
     input: Box<GateInput>,
     /// The request is answered by [`Response::Status`].
     expects_status: bool,
@@ -84,7 +84,7 @@ impl GateReply {
 }
 
 /// Evaluates an action of the hold index again. `context` attributes user writes to its submitter.
-pub(crate) fn resume_action(context: &mut Context<'_>, id: &ActionId) -> Result<()> {
+pub fn resume_action(context: &mut Context<'_>, id: &ActionId) -> Result<()> {
     let Some(entry) = HoldIndex::load(context.transaction)?.get_entry(id) else { return Ok(()) };
     let is_waiting = |record: &ActionRecord| record.is_held() || record.get_commit().is_some_and(Commit::is_unclaimed);
     let Some(record) = get_record_or_hold(context.transaction, id)?.filter(is_waiting) else {
@@ -125,7 +125,7 @@ pub(crate) fn resume_action(context: &mut Context<'_>, id: &ActionId) -> Result<
 }
 
 /// Leaves an action whose evaluation failed to its submitter's next request, or else to its expiry.
-pub(crate) fn postpone_action(context: &mut Context<'_>, id: &ActionId) -> Result<()> {
+pub fn postpone_action(context: &mut Context<'_>, id: &ActionId) -> Result<()> {
     let entry =
         HoldIndex::load(context.transaction)?.get_entry(id).filter(|entry| context.now_ms < entry.expires_at_ms);
     hold::set_index_entry(context, id, entry.map(|entry| IndexEntry { condition: Condition::Submitter, ..entry }))

@@ -333,7 +333,7 @@ pub(super) fn select_devices(records: &[DeviceRecord], filter: impl Fn(&DeviceRe
 }
 
 /// Reports whether a write-off of `holder` waits for devices, or is charged to a ledger's period.
-pub(crate) fn has_revertible_write_off(view: &mut dyn ItemView, holder: HolderId) -> Result<bool> {
+pub fn has_revertible_write_off(view: &mut dyn ItemView, holder: HolderId) -> Result<bool> {
     let is_match = |wait: &SyncWait| matches!(wait.subject, Subject::WriteOff { holder: lost, .. } if lost == holder);
     let is_charged = |ledger: &Ledger| ledger.get_account(holder).is_some_and(Account::has_charged_write_off);
     Ok(SyncWaits::load(view)?.open.iter().any(is_match) || escrow::list_ledgers(view)?.iter().any(is_charged))
@@ -345,9 +345,7 @@ pub fn list_sync_wait_ids(view: &mut dyn ItemView, device: DeviceId) -> Result<V
 }
 
 /// Returns the awaited and the overridden devices of a restore that format version 1 kept among the waits.
-pub(crate) fn get_version_1_restore_hold(
-    view: &mut dyn ItemView,
-) -> Result<Option<(BTreeSet<DeviceId>, BTreeSet<DeviceId>)>> {
+pub fn get_version_1_restore_hold(view: &mut dyn ItemView) -> Result<Option<(BTreeSet<DeviceId>, BTreeSet<DeviceId>)>> {
     let SyncWaits { open, overridden_devices, .. } = SyncWaits::load(view)?;
     let holds = open.into_iter().filter(|wait| matches!(wait.subject, Subject::Restore | Subject::LostWrites));
     let awaited: BTreeSet<_> = holds.flat_map(|wait| wait.devices).collect();

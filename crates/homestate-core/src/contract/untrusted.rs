@@ -13,7 +13,7 @@ use crate::{Result, Version, system, view::Transaction};
 
 /// The part of one version of a record that is from a removed device. One with an outcome is greater than one without.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct UntrustedResult {
+pub struct UntrustedResult {
     /// The outcome and the hash of its report. `None` once an allowed report has stated the outcome too.
     outcome: Option<(Outcome, Option<ContentHash>)>,
     charged: Option<u64>,

@@ -49,10 +49,10 @@ struct Watch {
 impl system::SystemValue for Watch {}
 
 /// The request ids of contested actions, each by the position of its watch's write.
-pub(crate) type ContestedWatches = BTreeMap<Position, String>;
+pub type ContestedWatches = BTreeMap<Position, String>;
 
 /// Returns the request id in the `value` of a watch's write.
-pub(crate) fn decode_watched_id(value: &[u8]) -> Result<String> {
+pub fn decode_watched_id(value: &[u8]) -> Result<String> {
     system::decode_value::<Watch>(value).map(|watch| watch.request_id)
 }
 
@@ -220,7 +220,7 @@ fn find_common_prefix<'a>(left: &'a str, right: &'a str) -> &'a str {
 
 /// An authority's copy of the watches. It is loaded when a device first writes.
 #[derive(Debug, Default)]
-pub(crate) struct ServiceWatches {
+pub struct ServiceWatches {
     /// With their sequences.
     watches: Vec<(u64, Watch)>,
     loaded_count: u64,
@@ -313,7 +313,7 @@ impl ServiceWatches {
 
 /// Compares the watches with the writes that a reupload brings, and the watches that it brings with earlier writes.
 #[derive(Debug)]
-pub(crate) struct ReuploadWatches {
+pub struct ReuploadWatches {
     watches: Vec<ReuploadWatch>,
     seen_commits: SeenCommits,
     upload_position: Position,
@@ -401,7 +401,7 @@ impl ReuploadWatches {
 }
 
 /// Marks the cloud service's action `request_id` as contested, if it has committed.
-pub(crate) fn contest_action(transaction: &mut dyn Transaction, request_id: &str) -> Result<()> {
+pub fn contest_action(transaction: &mut dyn Transaction, request_id: &str) -> Result<()> {
     let id = ActionId::new(request_id, DeviceId::CLOUD);
     if let Some(record) = get_record(transaction, &id)?.filter(|record| record.get_commit().is_some()) {
         apply_transition(transaction, &id, record, Transition::Contest)?;

@@ -111,11 +111,7 @@ fn build_receipt_key(id: &ActionId) -> Result<String> {
 }
 
 /// Applies the transaction of a principal that has no replica.
-pub(crate) fn save_writes(
-    context: &mut Context<'_>,
-    id: Option<WriteId>,
-    writes: Vec<PreparedWrite>,
-) -> Result<Vec<Version>> {
+pub fn save_writes(context: &mut Context<'_>, id: Option<WriteId>, writes: Vec<PreparedWrite>) -> Result<Vec<Version>> {
     limits::validate_transaction(writes.iter().map(|write| (write.key.as_str(), write.value.as_deref())))?;
     let principal = context.principal;
     let save = |transaction: &mut (dyn Transaction + '_)| {
@@ -129,7 +125,7 @@ pub(crate) fn save_writes(
 }
 
 /// A transaction that the authority stored twice, because a restore had lost its receipt.
-pub(crate) struct RepeatedTransaction {
+pub struct RepeatedTransaction {
     /// The key and the version of the original's receipt, unless that is a summary.
     pub uploaded_receipt: Option<(String, Version)>,
     /// The writes of the repetition follow this position.
@@ -164,7 +160,7 @@ fn list_service_receipts(view: &mut dyn ItemView, hash: u64) -> Result<Vec<Store
 impl WriteId {
     /// Returns the transactions whose receipt was uploaded after `position`, and that had another by then. It marks the
     /// uploaded receipts as dropped, so no transaction is returned twice. It stops once they have more than `max_write_count` writes.
-    pub(crate) fn take_repeated_transactions(
+    pub fn take_repeated_transactions(
         transaction: &mut dyn Transaction,
         position: Position,
         max_write_count: usize,

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use super::{ActionWrite, Submission};
 use crate::{
     DeviceId, Error, Result,
-    item::{Basis, PreparedWrite},
+    item::{CausalContext, PreparedWrite},
     limits,
     token::{Coverage, ReadPoint, ReadToken, Selector, SelectorMap, translate_lost_cursor},
     view::ItemView,
@@ -60,7 +60,7 @@ pub(super) fn resolve_listed_writes(view: &mut dyn ItemView, submission: &Submis
     let listings = index_tokens(&listings);
     for write in &mut writes {
         if let Some(basis) = find_read_basis(view, &write.key, &listings)? {
-            write.basis = Basis { read_position: basis.read_position.min(seen_position), ..basis };
+            write.basis = CausalContext { read_position: basis.read_position.min(seen_position), ..basis };
         }
     }
     Ok(writes)
@@ -78,7 +78,7 @@ fn index_tokens(tokens: &[ReadToken]) -> TokenIndex<'_> {
 }
 
 /// Returns the basis from the first of `reads` that returned `key` and whose versions `view` can name.
-fn find_read_basis(view: &mut dyn ItemView, key: &str, reads: &TokenIndex<'_>) -> Result<Option<Basis>> {
+fn find_read_basis(view: &mut dyn ItemView, key: &str, reads: &TokenIndex<'_>) -> Result<Option<CausalContext>> {
     let mut groups = reads.iter_groups(key).peekable();
     if groups.peek().is_none() {
         return Ok(None);

@@ -40,7 +40,7 @@ pub(super) fn advance_grants(ledger: &mut Ledger, position: Position, archived_p
 }
 
 /// Returns the lowest position above `archived_position` for whose archiving a grant waits.
-pub(crate) fn find_pending_grant(view: &mut dyn ItemView, archived_position: Position) -> Result<Option<Position>> {
+pub fn find_pending_grant(view: &mut dyn ItemView, archived_position: Position) -> Result<Option<Position>> {
     let ledgers = list_ledgers(view)?;
     let logged = ledgers.iter().flat_map(|ledger| &ledger.accounts).filter_map(|account| account.pending_grant.logged);
     Ok(logged.map(|(position, _)| position).filter(|position| *position > archived_position).min())

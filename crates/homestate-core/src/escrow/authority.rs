@@ -36,7 +36,7 @@ const DIRECTIVE_KEY: &str = "\0directive";
 const MAX_BUDGETS: usize = 32;
 const MAX_RESERVATIONS: usize = 64;
 /// How long a gated spend waits for connected holders to release.
-pub(crate) const RECALL_TIMEOUT_MS: i64 = 5_000;
+pub const RECALL_TIMEOUT_MS: i64 = 5_000;
 /// How long an expired reservation is kept, so that its action is refused instead of recalling again.
 const RESERVATION_RETENTION_MS: i64 = 5_000;
 
@@ -118,7 +118,7 @@ fn update_ledger_in_transaction<T>(
     ledger.revoked.retain(|device| enrolled.contains(device));
     let inputs = SplitInputs {
         enrolled_devices: &enrolled,
-        connected_devices: if context.may_time_be_behind { &[] } else { context.connected_devices },
+        connected_devices: if context.is_clock_unconfirmed { &[] } else { context.connected_devices },
         is_revoked_fleet_wide: get_directive(context.transaction)?.is_escrow_revoked,
         holders: &holders,
         held_amounts: HoldIndex::load(context.transaction)?.list_held_amounts(
@@ -187,7 +187,7 @@ fn audit_charges(view: &mut dyn ItemView, ledger: &mut Ledger, concurrent_versio
 
 /// Absorbs the holders' counters, starts new periods and rebalances. With `settling_holder`, it
 /// first gives that holder of the principal's device an account. Does nothing in a restore hold.
-pub(crate) fn reconcile_ledgers(context: &mut Context<'_>, settling_holder: Option<HolderId>) -> Result<()> {
+pub fn reconcile_ledgers(context: &mut Context<'_>, settling_holder: Option<HolderId>) -> Result<()> {
     let ledgers = list_stored_ledgers(context.transaction)?;
     if ledgers.is_empty() || restore::get_awaited_devices(context.transaction)?.is_some() {
         return Ok(());
@@ -222,7 +222,7 @@ fn revert_write_off(ledger: &mut Ledger, holder: HolderId) {
 }
 
 /// Reconciles every ledger against the action records, at the end of a restore hold.
-pub(crate) fn rebuild_ledgers(context: &mut Context<'_>) -> Result<()> {
+pub fn rebuild_ledgers(context: &mut Context<'_>) -> Result<()> {
     list_stored_ledgers(context.transaction)?
         .into_iter()
         .try_for_each(|stored| update_ledger(context, StoredLedger { is_forked: true, ..stored }, |_| Ok(())))
@@ -454,12 +454,12 @@ pub(crate) fn apply_directive(context: &mut Context<'_>, directive: Directive) -
 }
 
 /// Reports whether shares are being recalled for a gated spend.
-pub(crate) fn has_reservation(view: &mut dyn ItemView) -> Result<bool> {
+pub fn has_reservation(view: &mut dyn ItemView) -> Result<bool> {
     Ok(list_ledgers(view)?.iter().any(|ledger| !ledger.reservations.is_empty()))
 }
 
 /// Returns the next end of a period or of a reservation.
-pub(crate) fn get_deadline_ms(view: &mut dyn ItemView) -> Result<Option<i64>> {
+pub fn get_deadline_ms(view: &mut dyn ItemView) -> Result<Option<i64>> {
     let get_deadline = |ledger: &Ledger| {
         let expiries = ledger.reservations.iter().map(|reservation| reservation.deadline_ms + RESERVATION_RETENTION_MS);
         expiries.fold(ledger.period.end_ms, i64::min)

@@ -355,7 +355,7 @@ pub(super) fn list_stored_ledgers(view: &mut dyn ItemView) -> Result<Vec<StoredL
 }
 
 fn decode_versions<V: ItemView + ?Sized>(view: &V, item: &Item) -> Result<Vec<Ledger>> {
-    match view.find_early_ledger(&item.key).filter(|_| !item.is_absent()) {
+    match view.find_out_of_band_ledger(&item.key).filter(|_| !item.is_absent()) {
         Some(value) => Ok(vec![system::decode_value(value)?]),
         None => item.iter_values().map(|value| system::decode_value(value)).collect(),
     }

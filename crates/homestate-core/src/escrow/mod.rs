@@ -40,9 +40,10 @@ mod version_1;
 
 pub use self::{
     account::{Account, find_account},
-    archive::has_pending_grant,
-    authority::Directive,
+    archive::{find_pending_grant, has_pending_grant},
+    authority::{Directive, RECALL_TIMEOUT_MS, get_deadline_ms, has_reservation, rebuild_ledgers, reconcile_ledgers},
     budget::{BudgetDefinition, MAX_AMOUNT, Period, PeriodLength},
+    deferral::get_deferral,
     guard::{GuardState, MAX_GUARDED_COMMITS, MIN_GUARDED_COMMITS},
     holder::{
         Counters, HOLDER_PREFIX, HolderCounters, HolderId, discard_unused_counters, get_counters, get_share,
@@ -53,14 +54,12 @@ pub use self::{
     status::{BudgetStatus, ShareStatus, get_budget_status, list_budget_statuses, list_stranded_shares},
 };
 pub(crate) use self::{
-    archive::find_pending_grant,
     authority::{
-        Debit, RECALL_TIMEOUT_MS, apply_directive, credit_budget, debit_budget, find_lost_holders, get_deadline_ms,
-        has_reservation, rebuild_ledgers, reconcile_ledgers, revoke_share, set_budget, set_budget_limit, split_budget,
-        write_off_share,
+        Debit, apply_directive, credit_budget, debit_budget, find_lost_holders, revoke_share, set_budget,
+        set_budget_limit, split_budget, write_off_share,
     },
     budget::{validate_amount, validate_budget_name},
-    deferral::{Deferral, defer_if_time_lags, delete_deferral, get_deferral},
+    deferral::{Deferral, defer_if_time_lags, delete_deferral},
     holder::spend_share,
     recorded_spends::note_recorded_spend,
 };

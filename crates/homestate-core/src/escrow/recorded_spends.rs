@@ -7,9 +7,8 @@ use serde::{Deserialize, Serialize};
 use super::{Funding, HolderId, get_counters};
 use crate::{
     DeviceId, Result,
-    authority::is_reupload_running,
     contract::{ActionRecord, Charge},
-    system,
+    system::{self, is_reupload_running},
     view::{ItemView, Transaction},
 };
 

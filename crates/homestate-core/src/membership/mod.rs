@@ -16,13 +16,12 @@ mod unlisted;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::records::{
-    DeviceRecord, Digest, HouseholdRecord, InviteRecord, get_device, get_household, list_devices, list_invites,
-    list_removed_devices,
-};
 use self::records::{HOUSEHOLD_KEY, build_device_key, build_invite_key, get_invite};
-pub(crate) use self::{
-    records::{list_devices_removed_after, precedes_enrollment},
+pub use self::{
+    records::{
+        DeviceRecord, Digest, HouseholdRecord, InviteRecord, get_device, get_household, list_devices,
+        list_devices_removed_after, list_invites, list_removed_devices, precedes_enrollment,
+    },
     unlisted::add_placeholder,
 };
 use crate::{

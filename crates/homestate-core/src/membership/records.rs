@@ -74,11 +74,7 @@ pub fn get_device(view: &mut (impl ItemView + ?Sized), device: DeviceId) -> Resu
 }
 
 /// Reports whether `view` has writes after `position` that precede the enrollment of `device`.
-pub(crate) fn precedes_enrollment(
-    view: &mut (impl ItemView + ?Sized),
-    device: DeviceId,
-    position: Position,
-) -> Result<bool> {
+pub fn precedes_enrollment(view: &mut (impl ItemView + ?Sized), device: DeviceId, position: Position) -> Result<bool> {
     if position >= view.get_knowledge()?.cursor.position {
         return Ok(false);
     }
@@ -100,7 +96,7 @@ pub fn list_removed_devices(view: &mut (impl ItemView + ?Sized)) -> Result<Vec<D
 }
 
 /// Returns the removed devices whose record was written after `position`.
-pub(crate) fn list_devices_removed_after(view: &mut dyn ItemView, position: Position) -> Result<Vec<DeviceId>> {
+pub fn list_devices_removed_after(view: &mut dyn ItemView, position: Position) -> Result<Vec<DeviceId>> {
     let mut devices = Vec::new();
     for device in list_removed_devices(view)? {
         if view.get_item(&build_device_key(device))?.versions.iter().any(|live| live.position > Some(position)) {

@@ -6,7 +6,7 @@
 use crate::{
     DeviceId, Result, Version,
     escrow::HolderId,
-    item::{Basis, LiveVersion, PreparedWrite},
+    item::{CausalContext, LiveVersion, PreparedWrite},
     system,
     view::{ItemView, Transaction},
 };
@@ -41,7 +41,7 @@ fn build_request_key(target: SyncTarget) -> String {
 pub fn request_sync(transaction: &mut dyn Transaction, target: SyncTarget) -> Result<Version> {
     let key = build_request_key(target);
     let answers = transaction.get_item(&key)?.versions.into_iter().filter(|live| live.value.is_none());
-    let basis = Basis { supersedes: answers.map(|live| live.version).collect(), read_position: 0 };
+    let basis = CausalContext { supersedes: answers.map(|live| live.version).collect(), read_position: 0 };
     transaction.write(PreparedWrite { key, value: Some(system::encode_value(&true)?), basis })
 }
 

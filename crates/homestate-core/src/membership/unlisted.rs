@@ -21,15 +21,15 @@ impl DeviceRecord {
 pub(super) fn find_removable_device(context: &mut Context<'_>, device: DeviceId) -> Result<Option<DeviceRecord>> {
     let devices = list_devices(context.transaction)?;
     // An owner's removals take no quota.
-    let has_room = context.principal.device == DeviceId::CLOUD
+    let has_capacity = context.principal.device == DeviceId::CLOUD
         || devices.iter().filter(|record| record.is_placeholder()).count() < MAX_DEVICES_PER_HOUSEHOLD;
     let may_exist = ![DeviceId::CLOUD, DeviceId::PRIVATE].contains(&device)
         && restore::get_state(context.transaction)?.may_lack_enrollments();
-    Ok((has_room && may_exist).then(|| DeviceRecord::build_placeholder(device)))
+    Ok((has_capacity && may_exist).then(|| DeviceRecord::build_placeholder(device)))
 }
 
 /// Lists the device of `principal`, which has no record. A store may still report the real one.
-pub(crate) fn add_placeholder(context: &mut Context<'_>, principal: &Principal) -> Result<()> {
+pub fn add_placeholder(context: &mut Context<'_>, principal: &Principal) -> Result<()> {
     let Principal { device, member, role } = principal.clone();
     let record = DeviceRecord { member, role, ..DeviceRecord::build_placeholder(device) };
     system::write_value(context.transaction, &build_device_key(device), &record)

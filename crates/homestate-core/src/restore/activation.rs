@@ -15,8 +15,8 @@ use crate::{
     view::ItemView,
 };
 
-pub(crate) const ACTIVATIONS_KEY: &str = "\0activations";
-pub(crate) const REPLACED_STORES_KEY: &str = "\0replaced-stores";
+pub const ACTIVATIONS_KEY: &str = "\0activations";
+pub const REPLACED_STORES_KEY: &str = "\0replaced-stores";
 /// Past this many, the stores that were connected least recently are deactivated early.
 const MAX_STORES: usize = 256;
 /// `seen_at_ms` is rewritten by a round that writes anyway or completes a handshake, once it lags by the idle timeout
@@ -26,7 +26,7 @@ const REFRESH_DIVISOR: u64 = 8;
 const IDLE_REFRESH_DIVISOR: u64 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Activation {
+pub enum Activation {
     /// Logged at this position, which may not be archived yet.
     Logged(Position),
     /// It is stored, so that a new leader that cannot reach the archive still serves the store.
@@ -40,18 +40,18 @@ struct Entry {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Activations(BTreeMap<StoreId, Entry>);
+pub struct Activations(BTreeMap<StoreId, Entry>);
 
 impl SystemValue for Activations {}
 
 /// The last stores that [`Activations::remove_predecessors`] has deactivated, oldest first.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct ReplacedStores(Vec<StoreId>);
+pub struct ReplacedStores(Vec<StoreId>);
 
 impl SystemValue for ReplacedStores {}
 
 /// What one round knows when it updates the [`Activations`].
-pub(crate) struct Observation<'a> {
+pub struct Observation<'a> {
     pub connected_stores: &'a [StoreId],
     /// The position at which a change would be logged.
     pub position: Position,
@@ -63,7 +63,7 @@ pub(crate) struct Observation<'a> {
 }
 
 /// No device holds the item, so it never has concurrent versions.
-pub(crate) fn read_activations(view: &mut (impl ItemView + ?Sized)) -> Result<Activations> {
+pub fn read_activations(view: &mut (impl ItemView + ?Sized)) -> Result<Activations> {
     Ok(system::read_value(view, ACTIVATIONS_KEY, |first, _| first)?.unwrap_or_default())
 }
 

@@ -41,7 +41,7 @@ fn list_copies(view: &mut dyn ItemView, original: Version) -> Result<Vec<Version
 }
 
 /// Returns the copies of the writes that `batch` has or supersedes, and that `view` has not seen. Each has its key.
-pub(crate) fn find_copies(view: &mut dyn ItemView, batch: &Batch) -> Result<BTreeSet<(String, Version)>> {
+pub fn find_copies(view: &mut dyn ItemView, batch: &Batch) -> Result<BTreeSet<(String, Version)>> {
     let (mut copied, mut has_copies) = (BTreeSet::new(), BTreeMap::new());
     if view.list_items(COPIED_PREFIX, None, 1)?.is_empty() {
         return Ok(copied);

@@ -14,7 +14,7 @@ use crate::{
 
 /// The log and the time of a setting's last change, if that followed a restore.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct LastChange(Option<(RestoreId, i64)>);
+pub struct LastChange(Option<(RestoreId, i64)>);
 
 impl SystemValue for LastChange {}
 

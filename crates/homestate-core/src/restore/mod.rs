@@ -36,25 +36,21 @@ mod state;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::copied::find_copies;
-pub(crate) use self::{
-    activation::{
-        ACTIVATIONS_KEY, Activation, Activations, Observation, REPLACED_STORES_KEY, ReplacedStores, read_activations,
-    },
-    last_change::LastChange,
-    rule_history::{RuleMarkers, RuleOrigins},
-    state::RestoreState,
-};
 pub use self::{
-    activation::{find_next_deactivation_ms, list_active_devices, list_active_stores},
+    activation::{
+        ACTIVATIONS_KEY, Activation, Activations, Observation, REPLACED_STORES_KEY, ReplacedStores,
+        find_next_deactivation_ms, list_active_devices, list_active_stores, read_activations,
+    },
     archive::{ArchiveProgress, DEFAULT_STORE_IDLE_TIMEOUT_MS},
-    copied::record_copy,
+    copied::{find_copies, record_copy},
     history::list_retained_positions,
     incomplete::{list_incomplete_reports, record_incomplete_report},
+    last_change::LastChange,
     repaired::FormerKnowledge,
     reuploads::Reuploads,
+    rule_history::{RuleMarkers, RuleOrigins},
     skipped::{SkippedWrites, get_copy_version, get_relinked_copy_version, may_be_copy_version},
-    state::{Generation, Input, RestoreId, RestoreSource, StoreId},
+    state::{Generation, Input, RestoreId, RestoreSource, RestoreState, StoreId},
 };
 use crate::{
     DeviceId, Error, Position, Result, Role, Version,
@@ -77,7 +73,7 @@ pub enum Request {
     OverrideHold,
 }
 
-pub(crate) fn get_state(view: &mut (impl ItemView + ?Sized)) -> Result<RestoreState> {
+pub fn get_state(view: &mut (impl ItemView + ?Sized)) -> Result<RestoreState> {
     Ok(system::read_value(view, RESTORE_KEY, RestoreState::merge)?.unwrap_or_default())
 }
 
@@ -147,7 +143,7 @@ pub fn find_due_report(view: &mut dyn ItemView, device: DeviceId, holder: Holder
     Ok(state.lacks_report(device, holder).then_some(state.id))
 }
 
-pub(crate) fn handle_request(context: &mut Context<'_>, request: Request) -> Result<()> {
+pub fn handle_request(context: &mut Context<'_>, request: Request) -> Result<()> {
     let (device, role) = (context.principal.device, context.principal.role);
     match request {
         Request::Report { id, holder } => apply_input(context, Input::Report { id, device, holder }),
@@ -162,7 +158,7 @@ pub(crate) fn handle_request(context: &mut Context<'_>, request: Request) -> Res
 
 /// Fails if the household is held, and a missing report may change the answer to `request`: it may contain the removal of
 /// the requesting owner, the write or the action that the request names, or that action's outcome or refunds.
-pub(crate) fn check_request(context: &mut Context<'_>, request: &request::Request) -> Result<()> {
+pub fn check_request(context: &mut Context<'_>, request: &request::Request) -> Result<()> {
     use contract::Request::{Cancel, GetStatus, Refund, Report, SetPolicy};
     use request::Request::{Contract, Membership, WriteOnce};
     let (view, device) = (&mut *context.transaction, context.principal.device);

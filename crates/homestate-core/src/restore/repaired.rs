@@ -47,7 +47,7 @@ impl FormerKnowledge {
     }
 
     /// Returns the value in the reupload that follows `upload_position`. One that was `positioned` is of an earlier repair.
-    pub(crate) fn load(
+    pub fn load(
         view: &mut dyn ItemView,
         positioned: &VersionVector,
         upload_position: Position,
@@ -60,17 +60,17 @@ impl FormerKnowledge {
     }
 
     /// Reports whether the log has a repair's reupload after `position`.
-    pub(crate) fn is_logged_after(view: &mut dyn ItemView, position: Position) -> Result<bool> {
+    pub fn is_logged_after(view: &mut dyn ItemView, position: Position) -> Result<bool> {
         Ok(view.get_item(FORMER_KNOWLEDGE_KEY)?.versions.iter().any(|live| live.position > Some(position)))
     }
 
     /// Reports whether only the repair's download gave the store the position of `version`.
-    pub(crate) fn is_downloaded_later(&self, version: Version) -> bool {
+    pub fn is_downloaded_later(&self, version: Version) -> bool {
         self.sequences.get(&version.actor).is_some_and(|sequence| *sequence < version.sequence)
     }
 
     /// Reports whether the store had not seen `version` before the download, even without a position.
-    pub(crate) fn is_new(&self, version: Version) -> bool {
+    pub fn is_new(&self, version: Version) -> bool {
         self.is_downloaded_later(version) && !self.unpositioned.contains(version)
     }
 

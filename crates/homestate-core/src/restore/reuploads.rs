@@ -53,11 +53,7 @@ impl Reuploads {
     }
 
     /// Records that the writes after `start_position` are from a store whose log agreed with this one through `fork`.
-    pub(crate) fn record_range(
-        transaction: &mut dyn Transaction,
-        start_position: Position,
-        fork: Position,
-    ) -> Result<()> {
+    pub fn record_range(transaction: &mut dyn Transaction, start_position: Position, fork: Position) -> Result<()> {
         let (mut reuploads, end) = (Self::load(transaction)?, transaction.get_knowledge()?.cursor);
         reuploads.0.insert(Range { start_position, end_position: end.position, end_epoch: end.epoch.0, fork });
         while reuploads.0.len() > MAX_RANGES {

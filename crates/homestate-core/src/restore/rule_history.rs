@@ -25,7 +25,7 @@ const MAX_ORIGINS: usize = 256;
 
 /// The log and the time of each rule that was set after a restore.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct RuleOrigins(BTreeSet<(RestoreId, i64)>);
+pub struct RuleOrigins(BTreeSet<(RestoreId, i64)>);
 
 impl SystemValue for RuleOrigins {}
 
@@ -70,7 +70,7 @@ impl SystemValue for StoredMarkers {}
 
 /// The markers whose only cause is a rule, and that a missing report may show to be needless.
 #[derive(Debug, Default)]
-pub(crate) struct RuleMarkers(BTreeMap<ActorId, (RestoreId, RoaringTreemap)>);
+pub struct RuleMarkers(BTreeMap<ActorId, (RestoreId, RoaringTreemap)>);
 
 impl RuleMarkers {
     pub fn load(view: &mut dyn ItemView) -> Result<Self> {

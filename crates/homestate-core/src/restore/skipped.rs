@@ -1,4 +1,4 @@
-//! Writes whose sequences a damaged store's reupload has passed without them.
+//! Writes that are missing from a damaged store's report, below its reported highest sequence.
 //!
 //! Every replica drops such a write as a duplicate, so an intact copy of it returns under another version. That version
 //! and the copy's content follow from the original alone, so the copies of several stores are one write.
@@ -40,13 +40,13 @@ impl SkippedWrites {
     }
 
     /// Reports whether the list of `view` has a version after `position`.
-    pub(crate) fn has_changed_after(view: &mut dyn ItemView, position: Position) -> Result<bool> {
+    pub fn has_changed_after(view: &mut dyn ItemView, position: Position) -> Result<bool> {
         let items = view.list_items(SKIPPED_PREFIX, None, usize::MAX)?;
         Ok(items.iter().flat_map(|item| &item.versions).any(|live| live.position > Some(position)))
     }
 
     /// Adds what the write `header` of `value` lists, if it is a version of the list.
-    pub(crate) fn add_listed_writes(&mut self, header: &WriteHeader<'_>, value: &[u8]) -> Result<()> {
+    pub fn add_listed_writes(&mut self, header: &WriteHeader<'_>, value: &[u8]) -> Result<()> {
         let is_list = header.operation == Operation::Put && header.key.starts_with(SKIPPED_PREFIX);
         if is_list { self.add_value(value) } else { Ok(()) }
     }
@@ -68,7 +68,7 @@ impl SkippedWrites {
     }
 
     /// Removes `versions` from these writes, which `transaction` must list, and from its list.
-    pub(crate) fn remove(&mut self, transaction: &mut dyn Transaction, versions: &[Version]) -> Result<()> {
+    pub fn remove(&mut self, transaction: &mut dyn Transaction, versions: &[Version]) -> Result<()> {
         for (&actor, sequences) in &mut self.0 {
             let count = sequences.len();
             versions.iter().filter(|version| version.actor == actor).for_each(|own| _ = sequences.remove(own.sequence));
@@ -92,7 +92,7 @@ impl SkippedWrites {
     }
 
     /// Keeps the skipped writes that `live_sequences` lists for their actor, as [`encode_positions`] returns them.
-    pub(crate) fn retain_live<'a>(&mut self, live_sequences: impl Iterator<Item = (ActorId, &'a [u8])>) -> Result<()> {
+    pub fn retain_live<'a>(&mut self, live_sequences: impl Iterator<Item = (ActorId, &'a [u8])>) -> Result<()> {
         let mut skipped = std::mem::take(&mut self.0);
         for (actor, live) in live_sequences {
             if let Some(sequences) = skipped.remove(&actor) {

@@ -19,7 +19,7 @@ pub struct RestoreId {
 }
 
 impl RestoreId {
-    pub(crate) fn add_rollback(self) -> Self {
+    pub fn add_rollback(self) -> Self {
         Self { rollback_count: self.rollback_count.saturating_add(1), ..self }
     }
 }
@@ -50,7 +50,7 @@ enum MissingReport {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct RestoreState {
+pub struct RestoreState {
     pub id: RestoreId,
     /// The end of the log when the hold began.
     pub start_position: Position,

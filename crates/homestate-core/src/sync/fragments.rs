@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// A message with fewer bulk bytes is sent whole, and is acknowledged only in a paced session.
-pub(crate) const MIN_FRAGMENTED_BYTES: usize = 4 << 10;
+pub const MIN_FRAGMENTED_BYTES: usize = 4 << 10;
 /// Bounds the memory of a sender: a chunk that ends with the largest value. A larger message is sent whole, under
 /// admission control.
 const MAX_FRAGMENTED_BYTES: usize = MAX_VALUE_BYTES + (384 << 10);
@@ -44,7 +44,7 @@ const FRAGMENTS_PER_WINDOW: usize = 4;
 const MIN_FRAGMENT_BYTES: usize = 2 << 10;
 
 /// Reports whether the link of `hello` may have as little as 32 kbit/s.
-pub(crate) fn has_low_bandwidth(hello: &Hello) -> bool {
+pub fn has_low_bandwidth(hello: &Hello) -> bool {
     hello.is_paced || u64::from(hello.round_trip_ms) >= LOW_BANDWIDTH_ROUND_TRIP_MS
 }
 
@@ -70,7 +70,7 @@ pub struct Fragment {
 }
 
 impl Fragment {
-    pub(crate) fn validate(&self) -> Result<()> {
+    pub fn validate(&self) -> Result<()> {
         if self.offset as usize + self.bytes.len() > MAX_MESSAGE_BYTES {
             return Err(Error::Malformed(format!("a fragmented message exceeds {MAX_MESSAGE_BYTES} bytes")));
         }
@@ -94,7 +94,7 @@ impl Fragment {
     }
 
     /// Decodes the message that this fragment completes. `received` holds the bytes before it.
-    pub(crate) fn complete_message(&self, mut received: Vec<u8>) -> Result<Message> {
+    pub fn complete_message(&self, mut received: Vec<u8>) -> Result<Message> {
         self.check_prefix(&received)?;
         received.truncate(self.offset as usize);
         received.extend_from_slice(&self.bytes);
@@ -112,7 +112,7 @@ struct SentFragment {
 }
 
 #[derive(Debug)]
-pub(crate) struct FragmentSender {
+pub struct FragmentSender {
     window: Window,
     is_paced: bool,
     /// The rest of the current message, and its offset.

@@ -5,7 +5,7 @@
 //! A device's catch-up also ends with its writes without a position that supersede omitted ones.
 
 use super::{
-    PinnedEnds,
+    CatchUpEndCache,
     chunk_builder::{LiveFilter, Selection, build_content, count_chunk_records, is_small},
     fragments::has_low_bandwidth,
     required_parts::{MAX_END_BATCH_COUNT, PartSender},
@@ -110,7 +110,7 @@ impl LogSender {
         &mut self,
         log: &mut (impl LogSource + ?Sized),
         hello: &Hello,
-        pinned: &mut PinnedEnds,
+        pinned: &mut CatchUpEndCache,
     ) -> Result<bool> {
         let Some(staging) = &mut self.staging else { return Ok(false) };
         let cursor = hello.knowledge.cursor;

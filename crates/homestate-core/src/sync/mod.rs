@@ -1,16 +1,16 @@
 //! The sync protocol, without I/O. See [`crate::wire`] for the order of the messages.
 //!
 //! [`Session`] is a device's end of a connection to the cloud or to a peer. The authority's end is
-//! in [`crate::authority`]. Both send their log through the same `LogSender`.
+//! in `homestate-authority`. Both send their log through the same `LogSender`.
 
+mod catch_up_ends;
 mod chunk_builder;
 mod elision;
-pub(crate) mod fragments;
+pub mod fragments;
 mod log_receiver;
 mod log_sender;
-pub(crate) mod manifest;
-pub(crate) mod packing;
-mod pinned_ends;
+pub mod manifest;
+pub mod packing;
 mod queued;
 mod required_parts;
 pub mod resumption;
@@ -21,9 +21,9 @@ mod takeovers;
 mod uploader;
 mod window;
 
-pub(crate) use self::log_sender::LogSender;
 pub use self::{
-    pinned_ends::PinnedEnds,
+    catch_up_ends::CatchUpEndCache,
+    log_sender::LogSender,
     send_deadline::SendDeadline,
     session::{Event, Progress, Session, SessionKind, Statistics},
     submission_age::SubmissionBound,
@@ -49,7 +49,7 @@ pub fn check_sequences(view: &mut (impl ItemView + ?Sized), batch: &Batch) -> Re
 }
 
 /// Returns the highest sequence that `view` has from each of the `listed` actors.
-pub(crate) fn get_seen(view: &mut (impl ItemView + ?Sized), listed: &VersionVector) -> Result<VersionVector> {
+pub fn get_seen(view: &mut (impl ItemView + ?Sized), listed: &VersionVector) -> Result<VersionVector> {
     listed
         .iter()
         .map(|Version { actor, .. }| Ok(Version { actor, sequence: view.get_highest_sequence(actor)? }))

@@ -26,7 +26,7 @@ const MAX_PACKED_READ_BYTES: usize = 1 << 20;
 /// A link with a longer round trip is taken to be slow, as cellular and Bluetooth links are.
 const MAX_FAST_ROUND_TRIP_MS: u64 = 20;
 
-pub(crate) fn is_link_slow(round_trip_ms: u64) -> bool {
+pub fn is_link_slow(round_trip_ms: u64) -> bool {
     round_trip_ms > MAX_FAST_ROUND_TRIP_MS
 }
 
@@ -110,7 +110,7 @@ fn pack_request(mut request: Request, id: u64) -> Message {
 }
 
 /// Reverses [`pack_message`]. The batches are validated later, as any others.
-pub(crate) fn unpack_message(message: Message) -> Result<Message> {
+pub fn unpack_message(message: Message) -> Result<Message> {
     let Message::Packed(packed) = message else { return Ok(message) };
     let Packed { mut bulk, row_lengths, rows, .. } = *packed;
     if let Bulk::Request { request, .. } = &mut bulk {
@@ -132,12 +132,12 @@ pub(crate) fn unpack_message(message: Message) -> Result<Message> {
 
 impl Packed {
     /// Returns the request without its reads, and their size before compression.
-    pub(crate) fn get_request(&self) -> Option<(&Request, usize)> {
+    pub fn get_request(&self) -> Option<(&Request, usize)> {
         let Bulk::Request { request, .. } = &self.bulk else { return None };
         Some((request, self.rows.get_raw_length() as usize))
     }
 
-    pub(crate) fn get_bulk_bytes(&self) -> usize {
+    pub fn get_bulk_bytes(&self) -> usize {
         self.rows.get_encoded_bytes()
             + match &self.bulk {
                 Bulk::Log(chunk) => chunk.get_encoded_bytes(),

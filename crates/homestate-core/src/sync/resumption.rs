@@ -93,7 +93,7 @@ impl Part {
     }
 
     /// Applies `parts` in order, and skips those that would leave a gap.
-    pub(crate) fn assemble(parts: impl IntoIterator<Item = Self>) -> Vec<u8> {
+    pub fn assemble(parts: impl IntoIterator<Item = Self>) -> Vec<u8> {
         let mut assembled = Vec::new();
         for Self { offset, bytes } in parts {
             if offset as usize <= assembled.len() {
@@ -115,7 +115,7 @@ pub struct PartialMessage {
 }
 
 impl PartialMessage {
-    pub(crate) fn describe(prefix: &[u8]) -> Option<Self> {
+    pub fn describe(prefix: &[u8]) -> Option<Self> {
         let prefix = &prefix[..prefix.len().saturating_sub(VOLATILE_SUFFIX_BYTES)];
         let (extent, is_packed) = match postcard::from_bytes(prefix).ok()? {
             Header::Fragment { .. } => return None,
@@ -142,7 +142,7 @@ impl PartialMessage {
 
 /// What a sender knows of its receiver's partial message.
 #[derive(Debug, Default)]
-pub(crate) enum RemotePartial {
+pub enum RemotePartial {
     /// The receiver has not described it yet.
     #[default]
     Unknown,
@@ -198,6 +198,9 @@ impl RemotePartial {
         })
     }
 }
+
+impl crate::system::SystemValue for Part {}
+impl crate::system::SystemValue for PrefixHash {}
 
 #[cfg(test)]
 mod tests {

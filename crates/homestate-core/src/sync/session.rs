@@ -89,7 +89,7 @@ pub struct Progress {
 
 /// The state from `Hello` on. A rewind starts it again.
 #[derive(Debug)]
-struct Exchange {
+struct UploadState {
     backlog: VersionVector,
     uploader: Uploader,
     is_backlog_end_sent: bool,
@@ -106,7 +106,7 @@ pub struct Session {
     cloud_generation: Option<Generation>,
     /// Present after `Welcome`.
     features: Option<Features>,
-    exchange: Option<Exchange>,
+    upload_state: Option<UploadState>,
     /// Present once a peer has sent its `Hello`.
     log_sender: Option<LogSender>,
     log_receiver: LogReceiver,
@@ -154,7 +154,7 @@ impl Session {
             holder: None,
             cloud_generation: None,
             features: None,
-            exchange: None,
+            upload_state: None,
             log_sender: None,
             log_receiver: LogReceiver::default(),
             checked_head: Cursor::default(),
@@ -334,19 +334,19 @@ impl Session {
             other => matches!(other, Message::Request { .. }),
         };
         let upload_bytes =
-            || self.exchange.as_ref().map_or(0, |exchange| exchange.uploader.count_unacknowledged_bytes());
+            || self.upload_state.as_ref().map_or(0, |upload_state| upload_state.uploader.count_unacknowledged_bytes());
         self.unanswered.values().any(is_awaited).then(upload_bytes)
     }
 
     /// Reports whether the last poll has left writes that wait for the link, and so would a new request.
     pub fn has_unsent_writes(&self, replica: &mut (impl Replica + ?Sized)) -> Result<bool> {
-        let Some(Exchange { uploader, is_upload_exhausted, .. }) = &self.exchange else { return Ok(false) };
+        let Some(UploadState { uploader, is_upload_exhausted, .. }) = &self.upload_state else { return Ok(false) };
         Ok(uploader.is_congested(self.now_ms)
             || (!is_upload_exhausted && !uploader.get_delivered().contains_all(&replica.get_knowledge()?.unpositioned)))
     }
 
     pub fn has_unacknowledged_writes(&self) -> bool {
-        self.exchange.as_ref().is_some_and(|exchange| exchange.uploader.has_unacknowledged())
+        self.upload_state.as_ref().is_some_and(|upload_state| upload_state.uploader.has_unacknowledged())
     }
 
     pub fn poll_event(&mut self, replica: &mut (impl Replica + ?Sized)) -> Result<Option<Event>> {
@@ -394,7 +394,7 @@ impl Session {
             | Message::Seen(_)
             | Message::BacklogConfirmed { .. }
             | Message::Pong { .. }
-            | Message::EarlyLedgers(_) => {}
+            | Message::OutOfBandLedgers(_) => {}
             _ => return Ok(false),
         }
         let Some(cloud_generation) = self.cloud_generation else { return Ok(false) };
@@ -402,15 +402,15 @@ impl Session {
     }
 
     fn build_next_message(&mut self, replica: &mut (impl Replica + ?Sized)) -> Result<Option<Message>> {
-        if self.exchange.is_none() {
+        if self.upload_state.is_none() {
             self.start_exchange(replica)?;
         }
-        let exchange = self.exchange.as_mut().expect("started above");
+        let upload_state = self.upload_state.as_mut().expect("started above");
         let message = self.control_messages.pop_front().or_else(|| self.fragment_receiver.poll_acknowledgement());
         if message.is_some() || self.own_manifest.is_incomplete() {
             return Ok(message.or_else(|| self.own_manifest.poll_part()));
         }
-        if self.is_transfer_slow && self.kind == SessionKind::Cloud && !exchange.uploader.is_welcomed() {
+        if self.is_transfer_slow && self.kind == SessionKind::Cloud && !upload_state.uploader.is_welcomed() {
             return Ok(None);
         }
         let partial = self.remote_partial.get_resumable();
@@ -420,10 +420,10 @@ impl Session {
             if let Some(message) = log_sender.poll_message(replica, partial)? {
                 if let Message::CatchUpEnd(CatchUpEnd { writes: Some(batch), .. }) = &message {
                     log_sender.add_held(batch.versions.iter_last_versions());
-                    exchange.uploader.record_sent(batch, self.now_ms);
+                    upload_state.uploader.record_sent(batch, self.now_ms);
                 }
                 if let Message::CatchUpEnd(_) = &message {
-                    exchange.uploader.add_delivered(log_sender.get_held());
+                    upload_state.uploader.add_delivered(log_sender.get_held());
                 }
                 return Ok(Some(message));
             }
@@ -439,13 +439,13 @@ impl Session {
             self.queued_requests.iter_mut().for_each(|queued| queued.init_preceding_writes(&pending));
         }
         let preceding_writes = match self.queued_requests.front_mut() {
-            _ if !exchange.is_backlog_end_sent => Some(&exchange.backlog),
-            Some(queued) => Some(queued.update_preceding_writes(replica, exchange.uploader.get_delivered())?),
+            _ if !upload_state.is_backlog_end_sent => Some(&upload_state.backlog),
+            Some(queued) => Some(queued.update_preceding_writes(replica, upload_state.uploader.get_delivered())?),
             None => None,
         };
-        if !preceding_writes.is_some_and(|writes| exchange.uploader.get_delivered().contains_all(writes)) {
-            let upload = exchange.uploader.poll_upload(replica, partial, self.now_ms)?;
-            exchange.is_upload_exhausted = matches!(upload, Upload::Exhausted);
+        if !preceding_writes.is_some_and(|writes| upload_state.uploader.get_delivered().contains_all(writes)) {
+            let upload = upload_state.uploader.poll_upload(replica, partial, self.now_ms)?;
+            upload_state.is_upload_exhausted = matches!(upload, Upload::Exhausted);
             match upload {
                 Upload::Message(message) => {
                     if let (Some(log_sender), Message::Writes(writes)) = (&mut self.log_sender, &*message) {
@@ -458,7 +458,7 @@ impl Session {
                 Upload::Exhausted => {}
             }
         }
-        if !std::mem::replace(&mut exchange.is_backlog_end_sent, true) {
+        if !std::mem::replace(&mut upload_state.is_backlog_end_sent, true) {
             return Ok(Some(Message::BacklogEnd));
         }
         if let Some(Queued { message: Message::Request { id, .. }, .. }) = self.queued_requests.front()
@@ -506,7 +506,7 @@ impl Session {
                 || self.count_unconfirmed_bytes(*id) as u64 > self.release_window.get_max_bytes(*id))
         {
             // Later writes wait for this request, and not for the link.
-            self.exchange.iter_mut().for_each(|exchange| exchange.is_upload_exhausted = true);
+            self.upload_state.iter_mut().for_each(|upload_state| upload_state.is_upload_exhausted = true);
             return false;
         }
         if deadline.release_submission() {
@@ -522,7 +522,8 @@ impl Session {
 
     /// Returns the size of the unacknowledged writes and of the unanswered requests below `first_queued_id`.
     fn count_unconfirmed_bytes(&self, first_queued_id: u64) -> usize {
-        let upload_bytes = self.exchange.iter().map(|exchange| exchange.uploader.count_unacknowledged_bytes());
+        let upload_bytes =
+            self.upload_state.iter().map(|upload_state| upload_state.uploader.count_unacknowledged_bytes());
         self.unanswered
             .range(..first_queued_id)
             .map(|(_, message)| count_encoded_bytes(message))
@@ -553,7 +554,7 @@ impl Session {
 
     pub fn receive(&mut self, replica: &mut (impl Replica + ?Sized), message: Message) -> Result<()> {
         self.check_lineage(replica)?;
-        if self.exchange.is_none() {
+        if self.upload_state.is_none() {
             self.start_exchange(replica)?;
         }
         let Some(message) = self.expand_message(message) else { return Ok(()) };
@@ -579,7 +580,7 @@ impl Session {
                     self.is_transfer_slow |= partial.is_some();
                 }
                 self.acknowledge(seen.iter());
-                self.exchange.iter_mut().for_each(|exchange| exchange.uploader.record_welcome());
+                self.upload_state.iter_mut().for_each(|upload_state| upload_state.uploader.record_welcome());
                 self.events.push_back(Event::Welcomed { head });
             }
             Message::Diverged { head, epochs, .. } if !is_peer => self.rewind(replica, head, &epochs)?,
@@ -609,7 +610,7 @@ impl Session {
                 }
             }
             Message::Seen(seen) => self.acknowledge(seen.iter()),
-            Message::EarlyLedgers(ledgers) if !is_peer => replica.add_early_ledgers(ledgers),
+            Message::OutOfBandLedgers(ledgers) if !is_peer => replica.add_out_of_band_ledgers(ledgers),
             Message::Staged(staged) => self.acknowledge(staged.iter()),
             Message::AwaitingArchive if !is_peer => {}
             Message::FrameProgress => self.is_transfer_slow = true,
@@ -713,7 +714,7 @@ impl Session {
         };
         self.log_receiver = LogReceiver::new(self.kind, hello.staged);
         self.log_receiver.record_shared(hello.knowledge.cursor);
-        self.exchange = Some(Exchange {
+        self.upload_state = Some(UploadState {
             backlog: hello.knowledge.unpositioned.clone(),
             uploader: Uploader::new(self.kind, &hello, self.max_batch_raw_bytes),
             is_backlog_end_sent: false,
@@ -744,9 +745,9 @@ impl Session {
         let log_sender = self.log_sender.insert(LogSender::new(replica, hello, is_new)?);
         log_sender.max_batch_raw_bytes = self.max_batch_raw_bytes;
         if log_sender.needs_pinned_end(hello) {
-            let mut pinned = replica.read_pinned_ends()?;
+            let mut pinned = replica.read_catch_up_ends()?;
             if log_sender.pin_end(replica, hello, &mut pinned)? {
-                replica.write_pinned_ends(&pinned)?;
+                replica.write_catch_up_ends(&pinned)?;
             }
         }
         self.remote_partial = RemotePartial::new(hello.partial);
@@ -778,13 +779,15 @@ impl Session {
         replica.rewind(fork)?;
         self.events.push_back(Event::Rewound { fork });
         self.queued_requests = self.unanswered.values().cloned().map(Queued::new).collect();
-        self.exchange = None;
+        self.upload_state = None;
         Ok(())
     }
 
     /// Records that the other side durably has `versions`.
     fn acknowledge(&mut self, versions: impl Iterator<Item = Version> + Clone) {
-        self.exchange.iter_mut().for_each(|exchange| exchange.uploader.acknowledge(versions.clone(), self.now_ms));
+        self.upload_state
+            .iter_mut()
+            .for_each(|upload_state| upload_state.uploader.acknowledge(versions.clone(), self.now_ms));
         self.log_sender.iter_mut().for_each(|log_sender| log_sender.add_held(versions.clone()));
     }
 

@@ -21,7 +21,7 @@ pub use self::{
 };
 use crate::{
     Error, Position, Result, Version,
-    item::{Basis, Item, LiveVersion},
+    item::{CausalContext, Item, LiveVersion},
     system::{get_purge_horizon, is_system_key},
     view::ItemView,
 };
@@ -134,7 +134,7 @@ impl ReadToken {
 
     /// Returns the basis of a write to `item` that supersedes exactly what this read saw. The read
     /// is of the item's key or of a prefix of it, and `view` must have every version that it saw.
-    pub fn get_basis(&self, view: &mut (impl ItemView + ?Sized), item: &Item) -> Result<Basis> {
+    pub fn get_basis(&self, view: &mut (impl ItemView + ?Sized), item: &Item) -> Result<CausalContext> {
         let (name, key) = (self.read.get_name(), &item.key);
         let problem = if !self.point.check_origin(view)? {
             format!("the token of {name:?} is from an earlier release and names no household; read {key:?} again")
@@ -161,7 +161,7 @@ impl ReadToken {
 
     /// As [`Self::get_basis`] for a read that covers the key of `item`, without checking that `view` has what the read
     /// saw. Returns `None` if the read did not return the item.
-    pub(crate) fn find_basis(&self, view: &mut (impl ItemView + ?Sized), item: &Item) -> Result<Option<Basis>> {
+    pub(crate) fn find_basis(&self, view: &mut (impl ItemView + ?Sized), item: &Item) -> Result<Option<CausalContext>> {
         let (read_position, cursor_position) = self.get_positions(view, item)?;
         if let Selector::Key { versions, .. } = &self.read.selector {
             return Ok(Some(item.get_read_basis(versions, read_position, cursor_position)));
@@ -216,7 +216,7 @@ impl<'a> SelectorSet<'a> {
 
 /// `prefixes` are those of a [`SelectorSet`].
 #[inline]
-pub(crate) fn is_under_any_prefix(key: &[u8], prefixes: &[impl AsRef<str>]) -> bool {
+pub fn is_under_any_prefix(key: &[u8], prefixes: &[impl AsRef<str>]) -> bool {
     // System prefixes sort between the empty prefix and its keys.
     let Some((first, others)) = prefixes.split_first() else { return false };
     let candidates = &others[..others.partition_point(|prefix| prefix.as_ref().as_bytes() <= key)];

@@ -131,7 +131,7 @@ impl World {
             now_ms,
             connected_devices,
             reconnect_deadline_ms: i64::MIN,
-            may_time_be_behind: false,
+            is_clock_unconfirmed: false,
             archived_position: u64::MAX,
         })
     }

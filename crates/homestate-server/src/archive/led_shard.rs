@@ -96,7 +96,7 @@ impl LedShard for NodeShard {
         self.node.get_time_ms(self.shard).map_err(|error| self.build_interruption(error))
     }
 
-    fn may_time_be_behind(&self) -> bool {
+    fn is_clock_unconfirmed(&self) -> bool {
         self.node.consensus.may_cluster_time_be_behind()
     }
 

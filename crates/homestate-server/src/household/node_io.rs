@@ -57,7 +57,7 @@ impl HostIo for NodeIo<'_> {
         &Limits::PRODUCTION
     }
 
-    fn may_time_be_behind(&self) -> bool {
+    fn is_clock_unconfirmed(&self) -> bool {
         self.node.consensus.may_cluster_time_be_behind()
     }
 

@@ -11,9 +11,9 @@ use axum::{
     routing::post,
 };
 use base64::{Engine, engine::general_purpose::STANDARD};
+use homestate_authority::{Authority, Round};
 use homestate_core::{
     DeviceId, EpochId, Principal, Role,
-    authority::{Authority, Round},
     contract::{self, Action, ActionStatus, Executor, Spend},
     escrow::{self, BudgetDefinition, PeriodLength},
     item::Item,

@@ -2,9 +2,9 @@
 
 use std::sync::atomic::Ordering;
 
+use homestate_authority::begin_generation;
 use homestate_core::{
     EpochId,
-    authority::begin_generation,
     contract::Reason,
     item::PreparedWrite,
     request,

@@ -7,9 +7,9 @@ use homestate_api::{
     http::{DeferredValues, MemoryReservation},
     *,
 };
+use homestate_authority::Authority;
 use homestate_core::{
     DeviceId, HouseholdId, Principal, Role,
-    authority::Authority,
     contract::{self, ActionId, Cause, ContentHash},
     escrow,
     item::PreparedWrite,

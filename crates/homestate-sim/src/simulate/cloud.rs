@@ -3,10 +3,10 @@
 use std::{collections::BTreeMap, hash::Hasher as _};
 
 use anyhow::{Context as _, Result};
+use homestate_authority::begin_generation;
 use homestate_consensus::{NodeId, simulation};
 use homestate_core::{
     HouseholdId, Principal,
-    authority::begin_generation,
     escrow::Directive,
     request::Request,
     restore::{Generation, RestoreSource},

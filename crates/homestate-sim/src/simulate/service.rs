@@ -15,7 +15,7 @@ use homestate_check::history::{self, CLOUD_SERVICE, Operation, Replica, Selector
 use homestate_core::{
     HouseholdId,
     contract::{self, ActionWrite, WriteId},
-    item::{Basis, PreparedWrite},
+    item::{CausalContext, PreparedWrite},
     request::{Request, Response},
 };
 use rand::{Rng as _, rngs::SmallRng};
@@ -46,7 +46,7 @@ struct Answer {
     time_ms: u64,
     time_ns: u64,
     response: Response,
-    read: Option<(Item, ReadToken, Basis)>,
+    read: Option<(Item, ReadToken, CausalContext)>,
 }
 
 struct ServiceOperation {

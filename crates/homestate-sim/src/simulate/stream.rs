@@ -40,7 +40,7 @@ impl Stream {
             Message::Fragment(_) => context.history.count_event("message.fragment"),
             Message::RequiredPart(_) => context.history.count_event("message.required_part"),
             Message::FrameProgress => context.history.count_event("message.frame_progress"),
-            Message::EarlyLedgers(_) => context.history.count_event("message.early_ledgers"),
+            Message::OutOfBandLedgers(_) => context.history.count_event("message.out_of_band_ledgers"),
             _ => {}
         }
         let previous_ms = self.frames.back().map_or(0, |frame| frame.arrival_ms[1]);

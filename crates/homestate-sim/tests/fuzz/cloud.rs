@@ -1,12 +1,8 @@
 //! An authority whose rounds commit at once.
 
+use homestate_authority::{Authority, Round, SessionId};
 use homestate_core::{
-    DeviceId, EpochId, Principal, Role,
-    authority::{Authority, Round, SessionId},
-    membership,
-    memory_log::MemoryLog,
-    request::Request,
-    wire::Message,
+    DeviceId, EpochId, Principal, Role, membership, memory_log::MemoryLog, request::Request, wire::Message,
 };
 
 pub struct Cloud {

@@ -9,7 +9,7 @@ use std::{collections::VecDeque, sync::Arc};
 use homestate_core::{
     Cursor, Knowledge, Version,
     contract::{self, Action, ActionId},
-    item::{Basis, Item, PreparedWrite},
+    item::{CausalContext, Item, PreparedWrite},
     knowledge::VersionVector,
     system::is_system_key,
     token::{Coverage, Read, ReadPoint, ReadToken, Selector},
@@ -276,7 +276,7 @@ impl StoreTransaction<'_> {
 
     /// Counts a write as a read of what it supersedes, so that the caller's next write keeps any later version. That
     /// also holds if this write is rolled back or refused.
-    fn record_basis(&self, key: &str, basis: &Basis) {
+    fn record_basis(&self, key: &str, basis: &CausalContext) {
         let (caller, head) = (self.get_caller(), self.state.head);
         if !caller.table.lock().has_read(key) {
             let cursor = if basis.read_position == head.position { head } else { Cursor::default() };
@@ -339,7 +339,7 @@ impl StoreTransaction<'_> {
     }
 
     /// Returns the basis of a write to `item` that names no read, unless the caller has neither read nor written it.
-    pub(super) fn find_remembered_basis(&mut self, item: &Item) -> Result<Option<Basis>> {
+    pub(super) fn find_remembered_basis(&mut self, item: &Item) -> Result<Option<CausalContext>> {
         let table = self.get_caller().table.lock();
         let (mut tokens, evicted_cursor) = (table.find_reads(&item.key), table.evicted.get_cursor());
         drop(table);
@@ -353,7 +353,7 @@ impl StoreTransaction<'_> {
             };
             tokens[0] = Some(build_token(Selector::Prefix(String::new()), cursor));
         }
-        let mut basis = Basis::default();
+        let mut basis = CausalContext::default();
         for mut token in tokens.into_iter().flatten() {
             token.point.origin = Some(self.get_household().into());
             let seen = match token.get_basis(self, item) {

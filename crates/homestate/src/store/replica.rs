@@ -10,7 +10,7 @@ use homestate_core::{
     limits::MAX_TRANSACTION_BYTES,
     log::{ActorEntry, LogSource, Replica, RequiredBatch, Withholding},
     record::Record,
-    sync::{PinnedEnds, Takeovers, check_sequences},
+    sync::{CatchUpEndCache, Takeovers, check_sequences},
     system,
     view::ItemView,
     wire::{CatchUpEnd, LogChunk, StagedCatchUp},
@@ -28,7 +28,7 @@ use super::{
 };
 use crate::Result;
 
-const PINNED_ENDS_DOCUMENT: &str = "pinned-ends";
+const CATCH_UP_ENDS_DOCUMENT: &str = "pinned-ends";
 const TAKEOVERS_DOCUMENT: &str = "takeovers";
 
 impl LogSource for StoreTransaction<'_> {
@@ -187,9 +187,9 @@ impl Replica for StoreTransaction<'_> {
         })?)
     }
 
-    fn add_early_ledgers(&mut self, ledgers: Vec<core::wire::EarlyLedger>) {
-        self.state.early_ledgers.retain(|known| ledgers.iter().all(|ledger| ledger.key != known.key));
-        self.state.early_ledgers.extend(ledgers);
+    fn add_out_of_band_ledgers(&mut self, ledgers: Vec<core::wire::OutOfBandLedger>) {
+        self.state.out_of_band_ledgers.retain(|known| ledgers.iter().all(|ledger| ledger.key != known.key));
+        self.state.out_of_band_ledgers.extend(ledgers);
     }
 
     fn get_staged(&mut self) -> core::Result<Option<StagedCatchUp>> {
@@ -238,12 +238,12 @@ impl Replica for StoreTransaction<'_> {
         })?)
     }
 
-    fn read_pinned_ends(&mut self) -> core::Result<PinnedEnds> {
-        Ok(self.read_document(PINNED_ENDS_DOCUMENT)?.unwrap_or_default())
+    fn read_catch_up_ends(&mut self) -> core::Result<CatchUpEndCache> {
+        Ok(self.read_document(CATCH_UP_ENDS_DOCUMENT)?.unwrap_or_default())
     }
 
-    fn write_pinned_ends(&mut self, pinned: &PinnedEnds) -> core::Result<()> {
-        Ok(self.write_document(PINNED_ENDS_DOCUMENT, pinned)?)
+    fn write_catch_up_ends(&mut self, pinned: &CatchUpEndCache) -> core::Result<()> {
+        Ok(self.write_document(CATCH_UP_ENDS_DOCUMENT, pinned)?)
     }
 
     fn read_takeovers(&mut self) -> core::Result<Takeovers> {

@@ -3,7 +3,7 @@
 use homestate_core::{
     Cursor, Knowledge, Position, Version,
     knowledge::VersionVector,
-    wire::{EarlyLedger, StagedCatchUp},
+    wire::{OutOfBandLedger, StagedCatchUp},
 };
 use rusqlite::{Connection, types::ValueRef};
 use serde::{Deserialize, Serialize};
@@ -34,7 +34,7 @@ pub(super) struct State {
     pub acknowledged: VersionVector,
     pub actors: ActorTable,
     /// From the current or last cloud session. Those at or below the head no longer apply.
-    pub early_ledgers: Vec<EarlyLedger>,
+    pub out_of_band_ledgers: Vec<OutOfBandLedger>,
     /// The keys and values of all index entries.
     pub live_bytes: u64,
     /// An estimate of what became reclaimable since the last compaction pass started.

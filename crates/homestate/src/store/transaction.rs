@@ -100,7 +100,7 @@ impl<'a> StoreTransaction<'a> {
 
     /// Forgets what earlier cloud sessions reported ahead of the log, and records `seen`.
     pub fn start_cloud_session(&mut self, seen: &VersionVector) {
-        self.state.early_ledgers.clear();
+        self.state.out_of_band_ledgers.clear();
         self.state.acknowledged = VersionVector::default();
         self.record_acknowledgement(seen);
     }
@@ -187,7 +187,7 @@ impl<'a> StoreTransaction<'a> {
     pub(super) fn prepare_commit(&mut self, initial_state: &State, initial_change_count: u64) -> Result<()> {
         self.flush_index()?;
         self.end_local_transaction()?;
-        self.state.early_ledgers.retain(|ledger| ledger.position > self.state.head.position);
+        self.state.out_of_band_ledgers.retain(|ledger| ledger.position > self.state.head.position);
         // A rewind makes writes pending without `add_pending_write`.
         if !self.contains_cursor(initial_state.head)? {
             self.state.journal.restart_range(self.connection, &self.state.unpositioned)?;
@@ -321,11 +321,11 @@ impl ItemView for StoreTransaction<'_> {
         self.store.get_household_id()
     }
 
-    fn get_implicit_basis(&mut self, item: &Item, device: core::DeviceId) -> core::Result<core::item::Basis> {
+    fn get_implicit_basis(&mut self, item: &Item, device: core::DeviceId) -> core::Result<core::item::CausalContext> {
         let head = self.state.head.position;
         let basis = self.find_remembered_basis(item)?.unwrap_or_else(|| item.get_blind_basis(device, head));
         // An older `read_position` would contest the commits that this device has received since.
-        Ok(if item.may_hide_delete() { basis } else { core::item::Basis { read_position: head, ..basis } })
+        Ok(if item.may_hide_delete() { basis } else { core::item::CausalContext { read_position: head, ..basis } })
     }
 
     fn is_device(&self) -> bool {
@@ -400,8 +400,9 @@ impl ItemView for StoreTransaction<'_> {
         Ok(self.read_document(crate::join::INITIAL_POLICY_DOCUMENT)?)
     }
 
-    fn find_early_ledger(&self, key: &str) -> Option<&[u8]> {
-        let mut ledgers = self.state.early_ledgers.iter().filter(|ledger| ledger.position > self.state.head.position);
+    fn find_out_of_band_ledger(&self, key: &str) -> Option<&[u8]> {
+        let mut ledgers =
+            self.state.out_of_band_ledgers.iter().filter(|ledger| ledger.position > self.state.head.position);
         ledgers.find(|ledger| ledger.key == key).map(|ledger| &ledger.value[..])
     }
 

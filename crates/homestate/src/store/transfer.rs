@@ -15,7 +15,7 @@ use bytes::Bytes;
 use homestate_core::{
     DeviceId, Knowledge, Version,
     contract::JsonText,
-    item::{Basis, Item, LiveVersion, PreparedWrite},
+    item::{CausalContext, Item, LiveVersion, PreparedWrite},
     limits,
     token::ReadToken,
     view::ItemView,
@@ -100,7 +100,7 @@ fn write_salvaged_items(salvaged: &SalvagedItems, output: &mut impl io::Write) -
 /// The state between the lines of one item.
 struct ItemImport {
     /// The first line takes its `supersedes`.
-    basis: Basis,
+    basis: CausalContext,
     /// If the item was in conflict before the import, its versions that no line has superseded.
     remaining_versions: Vec<LiveVersion>,
     /// The size of the item's lines in the open transaction.
@@ -216,7 +216,8 @@ impl StoreTransaction<'_> {
         if is_conflict || replaces_conflict {
             let item = self.get_item(&write.key)?;
             if item.is_conflict() && replaces_conflict {
-                import.basis = Basis { supersedes: item.get_version_ids(), read_position: self.state.head.position };
+                import.basis =
+                    CausalContext { supersedes: item.get_version_ids(), read_position: self.state.head.position };
             } else if item.is_conflict() {
                 let is_remaining = |live: &LiveVersion| !import.basis.supersedes.contains(&live.version);
                 import.remaining_versions = item.versions.into_iter().filter(is_remaining).collect();
@@ -231,7 +232,7 @@ impl StoreTransaction<'_> {
         supersedes
             .extend(import.remaining_versions.extract_if(.., |live| live.value == value).map(|live| live.version));
         supersedes.sort_unstable();
-        let basis = Basis { supersedes, read_position: import.basis.read_position };
+        let basis = CausalContext { supersedes, read_position: import.basis.read_position };
         let write_bytes = key.len() + value.as_ref().map_or(0, Bytes::len) + limits::WRITE_OVERHEAD_BYTES;
         import.transaction_bytes += write_bytes;
         if import.transaction_bytes > limits::MAX_TRANSACTION_BYTES {

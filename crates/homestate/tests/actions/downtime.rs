@@ -14,7 +14,7 @@ fn begin_downtime(world: &mut World) {
     world.advance_time(DOWNTIME_MS);
     world.now_ms -= DOWNTIME_MS;
     world.change_leader();
-    world.authority.set_time_may_be_behind(true);
+    world.authority.set_clock_unconfirmed(true);
 }
 
 fn correct_time(world: &mut World, has_new_leader: bool) {
@@ -22,7 +22,7 @@ fn correct_time(world: &mut World, has_new_leader: bool) {
     if has_new_leader {
         world.change_leader();
     }
-    world.authority.set_time_may_be_behind(false);
+    world.authority.set_clock_unconfirmed(false);
 }
 
 #[test]

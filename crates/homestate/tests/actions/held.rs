@@ -242,7 +242,7 @@ fn expired_unclaimed_commit_frees_its_money_before_the_next_spend_of_an_idle_hou
     world.sync(PHONE);
     assert_eq!(world.get_budget().spent, 800);
     world.advance_time(11_000);
-    world.authority = homestate::core::authority::Authority::new(homestate::core::EpochId(1000));
+    world.authority = homestate_authority::Authority::new(homestate::core::EpochId(1000));
     world.send_request(homestate::core::contract::Request::SubmitAction(build_booking("second", 700))).unwrap();
     assert_eq!(world.get_budget().spent, 700);
 }

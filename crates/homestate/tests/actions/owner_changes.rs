@@ -3,13 +3,12 @@
 use homestate::{
     action::{BudgetDefinition, PeriodLength},
     core::{
-        EpochId,
-        authority::Authority,
-        contract,
+        EpochId, contract,
         request::{ChangeId, Request, Response},
         wire::{Features, Message},
     },
 };
+use homestate_authority::Authority;
 
 use crate::world::*;
 

@@ -5,14 +5,14 @@ use homestate::{
     action::{Action, ActionState, ActionWrite, Executor, JsonText, Outcome, Report},
     core::{
         Error,
-        authority::SYSTEM_ALLOWANCE_BYTES,
         contract::{self, WriteId},
-        item::{Basis, PreparedWrite},
+        item::{CausalContext, PreparedWrite},
         log::HouseholdLog,
         request::Request,
         view::ItemView,
     },
 };
+use homestate_authority::SYSTEM_ALLOWANCE_BYTES;
 
 use crate::world::*;
 
@@ -35,7 +35,7 @@ fn build_report() -> Report {
 
 fn build_delete(world: &mut World, key: &str) -> PreparedWrite {
     let supersedes = world.log.get_item(key).unwrap().get_version_ids();
-    PreparedWrite { key: key.into(), value: None, basis: Basis { supersedes, read_position: 0 } }
+    PreparedWrite { key: key.into(), value: None, basis: CausalContext { supersedes, read_position: 0 } }
 }
 
 fn get_usage_ratio(world: &mut World) -> f64 {
@@ -178,7 +178,7 @@ fn gate_and_deletes_outlast_puts_on_a_full_disk_and_are_bounded_too() {
     let mut world = create_world(1);
     world.put_from_cloud("note", "text");
     world.authority.set_disk_allowance(Some(SYSTEM_ALLOWANCE_BYTES));
-    let put = PreparedWrite { key: "photo".into(), value: Some("bytes".into()), basis: Basis::default() };
+    let put = PreparedWrite { key: "photo".into(), value: Some("bytes".into()), basis: CausalContext::default() };
     assert!(matches!(world.send_as_operator(Request::Write(vec![put])), Err(Error::QuotaExceeded(_))));
     world.send_as_operator(build_submission(Action::new("first", "book"))).unwrap();
     world.authority.set_disk_allowance(Some(0));
@@ -193,7 +193,7 @@ fn open_session_resends_an_action_after_a_quota_error() {
     let mut world = World::create();
     for index in 0..6 {
         let value = Some(vec![index; 500_000].into());
-        let write = PreparedWrite { key: format!("memory/{index}"), value, basis: Basis::default() };
+        let write = PreparedWrite { key: format!("memory/{index}"), value, basis: CausalContext::default() };
         world.send_as_operator(Request::Write(vec![write])).unwrap();
     }
     world.connect(PHONE);

@@ -6,7 +6,7 @@ use homestate::{
         DeviceId,
         contract::{self, ActionId},
         escrow::{BUDGET_PREFIX, Period, list_ledgers},
-        item::{Basis, PreparedWrite},
+        item::{CausalContext, PreparedWrite},
         request::Response,
         view::{ItemView, Transaction},
     },
@@ -86,7 +86,7 @@ fn longer_period_counts_the_gated_spends_of_earlier_days() {
     let terms = (BUDGET, define(PeriodLength::Day), "Europe/Berlin", world.now_ms, [0u8; 2]);
     let value = postcard::to_stdvec(&(1u8, terms, period, [0u8; 4], world.now_ms)).unwrap();
     let key = format!("{BUDGET_PREFIX}{BUDGET}");
-    let basis = Basis { supersedes: world.log.get_item(&key).unwrap().get_version_ids(), read_position: 0 };
+    let basis = CausalContext { supersedes: world.log.get_item(&key).unwrap().get_version_ids(), read_position: 0 };
     let write = PreparedWrite { key, value: Some(value.into()), basis };
     world.get_store(LAPTOP).write(|transaction| Ok(Transaction::write(transaction, write)?)).unwrap();
     world.sync(LAPTOP);
@@ -113,7 +113,7 @@ fn downgrade_ledger(world: &mut World) {
     let value = postcard::to_stdvec(&(1u8, terms, ledger.period, charges, world.now_ms)).unwrap();
     for (prefix, value) in [("\0past-spends/", None), (BUDGET_PREFIX, Some(value.into()))] {
         let key = format!("{prefix}{BUDGET}");
-        let basis = Basis { supersedes: world.log.get_item(&key).unwrap().get_version_ids(), read_position: 0 };
+        let basis = CausalContext { supersedes: world.log.get_item(&key).unwrap().get_version_ids(), read_position: 0 };
         let write = PreparedWrite { key, value, basis };
         world.get_store(LAPTOP).write(|transaction| Ok(Transaction::write(transaction, write)?)).unwrap();
     }

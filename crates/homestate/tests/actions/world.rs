@@ -9,9 +9,7 @@ use homestate::{
         PeriodLength, Reason, Spend, UnavailableGuard,
     },
     core::{
-        self, EpochId,
-        authority::{Authority, Round, begin_generation},
-        contract, escrow,
+        self, EpochId, contract, escrow,
         log::LogSource,
         membership,
         memory_log::MemoryLog,
@@ -21,6 +19,7 @@ use homestate::{
     },
     exchange::Event,
 };
+use homestate_authority::{Authority, Round, begin_generation};
 use parking_lot::Mutex;
 
 pub const LAPTOP: usize = 0;

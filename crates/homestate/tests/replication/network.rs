@@ -7,7 +7,6 @@ use homestate::{
     action::{MemoryGuard, RollbackGuard},
     core::{
         EpochId,
-        authority::{Authority, Round, is_reupload_running},
         batch::Operation,
         escrow::HolderId,
         membership,
@@ -19,6 +18,8 @@ use homestate::{
     },
     exchange::Event,
 };
+use homestate_authority::{Authority, Round};
+use homestate_core::system::is_reupload_running;
 
 const NOW_MS: i64 = 1_800_000_000_000;
 

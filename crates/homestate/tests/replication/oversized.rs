@@ -6,7 +6,7 @@ use homestate::{
         ActorId, EpochId, Version,
         batch::{BatchBuilder, Operation, WriteHeader},
         contract::{ACTION_PREFIX, ActionId, ActionRecord, Cause, Decision, Reason, write_record},
-        item::{Basis, PreparedWrite},
+        item::{CausalContext, PreparedWrite},
         knowledge::VersionVector,
         limits::MAX_MESSAGE_BYTES,
         log::{LogSource, Replica},
@@ -126,7 +126,7 @@ fn pending_transaction_of_several_actions_above_the_message_limit_is_uploaded_ac
         for id in &ids {
             write_record(transaction, id, &record)?;
             let (key, value) = (id.build_key("\0reported/"), Some(vec![1; 7_000_000].into()));
-            transaction.write(PreparedWrite { key, value, basis: Basis::default() })?;
+            transaction.write(PreparedWrite { key, value, basis: CausalContext::default() })?;
         }
         Ok(())
     });

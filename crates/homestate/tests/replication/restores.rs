@@ -2,8 +2,9 @@
 
 use homestate::{
     Store, Write,
-    core::{authority::is_reupload_running, memory_log::MemoryLog, view::ItemView},
+    core::{memory_log::MemoryLog, view::ItemView},
 };
+use homestate_core::system::is_reupload_running;
 use rand::{SeedableRng, rngs::StdRng};
 
 use crate::{

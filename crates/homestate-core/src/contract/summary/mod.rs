@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-pub(crate) use self::pass::SummaryPass;
+pub use self::pass::SummaryPass;
 use super::{
     ActionId, ActionRecord, Cause, Commit, Consistency, ContentHash, Decision, Outcome, content_hash::shorten_hash,
 };

@@ -27,7 +27,7 @@ const PHASES: [(&str, Summarize); 3] = [
 ];
 
 #[derive(Debug)]
-pub(crate) struct SummaryPass {
+pub struct SummaryPass {
     /// An item is old if no live version follows this position.
     pub position: Position,
     phase_index: usize,

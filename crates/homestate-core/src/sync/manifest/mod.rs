@@ -17,7 +17,7 @@ mod sender;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::receiver::{ManifestContext, ManifestReceiver};
+pub use self::receiver::{ManifestContext, ManifestReceiver};
 pub(super) use self::{receiver::PeerManifest, sender::ManifestSender};
 use super::resumption::{Part, PrefixHash, compute_hash};
 use crate::{
@@ -114,7 +114,7 @@ impl Manifest {
 }
 
 /// Returns every version that the device with the actor table `actors` has seen.
-pub(crate) fn collect_knowledge(actors: &[ReuploadActor]) -> VersionVector {
+pub fn collect_knowledge(actors: &[ReuploadActor]) -> VersionVector {
     actors.iter().map(|entry| Version { actor: entry.actor, sequence: entry.sequence }).collect()
 }
 

@@ -11,7 +11,7 @@ use crate::{
 
 /// What follows from one message to a [`ManifestReceiver`].
 #[derive(Default)]
-pub(crate) struct Output {
+pub struct Output {
     /// To append to the stored parts. One at offset 0 replaces them.
     pub part: Option<Part>,
     pub reply: Option<Message>,
@@ -20,7 +20,7 @@ pub(crate) struct Output {
 }
 
 /// Identifies the manifest of a rebuilt `Hello`.
-pub(crate) struct ManifestContext {
+pub struct ManifestContext {
     pub hash: PrefixHash,
     versions: VersionVector,
 }
@@ -37,7 +37,7 @@ impl ManifestContext {
 
 /// Rebuilds the `Hello` that follows a [`ManifestMessage::Reference`].
 #[derive(Debug)]
-pub(crate) struct ManifestReceiver {
+pub struct ManifestReceiver {
     hash: PrefixHash,
     byte_count: usize,
     matches: Matches,

@@ -45,7 +45,7 @@ pub trait HostIo {
     fn get_shard_time_ms(&self) -> NodeResult<i64>;
 
     /// Reports whether a later [`Self::get_shard_time_ms`] may lack the duration of a stop of all nodes.
-    fn may_time_be_behind(&self) -> bool {
+    fn is_clock_unconfirmed(&self) -> bool {
         false
     }
 

@@ -40,8 +40,8 @@ pub struct Limits {
 impl Limits {
     pub const PRODUCTION: Self = Self {
         idle_timeout_ms: 2_000,
-        summary_age_ms: homestate_core::authority::DEFAULT_SUMMARY_AGE_MS,
-        max_round_bytes: homestate_core::authority::DEFAULT_MAX_ROUND_BYTES,
+        summary_age_ms: homestate_authority::DEFAULT_SUMMARY_AGE_MS,
+        max_round_bytes: homestate_authority::DEFAULT_MAX_ROUND_BYTES,
         max_deadline_wait_ms: 3_600_000,
         release_batch_delay_ms: 50,
         first_keepalive_delay_ms: 40,

@@ -22,11 +22,10 @@ mod tests;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use bytes::Bytes;
+use homestate_authority::{Authority, SessionId};
 use homestate_consensus::Priority;
 use homestate_core::{
-    EpochId, HouseholdId, Position, Principal, Role,
-    authority::{Authority, SessionId},
-    contract,
+    EpochId, HouseholdId, Position, Principal, Role, contract,
     membership::directory::is_directory,
     request::Request,
     wire::{AddressList, CloseReason, Message},

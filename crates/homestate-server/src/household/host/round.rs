@@ -1,7 +1,8 @@
 //! Starts the authority's rounds, and delivers their replies.
 
+use homestate_authority::Round;
 use homestate_consensus::Priority;
-use homestate_core::{authority::Round, wire::Message};
+use homestate_core::wire::Message;
 
 use super::{Host, HostIo, OutputBuffer, Proposal, RoundState, Step};
 use crate::{NodeError, NodeResult, state_machine::Entry};
@@ -20,7 +21,7 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
         {
             return Ok(());
         }
-        self.authority.set_time_may_be_behind(io.may_time_be_behind());
+        self.authority.set_clock_unconfirmed(io.is_clock_unconfirmed());
         let shard_time_ms = io.get_shard_time_ms()?;
         self.authority.set_archive_progress(io.get_archive_progress());
         self.authority.set_store_idle_timeout_ms(io.get_store_idle_timeout_ms());

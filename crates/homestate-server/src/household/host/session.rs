@@ -1,11 +1,7 @@
 //! One device's connection at the leader: its bounded input and its output.
 
-use homestate_core::{
-    DeviceId, Position,
-    authority::{Authority, SessionId},
-    log::HouseholdLog,
-    wire::Message,
-};
+use homestate_authority::{Authority, SessionId};
+use homestate_core::{DeviceId, Position, log::HouseholdLog, wire::Message};
 
 use super::{Ending, HostIo, Limits, OutputBuffer};
 use crate::admission::Class;

@@ -9,7 +9,7 @@ use homestate_core::{
     ActorId, DeviceId, Position, Version,
     batch::WriteHeader,
     contract::{ACTION_PREFIX, ActionId, get_record, has_had_copies, have_stores_coexisted},
-    item::{Basis, PreparedWrite},
+    item::{CausalContext, PreparedWrite},
     knowledge::VersionVector,
     system,
     view::{ItemView, Transaction},
@@ -68,7 +68,7 @@ fn write_acknowledgements(
     for Version { actor, sequence } in versions {
         let key = format!("{KEY_PREFIX}{scope}/{}/{sequence}/{suffix}", actor.0);
         if transaction.get_item(&key)?.versions.is_empty() {
-            let version = transaction.write(PreparedWrite { key, value: None, basis: Basis::default() })?;
+            let version = transaction.write(PreparedWrite { key, value: None, basis: CausalContext::default() })?;
             transaction.end_local_transaction()?;
             if scope == DEVICE_SCOPE {
                 transaction.write_document(LAST_ACKNOWLEDGEMENT_DOCUMENT, &version)?;

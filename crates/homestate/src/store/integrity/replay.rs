@@ -13,7 +13,7 @@ use homestate_core::{
     batch::{Operation, WriteHeader},
     contract::{ACTION_PREFIX, ActionRecord},
     damage::Losses,
-    item::{Basis, LiveVersion, PreparedWrite},
+    item::{CausalContext, LiveVersion, PreparedWrite},
     knowledge::VersionVector,
     membership,
     restore::{get_relinked_copy_version, record_copy},
@@ -257,7 +257,7 @@ impl StoreTransaction<'_> {
             }
             let is_record = header.key.starts_with(ACTION_PREFIX);
             let read_position = if is_record { ActionRecord::REWRITE_READ_POSITION } else { header.read_position };
-            let mut basis = Basis { read_position, ..Basis::default() };
+            let mut basis = CausalContext { read_position, ..CausalContext::default() };
             basis.supersedes.extend(self.map_predecessors(&header, new_versions)?);
             let value = (header.operation == Operation::Put).then(|| Bytes::copy_from_slice(&row.value));
             let write = PreparedWrite { key: header.key.to_owned(), value, basis };

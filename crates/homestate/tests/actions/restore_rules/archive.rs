@@ -6,9 +6,7 @@ use homestate::{
     CloseReason, DeviceId, Exchange, Principal, Role,
     action::{Action, Executor},
     core::{
-        self, EpochId,
-        authority::{Authority, begin_generation},
-        membership,
+        self, EpochId, membership,
         memory_log::MemoryLog,
         request::{Request, Response},
         restore::{self, ArchiveProgress, Generation, RestoreSource},
@@ -16,6 +14,7 @@ use homestate::{
     },
     exchange::Event,
 };
+use homestate_authority::{Authority, begin_generation};
 
 use crate::world::*;
 

@@ -16,7 +16,7 @@ use homestate::{
     core::{
         self, DeviceId,
         contract::{self, ActionId, EffectState},
-        item::{Basis, PreparedWrite},
+        item::{CausalContext, PreparedWrite},
         membership,
         request::{Request, Response},
         restore::{self, ArchiveProgress},

@@ -181,7 +181,7 @@ fn writes_are_relayed_but_not_confirmed_during_the_hold() {
 
 /// The cloud service replaces the values of `note`, always with the same request id.
 fn send_note(world: &mut ArchivedWorld) -> core::Result<Response> {
-    let basis = Basis { supersedes: world.log.get_item("note").unwrap().get_version_ids(), read_position: 0 };
+    let basis = CausalContext { supersedes: world.log.get_item("note").unwrap().get_version_ids(), read_position: 0 };
     let write = PreparedWrite { key: "note".into(), value: Some("text".into()), basis };
     let call =
         world.start_call(Request::WriteOnce(contract::WriteId::new("put".into(), &"text").unwrap(), vec![write]));

@@ -2,12 +2,9 @@
 
 use homestate::{
     action::Report,
-    core::{
-        EpochId,
-        authority::{Authority, Round},
-        log::LogSource,
-    },
+    core::{EpochId, log::LogSource},
 };
+use homestate_authority::{Authority, Round};
 
 use super::*;
 
@@ -89,8 +86,11 @@ fn late_report_drops_many_repeated_puts_in_several_rounds() {
     let mut world = ArchivedWorld::create();
     let put_notes = |world: &mut ArchivedWorld| {
         let put_note = |index| {
-            let write =
-                PreparedWrite { key: format!("note/{index}"), value: Some("text".into()), basis: Basis::default() };
+            let write = PreparedWrite {
+                key: format!("note/{index}"),
+                value: Some("text".into()),
+                basis: CausalContext::default(),
+            };
             let id = contract::WriteId::new(format!("put/{index}"), &()).unwrap();
             world.send_as_operator(Request::WriteOnce(id, vec![write])).unwrap()
         };

@@ -9,15 +9,8 @@ use std::{
     sync::Arc,
 };
 
-use homestate_core::{
-    EpochId,
-    authority::{Authority, Round},
-    membership,
-    memory_log::MemoryLog,
-    request::Request,
-    view::ItemView,
-    wire::Message,
-};
+use homestate_authority::{Authority, Round};
+use homestate_core::{EpochId, membership, memory_log::MemoryLog, request::Request, view::ItemView, wire::Message};
 use tempfile::TempDir;
 
 use crate::{

@@ -22,7 +22,8 @@ fn connected_submitter_gets_a_decision_although_only_a_part_of_the_lost_one_retu
         // These stand for the intact writes of a damaged store.
         for item in items {
             let result = world.get_store(LAPTOP).write(|transaction| {
-                let basis = Basis { supersedes: transaction.get_item(&item.key)?.get_version_ids(), read_position: 0 };
+                let basis =
+                    CausalContext { supersedes: transaction.get_item(&item.key)?.get_version_ids(), read_position: 0 };
                 let write = PreparedWrite { key: item.key.clone(), value: item.iter_values().next().cloned(), basis };
                 Ok(core::view::Transaction::write(transaction, write)?)
             });

@@ -24,7 +24,7 @@ fn create_world(keys: &[&str], value: &str) -> ArchivedWorld {
 }
 
 fn replace_from_service(world: &mut ArchivedWorld, key: &str) {
-    let basis = Basis { supersedes: world.log.get_item(key).unwrap().get_version_ids(), read_position: 0 };
+    let basis = CausalContext { supersedes: world.log.get_item(key).unwrap().get_version_ids(), read_position: 0 };
     let write = PreparedWrite { key: key.into(), value: Some("service".into()), basis };
     world.send_as_operator(Request::Write(vec![write])).unwrap();
 }
@@ -179,7 +179,7 @@ fn removal_during_the_hold_flags_no_write_that_the_lost_log_accepted() {
 fn joining_device_gets_the_latest_of_concurrent_policies() {
     let mut world = create_world(&[], "");
     // The lost policy's version sorts after the operator's.
-    world.authority = core::authority::Authority::new(core::EpochId(1 << 50));
+    world.authority = homestate_authority::Authority::new(core::EpochId(1 << 50));
     send_policy(&mut world, UNRESTRICTED);
     world.sync(LAPTOP);
     world.restore();

@@ -1,0 +1,195 @@
+//! Gives uploaded writes their positions.
+//!
+//! A saved write is never rejected. One that must not take effect silently gets a marker: a
+//! concurrent write by the authority, placed just before it, so that the item is in conflict.
+
+use std::{cell::OnceCell, collections::hash_map::Entry};
+
+use bytes::Bytes;
+use homestate_core::{
+    DeviceId, Error, Position, Principal, Result, Version,
+    batch::{Batch, Operation, WriteHeader},
+    contract::{self, Policy, repetition::Repetitions},
+    delegation::{Delegation, DelegationScope},
+    knowledge::VersionVector,
+    membership,
+    replaced_values::restore_withheld_values,
+    restore::{SkippedWrites, find_copies, get_copy_version},
+    sync::get_seen,
+    system::is_system_key,
+    view::ItemView,
+};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{
+    markers::{Candidate, CopiedVersions, append_with_markers},
+    overlay::Overlay,
+    reverted_reports::UploadedReports,
+};
+
+/// What decides whether a write needs a marker.
+#[derive(Clone, Debug, Default)]
+pub(super) struct MarkerRules {
+    pub purge_horizon: Position,
+    pub removed_devices: Vec<DeviceId>,
+    /// Loaded by the first upload, and cleared when the policy changes.
+    pub policy: OnceCell<Policy>,
+    /// In a reupload, the writes to which the lost log gave a position.
+    pub positioned_versions: VersionVector,
+}
+
+/// Checks the writes of one batch against the policy's `writers`, of which their device may have had an older copy.
+struct WriterCheck<'a> {
+    policy: &'a Policy,
+    /// Loaded by the first restricted key. `None` for the cloud, and for a device that a restored cloud does not list yet.
+    principals: FxHashMap<DeviceId, Option<Principal>>,
+    /// The rights that were declared for the current write.
+    delegation: Option<Delegation>,
+}
+
+impl WriterCheck<'_> {
+    fn is_forbidden(&mut self, overlay: &mut Overlay<'_>, header: &WriteHeader<'_>) -> Result<bool> {
+        if self.delegation.is_none() && !self.policy.is_restricted(header.key) {
+            return Ok(false);
+        }
+        if let Entry::Vacant(entry) = self.principals.entry(header.device) {
+            entry.insert(membership::get_device(overlay, header.device)?.map(|record| record.get_principal()));
+        }
+        let is_delete = header.operation == Operation::Delete;
+        let principal = self.principals[&header.device].as_ref();
+        let violation = principal.and_then(|principal| {
+            self.policy
+                .find_write_violation(principal, header.key, is_delete)
+                .or_else(|| self.delegation.as_ref()?.find_violation(self.policy, principal, header.key, is_delete))
+        });
+        Ok(violation.is_some())
+    }
+}
+
+/// Appends the writes of `batch` that the log lacks, and returns the system keys among them. Returns `None` if its
+/// markers have filled the round: a later round must then pass in `batch` again.
+pub(super) fn ingest_batch(
+    overlay: &mut Overlay<'_>,
+    rules: &MarkerRules,
+    batch: Batch,
+    copied_versions: &mut CopiedVersions,
+) -> Result<Option<Vec<String>>> {
+    let seen = get_seen(overlay, &batch.versions.iter_last_versions().collect())?;
+    if batch.versions.iter_last_versions().all(|version| seen.contains(version)) {
+        *copied_versions = CopiedVersions::default();
+        return Ok(Some(Vec::new()));
+    }
+    let has_duplicates =
+        batch.versions.get_actors().iter().any(|range| range.first_sequence <= seen.get_sequence(range.actor));
+    let batch = if has_duplicates { batch.filter(|entry| !seen.contains(entry.header.version))? } else { Some(batch) };
+    let Some(batch) = batch else { return Ok(Some(Vec::new())) };
+    let batch = restore_withheld_values(batch)?;
+
+    let policy = match rules.policy.get() {
+        Some(policy) => policy,
+        None => contract::get_policy(overlay).map(|policy| rules.policy.get_or_init(|| policy))?,
+    };
+    let mut writers = WriterCheck { policy, principals: FxHashMap::default(), delegation: None };
+    let (mut system_keys, mut system_values, mut candidates) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut next_transaction_index, mut reports) = (0, UploadedReports::default());
+    let (mut repetitions, mut scope) = (Repetitions::default(), DelegationScope::default());
+    let (skipped, mut overwritten) = (SkippedWrites::load(overlay)?, Vec::new());
+    batch.visit_writes(|entry, value| {
+        let (header, transaction_index) = (entry.header, next_transaction_index);
+        if header.ends_transaction {
+            next_transaction_index = entry.index + 1;
+        }
+        writers.delegation = scope.visit_write(&header);
+        if is_system_key(header.key) {
+            repetitions.add_write(overlay, &header, value)?;
+            reports.add_write(overlay, &header, value, &rules.removed_devices)?;
+            system_keys.push(header.key.to_owned());
+            system_values.push((header.version, Bytes::copy_from_slice(value)));
+            return Ok(());
+        }
+        // The repair of this reupload retires it.
+        if header.find_carried_version().is_some() && rules.positioned_versions.contains(header.version) {
+            return Ok(());
+        }
+        let is_unauthorized =
+            rules.removed_devices.contains(&header.device) || writers.is_forbidden(overlay, &header)?;
+        let predecessors = header.supersedes.iter().filter(|version| !is_unauthorized && skipped.contains(**version));
+        overwritten.extend(predecessors.map(|version| (header.key.to_owned(), *version)));
+        let may_hide_delete = header.operation != Operation::Delete && header.read_position < rules.purge_horizon;
+        if is_unauthorized || may_hide_delete {
+            let (key, supersedes) = (header.key.to_owned(), header.supersedes.to_vec());
+            let (version, operation) = (header.version, header.operation);
+            candidates.push(Candidate {
+                version,
+                key,
+                supersedes,
+                operation,
+                is_unauthorized,
+                may_hide_delete,
+                transaction_index,
+            });
+        }
+        Ok::<_, Error>(())
+    })?;
+    let repeated_writes = repetitions.list_writes(overlay, &batch, &rules.positioned_versions)?;
+    // The log has already judged the original of a repetition that changes nothing.
+    let harmless_writes = repeated_writes.iter().filter(|write| write.is_harmless());
+    let harmless_versions: FxHashSet<_> = harmless_writes.map(|write| write.version).collect();
+    candidates.retain(|candidate| !harmless_versions.contains(&candidate.version));
+    let replaced_copies = find_copies(overlay, &batch)?;
+    if !append_with_markers(overlay, batch, &candidates, copied_versions)? {
+        return Ok(None);
+    }
+    overlay.system_values.extend(system_values);
+    if !repeated_writes.is_empty() {
+        let marked_versions: FxHashSet<_> = candidates.iter().map(|candidate| candidate.version).collect();
+        let start_position = overlay.get_head_position();
+        // A retirement is about as large as the key of its repetition, so even a full round takes those of one batch.
+        for write in &repeated_writes {
+            if let Some(version) = write.find_redundant_version(overlay, marked_versions.contains(&write.version))? {
+                overlay.run_transaction(DeviceId::CLOUD, |overlay| overlay.retire(&write.key, version))?;
+            }
+        }
+        if overlay.get_head_position() > start_position {
+            overlay.run_transaction(DeviceId::CLOUD, Overlay::record_retirement)?;
+        }
+    }
+    retire_copies(overlay, skipped, &overwritten)?;
+    if !replaced_copies.is_empty() {
+        overlay.run_transaction(DeviceId::CLOUD, |overlay| retire_live_copies(overlay, replaced_copies))?;
+    }
+    reports.revert(overlay)?;
+    system_keys.sort_unstable();
+    system_keys.dedup();
+    Ok(Some(system_keys))
+}
+
+/// A write that supersedes a skipped one also supersedes its copy, whichever arrives first. `overwritten` has each such
+/// skipped write with its key.
+fn retire_copies(
+    overlay: &mut Overlay<'_>,
+    mut skipped: SkippedWrites,
+    overwritten: &[(String, Version)],
+) -> Result<()> {
+    if overwritten.is_empty() {
+        return Ok(());
+    }
+    overlay.run_transaction(DeviceId::CLOUD, |overlay| {
+        retire_live_copies(
+            overlay,
+            overwritten.iter().map(|(key, original)| (key.clone(), get_copy_version(*original))),
+        )?;
+        skipped.remove(overlay, &Vec::from_iter(overwritten.iter().map(|(_, version)| *version)))
+    })
+}
+
+/// Retires those of `copies` that are live. Each has its key.
+fn retire_live_copies(overlay: &mut Overlay<'_>, copies: impl IntoIterator<Item = (String, Version)>) -> Result<()> {
+    let start_position = overlay.get_head_position();
+    for (key, copy) in copies {
+        if overlay.get_versions(&key)?.get_version_ids().contains(&copy) {
+            overlay.retire(&key, copy)?;
+        }
+    }
+    if overlay.get_head_position() > start_position { overlay.record_retirement() } else { Ok(()) }
+}

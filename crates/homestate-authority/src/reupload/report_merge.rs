@@ -1,0 +1,311 @@
+//! Makes the log agree with what a rewound device has seen superseded.
+//!
+//! The repair scans the log, and retires each live write that the device has seen and does not hold
+//! live. It counts the writes that the device has dropped as seen, so that no other device brings
+//! them back.
+//!
+//! If the lost log had purged tombstones, the puts that it never gave a position may be concurrent
+//! with those deletes, and get a marker:
+//!
+//! - A purged tombstone that this log has is retired, so its item is known.
+//! - A tombstone from after the fork has left no trace, so any such put is flagged, unless it
+//!   descends from a put that was live in the lost log.
+//!
+//! Every step is idempotent, so a new leader starts the scan again.
+
+use std::collections::BTreeSet;
+
+use homestate_core::{
+    ActorId, DeviceId, Position, Result, Version,
+    batch::{Batch, BatchBuilder, Operation, WriteHeader},
+    contract::ReuploadWatches,
+    item::{Item, LiveVersion},
+    restore::{FormerKnowledge, RestoreState, Reuploads, SkippedWrites},
+    system::{self, PURGE_HORIZON_KEY, is_system_key},
+    view::ItemView,
+    wire::{ReuploadActor, decode_positions},
+};
+use roaring::RoaringTreemap;
+use rustc_hash::FxHashMap;
+
+use super::{
+    REPAIR_HORIZON_KEY, Reupload, later_rules::ReturnedPuts, obsolete_siblings::ObsoleteSiblingScan, recheck::Recheck,
+    upload,
+};
+use crate::overlay::Overlay;
+
+/// One step scans this much of the log.
+pub(super) const STEP_BYTES: usize = 1 << 20;
+
+/// One actor's writes on the device.
+#[derive(Debug)]
+struct DeviceActor {
+    sequence: u64,
+    positioned_sequence: u64,
+    live_sequences: RoaringTreemap,
+}
+
+impl DeviceActor {
+    /// Reports whether the log whose purge the upload brings has given a position to the put `sequence`.
+    fn was_checked_for_purge(&self, sequence: u64, read_position: Position) -> bool {
+        sequence <= self.positioned_sequence && read_position != Reuploads::FOREIGN_READ_POSITION
+    }
+}
+
+#[derive(Debug)]
+pub struct ReportMerge {
+    actors: FxHashMap<ActorId, DeviceActor>,
+    former_knowledge: Option<FormerKnowledge>,
+    fork: Position,
+    start_position: Position,
+    /// In the positions of the lost log. Present if the upload brought a purge that this log lacked.
+    lost_purge_horizon: Option<Position>,
+    live_positions: RoaringTreemap,
+    /// The scan has passed `scanned_position`, and ends at `end_position`.
+    scanned_position: Position,
+    end_position: Position,
+    /// The sequences of the puts that were live in the lost log, and of their descendants.
+    descendant_sequences: FxHashMap<ActorId, RoaringTreemap>,
+    pub(super) watches: ReuploadWatches,
+    /// They follow the scan, the last one first.
+    rechecks: Vec<Recheck>,
+    returned_puts: ReturnedPuts,
+    /// It starts when the rechecks have ended.
+    obsolete_siblings: Option<ObsoleteSiblingScan>,
+}
+
+/// Returns one write that is never live for each of `actors`, with its highest sequence.
+pub(super) fn build_placeholders<'a>(actors: impl Iterator<Item = &'a ReuploadActor>, now_ms: i64) -> Option<Batch> {
+    let (mut builder, mut listed_actors) = (BatchBuilder::default(), BTreeSet::new());
+    for entry in actors.filter(|entry| entry.sequence > 0 && listed_actors.insert(entry.actor)) {
+        let header = WriteHeader {
+            version: Version { actor: entry.actor, sequence: entry.sequence },
+            device: entry.device,
+            operation: Operation::Retire,
+            key: REPAIR_HORIZON_KEY,
+            supersedes: Default::default(),
+            read_position: 0,
+            timestamp_ms: now_ms,
+            ends_transaction: true,
+        };
+        builder.push(&header, &[]);
+    }
+    (!builder.is_empty()).then(|| builder.finish())
+}
+
+impl ReportMerge {
+    /// The committed log has every uploaded batch, and the round is empty.
+    pub(super) fn start(overlay: &mut Overlay<'_>, reupload: &Reupload, restore: &RestoreState) -> Result<Self> {
+        let Reupload { fork, start_position, .. } = *reupload;
+        let (end_position, live_positions) = (overlay.get_head_position(), overlay.log.get_live_positions()?);
+        let mut uploaded_purge = overlay.get_item(PURGE_HORIZON_KEY)?;
+        uploaded_purge.versions.retain(|live| live.position > Some(start_position));
+
+        let (mut actors, mut incomplete_actors) = (FxHashMap::default(), Vec::new());
+        for entry in upload::read_actors(overlay, reupload.principal.device)? {
+            let ReuploadActor { actor, sequence, positioned_sequence, .. } = entry;
+            let live_sequences = decode_positions(&entry.live_sequences)?;
+            actors.insert(actor, DeviceActor { sequence, positioned_sequence, live_sequences });
+            if sequence > overlay.get_highest_sequence(actor)? {
+                incomplete_actors.push(entry);
+            }
+        }
+        if let Some(batch) = build_placeholders(incomplete_actors.iter(), overlay.now_ms) {
+            overlay.append_batch(batch);
+        }
+        let now_ms = overlay.now_ms;
+        let rechecks = [
+            Recheck::start_for_missing_values(overlay, reupload, restore)?,
+            Recheck::start_for_lost_markers(overlay, reupload, restore)?,
+            Recheck::start_for_later_rules(overlay, reupload, restore)?,
+            Recheck::start(overlay, reupload, restore)?,
+        ];
+        Ok(Self {
+            actors,
+            former_knowledge: reupload.load_former_knowledge(overlay)?,
+            fork,
+            start_position,
+            lost_purge_horizon: system::decode_item(&uploaded_purge, Position::max)?,
+            live_positions,
+            scanned_position: 0,
+            end_position,
+            descendant_sequences: FxHashMap::default(),
+            watches: ReuploadWatches::load(overlay, fork, start_position, now_ms)?,
+            rechecks: rechecks.into_iter().flatten().collect(),
+            returned_puts: ReturnedPuts::default(),
+            obsolete_siblings: None,
+        })
+    }
+
+    pub(super) fn get_lost_purge_horizon(&self) -> Option<Position> {
+        self.lost_purge_horizon
+    }
+
+    /// Fills one round, and returns whether it was the last.
+    pub(super) fn run_step(&mut self, overlay: &mut Overlay<'_>) -> Result<bool> {
+        if let Some(markers) = self.obsolete_siblings.as_mut().filter(|markers| !markers.is_finished()) {
+            markers.run_step(overlay)?;
+        } else if self.obsolete_siblings.is_none() && self.scan_and_recheck(overlay)? {
+            self.obsolete_siblings = Some(ObsoleteSiblingScan::start(
+                overlay,
+                self.start_position,
+                std::mem::take(&mut self.returned_puts),
+            )?);
+        }
+        Ok(self.obsolete_siblings.as_ref().is_some_and(ObsoleteSiblingScan::is_finished))
+    }
+
+    /// Fills one round, and returns whether the scan and the recheck have ended.
+    fn scan_and_recheck(&mut self, overlay: &mut Overlay<'_>) -> Result<bool> {
+        if self.scanned_position < self.end_position {
+            return Ok(self.scan_records(overlay)? && self.rechecks.is_empty());
+        }
+        if let Some(mut recheck) = self.rechecks.pop() {
+            match recheck.run_step(overlay, self)? {
+                true => self.returned_puts.extend(recheck.into_returned_puts()),
+                false => self.rechecks.push(recheck),
+            }
+        }
+        Ok(self.rechecks.is_empty())
+    }
+
+    /// Scans the next part of the log, and returns whether it was the last.
+    fn scan_records(&mut self, overlay: &mut Overlay<'_>) -> Result<bool> {
+        let records = overlay.log.read_records(self.scanned_position, STEP_BYTES)?;
+        let scanned_range = self.scanned_position + 1..=self.end_position;
+        let entries = records.iter().flat_map(|record| record.iter_entries());
+        let (mut retired_writes, mut suspect_keys) = (Vec::new(), BTreeSet::new());
+        // Another store may have delivered a write between the planning and the end of the reupload that skips it.
+        let (mut skipped, mut delivered_versions) = (SkippedWrites::load(overlay)?, Vec::new());
+        for (position, entry) in entries.filter(|(position, _)| scanned_range.contains(position)) {
+            let (header, is_live) = (entry.header, self.live_positions.contains(position));
+            let is_retired =
+                is_live && (self.is_superseded_on_device(header.version) || header.find_carried_version().is_some());
+            if skipped.lacks_copy(overlay, &header)? {
+                delivered_versions.push(header.version);
+            }
+            if is_retired {
+                retired_writes.push((header.key, header.version));
+            }
+            if position > self.fork && !is_system_key(header.key) {
+                let was_positioned = self.was_checked_by_lost_log(header.version);
+                self.watches.check_write(position, &header, was_positioned);
+            }
+            if self.lost_purge_horizon.is_none() || is_system_key(header.key) {
+                continue;
+            }
+            let may_hide_delete = self.lost_purge_horizon > Some(self.fork) && !self.track_descendant(&header);
+            let is_suspect = match header.operation {
+                Operation::Delete => is_retired,
+                Operation::Put => {
+                    is_live && may_hide_delete && self.may_have_missed_purge(header.version, header.read_position)
+                }
+                Operation::Retire => false,
+            };
+            if is_suspect {
+                suspect_keys.insert(header.key);
+            }
+        }
+        // The items are read first, because a read costs more with each write of the round.
+        let mut flagged_keys = Vec::new();
+        for key in suspect_keys {
+            if self.needs_marker(&overlay.log.get_versions(key)?) {
+                flagged_keys.push(key);
+            }
+        }
+        overlay.run_transaction(DeviceId::CLOUD, |overlay| {
+            flagged_keys.into_iter().try_for_each(|key| overlay.add_marker(key.to_owned(), None).map(drop))?;
+            skipped.remove(overlay, &delivered_versions)?;
+            retired_writes.iter().try_for_each(|(key, version)| overlay.retire(key, *version))?;
+            if retired_writes.iter().all(|(key, _)| is_system_key(key)) { Ok(()) } else { overlay.record_retirement() }
+        })?;
+        self.scanned_position = records.last().map_or(self.end_position, |record| record.positions.get_last());
+        Ok(self.scanned_position >= self.end_position)
+    }
+
+    /// Returns the actor's state if the device has seen `version`.
+    fn find_seen(&self, version: Version) -> Option<&DeviceActor> {
+        self.actors.get(&version.actor).filter(|actor| version.sequence <= actor.sequence)
+    }
+
+    pub(super) fn is_seen_on_device(&self, version: Version) -> bool {
+        self.find_seen(version).is_some()
+    }
+
+    pub(super) fn was_positioned_on_device(&self, version: Version) -> bool {
+        self.find_seen(version).is_some_and(|actor| version.sequence <= actor.positioned_sequence)
+    }
+
+    /// Reports whether `version` had a position in the log whose rules the upload brings.
+    pub(super) fn was_checked_by_lost_log(&self, version: Version) -> bool {
+        self.was_positioned_on_device(version)
+            && !self.former_knowledge.as_ref().is_some_and(|former| former.is_downloaded_later(version))
+    }
+
+    /// As [`Self::is_seen_on_device`], without the writes that a repair of the store has downloaded.
+    pub(super) fn was_seen_before_download(&self, version: Version) -> bool {
+        self.is_seen_on_device(version) && !self.former_knowledge.as_ref().is_some_and(|former| former.is_new(version))
+    }
+
+    /// Returns whether the put `version` was live on the device before a repair of its store downloaded this log. Returns
+    /// `None` if the device had not seen it, or damage hides the answer.
+    pub(super) fn find_liveness_before_download(&self, version: Version) -> Option<bool> {
+        match &self.former_knowledge {
+            _ if !self.was_seen_before_download(version) => None,
+            _ if !self.is_superseded_on_device(version) => Some(true),
+            Some(former) if former.is_replaced_put(version) => Some(true),
+            Some(former) if !former.has_all_replaced_puts => None,
+            _ => Some(false),
+        }
+    }
+
+    /// Reports whether the write at `position` was live when the scan began.
+    pub(super) fn was_live(&self, position: Position) -> bool {
+        self.live_positions.contains(position)
+    }
+
+    pub(super) fn is_superseded_on_device(&self, version: Version) -> bool {
+        self.find_seen(version).is_some_and(|actor| !actor.live_sequences.contains(version.sequence))
+    }
+
+    /// Reports whether a put that stays live may be concurrent with a delete that the lost log purged.
+    /// That log has itself flagged the puts to which it gave a position. The read position of a put
+    /// that the device has not seen may belong to another log.
+    fn may_have_missed_purge(&self, version: Version, read_position: Position) -> bool {
+        self.find_seen(version).is_none_or(|actor| {
+            actor.live_sequences.contains(version.sequence)
+                && !actor.was_checked_for_purge(version.sequence, read_position)
+                && Some(read_position) < self.lost_purge_horizon
+        })
+    }
+
+    /// Records and returns whether the write is, or descends from, a put that was live in the lost log.
+    fn track_descendant(&mut self, header: &WriteHeader<'_>) -> bool {
+        let Version { actor, sequence } = header.version;
+        let is_tracked = |version: &Version| {
+            self.descendant_sequences.get(&version.actor).is_some_and(|sequences| sequences.contains(version.sequence))
+        };
+        let was_live = self.find_seen(header.version).is_some_and(|actor| {
+            actor.was_checked_for_purge(sequence, header.read_position) && actor.live_sequences.contains(sequence)
+        });
+        let is_descendant =
+            (was_live && header.operation == Operation::Put) || header.supersedes.iter().any(is_tracked);
+        if is_descendant {
+            self.descendant_sequences.entry(actor).or_default().insert(sequence);
+        }
+        is_descendant
+    }
+
+    /// An older tombstone is no substitute for a marker: a device may have read and superseded it.
+    fn needs_marker(&self, item: &Item) -> bool {
+        let is_new_marker = |live: &LiveVersion| {
+            live.value.is_none()
+                && live.position > Some(self.start_position)
+                && self.find_seen(live.version).is_none()
+                && live.device == DeviceId::CLOUD
+        };
+        let mut puts = item.versions.iter().filter(|live| live.value.is_some());
+        puts.any(|put| self.may_have_missed_purge(put.version, put.read_position))
+            && !item.versions.iter().any(is_new_marker)
+    }
+}

@@ -1,0 +1,207 @@
+//! The authority's state for one connection.
+
+use std::collections::VecDeque;
+
+use homestate_core::{
+    Principal, Result,
+    batch::Batch,
+    contract,
+    knowledge::VersionVector,
+    request::Request,
+    sync::{get_seen, manifest::ManifestReceiver},
+    view::ItemView,
+    wire::{CloseReason, FragmentKind, Message},
+};
+
+use super::{
+    Household, SessionId, archive::ArchiveWait, download::Download, markers::CopiedVersions, overlay::Overlay,
+    probe::Probe, reupload::upload::Upload,
+};
+
+/// As many as a device holds actions.
+const MAX_POLICY_REFRESHES: usize = 10_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Phase {
+    /// Before `Hello`. After `Diverged`, everything up to the next `Hello` is dropped.
+    AwaitingHello,
+    ReceivingBacklog,
+    Synchronized,
+    Closed,
+}
+
+#[derive(Debug)]
+pub(super) struct Session {
+    pub id: SessionId,
+    pub principal: Principal,
+    pub phase: Phase,
+    pub inbox: VecDeque<Message>,
+    /// Replies that wait for the round in flight to commit.
+    pub unconfirmed_replies: Vec<Message>,
+    pub outbox: VecDeque<Message>,
+    /// Present from a reference to a manifest until its `Hello` is rebuilt.
+    pub manifest_receiver: Option<Box<ManifestReceiver>>,
+    pub download: Option<Download>,
+    /// The requests to answer before the download starts.
+    pub awaited_request_count: u32,
+    /// When `Hello` was evaluated.
+    pub hello_time_ms: i64,
+    pub is_downloading: bool,
+    /// The upload of a rewound device, until its end.
+    pub reupload: Option<Box<Upload>>,
+    /// Writes that the device holds and has not been told that the log has.
+    pub unacknowledged: VersionVector,
+    /// What the device has been told about the actors in `unacknowledged`.
+    pub acknowledged: VersionVector,
+    pub archive_wait: ArchiveWait,
+    pub probe: Probe,
+    pub postponed_requests: VecDeque<super::returning_holder::PostponedRequest>,
+    /// The last message was a preview, so the next whole message is the one that it belongs to.
+    pub is_previewed: bool,
+    /// For the upload at the front of `inbox`.
+    pub copied_versions: CopiedVersions,
+    pub features: homestate_core::wire::Features,
+    /// The content hashes of the actions that the device repeats after it has received a newer policy.
+    pub policy_refreshes: std::collections::BTreeSet<contract::ContentHash>,
+}
+
+impl Session {
+    pub fn new(id: SessionId, principal: Principal) -> Self {
+        Self {
+            id,
+            principal,
+            phase: Phase::AwaitingHello,
+            inbox: VecDeque::new(),
+            unconfirmed_replies: Vec::new(),
+            outbox: VecDeque::new(),
+            manifest_receiver: None,
+            download: None,
+            awaited_request_count: 0,
+            hello_time_ms: 0,
+            is_downloading: false,
+            reupload: None,
+            unacknowledged: VersionVector::default(),
+            acknowledged: VersionVector::default(),
+            archive_wait: ArchiveWait::default(),
+            probe: Probe::default(),
+            postponed_requests: VecDeque::new(),
+            is_previewed: false,
+            copied_versions: CopiedVersions::default(),
+            features: Default::default(),
+            policy_refreshes: Default::default(),
+        }
+    }
+
+    /// A queue seldom holds a second message, and room for the default four would be a slow, large allocation.
+    pub fn push_message(&mut self, message: Message) {
+        self.inbox.reserve_exact(usize::from(self.inbox.is_empty()));
+        self.inbox.push_back(message);
+    }
+
+    /// Allocates as [`Self::push_message`] does.
+    pub fn push_reply(&mut self, reply: Message) {
+        self.unconfirmed_replies.reserve_exact(usize::from(self.unconfirmed_replies.is_empty()));
+        self.unconfirmed_replies.push(reply);
+    }
+
+    /// Counts a request that `Hello` announced. Its age ends at `Hello`, so the backlog's upload is added to that.
+    pub fn record_request(&mut self, request: &mut Request, now_ms: i64) {
+        let Some(remaining_count) = self.awaited_request_count.checked_sub(1) else { return };
+        self.awaited_request_count = remaining_count;
+        if let Request::Contract(contract::Request::Submit { attempt, .. }) = request {
+            attempt.age_ms = attempt.age_ms.saturating_add(now_ms.saturating_sub(self.hello_time_ms).max(0));
+        }
+    }
+
+    /// Returns whether an action with an outdated executor gets the answer of `Features::POLICY_REFRESH`.
+    pub fn begin_policy_refresh(&mut self, content_hash: contract::ContentHash) -> bool {
+        self.features.contains(homestate_core::wire::Features::POLICY_REFRESH)
+            && !self.policy_refreshes.remove(&content_hash)
+            && self.policy_refreshes.len() < MAX_POLICY_REFRESHES
+            && self.policy_refreshes.insert(content_hash)
+    }
+
+    pub fn close(&mut self, reason: CloseReason) {
+        (self.phase, self.download) = (Phase::Closed, None);
+        self.inbox.clear();
+        // An owner that removes its own device gets the reply first.
+        match self.archive_wait.get_last_deferred_position() {
+            Some(position) => self.archive_wait.defer_reply(position, Message::Close(reason)),
+            None => self.unconfirmed_replies.push(Message::Close(reason)),
+        }
+    }
+
+    pub fn close_if_removed(&mut self, household: &Household) {
+        if self.phase != Phase::Closed && household.marker_rules.removed_devices.contains(&self.principal.device) {
+            self.close(CloseReason::DeviceRemoved);
+        }
+    }
+
+    /// Reports whether the inbox needs no quorum. A device with no backlog sends `BacklogEnd` right
+    /// behind `Hello`, so its `Welcome` waits for the round that confirms both.
+    pub fn has_at_most_hello(&self) -> bool {
+        self.inbox.iter().all(|message| match message {
+            Message::Hello(hello) => !hello.knowledge.unpositioned.is_empty(),
+            Message::Fragment(fragment) => fragment.kind == FragmentKind::Preview,
+            other => matches!(other, Message::FragmentsReceived { .. } | Message::Manifest(_)),
+        })
+    }
+
+    pub fn has_at_most_welcome(&self) -> bool {
+        self.unconfirmed_replies.iter().all(|message| matches!(message, Message::Welcome(_)))
+    }
+
+    /// Reports whether another session of the rewound device has taken over its upload.
+    pub fn is_upload_replaced(&self, overlay: &mut Overlay<'_>) -> Result<bool> {
+        self.reupload.as_ref().map_or(Ok(false), |upload| upload.is_replaced(overlay))
+    }
+
+    /// Keeps a waiting device from timing out. A rewound one would start its reupload again.
+    pub fn queue_keepalive(&mut self) {
+        if self.download.is_some() && self.outbox.is_empty() {
+            self.unconfirmed_replies.push(Message::build_keepalive());
+        }
+    }
+
+    /// Records that the device holds the writes of `batch`.
+    pub fn record_upload(&mut self, batch: &Batch) {
+        self.unacknowledged.extend(batch.versions.iter_last_versions());
+        if let Some(download) = &mut self.download {
+            download.log_sender.add_held(batch.versions.iter_last_versions());
+        }
+    }
+
+    /// Tells the device about its writes that the round adds, whichever device uploaded them. A household that
+    /// `is_held` after a restore does not confirm them.
+    pub fn acknowledge_writes(&mut self, view: &mut dyn ItemView, is_held: bool) -> Result<()> {
+        self.reupload.iter_mut().try_for_each(|upload| upload.request_skipped_writes(view))?;
+        let needs_duplicates = self.reupload.as_ref().is_some_and(|upload| upload.includes_duplicates);
+        if self.unacknowledged.is_empty() || self.phase == Phase::Closed || needs_duplicates {
+            return Ok(());
+        }
+        let seen = get_seen(view, &self.unacknowledged)?;
+        let changes: VersionVector = seen.iter().filter(|version| !self.acknowledged.contains(*version)).collect();
+        if !changes.is_empty() {
+            self.unconfirmed_replies.push(if is_held { Message::Staged(changes) } else { Message::Seen(changes) });
+        }
+        self.unacknowledged.retain(|version| !seen.contains(version));
+        self.acknowledged = seen;
+        self.acknowledged.retain(|version| self.unacknowledged.get_sequence(version.actor) > 0);
+        Ok(())
+    }
+
+    /// Releases the replies of the round that has committed.
+    pub fn confirm_replies(&mut self) {
+        let replies = std::mem::take(&mut self.unconfirmed_replies);
+        if self.outbox.is_empty() {
+            self.outbox = replies.into()
+        } else {
+            self.outbox.extend(replies)
+        }
+        // Most sessions are idle, and then hold no queue.
+        if self.inbox.is_empty() {
+            self.inbox.shrink_to_fit();
+        }
+        self.is_downloading = self.awaited_request_count == 0 && self.reupload.is_none() && self.download.is_some();
+    }
+}

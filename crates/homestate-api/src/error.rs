@@ -21,18 +21,21 @@ pub enum ErrorCode {
     Internal,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Debug, PartialEq, thiserror::Error, Serialize, Deserialize, JsonSchema)]
 #[error("{message}")]
 pub struct Error {
     pub code: ErrorCode,
     /// The cause, for people.
     #[serde(rename = "error")]
     pub message: String,
+    /// The current item, if a write was refused because it would have superseded another writer's version.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub item: Option<Box<crate::Item>>,
 }
 
 impl Error {
     pub fn new(code: ErrorCode, message: impl ToString) -> Self {
-        Self { code, message: message.to_string() }
+        Self { code, message: message.to_string(), item: None }
     }
 
     pub fn invalid_input(message: impl ToString) -> Self {
@@ -48,6 +51,28 @@ impl From<homestate_core::Error> for Error {
             homestate_core::Error::NotFound(_) => ErrorCode::NotFound,
             homestate_core::Error::QuotaExceeded(_) => ErrorCode::QuotaExceeded,
             homestate_core::Error::Unavailable(_) => ErrorCode::Unavailable,
+            _ => ErrorCode::Internal,
+        };
+        Self::new(code, error)
+    }
+}
+
+impl From<homestate::Error> for Error {
+    fn from(error: homestate::Error) -> Self {
+        use homestate::{CloseReason, Error as DeviceError};
+        let code = match error {
+            DeviceError::Core(error) => return error.into(),
+            DeviceError::Closed(CloseReason::Failed(homestate_core::Error::QuotaExceeded(_))) => {
+                ErrorCode::QuotaExceeded
+            }
+            DeviceError::Untrusted { .. }
+            | DeviceError::Closed(CloseReason::DeviceRemoved | CloseReason::HouseholdDeleted) => {
+                ErrorCode::PermissionDenied
+            }
+            DeviceError::Connection { .. }
+            | DeviceError::Closed(_)
+            | DeviceError::Timeout { .. }
+            | DeviceError::CertificateExpired => ErrorCode::Unavailable,
             _ => ErrorCode::Internal,
         };
         Self::new(code, error)

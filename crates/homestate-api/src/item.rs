@@ -1,20 +1,14 @@
-//! The JSON form of items, and the requests that write them.
-
-use std::collections::HashSet;
+//! The JSON form of items.
 
 use base64::{Engine, engine::general_purpose::STANDARD};
-use bytes::Bytes;
 use homestate_core::{
     DeviceId, Version,
-    contract::{JsonText, WriteId},
+    contract::JsonText,
     item::{self, LiveVersion},
-    limits,
     token::{ReadPoint, ReadToken},
 };
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize, de};
-
-use crate::{Error, Result};
 
 pub(crate) fn is_false(value: &bool) -> bool {
     !value
@@ -84,121 +78,5 @@ pub fn encode_value(bytes: &[u8]) -> (Option<String>, Option<String>) {
     match std::str::from_utf8(bytes) {
         Ok(text) => (Some(text.to_owned()), None),
         Err(_) => (None, Some(STANDARD.encode(bytes))),
-    }
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Put {
-    pub key: String,
-    /// A string is stored as its content, and any other JSON as its text.
-    #[serde(default, deserialize_with = "deserialize_value")]
-    #[schemars(with = "Option<JsonText>")]
-    pub value: Option<String>,
-    /// Replaces `value` for binary data.
-    pub value_base64: Option<String>,
-    /// The token of a read of this key. The write supersedes exactly what that read saw.
-    pub replaces: Option<ReadToken>,
-    /// A retry with the same id stores nothing and returns the same result.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub request_id: Option<String>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Delete {
-    pub key: String,
-    /// The token of a read of this key. The delete supersedes exactly what that read saw.
-    pub replaces: Option<ReadToken>,
-    /// A retry with the same id stores nothing and returns the same result.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub request_id: Option<String>,
-}
-
-/// One write of a transaction. It has exactly one of `value`, `value_base64` and `deleted`.
-#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct ItemWrite {
-    pub key: String,
-    /// A string is stored as its content, and any other JSON as its text.
-    #[serde(default, deserialize_with = "deserialize_value", skip_serializing_if = "Option::is_none")]
-    #[schemars(with = "Option<JsonText>")]
-    pub value: Option<String>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub value_base64: Option<String>,
-    #[serde(default, skip_serializing_if = "is_false")]
-    pub deleted: bool,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub replaces: Option<ReadToken>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Write {
-    pub writes: Vec<ItemWrite>,
-    /// A retry with the same id stores nothing and returns the same result.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub request_id: Option<String>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
-pub struct Written {
-    pub version: Version,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
-pub struct WrittenTransaction {
-    /// In the order of the writes.
-    pub versions: Vec<Version>,
-}
-
-/// An [`ItemWrite`] that is within the limits.
-#[derive(Clone, Debug, Serialize)]
-pub struct DecodedWrite {
-    pub key: String,
-    /// `None` for a delete.
-    pub value: Option<Bytes>,
-    pub replaces: Option<ReadToken>,
-}
-
-impl ItemWrite {
-    fn decode(self) -> Result<DecodedWrite> {
-        let Self { key, value, value_base64, deleted, replaces } = self;
-        let build_error = |cause: &str| Error::invalid_input(format!("the write of key {key:?} {cause}"));
-        let value: Option<Bytes> = match (value, value_base64, deleted) {
-            (Some(text), None, false) => Some(text.into()),
-            (None, Some(encoded), false) => {
-                let decoded = STANDARD.decode(encoded);
-                Some(decoded.map_err(|error| build_error(&format!("has an invalid value_base64: {error}")))?.into())
-            }
-            (None, None, true) => None,
-            (None, None, false) => return Err(build_error("has no value")),
-            _ => return Err(build_error("has more than one of value, value_base64 and deleted")),
-        };
-        Ok(DecodedWrite { key, value, replaces })
-    }
-}
-
-impl Write {
-    pub fn decode(self) -> Result<(Option<WriteId>, Vec<DecodedWrite>)> {
-        let writes = self.writes.into_iter().map(ItemWrite::decode).collect::<Result<Vec<_>>>()?;
-        limits::validate_transaction(writes.iter().map(|write| (write.key.as_str(), write.value.as_deref())))?;
-        let mut keys = HashSet::new();
-        if let Some(write) = writes.iter().find(|write| !keys.insert(&write.key)) {
-            return Err(Error::invalid_input(format!("the transaction writes key {:?} twice", write.key)));
-        }
-        Ok((self.request_id.map(|request_id| WriteId::new(request_id, &writes)).transpose()?, writes))
-    }
-}
-
-impl From<Put> for Write {
-    fn from(Put { key, value, value_base64, replaces, request_id }: Put) -> Self {
-        Self { writes: vec![ItemWrite { key, value, value_base64, replaces, deleted: false }], request_id }
-    }
-}
-
-impl From<Delete> for Write {
-    fn from(Delete { key, replaces, request_id }: Delete) -> Self {
-        Self { writes: vec![ItemWrite { key, deleted: true, replaces, ..ItemWrite::default() }], request_id }
     }
 }

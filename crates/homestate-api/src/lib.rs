@@ -1,18 +1,17 @@
 //! The JSON operations of homestate, their schemas, and their HTTP binding.
 //!
-//! Each [`Operation`] is a typed request with a typed response. A [`Backend`] executes them: the
-//! CLI has one over a device's store and a cloud node has one over a household's log. Commands,
-//! the daemon, the MCP server and the cloud service all go through these types.
+//! Each [`Operation`] is a typed request with a typed response. A [`Backend`] executes them: [`LocalBackend`] on a
+//! device's store, and a cloud node's on a household's log. Commands, the daemon, the MCP server, the bindings and the
+//! cloud service all go through these types.
 
-mod changes;
 mod error;
+#[cfg(feature = "http")]
 pub mod http;
 mod item;
 mod json;
-mod operation;
-mod read;
-mod types;
-mod view;
+mod local;
+mod operations;
+mod table;
 
 pub use homestate_core::{
     contract::{Action, ActionState, ActionStatus, EffectResult, Outcome, Policy, Reason, Report},
@@ -21,12 +20,10 @@ pub use homestate_core::{
 };
 
 pub use self::{
-    changes::*,
     error::{Error, ErrorCode, Result},
     item::*,
     json::parse_json,
-    operation::*,
-    read::*,
-    types::*,
-    view::execute_read,
+    local::{DefaultHandler, LocalBackend},
+    operations::*,
+    table::*,
 };

@@ -10,8 +10,9 @@ use std::{
 };
 
 use clap::Args;
+use futures::future::BoxFuture;
 use homestate::{Clock, SystemClock};
-use homestate_api::StreamEffects;
+use homestate_api::{DefaultHandler, LocalBackend, StreamEffects};
 use homestate_core::contract::{Effect, Outcome};
 use tokio::{
     io::AsyncWriteExt,
@@ -58,7 +59,19 @@ pub struct EffectCommand {
     pub timeout: Duration,
 }
 
+impl DefaultHandler for EffectCommand {
+    fn run_effect<'a>(&'a self, effect: &'a Effect, is_local: bool) -> BoxFuture<'a, Outcome> {
+        Box::pin(self.run_effect(effect, is_local, None))
+    }
+}
+
 impl EffectCommand {
+    /// Makes this the handler of the effects of `backend` that match `filter`.
+    pub fn register(self, backend: &LocalBackend, filter: StreamEffects) {
+        let filter = self.limit_filter(filter);
+        backend.set_default_handler(std::sync::Arc::new(self), filter);
+    }
+
     /// Sets `max_running`, unless `filter` has it, to what the descriptor limit of this process allows. The daemon also
     /// waits one timeout for the handler's start, and one for its exit.
     pub fn limit_filter(&self, filter: StreamEffects) -> StreamEffects {

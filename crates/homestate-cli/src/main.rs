@@ -5,7 +5,6 @@ mod daemon;
 mod demo;
 mod exec;
 mod input;
-mod local;
 mod mcp;
 mod output;
 mod progress;

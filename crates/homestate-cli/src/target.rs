@@ -8,19 +8,19 @@ use std::{
 use anyhow::{Result, bail};
 use clap::{Args, CommandFactory, error::ErrorKind};
 use futures::StreamExt;
+use homestate::{Device, Options};
 use homestate_api::{
     ActionStatus, Backend, CloseEffectStream, DEFAULT_SYNC_TIMEOUT_S, ErrorCode, ExplainAction, FinishEffect,
-    GetActionStatus, List, ListDevices, MAX_PAGE_ITEMS, Operation, StreamEffects, SubmitAction, SyncReport,
-    Synchronize,
+    GetActionStatus, List, ListDevices, LocalBackend, MAX_PAGE_ITEMS, Operation, StreamEffects, SubmitAction,
+    SyncReport, Synchronize,
 };
 use homestate_core::{DeviceId, token::ReadToken};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    daemon::{DaemonClient, Endpoint},
+    daemon::{DaemonClient, Endpoint, reserve_files},
     exec::EffectCommand,
-    local::LocalBackend,
 };
 
 /// How long a command waits for another short command to release the store.
@@ -50,6 +50,13 @@ pub fn build_action_filter(request_id: &str, is_offline: bool) -> StreamEffects 
     StreamEffects { request_id, max_running, ..StreamEffects::default() }
 }
 
+pub fn open_backend(directory: &Path) -> homestate::Result<LocalBackend> {
+    // The handle serves many callers, and one's read must not change another's write.
+    let device = Device::open(directory, Options { max_remembered_reads: 0, ..Options::default() })?;
+    reserve_files(directory);
+    Ok(LocalBackend::new(device))
+}
+
 pub enum Target {
     Local(LocalBackend),
     Daemon(Box<DaemonClient>),
@@ -75,7 +82,7 @@ impl Target {
             if let Some(endpoint) = Endpoint::find(directory)? {
                 return Ok(Self::Daemon(DaemonClient::new(&endpoint).into()));
             }
-            match LocalBackend::open(directory) {
+            match open_backend(directory) {
                 Err(homestate::Error::Locked { .. }) if Instant::now() < deadline => {
                     std::thread::sleep(LOCK_RETRY_INTERVAL)
                 }
@@ -103,7 +110,7 @@ impl Target {
         let (client, command) = match (self, command) {
             (Self::Daemon(client), Some(command)) => (client, command),
             (Self::Local(backend), Some(command)) => {
-                backend.set_effect_command(command, filter);
+                command.register(backend, filter);
                 let response = self.call(operation).await;
                 backend.stop_effects(Duration::ZERO).await;
                 return Ok(response?);

@@ -7,6 +7,7 @@ use futures::{
     future::{BoxFuture, Shared},
 };
 use homestate::{Options, PageRequest, action::FileGuard};
+use homestate_api::{Availability, Backend, LocalBackend, find_operation, parse_json};
 use homestate_core::{
     contract::{ActionId, Outcome, Report},
     escrow::BudgetDefinition,
@@ -115,6 +116,14 @@ impl Device {
                 || self.process.runtime.spawn(async move { handle.close().await }).map(drop).boxed().shared();
             self.closing.lock().get_or_insert_with(start_closing);
         }
+    }
+
+    /// Executes an operation of the HTTP API, such as `budget/transfer`, and returns its result as JSON.
+    pub fn call(&self, operation: String, parameters_json: String) -> Result<String> {
+        let request = (find_operation(Availability::Device, &operation)?.parse_body)(parameters_json.as_bytes())?;
+        let device = self.get_handle()?;
+        let response = self.process.runtime.block_on(LocalBackend::new(device.clone()).execute(request))?;
+        Ok(serde_json::to_string(&response)?)
     }
 
     /// Checks every stored record. The next sync repairs what is damaged.
@@ -352,7 +361,7 @@ impl Device {
     }
 
     pub fn set_policy(&self, policy_json: String) -> Result<()> {
-        let policy = serde_json::from_str(&policy_json)?;
+        let policy = parse_json(policy_json.as_bytes())?;
         self.run_online(async |device| device.set_policy(policy).await)
     }
 

@@ -1,6 +1,7 @@
 //! The errors that foreign callers can tell apart. A held or refused action is not an error.
 
-use homestate::{CloseReason, Error};
+use homestate::Error;
+use homestate_api::ErrorCode;
 
 pub type Result<T, E = HomestateError> = std::result::Result<T, E>;
 
@@ -25,29 +26,34 @@ pub enum HomestateError {
     /// The household's storage quota has no room: a write was not saved, or saved writes wait on this device.
     #[error("{0}")]
     QuotaExceeded(String),
+    /// The current state does not allow the operation. Nothing was changed.
+    #[error("{0}")]
+    Conflict(String),
+}
+
+impl From<homestate_api::Error> for HomestateError {
+    fn from(error: homestate_api::Error) -> Self {
+        let variant = match error.code {
+            ErrorCode::InvalidInput => Self::InvalidInput,
+            ErrorCode::Unauthenticated | ErrorCode::PermissionDenied => Self::PermissionDenied,
+            ErrorCode::NotFound => Self::NotFound,
+            ErrorCode::Conflict => Self::Conflict,
+            ErrorCode::QuotaExceeded => Self::QuotaExceeded,
+            ErrorCode::Unavailable => Self::Unavailable,
+            ErrorCode::Internal => Self::Internal,
+        };
+        variant(error.message)
+    }
 }
 
 impl From<Error> for HomestateError {
     fn from(error: Error) -> Self {
-        use homestate_core::Error as Core;
-        let variant = match error {
-            Error::Core(Core::InvalidInput(_)) | Error::AlreadyJoined { .. } | Error::DeviceClosed => {
-                Self::InvalidInput
-            }
-            Error::Core(Core::PermissionDenied(_))
-            | Error::Untrusted { .. }
-            | Error::Closed(CloseReason::DeviceRemoved | CloseReason::HouseholdDeleted) => Self::PermissionDenied,
-            Error::Core(Core::QuotaExceeded(_)) | Error::Closed(CloseReason::Failed(Core::QuotaExceeded(_))) => {
-                Self::QuotaExceeded
-            }
-            Error::Core(Core::NotFound(_)) | Error::NotJoined { .. } => Self::NotFound,
-            Error::Connection { .. } | Error::Closed(_) | Error::Timeout { .. } | Error::CertificateExpired => {
-                Self::Unavailable
-            }
-            Error::Locked { .. } => Self::Locked,
-            _ => Self::Internal,
-        };
-        variant(error.to_string())
+        match error {
+            Error::AlreadyJoined { .. } | Error::DeviceClosed => Self::InvalidInput(error.to_string()),
+            Error::NotJoined { .. } => Self::NotFound(error.to_string()),
+            Error::Locked { .. } => Self::Locked(error.to_string()),
+            error => homestate_api::Error::from(error).into(),
+        }
     }
 }
 

@@ -20,14 +20,12 @@ use hyper::body::{Frame, SizeHint};
 use tokio::time::{Instant, timeout_at};
 
 use super::{MAX_BODY_BYTES, MemoryBudget, MemoryReservation, PAGE_BYTES};
-use crate::{Error, Method, OPERATIONS, Result};
+use crate::{Access, Availability, Error, Result, list_operations};
 
 /// A body of at most this size needs no reservation. It is also the size in which a response is handed to the socket.
 pub const SMALL_BODY_BYTES: usize = 64 << 10;
 /// A request's body is in memory as text, as parsed values and as the log entry made from them.
 const BODY_COPY_COUNT: usize = 4;
-const PAGED_OPERATIONS: [&str; 5] = ["/list", "/changes", "/conflicts", "/unsynced", "/action/list"];
-const UNPAGED_LISTS: [&str; 2] = ["/budget/list", "/device/list"];
 /// A body has this long to arrive, and one more second for each `SMALL_BODY_BYTES` that it has delivered.
 const BODY_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -35,9 +33,11 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(20);
 pub async fn limit_memory(State(budget): State<MemoryBudget>, request: Request, next: Next) -> Result<Response> {
     let (mut parts, body) = request.into_parts();
     let path = parts.uri.path();
-    let is_paged = PAGED_OPERATIONS.iter().any(|name| path.ends_with(name))
-        && !UNPAGED_LISTS.iter().any(|name| path.ends_with(name));
-    let is_read = OPERATIONS.iter().any(|operation| operation.method == Method::Get && path.ends_with(operation.name));
+    let is_match = |name: &str| path.strip_suffix(name).is_some_and(|base| base.ends_with('/'));
+    let matches = list_operations(Availability::Device).filter(|operation| is_match(operation.name));
+    let access =
+        matches.max_by_key(|operation| operation.name.len()).map_or(Access::Write, |operation| operation.access);
+    let (is_paged, is_read) = (access == Access::ReadPage, access != Access::Write);
     let reservation = budget.create_reservation(path.split('/').skip_while(|segment| *segment != "households").nth(1));
     let declared_bytes = body.size_hint().exact().map(|length| length as usize);
     let mut reader = BodyReader { body, start: Instant::now(), byte_count: 0 };
@@ -194,7 +194,12 @@ mod tests {
             let point = homestate_core::token::ReadPoint::new(Default::default(), Default::default());
             let item = crate::Item::new(homestate_core::item::Item::new("key".to_owned(), Default::default()), point);
             let items = vec![crate::Item { key: "k".repeat(5 * MIB), ..item }];
-            Ok(crate::ChangePage { items, cursor: "cursor".to_owned(), has_more: true, reset: false }.into())
+            Ok(crate::Response::Changes(crate::ChangePage {
+                items,
+                cursor: "cursor".to_owned(),
+                has_more: true,
+                reset: false,
+            }))
         }
 
         async fn subscribe(&self) -> Result<futures::stream::BoxStream<'static, ()>> {
@@ -205,7 +210,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn each_unsent_page_of_a_change_stream_counts_against_the_budget() {
         use crate::http::{CHANGE_STREAM_PATH, serve_operation};
-        let serve = |request| serve_operation(BackloggedBackend, crate::Scope::Device, CHANGE_STREAM_PATH, request);
+        let serve =
+            |request| serve_operation(BackloggedBackend, crate::Availability::Device, CHANGE_STREAM_PATH, request);
         let router = Router::new()
             .route("/changes/stream", axum::routing::get(serve))
             .layer(from_fn_with_state(MemoryBudget::new(22 * MIB), limit_memory));

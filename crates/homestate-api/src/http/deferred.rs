@@ -1,23 +1,17 @@
 //! JSON whose largest items have their values loaded one at a time, as the client takes them.
 
-use std::collections::HashMap;
-
 use bytes::Bytes;
 use futures::{
     StreamExt,
-    future::BoxFuture,
     stream::{self, BoxStream},
 };
-use homestate_core::{Version, limits::MAX_VALUE_BYTES};
+use homestate_core::limits::MAX_VALUE_BYTES;
 
 use super::MemoryReservation;
-use crate::{Item, ItemVersion, Result, encode_value};
+use crate::{DeferredValues, Item, ItemVersion, Result, encode_value};
 
 /// The JSON escape of a control character has six bytes.
 const MAX_ENCODED_VALUE_BYTES: usize = 6 * MAX_VALUE_BYTES;
-
-/// Each of these versions has an empty value in its response, and a future that loads the real one.
-pub type DeferredValues = HashMap<Version, BoxFuture<'static, Result<Bytes>>>;
 
 pub(super) fn encode_json(data: &impl serde::Serialize) -> Bytes {
     serde_json::to_vec(data).expect("API types have only string keys").into()

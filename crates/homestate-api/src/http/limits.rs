@@ -46,11 +46,11 @@ fn find_keywords(name: &str, property: &Value) -> Option<Value> {
 
 #[cfg(test)]
 mod tests {
-    use crate::{Scope, http::build_openapi_document};
+    use crate::{Availability, http::build_openapi_document};
 
     #[test]
     fn document_has_the_limits_of_bodies_queries_and_components() {
-        let document = build_openapi_document(Scope::Device);
+        let document = build_openapi_document(Availability::Device);
         let get_body =
             |path: &str| &document["paths"][path]["post"]["requestBody"]["content"]["application/json"]["schema"];
         assert_eq!(get_body("/v1/put")["properties"]["key"]["maxLength"], 1024);

@@ -21,12 +21,11 @@ use subtle::ConstantTimeEq;
 pub use self::{
     budget::{SMALL_BODY_BYTES, limit_memory},
     connection::{serve_connection, serve_connection_until},
-    deferred::DeferredValues,
     keep_alive::announce_close,
     openapi::build_openapi_document,
     reservation::{MemoryBudget, MemoryReservation, PAGE_BYTES},
 };
-use crate::{Backend, Error, ErrorCode, Method, OPERATIONS, Response, Result, Scope};
+use crate::{Access, Availability, Backend, Error, ErrorCode, Response, Result, find_operation};
 
 /// A full transaction, with room for JSON escapes and read tokens.
 pub const MAX_BODY_BYTES: usize = 64 << 20;
@@ -62,9 +61,9 @@ fn reject_method(name: &str, method: &http::Method, allowed: &'static str) -> Ht
 
 fn take_items(response: Response) -> Vec<crate::Item> {
     match response {
-        Response::Item(item) => vec![item],
-        Response::ItemPage(page) => page.items,
-        Response::ChangePage(page) => page.items,
+        Response::Get(item) => vec![item],
+        Response::List(page) => page.items,
+        Response::Changes(page) => page.items,
         _ => Vec::new(),
     }
 }
@@ -78,10 +77,10 @@ pub fn verify_bearer_token(headers: &HeaderMap, expected: &str) -> Result<()> {
 }
 
 /// Serves one authenticated request. `name` is the path after the base. A cloud node passes
-/// [`Scope::DeviceAndCloud`], which excludes the operations that only a device has.
+/// [`Availability::DeviceAndCloud`], which excludes the operations that only a device has.
 pub async fn serve_operation(
     backend: impl Backend,
-    scope: Scope,
+    availability: Availability,
     name: &str,
     request: HttpRequest,
 ) -> Result<HttpResponse> {
@@ -94,12 +93,9 @@ pub async fn serve_operation(
         }
         return stream::stream_changes(backend, query, &parts.headers, reservation).await;
     }
-    let descriptor = OPERATIONS
-        .iter()
-        .find(|descriptor| descriptor.name == name && descriptor.is_served(scope))
-        .ok_or_else(|| Error::new(ErrorCode::NotFound, format!("there is no operation {name:?}; see /openapi.json")))?;
+    let descriptor = find_operation(availability, name)?;
     let request = match parts.method {
-        http::Method::GET if descriptor.method == Method::Get => (descriptor.parse_query)(query)?,
+        http::Method::GET if descriptor.access != Access::Write => (descriptor.parse_query)(query)?,
         http::Method::POST if !query.is_empty() => {
             return Err(Error::invalid_input("a POST takes its parameters in the JSON body, not in the query string"));
         }
@@ -113,7 +109,7 @@ pub async fn serve_operation(
             return Ok(reject_method(
                 name,
                 &method,
-                if descriptor.method == Method::Get { "GET, POST" } else { "POST" },
+                if descriptor.access != Access::Write { "GET, POST" } else { "POST" },
             ));
         }
     };

@@ -7,10 +7,10 @@ use super::{
     CHANGE_STREAM_PATH,
     limits::{add_limits, describe_limits},
 };
-use crate::{Changes, Error, Imported, Method, OPERATIONS, Scope, StreamEffects};
+use crate::{Access, Availability, Changes, Error, Imported, StreamEffects, list_operations};
 
-/// Describes the daemon's API for [`Scope::Device`], and a cloud node's otherwise.
-pub fn build_openapi_document(scope: Scope) -> Value {
+/// Describes the daemon's API for [`Availability::Device`], and a cloud node's otherwise.
+pub fn build_openapi_document(availability: Availability) -> Value {
     let mut generator = SchemaSettings::draft2020_12()
         .with(|settings| settings.definitions_path = "/components/schemas".into())
         .with_transform(RecursiveTransform(add_limits))
@@ -22,7 +22,7 @@ pub fn build_openapi_document(scope: Scope) -> Value {
         operation["responses"] =
             json!({ "200": { "description": "The result", "content": content }, "default": error });
         let mut item = json!({ method: operation });
-        if scope == Scope::Device {
+        if availability == Availability::Device {
             paths.insert(format!("/v1/{name}"), item);
         } else {
             item["parameters"] =
@@ -30,13 +30,13 @@ pub fn build_openapi_document(scope: Scope) -> Value {
             paths.insert(format!("/v1/households/{{household}}/{name}"), item);
         }
     };
-    for descriptor in OPERATIONS.iter().filter(|descriptor| descriptor.is_served(scope)) {
+    for descriptor in list_operations(availability) {
         let mut request = (descriptor.build_request_schema)(&mut generator);
         add_limits(&mut request);
         let content = build_json_content((descriptor.build_response_schema)(&mut generator));
-        let (method, operation) = match descriptor.method {
-            Method::Get => ("get", build_query_operation(descriptor.summary, request)),
-            Method::Post => {
+        let (method, operation) = match descriptor.access {
+            Access::Read | Access::ReadPage => ("get", build_query_operation(descriptor.summary, request)),
+            Access::Write => {
                 let body = json!({ "required": true, "content": build_json_content(request) });
                 ("post", json!({ "summary": descriptor.summary, "requestBody": body }))
             }
@@ -47,7 +47,7 @@ pub fn build_openapi_document(scope: Scope) -> Value {
     let summary = "Follow changes as `item`, `checkpoint` and `reset` events. `Last-Event-ID` resumes the stream.";
     let operation = build_query_operation(summary, Changes::json_schema(&mut generator));
     add_path(CHANGE_STREAM_PATH, "get", operation, event_content.clone());
-    if scope == Scope::Device {
+    if availability == Availability::Device {
         let summary = "Act as the effect handler: receive `effect` events, and answer each with effect/finish.";
         let operation = build_query_operation(summary, StreamEffects::json_schema(&mut generator));
         add_path("effect/stream", "get", operation, event_content);

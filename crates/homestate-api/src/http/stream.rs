@@ -21,7 +21,7 @@ use super::{
     MemoryReservation, PAGE_BYTES, SMALL_BODY_BYTES,
     deferred::{encode_json, insert_values},
 };
-use crate::{Backend, ChangePage, Changes, Error, Result};
+use crate::{Backend, Changes, Error, Operation, Result};
 
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
 const KEEPALIVE_COMMENT: &[u8] = b":\n\n";
@@ -87,7 +87,7 @@ impl<B: Backend> Feed<B> {
     async fn read_page(&mut self) -> Result<Chunks> {
         self.reservation.reserve_bytes(PAGE_BYTES).await?;
         let (response, values) = self.backend.execute_deferred(self.request.clone().into()).await?;
-        let page = ChangePage::try_from(response)?;
+        let page = Changes::unwrap_response(response)?;
         let name = if page.reset { "reset" } else { "checkpoint" };
         let mut text = Vec::new();
         page.items.iter().for_each(|item| text.extend(encode_event("item", item, None)));

@@ -11,19 +11,19 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use homestate::{
-    Options,
+    Device, Options,
     action::{FileGuard, Spend},
 };
 use homestate_api::{
-    Compact, DeviceList, GetStatus, ListDevices, RemoveDevice, SetCloud, SetPolicy, ShowCloud, ShowPolicy, Status,
-    Synchronize, Verify,
+    Compact, DeviceList, GetStatus, ListDevices, LocalBackend, RemoveDevice, SetCloud, SetPolicy, ShowCloud,
+    ShowPolicy, Status, Synchronize, Verify,
 };
 use serde_json::json;
 
 use crate::{
+    daemon::reserve_files,
     exec::ExecArgs,
     input::{parse_seconds, read_json, read_text},
-    local::LocalBackend,
     output::{Output, escape_controls},
     progress::{ProgressLine, UPDATE_INTERVAL},
     target::{DirectoryArgs, Target},
@@ -93,7 +93,8 @@ pub enum PolicyCommand {
 pub async fn run_join(arguments: JoinArgs, directory: &DirectoryArgs) -> Result<Output> {
     let invite = if arguments.invite == "-" { read_text("-".as_ref())? } else { arguments.invite };
     let options = build_join_options(directory.get_path(), arguments.guard_directory.as_deref())?;
-    let backend = LocalBackend::join(directory.get_path(), &invite, &arguments.name, options).await?;
+    let backend = LocalBackend::new(Device::join(directory.get_path(), &arguments.name, &invite, options).await?);
+    reserve_files(directory.get_path());
     let Status { device, household, .. } = Target::Local(backend).call(GetStatus {}).await?;
     let text = format!("Joined household {household} as device {device}. Run `homestate sync` to get its state.");
     Ok(Output::new(&json!({ "device": device, "household": household }), text))

@@ -10,12 +10,10 @@ use axum::{
 };
 use futures::stream::BoxStream;
 use homestate::Caller;
-use homestate_api::{self as api, Backend, Item, Request, Result};
+use homestate_api::{self as api, Backend, Item, LocalBackend, Request, Result};
 use homestate_core::token::ReadToken;
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
-
-use crate::local::LocalBackend;
 
 /// The reads that one response has for `caller`. It is an extension of that response.
 #[derive(Clone)]
@@ -32,13 +30,13 @@ impl PendingReads {
     fn add_response(&self, response: &api::Response) {
         let mut tokens = self.tokens.lock();
         let items: &[Item] = match response {
-            api::Response::Item(item) => std::slice::from_ref(item),
-            api::Response::ItemPage(page) => {
+            api::Response::Get(item) => std::slice::from_ref(item),
+            api::Response::List(page) | api::Response::ListConflicts(page) => {
                 tokens.extend(page.token.clone());
                 &page.items
             }
-            api::Response::ChangePage(page) => &page.items,
-            api::Response::UnsyncedItems(unsynced) => &unsynced.items,
+            api::Response::Changes(page) => &page.items,
+            api::Response::ListUnsynced(unsynced) => &unsynced.items,
             _ => &[],
         };
         tokens.extend(items.iter().map(|item| item.token.clone()));

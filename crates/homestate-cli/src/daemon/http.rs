@@ -19,7 +19,7 @@ use axum::{
 use futures::StreamExt;
 use homestate::{Clock, SystemClock};
 use homestate_api::{
-    Error, ErrorCode, Result, Scope,
+    Availability, Error, ErrorCode, LocalBackend, Result,
     http::{
         CHANGE_STREAM_PATH, MemoryBudget, announce_close, build_openapi_document, limit_memory, serve_operation,
         verify_bearer_token,
@@ -31,7 +31,6 @@ use super::{
     transfer::{export_lines, import_lines},
     waiting::WaitingBudget,
 };
-use crate::local::LocalBackend;
 
 const CALLER_HEADER: &str = "homestate-caller";
 /// Of the effect stream's response: the daemon's reading of the clock of `deadline_uptime_ms` when it got the request.
@@ -48,7 +47,7 @@ pub fn build_router(backend: LocalBackend, token: String) -> Router {
         .route_layer(Extension(WaitingBudget::default()))
         .route_layer(middleware::map_response(record_delivered_reads))
         .route_layer(middleware::from_fn_with_state(token, authenticate_request))
-        .route("/openapi.json", get(async || Json(build_openapi_document(Scope::Device))))
+        .route("/openapi.json", get(async || Json(build_openapi_document(Availability::Device))))
         .merge(super::console::build_router())
         .fallback(async || Error::new(ErrorCode::NotFound, "there is no such path; see /openapi.json"))
         .layer(middleware::from_fn(async |request: Request, next: Next| -> Result<Response> {
@@ -87,7 +86,7 @@ async fn handle_operation(
     // A write may cross an event on its way to the caller, so an event is no read.
     let reads = backend.get_caller().filter(|_| name != CHANGE_STREAM_PATH).map(PendingReads::new);
     let backend = waiting_budget.wrap_backend(RecordingBackend(backend, reads.clone()), &request);
-    let response = serve_operation(backend, Scope::Device, &name, request).await?;
+    let response = serve_operation(backend, Availability::Device, &name, request).await?;
     Ok((reads.map(Extension), response).into_response())
 }
 

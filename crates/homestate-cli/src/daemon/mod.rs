@@ -18,6 +18,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use futures::FutureExt;
+use homestate_api::{LocalBackend, record_sync_time};
 use homestate_core::membership::sync_time::SYNC_TIME_RESOLUTION_MS;
 use serde_json::json;
 use tokio::{
@@ -32,7 +33,6 @@ pub use self::{
 };
 use crate::{
     exec::{ExecArgs, get_max_connections},
-    local::LocalBackend,
     output::Output,
     target::{LOCK_RETRY_INTERVAL, LOCK_TIMEOUT, Target},
 };
@@ -123,7 +123,7 @@ pub async fn run_daemon(arguments: ServeArgs, directory: &Path, is_json: bool) -
         token: endpoint::load_or_create_token(directory)?,
     };
     if let Some(command) = arguments.exec.build_command() {
-        backend.set_effect_command(command, Default::default());
+        command.register(&backend, Default::default());
     }
     if !arguments.offline {
         device.start_background_sync();
@@ -171,7 +171,7 @@ async fn log_connection_errors(device: &homestate::Device) {
 async fn record_sync_times(backend: &LocalBackend) {
     let mut states = backend.get_device().watch_sync_state();
     while states.wait_for(|state| state.is_connected()).await.is_ok() {
-        if let Err(error) = backend.record_sync_time() {
+        if let Err(error) = record_sync_time(backend.get_device()) {
             tracing::warn!("cannot record the time of the sync: {error}");
         }
         tokio::time::sleep(Duration::from_millis(SYNC_TIME_RESOLUTION_MS)).await;
@@ -208,7 +208,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn daemon_opens_the_store_once_a_killed_daemons_lock_is_released() {
         let directory = tempfile::tempdir().unwrap();
-        let expected_error = LocalBackend::open(directory.path()).err().unwrap().to_string();
+        let expected_error = crate::target::open_backend(directory.path()).err().unwrap().to_string();
         let endpoint = Endpoint {
             pid: 1,
             http_address: ([127, 0, 0, 1], 1).into(),

@@ -130,8 +130,10 @@ pub async fn export_lines(CallerBackend(backend): CallerBackend, uri: Uri) -> Re
         let spool = Some(create_spool(&directory));
         let mut output = ChunkSender { sender, spool, spooled_bytes: 0, directory, remaining_wait: MAX_EXPORT_WAIT };
         let build_spool_error = |error| Error::new(ErrorCode::Internal, format!("cannot send the export: {error}"));
-        let result = backend.export_lines(BufWriter::with_capacity(CHUNK_BYTES, &mut output));
-        let result = result.and_then(|token| output.send_spool().map(|()| token).map_err(build_spool_error));
+        let result = backend.get_device().export_with_token(BufWriter::with_capacity(CHUNK_BYTES, &mut output));
+        let result = result
+            .map_err(Error::from)
+            .and_then(|(_, token)| output.send_spool().map(|()| token).map_err(build_spool_error));
         // The client may have disconnected.
         result.map_err(|error| output.sender.blocking_send(Err(error))).ok()
     });

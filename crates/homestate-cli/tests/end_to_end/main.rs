@@ -25,6 +25,7 @@ mod latency;
 mod life_cycle;
 mod mcp;
 mod migration;
+mod overwrites;
 #[cfg(target_os = "linux")]
 mod power_loss;
 mod quota;

@@ -18,7 +18,7 @@ from ._effects import Effect, EffectHandler, is_in_handler
 from ._errors import ResetError, translate_errors
 from ._exit import register_shutdown
 from ._ffi import homestate_ffi as ffi
-from ._json import encode_json
+from ._json import decode_json, encode_json
 from ._types import Action, Item, ItemList, Read, Value, convert_action, encode_value, get_token
 
 install_buffer_writer()
@@ -133,6 +133,11 @@ class Device:
 
     def __exit__(self, *exception: object) -> None:
         self.close()
+
+    @translate_errors
+    def call(self, operation: str, parameters: Mapping[str, Any] | None = None) -> Any:
+        """Executes an operation of the HTTP API, such as "budget/transfer", and returns its decoded result."""
+        return decode_json(self._device.call(operation, encode_json(dict(parameters or {})) or "{}"))
 
     @translate_errors
     def get(self, key: str) -> Item:

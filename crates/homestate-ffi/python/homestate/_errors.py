@@ -40,7 +40,7 @@ class InternalError(HomestateError):
 
 
 class ConflictError(HomestateError):
-    """The item has concurrent versions, so it has no single value."""
+    """The item has concurrent versions, so it has no single value, or the current state does not allow the call."""
 
 
 class ResetError(HomestateError):
@@ -59,6 +59,7 @@ _ERROR_TYPES: dict[str, type[HomestateError]] = {
     "Locked": LockedError,
     "QuotaExceeded": QuotaExceededError,
     "Internal": InternalError,
+    "Conflict": ConflictError,
 }
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")

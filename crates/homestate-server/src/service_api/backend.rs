@@ -3,10 +3,7 @@
 use std::{ops::ControlFlow, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::BoxStream};
-use homestate_api::{
-    http::{DeferredValues, MemoryReservation},
-    *,
-};
+use homestate_api::{http::MemoryReservation, *};
 use homestate_authority::Authority;
 use homestate_core::{
     DeviceId, HouseholdId, Principal, Role,
@@ -134,8 +131,16 @@ impl HouseholdBackend {
         Ok(())
     }
 
-    async fn read_status(&self, request_id: &str) -> Result<ActionStatus> {
-        self.read_view(|view| Ok(contract::get_action_status(view, request_id, DeviceId::CLOUD)?)).await
+    async fn get_action_status(&self, request_id: String) -> Result<ActionStatus> {
+        if let Some(timeout) = self.decision_timeout {
+            return self.wait_for_decision(&request_id, self.content_hashes.as_deref(), Instant::now() + timeout).await;
+        }
+        match self.read_view(|view| Ok(contract::get_action_status(view, &request_id, DeviceId::CLOUD)?)).await {
+            Ok(status) if status.state != ActionState::Held => Ok(status),
+            Err(error) if error.code != ErrorCode::NotFound => Err(error),
+            // The authority expires a held action, and knows whether a store may yet report a missing one.
+            _ => self.submit_contract_request(contract::Request::GetStatus { request_id }).await,
+        }
     }
 }
 
@@ -149,49 +154,41 @@ impl Backend for HouseholdBackend {
         {
             self.apply_deadlines().await?;
         }
-        let contract_request = match request {
-            Request::Put(put) => {
-                return Ok(Written { version: self.submit_writes(put.into()).await?.versions[0] }.into());
-            }
+        Ok(match request {
+            Request::Put(put) => Response::Put(Written { version: self.submit_writes(put.into()).await?.versions[0] }),
             Request::Delete(delete) => {
-                return Ok(Written { version: self.submit_writes(delete.into()).await?.versions[0] }.into());
+                Response::Delete(Written { version: self.submit_writes(delete.into()).await?.versions[0] })
             }
-            Request::Changes(changes) => {
-                return Ok(self
-                    .node
-                    .read_household(self.household, |log| Ok(list_changes(log, &changes)))
-                    .await??
-                    .into());
+            Request::Write(write) => Response::Write(self.submit_writes(write).await?),
+            Request::Changes(changes) => Response::Changes(
+                self.node.read_household(self.household, |log| Ok(list_changes(log, &changes))).await??,
+            ),
+            Request::SubmitAction(request) => Response::SubmitAction(self.submit_action(request).await?),
+            Request::GetActionStatus(request) => {
+                Response::GetActionStatus(self.get_action_status(request.request_id).await?)
             }
-            Request::Write(write) => return Ok(self.submit_writes(write).await?.into()),
-            Request::SubmitAction(request) => return Ok(self.submit_action(request).await?.into()),
-            Request::GetActionStatus(GetActionStatus { request_id }) if self.decision_timeout.is_some() => {
-                let deadline = Instant::now() + self.decision_timeout.unwrap_or_default();
-                return Ok(self.wait_for_decision(&request_id, self.content_hashes.as_deref(), deadline).await?.into());
+            Request::CancelAction(CancelAction { request_id }) => {
+                Response::CancelAction(self.submit_contract_request(contract::Request::Cancel { request_id }).await?)
             }
-            Request::GetActionStatus(GetActionStatus { request_id }) => match self.read_status(&request_id).await {
-                Ok(status) if status.state != ActionState::Held => return Ok(status.into()),
-                Err(error) if error.code != ErrorCode::NotFound => return Err(error),
-                // The authority expires a held action, and knows whether a store may yet report a missing one.
-                _ => contract::Request::GetStatus { request_id },
-            },
-            Request::CancelAction(CancelAction { request_id }) => contract::Request::Cancel { request_id },
             Request::ReportOutcome(ReportOutcome { request_id, report }) => {
-                contract::Request::Report { request_id, report }
+                let request = contract::Request::Report { request_id, report };
+                Response::ReportOutcome(self.submit_contract_request(request).await?)
             }
             Request::RefundAction(RefundAction { request_id, refund_id, amount }) => {
-                contract::Request::Refund { request_id, refund_id, amount }
+                let request = contract::Request::Refund { request_id, refund_id, amount };
+                Response::RefundAction(self.submit_contract_request(request).await?)
             }
-            request => return self.read_view(|view| execute_service_read(view, request)).await,
-        };
-        Ok(self.submit_contract_request(contract_request).await?.into())
+            request => self.read_view(|view| execute_read(view, request)).await?,
+        })
     }
 
     async fn execute_deferred(&self, request: Request) -> Result<(Response, DeferredValues)> {
         match request {
-            Request::Get(get) => self.read_items(false, |log| get_item(log, &get)).await,
-            Request::List(list) => self.read_items(true, |log| list_items(log, &list)).await,
-            Request::Changes(changes) => self.read_items(true, |log| list_changes(log, &changes)).await,
+            Request::Get(get) => self.read_items(false, |log| get_item(log, &get).map(Response::Get)).await,
+            Request::List(list) => self.read_items(true, |log| list_items(log, &list).map(Response::List)).await,
+            Request::Changes(changes) => {
+                self.read_items(true, |log| list_changes(log, &changes).map(Response::Changes)).await
+            }
             request => Ok((self.execute(request).await?, DeferredValues::new())),
         }
     }
@@ -201,22 +198,28 @@ impl Backend for HouseholdBackend {
     }
 }
 
-fn execute_service_read(view: &mut dyn ItemView, request: Request) -> Result<Response> {
+fn execute_read(view: &mut dyn ItemView, request: Request) -> Result<Response> {
     Ok(match request {
-        Request::ShowBudget(ShowBudget { name }) => escrow::get_budget_status(view, &name, None)?.into(),
-        Request::ListBudgets(_) => BudgetList { budgets: escrow::list_budget_statuses(view, None)? }.into(),
-        Request::ListActions(request) => {
-            request.read_page(|after, limit| Ok(contract::list_actions(view, after, limit)?))?.into()
+        Request::Get(request) => Response::Get(get_item(view, &request)?),
+        Request::List(request) => Response::List(list_items(view, &request)?),
+        Request::ShowPolicy(_) => Response::ShowPolicy(contract::get_policy(view)?),
+        Request::ListDevices(_) => Response::ListDevices(list_devices(view)?),
+        Request::ShowBudget(ShowBudget { name }) => Response::ShowBudget(escrow::get_budget_status(view, &name, None)?),
+        Request::ListBudgets(_) => {
+            Response::ListBudgets(BudgetList { budgets: escrow::list_budget_statuses(view, None)? })
         }
-        Request::ExplainAction(ExplainAction { action }) => explain_action(view, &action)?.into(),
-        request => execute_read(view, &request)?,
+        Request::ListActions(request) => {
+            Response::ListActions(request.read_page(|after, limit| Ok(contract::list_actions(view, after, limit)?))?)
+        }
+        Request::ExplainAction(ExplainAction { action }) => Response::ExplainAction(explain_action(view, &action)?),
+        _ => return Err(Error::new(ErrorCode::NotFound, "a cloud node does not serve this operation")),
     })
 }
 
-fn prepare_write(
-    view: &mut dyn ItemView,
-    DecodedWrite { key, value, replaces }: DecodedWrite,
-) -> Result<PreparedWrite> {
+/// A write that commits between this and the request is not in the basis, so it stays as a conflict.
+fn prepare_write(view: &mut dyn ItemView, write: DecodedWrite) -> Result<PreparedWrite> {
+    write.check_overwrite(view, DeviceId::CLOUD)?;
+    let DecodedWrite { key, value, replaces, .. } = write;
     let item = view.get_versions(&key)?;
     let basis = match replaces {
         Some(token) => token.get_basis(view, &item)?,

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use homestate_api::{
-    MAX_PAGE_VALUE_BYTES, Response, Result,
-    http::{DeferredValues, PAGE_BYTES, SMALL_BODY_BYTES},
+    DeferredValues, MAX_PAGE_VALUE_BYTES, Response, Result,
+    http::{PAGE_BYTES, SMALL_BODY_BYTES},
 };
 use homestate_core::log::HouseholdLog;
 use homestate_storage::OmittedValue;
@@ -28,10 +28,10 @@ const MAX_LOADED_ITEM_BYTES: usize = 8 << 20;
 impl HouseholdBackend {
     /// Reads a response from one snapshot. At an item that the reservation does not cover it reserves more, and starts
     /// again. If `is_paged`, the request has reserved a page.
-    pub(super) async fn read_items<T: Into<Response> + Send>(
+    pub(super) async fn read_items(
         &self,
         is_paged: bool,
-        read: impl Fn(&mut dyn HouseholdLog) -> Result<T> + Send + Sync,
+        read: impl Fn(&mut dyn HouseholdLog) -> Result<Response> + Send + Sync,
     ) -> Result<(Response, DeferredValues)> {
         let (base_bytes, mut max_item_bytes) =
             if is_paged { (PAGE_BYTES, PAGE_ITEM_BYTES) } else { (0, UNRESERVED_ITEM_BYTES) };
@@ -43,7 +43,7 @@ impl HouseholdBackend {
             max_item_bytes = match query.await? {
                 // The item may grow meanwhile.
                 (_, Some(item_bytes), _) => (item_bytes + item_bytes / 4).min(MAX_LOADED_ITEM_BYTES),
-                (result, None, omitted) => return Ok((result?.into(), self.defer_values(omitted))),
+                (result, None, omitted) => return Ok((result?, self.defer_values(omitted))),
             };
             self.reservation.reserve_bytes(base_bytes + ITEM_COPY_COUNT * max_item_bytes).await?;
         }

@@ -16,7 +16,7 @@ use axum::{
     routing::{MethodRouter, any, get},
 };
 use homestate_api::{
-    Error, ErrorCode, Result, Scope,
+    Availability, Error, ErrorCode, Result,
     http::{MemoryReservation, build_openapi_document, serve_operation},
 };
 
@@ -32,7 +32,7 @@ pub(crate) fn build_router() -> Router<Arc<Node>> {
 }
 
 pub(crate) fn build_openapi_route() -> MethodRouter<Arc<Node>> {
-    get(async || Json(build_openapi_document(Scope::DeviceAndCloud)))
+    get(async || Json(build_openapi_document(Availability::DeviceAndCloud)))
 }
 
 /// Reports whether the request to `path` may run twice. Only a write without a `request_id` may not.
@@ -60,7 +60,7 @@ async fn handle_operation(
     let name = if is_status { STATUS_OPERATION } else { &name };
     let content_hashes = get_content_hashes(request.headers());
     let backend = HouseholdBackend { node, household, reservation, decision_timeout, content_hashes };
-    serve_operation(backend, Scope::DeviceAndCloud, name, request).await
+    serve_operation(backend, Availability::DeviceAndCloud, name, request).await
 }
 
 impl From<NodeError> for Error {

@@ -1,5 +1,5 @@
 //! Routes each committed action's effect to exactly one handler: a client of the effect stream
-//! whose filter matches, or else this process's `--exec` command.
+//! whose filter matches, or else the default handler.
 
 use std::{
     collections::{BTreeSet, HashMap},
@@ -12,18 +12,23 @@ use homestate::{
     BootTime, Clock, SystemClock,
     action::{EffectCapacity, EffectHandler},
 };
-use homestate_api::{EffectResult, Error, ErrorCode, FinishEffect, Outcome, PendingEffect, Result, StreamEffects};
 use homestate_core::contract::Effect;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::exec::EffectCommand;
+use crate::{EffectResult, Error, ErrorCode, FinishEffect, Outcome, PendingEffect, Result, StreamEffects};
 
 /// An effect that a client has not finished in this time is unknown.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(600);
 const MAX_QUEUED_EFFECTS: usize = 64;
 
 type Confirmation = oneshot::Sender<Result<()>>;
+
+/// Runs, in this process, the effects that no client of the effect stream takes.
+pub trait DefaultHandler: Send + Sync {
+    /// `is_local` is that of [`PendingEffect`]. The handler applies its own timeout.
+    fn run_effect<'a>(&'a self, effect: &'a Effect, is_local: bool) -> BoxFuture<'a, Outcome>;
+}
 
 #[derive(Default)]
 pub struct EffectRouter {
@@ -32,7 +37,7 @@ pub struct EffectRouter {
 
 #[derive(Default)]
 struct State {
-    /// The command, if there is one, and then the clients, oldest first.
+    /// The default handler, if there is one, and then the clients, oldest first.
     subscribers: Vec<Subscriber>,
     /// By request id, the handlers of the effects that have started and are not routed yet, with their permits' expiries.
     accepted: HashMap<String, (Arc<Destination>, Option<BootTime>)>,
@@ -57,7 +62,7 @@ struct Subscriber {
 }
 
 enum Destination {
-    Command(EffectCommand),
+    Default(Arc<dyn DefaultHandler>),
     /// With the timeout of each effect.
     Client(mpsc::Sender<PendingEffect>, Duration),
 }
@@ -74,11 +79,8 @@ impl Filter {
 }
 
 impl Subscriber {
-    fn get_command(&self) -> Option<&EffectCommand> {
-        match &*self.destination {
-            Destination::Command(command) => Some(command),
-            Destination::Client(..) => None,
-        }
+    fn is_client(&self) -> bool {
+        matches!(*self.destination, Destination::Client(..))
     }
 
     fn is_closed(&self) -> bool {
@@ -94,10 +96,10 @@ impl Subscriber {
         self.filter.request.max_running.unwrap_or(1).saturating_sub(Arc::strong_count(&self.destination) - 1)
     }
 
-    /// A client precedes the command, and one that names the request id precedes any other. An effect waits for a
+    /// A client precedes the default handler, and one that names the request id precedes any other. An effect waits for a
     /// subscriber of the highest priority that matches it.
     fn get_priority(&self) -> (bool, bool) {
-        (self.get_command().is_none(), self.filter.request.request_id.is_some())
+        (self.is_client(), self.filter.request.request_id.is_some())
     }
 }
 
@@ -119,14 +121,14 @@ impl State {
 }
 
 impl EffectRouter {
-    pub fn set_command(&self, command: EffectCommand, filter: StreamEffects) {
-        let (mut state, filter) = (self.state.lock(), command.limit_filter(filter));
-        state.subscribers.retain(|subscriber| subscriber.get_command().is_none());
+    pub fn set_default_handler(&self, handler: Arc<dyn DefaultHandler>, filter: StreamEffects) {
+        let mut state = self.state.lock();
+        state.subscribers.retain(|subscriber| subscriber.is_client());
         state.subscribers.insert(
             0,
             Subscriber {
                 filter: Filter { request: filter, awaited_ids: None },
-                destination: Destination::Command(command).into(),
+                destination: Destination::Default(handler).into(),
             },
         );
         state.is_stopping = false;
@@ -170,8 +172,8 @@ impl EffectRouter {
     /// Ends every stream, and makes the effects that their clients have not finished unknown.
     pub fn abandon_streamed_effects(&self) {
         let mut state = self.state.lock();
-        state.subscribers.retain(|subscriber| subscriber.get_command().is_some());
-        state.accepted.retain(|_, (destination, _)| matches!(**destination, Destination::Command(_)));
+        state.subscribers.retain(|subscriber| !subscriber.is_client());
+        state.accepted.retain(|_, (destination, _)| matches!(**destination, Destination::Default(_)));
         state.unfinished.clear();
     }
 
@@ -207,9 +209,7 @@ impl EffectRouter {
                 self.run_on_client(sender, *timeout, effect, permit_expiry).await
             }
             // The device has just checked the permit.
-            Some(Destination::Command(command)) => {
-                command.run_effect(&effect, permit_expiry.is_none(), None).await.into()
-            }
+            Some(Destination::Default(handler)) => handler.run_effect(&effect, permit_expiry.is_none()).await.into(),
             None => Outcome::NotRun.into(),
         }
     }
@@ -286,7 +286,7 @@ impl EffectHandler for EffectRouter {
         }
     }
 
-    /// The command and the clients have timeouts of their own.
+    /// The default handler and the clients have timeouts of their own.
     fn get_timeout(&self) -> Duration {
         Duration::MAX
     }
@@ -369,19 +369,14 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_commands_effect_is_not_unknown_within_its_exec_timeout() {
-        use clap::{Args, FromArgMatches};
-
-        let parser = crate::exec::ExecArgs::augment_args(clap::Command::new("sync"));
-        let matches = parser.get_matches_from(["sync", "--exec=true", "--exec-timeout=3600"]);
-        let command = crate::exec::ExecArgs::from_arg_matches(&matches).unwrap().build_command().unwrap();
+    async fn a_clients_effect_is_not_unknown_within_its_extra_timeout() {
         let router = EffectRouter::default();
-        let mut stream = router.subscribe(command.limit_filter(StreamEffects::default()));
+        let mut stream = router.subscribe(StreamEffects { extra_timeout_s: Some(3600), ..Default::default() });
         let text = r#"{"request_id": "mail", "device": "0000000000000001", "kind": "send"}"#;
         let started_at = tokio::time::Instant::now();
         let (result, _event) = tokio::join!(router.run_effect(serde_json::from_str(text).unwrap()), stream.next());
         assert_eq!(result.outcome, Outcome::Unknown);
-        assert!(started_at.elapsed().min(router.get_timeout()) > command.timeout);
+        assert!(started_at.elapsed().min(router.get_timeout()) > Duration::from_secs(3600));
     }
 
     #[tokio::test]

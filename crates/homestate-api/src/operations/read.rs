@@ -5,6 +5,7 @@
 //! if a page comes from a replica that lacks a write of the previous page's snapshot.
 
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
+use homestate::PageRequest;
 pub use homestate_core::limits::MAX_PAGE_VALUE_BYTES;
 use homestate_core::{
     item, limits,
@@ -13,8 +14,9 @@ use homestate_core::{
 };
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use tokio::task::block_in_place;
 
-use crate::{Error, Item, Result};
+use crate::{Error, Item, LocalBackend, Result, local::ExecuteOnDevice};
 
 const DEFAULT_PAGE_ITEMS: usize = 1_000;
 pub const MAX_PAGE_ITEMS: usize = 10_000;
@@ -79,6 +81,29 @@ pub struct ItemPage {
     /// On every page but the last.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub next_page: Option<String>,
+}
+
+impl ExecuteOnDevice for Get {
+    async fn execute(self, backend: &LocalBackend) -> Result<Item> {
+        // One index lookup is cheaper than `block_in_place`.
+        backend.get_device().read(|view| Ok(get_item(view, &self)))?
+    }
+}
+
+impl ExecuteOnDevice for List {
+    async fn execute(self, backend: &LocalBackend) -> Result<ItemPage> {
+        block_in_place(|| backend.get_device().read_prefix(&self.prefix, |view| Ok(list_items(view, &self))))?
+    }
+}
+
+impl ExecuteOnDevice for ListConflicts {
+    async fn execute(self, backend: &LocalBackend) -> Result<ItemPage> {
+        let list = |after_key, limit| {
+            let page = backend.get_device().list_conflicts("", &PageRequest { after_key, limit: Some(limit) })?;
+            Ok((page.items, page.token, page.next_after_key))
+        };
+        block_in_place(|| self.read_page(|point| backend.read_store(|view| Ok(point.is_covered_by(view)?)), list))
+    }
 }
 
 pub fn get_item(view: &mut dyn ItemView, request: &Get) -> Result<Item> {

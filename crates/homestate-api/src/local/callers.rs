@@ -3,8 +3,9 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use homestate::Caller;
-use homestate_api::{Error, Result};
 use parking_lot::Mutex;
+
+use crate::{Error, Result};
 
 const MAX_CALLER_COUNT: usize = 64;
 const MAX_NAME_BYTES: usize = 128;

@@ -15,11 +15,8 @@ use homestate_core::{
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Item, Result,
-    read::{format_point, validate_token_prefix},
-    resolve_limit,
-};
+use super::read::{format_point, validate_token_prefix};
+use crate::{Item, LocalBackend, Result, local::ExecuteOnDevice, resolve_limit};
 
 /// A cursor lists at most this many actors with unsynced writes, so that it fits a URL and a header.
 const MAX_CURSOR_ACTORS: usize = 64;
@@ -33,6 +30,12 @@ pub struct Changes {
     pub after: Option<String>,
     /// The most items in the page: 1 to 10,000, by default 1,000.
     pub limit: Option<usize>,
+}
+
+impl ExecuteOnDevice for Changes {
+    async fn execute(self, backend: &LocalBackend) -> Result<ChangePage> {
+        backend.read_store(|view| list_changes(view, &self))
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]

@@ -1,0 +1,131 @@
+//! The backend of a store that this process has open.
+
+mod callers;
+mod effects;
+
+use std::{io::BufRead, sync::Arc, time::Duration};
+
+use futures::{Stream, StreamExt, stream::BoxStream};
+use homestate::{Caller, Device, StoreTransaction};
+use tokio::task::block_in_place;
+use tokio_stream::wrappers::WatchStream;
+
+pub use self::effects::DefaultHandler;
+use self::{callers::Callers, effects::EffectRouter};
+use crate::{Backend, Error, ErrorCode, Imported, Operation, PendingEffect, Request, Response, Result, StreamEffects};
+
+const PERMIT_TIMEOUT: Duration = Duration::from_secs(3);
+const PERMIT_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Each operation of the table implements it.
+pub(crate) trait ExecuteOnDevice: Operation {
+    async fn execute(self, backend: &LocalBackend) -> Result<Self::Response>;
+}
+
+/// Executes every operation on a device. It needs a multi-threaded Tokio runtime.
+#[derive(Clone)]
+pub struct LocalBackend {
+    device: Device,
+    pub(crate) effects: Arc<EffectRouter>,
+    callers: Arc<Callers>,
+    /// The caller of the current request, if it has a name.
+    caller: Option<Arc<Caller>>,
+    /// Set by `serve --offline`.
+    is_cloud_disabled: bool,
+}
+
+impl LocalBackend {
+    pub fn new(device: Device) -> Self {
+        Self { device, effects: Arc::default(), callers: Arc::default(), caller: None, is_cloud_disabled: false }
+    }
+
+    pub fn with_cloud_disabled(self, is_cloud_disabled: bool) -> Self {
+        Self { is_cloud_disabled, ..self }
+    }
+
+    /// Returns a backend whose writes without a token supersede what the caller `name` last read.
+    pub fn with_caller(self, name: &[u8]) -> Result<Self> {
+        Ok(Self { caller: Some(self.callers.get_or_create(name)?), ..self })
+    }
+
+    pub fn get_caller(&self) -> Option<Arc<Caller>> {
+        self.caller.clone()
+    }
+
+    /// An action or a report of the handle would supersede the writes of other clients' held actions.
+    pub(crate) fn get_action_caller(&self) -> Arc<Caller> {
+        self.get_caller().unwrap_or_else(|| Caller::for_anonymous_clients().into())
+    }
+
+    pub fn get_device(&self) -> &Device {
+        &self.device
+    }
+
+    pub fn set_default_handler(&self, handler: Arc<dyn DefaultHandler>, filter: StreamEffects) {
+        self.effects.set_default_handler(handler, filter);
+        self.device.set_effect_handler(self.effects.clone());
+    }
+
+    pub fn subscribe_effects(&self, filter: StreamEffects) -> impl Stream<Item = PendingEffect> + use<> {
+        // The actions' lock may be held for as long as an import runs.
+        block_in_place(|| {
+            self.device.set_effect_handler(self.effects.clone());
+            self.device.update_effect_handler(|| self.effects.subscribe(filter))
+        })
+    }
+
+    /// The stream still gets the effects whose permits were requested for it, if they arrive within [`PERMIT_TIMEOUT`].
+    pub(crate) fn close_effect_stream(&self, stream_id: String) {
+        let (Self { device, effects, .. }, deadline) = (self.clone(), tokio::time::Instant::now() + PERMIT_TIMEOUT);
+        let close_stream = move || {
+            let update = |request_ids| {
+                let awaited_ids = if tokio::time::Instant::now() < deadline { request_ids } else { Default::default() };
+                effects.close_stream(&stream_id, awaited_ids)
+            };
+            block_in_place(|| device.update_effect_handler_with_permits(update))
+        };
+        if !close_stream() {
+            tokio::spawn(async move {
+                while !close_stream() {
+                    tokio::time::sleep(PERMIT_POLL_INTERVAL).await;
+                }
+            });
+        }
+    }
+
+    /// Starts no further effect, and gives the clients of the effect stream `grace_period` to finish theirs.
+    /// It returns once those of the default handler have ended too.
+    pub async fn stop_effects(&self, grace_period: Duration) {
+        self.effects.stop_accepting();
+        let _ = tokio::time::timeout(grace_period, self.device.run_effects()).await;
+        self.effects.abandon_streamed_effects();
+        self.device.run_effects().await;
+    }
+
+    pub fn import_lines(&self, input: impl BufRead) -> Result<Imported> {
+        let result = block_in_place(|| self.device.import_as(self.caller.clone(), input));
+        Ok(Imported { imported_writes: result? })
+    }
+
+    /// Returns the device for an operation that needs the cloud.
+    pub(crate) fn require_cloud(&self) -> Result<&Device> {
+        if self.is_cloud_disabled {
+            return Err(Error::new(ErrorCode::Unavailable, "this needs the cloud, and the daemon runs with --offline"));
+        }
+        Ok(&self.device)
+    }
+
+    pub(crate) fn read_store<T>(&self, read: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>) -> Result<T> {
+        block_in_place(|| self.device.read(|view| Ok(read(view))))?
+    }
+}
+
+impl Backend for LocalBackend {
+    async fn execute(&self, request: Request) -> Result<Response> {
+        request.execute_on_device(self).await
+    }
+
+    async fn subscribe(&self) -> Result<BoxStream<'static, ()>> {
+        Ok(WatchStream::from_changes(self.device.watch_commits()).map(drop).boxed())
+    }
+}

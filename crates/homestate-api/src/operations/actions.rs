@@ -1,0 +1,172 @@
+//! The submission, the status and the settlement of actions.
+
+use homestate::Caller;
+use homestate_core::contract::ActionId;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use tokio::task::block_in_place;
+
+use super::{read::build_page_error, sync::OPTIONAL_SYNC_TIMEOUT};
+use crate::{
+    Action, ActionState, ActionStatus, LocalBackend, Outcome, Report, Result, convert_timeout, local::ExecuteOnDevice,
+    resolve_limit,
+};
+
+pub const DEFAULT_ACTION_TIMEOUT_S: f64 = 15.0;
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SubmitAction {
+    pub action: Action,
+    /// Do not connect or wait for the gate. Ignored by a cloud node.
+    #[serde(default)]
+    pub offline: bool,
+    /// How long to wait for a decision before the action is returned as held. By default 15.
+    pub timeout_s: Option<f64>,
+    /// A unique name of a client without `Homestate-Caller`. The action's writes supersede those of that client's
+    /// earlier held actions. Ignored by a cloud node.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub session: Option<String>,
+    /// With `session`, the client's reads of keys that the action writes. They select what those writes supersede,
+    /// and the gate does not check them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub session_reads: Vec<homestate_core::token::ReadToken>,
+}
+
+impl ExecuteOnDevice for SubmitAction {
+    async fn execute(self, backend: &LocalBackend) -> Result<ActionStatus> {
+        let timeout = convert_timeout(self.timeout_s.unwrap_or(DEFAULT_ACTION_TIMEOUT_S))?;
+        let session = self.session.as_deref().filter(|_| backend.get_caller().is_none());
+        let build_caller = |name| {
+            let caller = Caller::for_session(name);
+            self.session_reads.iter().for_each(|token| caller.record_read(token));
+            caller.into()
+        };
+        let caller = Some(session.map_or_else(|| backend.get_action_caller(), build_caller));
+        Ok(match backend.require_cloud() {
+            Ok(device) if !self.offline => device.run_action_as(caller, self.action, timeout).await?,
+            _ => backend.get_device().run_action_offline_as(caller, self.action).await?,
+        })
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ExplainAction {
+    pub action: Action,
+}
+
+impl ExecuteOnDevice for ExplainAction {
+    async fn execute(self, backend: &LocalBackend) -> Result<ActionStatus> {
+        Ok(block_in_place(|| backend.get_device().explain_action(&self.action))?)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct GetActionStatus {
+    pub request_id: String,
+}
+
+impl ExecuteOnDevice for GetActionStatus {
+    async fn execute(self, backend: &LocalBackend) -> Result<ActionStatus> {
+        Ok(block_in_place(|| backend.get_device().get_action_status(&self.request_id))?)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct ActionList {
+    /// By request id.
+    pub actions: Vec<ActionStatus>,
+    /// On every page but the last.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub next_page: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ListActions {
+    /// The most actions in the page: 1 to 10,000, by default 1,000.
+    pub limit: Option<usize>,
+    /// `next_page` of the previous page.
+    pub page: Option<String>,
+}
+
+impl ListActions {
+    /// `list` returns up to a number of the actions that follow an id.
+    pub fn read_page(
+        &self,
+        list: impl FnOnce(Option<&ActionId>, usize) -> Result<Vec<ActionStatus>>,
+    ) -> Result<ActionList> {
+        let parse_page = |text: &str| {
+            let id = text.split_once(':').and_then(|(device, id)| Some(ActionId::new(id, device.parse().ok()?)));
+            id.ok_or_else(build_page_error)
+        };
+        let limit = resolve_limit(self.limit)?;
+        let mut actions = list(self.page.as_deref().map(parse_page).transpose()?.as_ref(), limit + 1)?;
+        let last = (actions.len() > limit).then(|| &actions[limit - 1]);
+        let next_page = last.map(|status| format!("{}:{}", status.device, status.request_id));
+        actions.truncate(limit);
+        Ok(ActionList { actions, next_page })
+    }
+}
+
+impl ExecuteOnDevice for ListActions {
+    async fn execute(self, backend: &LocalBackend) -> Result<ActionList> {
+        block_in_place(|| self.read_page(|after, limit| Ok(backend.get_device().list_actions_page(after, limit)?)))
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CancelAction {
+    pub request_id: String,
+}
+
+impl ExecuteOnDevice for CancelAction {
+    async fn execute(self, backend: &LocalBackend) -> Result<ActionStatus> {
+        let status = block_in_place(|| backend.get_device().cancel_action(&self.request_id))?;
+        // The `unknown` of a commit that a restore has lost may hide a pending effect.
+        let may_be_pending = status.outcome.is_none_or(|outcome| outcome == Outcome::Unknown);
+        // The gate decides an action that was sent. If it is unreachable, a later sync sends the cancellation.
+        if (status.state == ActionState::Held || (status.state == ActionState::Committed && may_be_pending))
+            && let Ok(device) = backend.require_cloud()
+            && let Err(error) = device.sync_without_effects(OPTIONAL_SYNC_TIMEOUT).await
+        {
+            tracing::warn!("the change is saved on this device and has not reached the cloud: {error}");
+        }
+        GetActionStatus { request_id: self.request_id }.execute(backend).await
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ReportOutcome {
+    pub request_id: String,
+    pub report: Report,
+}
+
+impl ExecuteOnDevice for ReportOutcome {
+    async fn execute(self, backend: &LocalBackend) -> Result<ActionStatus> {
+        let (Self { request_id, report }, caller) = (self, Some(backend.get_action_caller()));
+        Ok(match backend.require_cloud() {
+            Ok(device) => device.sync_and_report_outcome(caller, &request_id, report, OPTIONAL_SYNC_TIMEOUT).await?,
+            Err(_) => block_in_place(|| backend.get_device().report_outcome_as(caller, &request_id, report))?,
+        })
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RefundAction {
+    pub request_id: String,
+    /// A retry with the same id refunds once.
+    pub refund_id: String,
+    pub amount: u64,
+}
+
+impl ExecuteOnDevice for RefundAction {
+    async fn execute(self, backend: &LocalBackend) -> Result<ActionStatus> {
+        Ok(backend.require_cloud()?.refund_action(&self.request_id, &self.refund_id, self.amount).await?)
+    }
+}

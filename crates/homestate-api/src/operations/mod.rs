@@ -1,0 +1,27 @@
+//! Each operation's request, its response, and its execution on a device. [`crate::table`] lists them.
+//!
+//! A request rejects unknown fields, so that a misspelled one is not silently ignored.
+
+mod actions;
+mod budgets;
+mod changes;
+mod effects;
+mod household;
+mod read;
+mod store;
+mod sync;
+mod write;
+
+use std::time::Duration;
+
+pub use self::{actions::*, budgets::*, changes::*, effects::*, household::*, read::*, store::*, sync::*, write::*};
+use crate::{Error, Result};
+
+pub(crate) const MAX_TIMEOUT_S: f64 = 7.0 * 86_400.0;
+
+pub fn convert_timeout(timeout_s: f64) -> Result<Duration> {
+    if !(0.0..=MAX_TIMEOUT_S).contains(&timeout_s) {
+        return Err(Error::invalid_input(format!("timeout is {timeout_s}; it must be 0 to {MAX_TIMEOUT_S} seconds")));
+    }
+    Ok(Duration::from_secs_f64(timeout_s))
+}

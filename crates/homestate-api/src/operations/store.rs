@@ -1,0 +1,113 @@
+//! The state and the maintenance of a device's store.
+
+use homestate_core::{DeviceId, HouseholdId, view::ItemView};
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use tokio::task::block_in_place;
+
+use crate::{Item, LocalBackend, Result, Verification, local::ExecuteOnDevice};
+
+const MAX_UNSYNCED_ITEMS: usize = 50;
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct Status {
+    pub household: HouseholdId,
+    pub device: DeviceId,
+    /// A session with the cloud is open.
+    pub connected: bool,
+    /// The writes on this device that the cloud has not confirmed.
+    pub unsynced_writes: u64,
+    pub held_actions: u64,
+    pub conflict_count: u64,
+    pub stored_bytes: u64,
+    /// The live keys and values. A put that would take them past `quota_bytes` is refused.
+    pub used_bytes: u64,
+    pub quota_bytes: u64,
+    /// Why the latest connection failed, if it did.
+    pub last_error: Option<String>,
+    /// Where the rollback guard is.
+    pub guard_directory: Option<String>,
+    /// Why the rollback guard lets no local or escrow action run now.
+    pub guard_problem: Option<String>,
+    /// What this device had when it lost its guard, or what a copy of its store has. `budget/write-off` ends it.
+    pub stranded_shares: Vec<homestate_core::contract::Spend>,
+    /// The unsent writes that the last repair of a damaged store lost. `verify` lists them.
+    pub lost_writes: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct GetStatus {}
+
+impl ExecuteOnDevice for GetStatus {
+    async fn execute(self, backend: &LocalBackend) -> Result<Status> {
+        block_in_place(|| get_status(backend.get_device()))
+    }
+}
+
+fn get_status(device: &homestate::Device) -> Result<Status> {
+    let (status, guard, sync_state) = (device.get_status()?, device.get_guard_status()?, device.get_sync_state());
+    Ok(Status {
+        household: device.get_household_id(),
+        device: device.get_device_id(),
+        connected: sync_state.is_connected(),
+        unsynced_writes: status.unsynced_writes,
+        held_actions: status.held_actions,
+        conflict_count: status.conflict_count,
+        stored_bytes: status.stored_bytes,
+        used_bytes: status.used_bytes,
+        quota_bytes: status.quota_bytes,
+        last_error: sync_state.get_last_error().map(str::to_owned),
+        guard_directory: guard.directory.map(|directory| directory.display().to_string()),
+        guard_problem: guard.problem,
+        stranded_shares: guard.stranded_shares,
+        lost_writes: device.get_losses()?.write_count,
+    })
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Compact {}
+
+impl ExecuteOnDevice for Compact {
+    async fn execute(self, backend: &LocalBackend) -> Result<Status> {
+        block_in_place(|| backend.get_device().compact())?;
+        GetStatus {}.execute(backend).await
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Verify {}
+
+impl ExecuteOnDevice for Verify {
+    async fn execute(self, backend: &LocalBackend) -> Result<Verification> {
+        Ok(block_in_place(|| backend.get_device().verify())?)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct UnsyncedItems {
+    /// The first 50 in key order.
+    pub items: Vec<Item>,
+    pub item_count: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ListUnsynced {}
+
+impl ExecuteOnDevice for ListUnsynced {
+    async fn execute(self, backend: &LocalBackend) -> Result<UnsyncedItems> {
+        backend.read_store(|view| {
+            let (point, (keys, item_count)) = (view.get_read_point()?, view.list_unsynced_keys(MAX_UNSYNCED_ITEMS)?);
+            let items = keys.iter().map(|key| Ok(Item::new(view.get_item(key)?, point.clone())));
+            Ok(UnsyncedItems { items: items.collect::<Result<_>>()?, item_count })
+        })
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct Imported {
+    pub imported_writes: u64,
+}

@@ -1,0 +1,245 @@
+//! Puts, deletes and transactions.
+
+use std::collections::HashSet;
+
+use base64::{Engine, engine::general_purpose::STANDARD};
+use bytes::Bytes;
+use homestate::StoreTransaction;
+use homestate_core::{
+    DeviceId, Version,
+    contract::{JsonText, WriteId},
+    delegation::Delegation,
+    item::LiveVersion,
+    limits,
+    token::ReadToken,
+    view::ItemView,
+};
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use tokio::task::block_in_place;
+
+use crate::{Error, ErrorCode, Item, LocalBackend, Result, deserialize_value, item::is_false, local::ExecuteOnDevice};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Put {
+    pub key: String,
+    /// A string is stored as its content, and any other JSON as its text.
+    #[serde(default, deserialize_with = "deserialize_value")]
+    #[schemars(with = "Option<JsonText>")]
+    pub value: Option<String>,
+    /// Replaces `value` for binary data.
+    pub value_base64: Option<String>,
+    /// The token of a read of this key. The write supersedes exactly what that read saw.
+    pub replaces: Option<ReadToken>,
+    /// Without `replaces`, allows superseding another writer's version. Otherwise that is refused with the current item.
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub overwrite: bool,
+    /// A retry with the same id stores nothing and returns the same result.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub request_id: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Delete {
+    pub key: String,
+    /// The token of a read of this key. The delete supersedes exactly what that read saw.
+    pub replaces: Option<ReadToken>,
+    /// Without `replaces`, allows superseding another writer's version. Otherwise that is refused with the current item.
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub overwrite: bool,
+    /// A retry with the same id stores nothing and returns the same result.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub request_id: Option<String>,
+}
+
+/// One write of a transaction. It has exactly one of `value`, `value_base64` and `deleted`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ItemWrite {
+    pub key: String,
+    /// A string is stored as its content, and any other JSON as its text.
+    #[serde(default, deserialize_with = "deserialize_value", skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "Option<JsonText>")]
+    pub value: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub value_base64: Option<String>,
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub deleted: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub replaces: Option<ReadToken>,
+    /// Without `replaces`, allows superseding another writer's version. Otherwise that is refused with the current item.
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub overwrite: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Write {
+    pub writes: Vec<ItemWrite>,
+    /// Sets `overwrite` in each write.
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub overwrite: bool,
+    /// A retry with the same id stores nothing and returns the same result.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub request_id: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct Written {
+    pub version: Version,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct WrittenTransaction {
+    /// In the order of the writes.
+    pub versions: Vec<Version>,
+}
+
+/// An [`ItemWrite`] that is within the limits.
+#[derive(Clone, Debug, Serialize)]
+pub struct DecodedWrite {
+    pub key: String,
+    /// `None` for a delete.
+    pub value: Option<Bytes>,
+    pub replaces: Option<ReadToken>,
+    /// It is no part of the content that a `request_id` identifies.
+    #[serde(skip)]
+    overwrite: bool,
+}
+
+impl DecodedWrite {
+    /// Fails if this write by `device` names no read, lacks `overwrite`, and would supersede another writer's put. The
+    /// write must take its basis from the same `view`, so that it supersedes no version that this check has not seen.
+    pub fn check_overwrite(&self, view: &mut dyn ItemView, device: DeviceId) -> Result<()> {
+        if self.replaces.is_some() || self.overwrite {
+            return Ok(());
+        }
+        let item = view.get_versions(&self.key)?;
+        // In a conflict, the write supersedes only the versions of `device`.
+        let [live @ LiveVersion { value: Some(_), .. }] = &item.versions[..] else { return Ok(()) };
+        // The authority's copy of a device's write has the cloud's device id too.
+        if live.device == device
+            && (device != DeviceId::CLOUD || view.is_requested_write(live.version, device, live.position)?)
+        {
+            return Ok(());
+        }
+        let message = format!(
+            "key {:?} has another writer's version; pass the token of a read as `replaces`, or set `overwrite`",
+            self.key
+        );
+        let item = Item::new(view.get_item(&self.key)?, view.get_read_point()?);
+        Err(Error { item: Some(item.into()), ..Error::new(ErrorCode::Conflict, message) })
+    }
+}
+
+impl ItemWrite {
+    fn decode(self) -> Result<DecodedWrite> {
+        let Self { key, value, value_base64, deleted, replaces, overwrite } = self;
+        let build_error = |cause: &str| Error::invalid_input(format!("the write of key {key:?} {cause}"));
+        let value: Option<Bytes> = match (value, value_base64, deleted) {
+            (Some(text), None, false) => Some(text.into()),
+            (None, Some(encoded), false) => {
+                let decoded = STANDARD.decode(encoded);
+                Some(decoded.map_err(|error| build_error(&format!("has an invalid value_base64: {error}")))?.into())
+            }
+            (None, None, true) => None,
+            (None, None, false) => return Err(build_error("has no value")),
+            _ => return Err(build_error("has more than one of value, value_base64 and deleted")),
+        };
+        Ok(DecodedWrite { key, value, replaces, overwrite })
+    }
+}
+
+impl Write {
+    pub fn decode(self) -> Result<(Option<WriteId>, Vec<DecodedWrite>)> {
+        let decode = |write: ItemWrite| ItemWrite { overwrite: write.overwrite || self.overwrite, ..write }.decode();
+        let writes = self.writes.into_iter().map(decode).collect::<Result<Vec<_>>>()?;
+        limits::validate_transaction(writes.iter().map(|write| (write.key.as_str(), write.value.as_deref())))?;
+        let mut keys = HashSet::new();
+        if let Some(write) = writes.iter().find(|write| !keys.insert(&write.key)) {
+            return Err(Error::invalid_input(format!("the transaction writes key {:?} twice", write.key)));
+        }
+        Ok((self.request_id.map(|request_id| WriteId::new(request_id, &writes)).transpose()?, writes))
+    }
+}
+
+impl From<Put> for Write {
+    fn from(Put { key, value, value_base64, replaces, overwrite, request_id }: Put) -> Self {
+        Self {
+            writes: vec![ItemWrite { key, value, value_base64, replaces, ..ItemWrite::default() }],
+            overwrite,
+            request_id,
+        }
+    }
+}
+
+impl From<Delete> for Write {
+    fn from(Delete { key, replaces, overwrite, request_id }: Delete) -> Self {
+        Self { writes: vec![ItemWrite { key, deleted: true, replaces, ..ItemWrite::default() }], overwrite, request_id }
+    }
+}
+
+impl ExecuteOnDevice for Put {
+    async fn execute(self, backend: &LocalBackend) -> Result<Written> {
+        Ok(Written { version: save_writes(backend, self.into(), None)?[0] })
+    }
+}
+
+impl ExecuteOnDevice for Delete {
+    async fn execute(self, backend: &LocalBackend) -> Result<Written> {
+        Ok(Written { version: save_writes(backend, self.into(), None)?[0] })
+    }
+}
+
+impl ExecuteOnDevice for Write {
+    async fn execute(self, backend: &LocalBackend) -> Result<WrittenTransaction> {
+        Ok(WrittenTransaction { versions: save_writes(backend, self, None)? })
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DelegatedWrite {
+    pub write: ItemWrite,
+    /// Under these prefixes the write has the device's rights.
+    #[serde(default)]
+    pub allowed_prefixes: Vec<String>,
+}
+
+impl ExecuteOnDevice for DelegatedWrite {
+    async fn execute(self, backend: &LocalBackend) -> Result<Written> {
+        let write = Write { writes: vec![self.write], overwrite: false, request_id: None };
+        let delegation = Delegation { allowed_prefixes: self.allowed_prefixes.into() };
+        Ok(Written { version: save_writes(backend, write, Some(delegation))?[0] })
+    }
+}
+
+fn save_writes(backend: &LocalBackend, write: Write, delegation: Option<Delegation>) -> Result<Vec<Version>> {
+    let ((id, decoded), device) = (write.decode()?, backend.get_device().get_device_id());
+    let convert = |DecodedWrite { key, value, replaces, .. }| homestate::Write { key, value, replaces };
+    let writes: Vec<_> = decoded.iter().cloned().map(convert).collect();
+    let mut refusal = None;
+    let mut save = |transaction: &mut StoreTransaction<'_>| {
+        if let Some(caller) = backend.get_caller() {
+            transaction.set_caller(caller);
+        } else if let Err(error) = decoded.iter().try_for_each(|write| write.check_overwrite(transaction, device)) {
+            // Any error rolls the transaction back.
+            return Err(homestate_core::Error::InvalidInput(refusal.insert(error).to_string()).into());
+        }
+        if let Some(delegation) = &delegation {
+            transaction.begin_delegated_writes(delegation, writes.iter().map(|write| write.key.as_str()))?;
+            delegation.declare_for_writes(transaction, writes.len())?;
+        }
+        // The receipt must replicate, and be lost, together with the writes.
+        transaction.add_writes(&writes)
+    };
+    let result = block_in_place(|| {
+        backend.get_device().write(|transaction| match id {
+            Some(id) => id.save_once(transaction, device, save),
+            None => save(transaction),
+        })
+    });
+    result.map_err(|error| refusal.unwrap_or_else(|| error.into()))
+}

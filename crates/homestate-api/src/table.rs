@@ -1,0 +1,178 @@
+//! The table of operations. The HTTP routes, the OpenAPI document and the bindings' `call` are derived from it.
+//!
+//! A new operation is one row here, and one module of [`crate::operations`].
+
+use std::collections::HashMap;
+
+use bytes::Bytes;
+use futures::{future::BoxFuture, stream::BoxStream};
+use homestate_core::Version;
+use schemars::{JsonSchema, Schema, SchemaGenerator};
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{local::ExecuteOnDevice, *};
+
+/// Each of these versions has an empty value in its response, and a future that loads the real one.
+pub type DeferredValues = HashMap<Version, BoxFuture<'static, Result<Bytes>>>;
+
+/// A replica that executes operations: a device, or a cloud node for one household.
+pub trait Backend: Clone + Send + Sync + 'static {
+    fn execute(&self, request: Request) -> impl Future<Output = Result<Response>> + Send;
+
+    /// As [`Self::execute`], for a caller that can send a response before all of its values are in memory.
+    fn execute_deferred(&self, request: Request) -> impl Future<Output = Result<(Response, DeferredValues)>> + Send {
+        async { Ok((self.execute(request).await?, DeferredValues::new())) }
+    }
+
+    /// Yields after each change that follows this call. Changes may be coalesced.
+    fn subscribe(&self) -> impl Future<Output = Result<BoxStream<'static, ()>>> + Send;
+
+    fn call<O: Operation>(&self, operation: O) -> impl Future<Output = Result<O::Response>> + Send {
+        async { O::unwrap_response(self.execute(operation.into()).await?) }
+    }
+}
+
+/// A typed request.
+pub trait Operation: Serialize + Into<Request> + Send {
+    const NAME: &str;
+    type Response: Serialize + DeserializeOwned;
+
+    /// Fails if `response` is of another operation.
+    fn unwrap_response(response: Response) -> Result<Self::Response>;
+}
+
+/// Where an operation is served.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Availability {
+    Device,
+    DeviceAndCloud,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// Has no side effect. HTTP serves it as GET with a query string too.
+    Read,
+    /// As `Read`, and the memory of a page is reserved first.
+    ReadPage,
+    Write,
+}
+
+pub struct Descriptor {
+    pub name: &'static str,
+    pub summary: &'static str,
+    pub availability: Availability,
+    pub access: Access,
+    pub parse_body: fn(&[u8]) -> Result<Request>,
+    pub parse_query: fn(&str) -> Result<Request>,
+    pub build_request_schema: fn(&mut SchemaGenerator) -> Schema,
+    pub build_response_schema: fn(&mut SchemaGenerator) -> Schema,
+}
+
+/// Iterates over the operations that have at least `availability`.
+pub fn list_operations(availability: Availability) -> impl Iterator<Item = &'static Descriptor> {
+    OPERATIONS
+        .iter()
+        .filter(move |descriptor| availability == Availability::Device || descriptor.availability == availability)
+}
+
+pub fn find_operation(availability: Availability, name: &str) -> Result<&'static Descriptor> {
+    list_operations(availability).find(|descriptor| descriptor.name == name).ok_or_else(|| {
+        let names: Vec<_> = list_operations(availability).map(|descriptor| descriptor.name).collect();
+        Error::new(ErrorCode::NotFound, format!("there is no operation {name:?}; expected one of {}", names.join(", ")))
+    })
+}
+
+macro_rules! define_operations {
+    ($($access:ident $name:literal $request:ident -> $response:ident, $availability:ident, $summary:literal;)*) => {
+        #[derive(Clone, Debug)]
+        #[allow(clippy::large_enum_variant, reason = "a request is moved once and never stored")]
+        pub enum Request {
+            $(#[doc = $summary] $request($request),)*
+        }
+
+        /// Each variant has the name of its request.
+        #[derive(Clone, Debug, Serialize)]
+        #[serde(untagged)]
+        #[allow(clippy::large_enum_variant, reason = "a response is moved once and never stored")]
+        pub enum Response {
+            $($request($response),)*
+        }
+
+        const OPERATIONS: &[Descriptor] = &[$(Descriptor {
+            name: $name,
+            summary: $summary,
+            availability: Availability::$availability,
+            access: Access::$access,
+            parse_body: |body| parse_json(body).map(Request::$request),
+            parse_query: |query| serde_urlencoded::from_str(query).map(Request::$request).map_err(Error::invalid_input),
+            build_request_schema: <$request>::json_schema,
+            build_response_schema: SchemaGenerator::subschema_for::<$response>,
+        },)*];
+
+        impl Request {
+            pub(crate) async fn execute_on_device(self, backend: &LocalBackend) -> Result<Response> {
+                match self {
+                    $(Self::$request(request) => request.execute(backend).await.map(Response::$request),)*
+                }
+            }
+        }
+
+        $(
+            impl Operation for $request {
+                const NAME: &str = $name;
+                type Response = $response;
+
+                fn unwrap_response(response: Response) -> Result<$response> {
+                    match response {
+                        Response::$request(response) => Ok(response),
+                        _ => Err(Error::new(ErrorCode::Internal, concat!("expected the response of ", $name))),
+                    }
+                }
+            }
+
+            impl From<$request> for Request {
+                fn from(request: $request) -> Self {
+                    Self::$request(request)
+                }
+            }
+        )*
+    };
+}
+
+define_operations! {
+    Read "get" Get -> Item, DeviceAndCloud, "Read one key. An absent key has no versions and still has a token.";
+    ReadPage "list" List -> ItemPage, DeviceAndCloud, "Read the items under a prefix, one page at a time.";
+    ReadPage "conflicts" ListConflicts -> ItemPage, Device, "Read the items that have concurrent versions, one page at a time.";
+    ReadPage "unsynced" ListUnsynced -> UnsyncedItems, Device, "Read the items that have a write which is not yet in the cloud.";
+    ReadPage "changes" Changes -> ChangePage, DeviceAndCloud, "Read the items that changed after a cursor.";
+    Write "put" Put -> Written, DeviceAndCloud, "Write one key.";
+    Write "delete" Delete -> Written, DeviceAndCloud, "Delete one key.";
+    Write "write" Write -> WrittenTransaction, DeviceAndCloud, "Write several keys in one transaction.";
+    Read "status" GetStatus -> Status, Device, "Report what this device has not yet synchronized.";
+    Write "sync" Synchronize -> SyncReport, Device, "Exchange history with the cloud or a peer, and get held actions decided.";
+    Read "cloud/show" ShowCloud -> CloudAddresses, Device, "List the addresses at which this device looks for its cloud.";
+    Write "cloud/set" SetCloud -> CloudAddresses, Device, "Replace the cloud's addresses. It works offline.";
+    Write "verify" Verify -> Verification, Device, "Check every stored record, and report what is damaged.";
+    Write "compact" Compact -> Status, Device, "Compact the local store now.";
+    Read "device/list" ListDevices -> DeviceList, DeviceAndCloud, "List the household's devices.";
+    Write "device/remove" RemoveDevice -> DeviceList, Device, "Remove a device. Online, owner only.";
+    Read "policy/show" ShowPolicy -> Policy, DeviceAndCloud, "Read the household's policy.";
+    Write "policy/set" SetPolicy -> Policy, Device, "Replace the household's policy. Online, owner only.";
+    Read "budget/show" ShowBudget -> BudgetStatus, DeviceAndCloud, "Read one budget, as this replica knows it.";
+    Read "budget/list" ListBudgets -> BudgetList, DeviceAndCloud, "Read every budget, as this replica knows it.";
+    Write "budget/set" SetBudget -> BudgetStatus, Device, "Create or change a budget. Online, owner only.";
+    Write "budget/split" SplitBudget -> BudgetStatus, Device, "Set the target escrow shares. Online, owner only.";
+    Write "budget/revoke" RevokeShare -> BudgetStatus, Device, "Ask a device to release its share. Online, owner only.";
+    Write "budget/write-off" WriteOffShare -> BudgetStatus, Device, "Write off a lost device's share. Online, owner only.";
+    Write "budget/transfer" TransferShare -> BudgetStatus, Device, "Give part of this device's share to another device.";
+    Write "action/submit" SubmitAction -> ActionStatus, DeviceAndCloud, "Submit an action. A retry returns the same decision.";
+    Write "action/explain" ExplainAction -> ActionStatus, DeviceAndCloud, "Report whether an action can run now, with no side effect.";
+    Read "action/status" GetActionStatus -> ActionStatus, DeviceAndCloud, "Read the state of an action that this principal submitted.";
+    ReadPage "action/list" ListActions -> ActionList, DeviceAndCloud, "List the household's actions.";
+    Write "action/cancel" CancelAction -> ActionStatus, DeviceAndCloud, "Cancel a held action.";
+    Write "action/report" ReportOutcome -> ActionStatus, DeviceAndCloud, "Settle a committed action with its outcome.";
+    Write "action/refund" RefundAction -> ActionStatus, DeviceAndCloud, "Return money to the period that an action charged.";
+    Write "effect/finish" FinishEffect -> Empty, Device, "Return the outcome of an effect received from the effect stream.";
+    Write "effect/close" CloseEffectStream -> Empty, Device, "End an effect stream once its effects are finished.";
+    Write "write/delegated" DelegatedWrite -> Written, Device, "Write with the rights of the MCP server's model.";
+}

@@ -3,9 +3,8 @@
 use homestate_core::{
     Result,
     changes::RecentChanges,
-    contract,
+    contract, recovery,
     request::{ChangeId, Request, Response},
-    restore,
     view::ItemView,
 };
 use sha2::{Digest, Sha256};
@@ -28,7 +27,7 @@ impl Evaluator<'_> {
                     return Ok(Some(answer));
                 }
                 let unwrapped = Request::Contract(request.clone());
-                self.run_step(&session.principal, |context| restore::check_request(context, &unwrapped))?;
+                self.run_step(&session.principal, |context| recovery::check_request(context, &unwrapped))?;
                 change.id
             }
             None => {

@@ -14,9 +14,9 @@ use bytes::Bytes;
 use homestate_core::{
     DeviceId, Error, Principal, Result, Role,
     contract::{self, ContestedWatches},
+    encoding::{decode_positions, encode_positions},
     escrow, system,
     view::ItemView,
-    wire::{decode_positions, encode_positions},
 };
 use roaring::RoaringTreemap;
 

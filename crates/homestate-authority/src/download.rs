@@ -8,12 +8,10 @@ use homestate_core::{
     sync::{
         LogSender,
         fragments::{FragmentSender, MIN_FRAGMENTED_BYTES, has_low_bandwidth},
-        packing::is_link_slow,
-        resumption::RemotePartial,
     },
     system,
     view::ItemView,
-    wire::{CloseReason, Hello, Message, OutOfBandLedger},
+    wire::{CloseReason, Hello, Message, OutOfBandLedger, packing::is_link_slow, resumption::RemotePartial},
 };
 
 use super::{

@@ -1,10 +1,11 @@
 //! Begins a restore in a household's log, whether an operator announced it or a device's cursor revealed it.
 
 use homestate_core::{
-    DeviceId, EpochId, Principal, Result, Role, contract,
+    DeviceId, EpochId, Principal, Result, Role, contract, enrollment,
     log::HouseholdLog,
     membership,
     record::Append,
+    recovery,
     restore::{self, ArchiveProgress, Generation, Input, RESTORE_KEY, RestoreId, RestoreSource, RestoreState},
     system,
     view::ItemView,
@@ -76,7 +77,7 @@ impl Evaluator<'_> {
             && membership::get_device(&mut self.overlay, principal.device)?.is_none()
         {
             self.run_step(&Principal::for_cloud(Role::Owner), |context| {
-                membership::add_placeholder(context, principal)
+                enrollment::add_placeholder(context, principal)
             })?;
         }
         Ok(())
@@ -89,7 +90,7 @@ impl Evaluator<'_> {
     }
 
     pub fn apply_restore_input(&mut self, input: Input) -> Result<()> {
-        self.run_step(&Principal::for_cloud(Role::Owner), |context| restore::apply_input(context, input))?;
+        self.run_step(&Principal::for_cloud(Role::Owner), |context| recovery::apply_input(context, input))?;
         self.household.restore = restore::get_state(&mut self.overlay)?;
         Ok(())
     }

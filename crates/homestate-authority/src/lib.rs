@@ -15,6 +15,7 @@
 mod archive;
 mod changes;
 mod continuation;
+pub mod dispatcher;
 mod download;
 mod downtime;
 mod generation;

@@ -9,10 +9,12 @@ use std::collections::BTreeMap;
 use homestate_core::{
     DeviceId, Result,
     quota::Limit,
-    sync::resumption::{PARTIAL_LIFETIME_MS, Part, PartialMessage},
     system::{self, SystemValue},
     view::ItemView,
-    wire::{FragmentKind, Message},
+    wire::{
+        FragmentKind, Message,
+        resumption::{PARTIAL_LIFETIME_MS, Part, PartialMessage},
+    },
 };
 use serde::{Deserialize, Serialize};
 

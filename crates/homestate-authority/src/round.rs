@@ -3,16 +3,17 @@
 use homestate_core::{
     DeviceId, Error, Principal, Result,
     batch::Batch,
-    contract, escrow,
+    contract, enrollment, escrow,
     item::PreparedWrite,
     membership,
     quota::{self, Limit},
+    recovery,
     request::{Context, Request, Response},
     restore::{self, ArchiveProgress},
-    sync::{check_sequences, packing::unpack_message},
+    sync::check_sequences,
     token::SelectorSet,
     view::ItemView,
-    wire::{CloseReason, Message, Writes},
+    wire::{CloseReason, Message, Writes, packing::unpack_message},
 };
 
 use super::{
@@ -317,7 +318,7 @@ impl<'a> Evaluator<'a> {
         }
         let principal = &session.principal;
         if self.household.restore.is_held() {
-            self.run_step(principal, |context| restore::check_request(context, &request))?;
+            self.run_step(principal, |context| recovery::check_request(context, &request))?;
         }
         let response = match request {
             Request::Membership(request) => {
@@ -328,7 +329,7 @@ impl<'a> Evaluator<'a> {
                     }
                     _ => Restriction::None,
                 };
-                let handle = |context: &mut Context<'_>| membership::handle_request(context, request);
+                let handle = |context: &mut Context<'_>| enrollment::handle_request(context, request);
                 let response = self.run_restricted_step(principal, restriction, handle)?;
                 let removed_devices = membership::list_removed_devices(&mut self.overlay)?;
                 discard_uploads(&mut self.overlay, &removed_devices)?;
@@ -338,7 +339,7 @@ impl<'a> Evaluator<'a> {
             }
             _ if self.overlay.get_head_position() == 0 => Err(Error::NotFound("the household".to_owned())),
             Request::Restore(request) => {
-                self.run_step(principal, |context| restore::handle_request(context, request))?;
+                self.run_step(principal, |context| recovery::handle_request(context, request))?;
                 self.household.restore = restore::get_state(&mut self.overlay)?;
                 Ok(Response::Done)
             }
@@ -359,7 +360,10 @@ impl<'a> Evaluator<'a> {
             Request::Compare(page) => page.compare(&mut self.overlay).map(Response::Compared),
             Request::SetQuota { quota_bytes } => {
                 self.quota_enforcer.forget_usage();
-                self.run_step(principal, |context| quota::set_quota(context, quota_bytes)).map(|()| Response::Done)
+                self.run_step(principal, |context| {
+                    quota::set_quota(context.transaction, principal, context.now_ms, quota_bytes)
+                })
+                .map(|()| Response::Done)
             }
         };
         response.map(Some)

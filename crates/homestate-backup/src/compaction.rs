@@ -8,12 +8,12 @@ use std::{
 use bytes::Bytes;
 use homestate_core::{
     ActorId, HouseholdId, Version,
+    encoding::encode_positions,
     item::{Item, LiveVersion},
     knowledge::EpochHistory,
     log::ActorEntry,
     record::Record,
     restore::{RESTORE_KEY, is_hold_item},
-    wire::encode_positions,
 };
 use homestate_storage::RestoreStep;
 use roaring::RoaringTreemap;

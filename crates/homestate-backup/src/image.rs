@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::{Stream, StreamExt, TryStreamExt};
-use homestate_core::{Cursor, HouseholdId, Position, knowledge::Epoch, record::Record, wire::decode_positions};
+use homestate_core::{Cursor, HouseholdId, Position, encoding::decode_positions, knowledge::Epoch, record::Record};
 use homestate_storage::RestoreStep;
 
 use crate::{

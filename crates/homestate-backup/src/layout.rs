@@ -228,7 +228,7 @@ impl DataObject {
 pub(crate) struct HouseholdState {
     pub epochs: EpochHistory,
     pub actors: Vec<ActorEntry>,
-    /// During a restore hold, also those that [`homestate_core::restore::list_retained_positions`] adds.
+    /// During a restore hold, also those that [`homestate_core::log::list_retained_positions`] adds.
     pub live_positions: Bytes,
 }
 

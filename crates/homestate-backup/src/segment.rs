@@ -1,7 +1,11 @@
 //! The content of a stream's objects, and how a household's log is cut into pieces for them.
 
 use homestate_core::{
-    HouseholdId, Position, knowledge::Epoch, log::LogSource, record::Record, restore, wire::encode_positions,
+    HouseholdId, Position,
+    encoding::encode_positions,
+    knowledge::Epoch,
+    log::{self, LogSource},
+    record::Record,
 };
 use homestate_storage::ArchiveSession;
 use serde::{Deserialize, Serialize};
@@ -81,7 +85,7 @@ impl IncrementReader {
         let end = if self.needs_state {
             // An earlier increment may lack a superseded write.
             let positions =
-                if self.start == 0 { restore::list_retained_positions(log)? } else { log.get_live_positions()? };
+                if self.start == 0 { log::list_retained_positions(log)? } else { log.get_live_positions()? };
             let live_positions = encode_positions(&positions);
             IncrementEnd::Compacted(HouseholdState { epochs, actors: log.get_actor_changes(0)?, live_positions })
         } else {

@@ -11,9 +11,10 @@ use sha2::{Digest, Sha256};
 use crate::{
     HouseholdId, Knowledge, Principal, Result, Role, Version,
     batch::WriteHeader,
-    contract::Policy,
     item::Item,
-    limits, system,
+    limits,
+    model::Policy,
+    system,
     token::{Read, ReadPoint, ReadToken},
     view::Transaction,
 };

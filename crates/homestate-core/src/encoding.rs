@@ -2,8 +2,11 @@
 //!
 //! Most fields are integers of a few bytes, and the library's own outputs call `memcpy` for each.
 
+use bytes::Bytes;
 use postcard::ser_flavors::Flavor;
 use serde::Serialize;
+
+use crate::{Error, Result};
 
 /// Longer slices are copied with `memcpy`.
 const MAX_INLINE_BYTES: usize = 4;
@@ -43,4 +46,17 @@ impl Flavor for Output<'_> {
     fn finalize(self) -> postcard::Result<()> {
         Ok(())
     }
+}
+
+pub fn encode_positions(positions: &roaring::RoaringTreemap) -> Bytes {
+    let mut positions = positions.clone();
+    positions.optimize();
+    let mut bytes = Vec::with_capacity(positions.serialized_size());
+    positions.serialize_into(&mut bytes).expect("writing to a vector cannot fail");
+    bytes.into()
+}
+
+pub fn decode_positions(bytes: &[u8]) -> Result<roaring::RoaringTreemap> {
+    roaring::RoaringTreemap::deserialize_from(bytes)
+        .map_err(|error| Error::Malformed(format!("invalid position bitmap: {error}")))
 }

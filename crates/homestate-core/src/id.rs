@@ -224,3 +224,13 @@ impl Principal {
         Self { device: DeviceId::CLOUD, member: "cloud".to_owned(), role }
     }
 }
+
+/// A store together with its rollback guard. A copy of a store is a new holder of the same device.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct HolderId(pub u64);
+
+impl fmt::Display for HolderId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}

@@ -3,6 +3,17 @@
 //! Devices, servers and the simulator run this same code. Everything in a household is an item in
 //! one causal log: user data, and the [`system`] items that hold policy, membership, escrow
 //! counters and decisions. Storage is reached through the traits in [`view`] and [`log`].
+//!
+//! A module imports only from its own layer and those below it. `tests/layers.rs` lists the modules and checks that.
+//!
+//! | Layer | Main modules | Job |
+//! |---|---|---|
+//! | recovery | [`recovery`], [`enrollment`] | Restores and membership changes, which raise events at the gate |
+//! | gate | [`contract`] | Decides actions and records their outcomes |
+//! | sync, escrow | [`sync`], [`escrow`] | A device's sessions; budgets. Neither imports the other |
+//! | protocol | [`wire`], [`request`], [`log`] | Messages, and the storage interfaces of sync |
+//! | model | `model`, [`membership`], [`restore`] | The stored state: policy, records, devices and their merge rules |
+//! | types | [`id`], [`item`], [`batch`], [`token`], [`view`], [`system`] | Ids, items, batches and read tokens |
 
 pub mod batch;
 pub mod changes;
@@ -11,6 +22,7 @@ pub mod contract;
 pub mod damage;
 pub mod delegation;
 pub mod encoding;
+pub mod enrollment;
 pub mod error;
 pub mod escrow;
 pub mod id;
@@ -20,8 +32,10 @@ pub mod limits;
 pub mod log;
 pub mod membership;
 pub mod memory_log;
+mod model;
 pub mod quota;
 pub mod record;
+pub mod recovery;
 pub mod replaced_values;
 pub mod request;
 pub mod restore;

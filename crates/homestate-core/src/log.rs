@@ -1,16 +1,22 @@
 //! The storage interfaces of sync: what a device store and a server store provide.
 
+mod catch_up_ends;
+mod takeovers;
+
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
+pub use self::{catch_up_ends::CatchUpEndCache, takeovers::Takeovers};
 use crate::{
     ActorId, Cursor, DeviceId, Knowledge, Position, Result, Version,
     batch::{Batch, Entry, Operation},
     knowledge::{EpochHistory, VersionVector},
     record::Record,
+    restore::RESTORE_KEY,
+    retention::list_retained_writes,
     token::{SelectorSet, is_under_prefix},
     view::ItemView,
     wire::{CatchUpEnd, LogChunk, OutOfBandLedger, ReuploadActor, StagedCatchUp},
@@ -208,14 +214,14 @@ pub trait Replica: LogSource {
     fn discard_staged(&mut self) -> Result<()>;
 
     /// Returns what [`Self::write_catch_up_ends`] last stored. It is only a cache.
-    fn read_catch_up_ends(&mut self) -> Result<crate::sync::CatchUpEndCache>;
+    fn read_catch_up_ends(&mut self) -> Result<CatchUpEndCache>;
 
-    fn write_catch_up_ends(&mut self, pinned: &crate::sync::CatchUpEndCache) -> Result<()>;
+    fn write_catch_up_ends(&mut self, pinned: &CatchUpEndCache) -> Result<()>;
 
     /// Returns what [`Self::write_takeovers`] last stored.
-    fn read_takeovers(&mut self) -> Result<crate::sync::Takeovers>;
+    fn read_takeovers(&mut self) -> Result<Takeovers>;
 
-    fn write_takeovers(&mut self, takeovers: &crate::sync::Takeovers) -> Result<()>;
+    fn write_takeovers(&mut self, takeovers: &Takeovers) -> Result<()>;
 
     /// Makes the staged catch-up visible and moves the head and the compaction horizon to
     /// `end.head`, which is above the head and equal to the end of what is staged.
@@ -241,4 +247,12 @@ pub trait Replica: LogSource {
     /// Returns the whole actor table with the live sequences if [`Self::rewind`] was called, even
     /// before a restart, and [`Self::finish_catch_up`] has not been since. Cheap otherwise.
     fn get_reupload_actors(&mut self) -> Result<Option<Vec<ReuploadActor>>>;
+}
+
+/// Returns the live positions and, during a hold, those of [`list_retained_writes`].
+pub fn list_retained_positions(log: &mut dyn LogSource) -> Result<RoaringTreemap> {
+    let (mut positions, item) = (log.get_live_positions()?, log.get_item(RESTORE_KEY)?);
+    let retained = list_retained_writes(&item, &positions, |after, max_bytes| log.read_records(after, max_bytes))?;
+    positions.extend(retained.iter().map(|write| write.position));
+    Ok(positions)
 }

@@ -6,10 +6,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DeviceId, Error, Result, Role,
-    request::Context,
+    DeviceId, Error, Principal, Result, Role,
     system::{self, SystemValue},
-    view::ItemView,
+    view::{ItemView, Transaction},
 };
 
 pub const DEFAULT_QUOTA_BYTES: u64 = 1 << 30;
@@ -57,15 +56,20 @@ pub fn get_quota_bytes(view: &mut (impl ItemView + ?Sized)) -> Result<u64> {
     Ok(system::read_value(view, QUOTA_KEY, select_latest)?.map_or(DEFAULT_QUOTA_BYTES, |stored| stored.quota_bytes))
 }
 
-pub fn set_quota(context: &mut Context<'_>, quota_bytes: u64) -> Result<()> {
-    if (context.principal.device, context.principal.role) != (DeviceId::CLOUD, Role::Owner) {
+pub fn set_quota(
+    transaction: &mut dyn Transaction,
+    principal: &Principal,
+    now_ms: i64,
+    quota_bytes: u64,
+) -> Result<()> {
+    if (principal.device, principal.role) != (DeviceId::CLOUD, Role::Owner) {
         return Err(Error::PermissionDenied("only the operator may set the quota".to_owned()));
     }
     if quota_bytes < MIN_QUOTA_BYTES {
         return Err(Error::InvalidInput(format!("quota_bytes is {quota_bytes}; the minimum is {MIN_QUOTA_BYTES}")));
     }
-    crate::restore::LastChange::record_change(context.transaction, QUOTA_KEY, context.now_ms)?;
-    system::write_value(context.transaction, QUOTA_KEY, &StoredQuota { set_at_ms: context.now_ms, quota_bytes })
+    crate::restore::LastChange::record_change(transaction, QUOTA_KEY, now_ms)?;
+    system::write_value(transaction, QUOTA_KEY, &StoredQuota { set_at_ms: now_ms, quota_bytes })
 }
 
 /// Returns the error of a write that was not saved.

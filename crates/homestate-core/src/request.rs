@@ -3,18 +3,18 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DeviceId, Position, Principal, Version, comparison::PageDigest, contract, item::PreparedWrite, membership, restore,
+    DeviceId, Position, Principal, Version, comparison::PageDigest, item::PreparedWrite, membership, model, restore,
     view::Transaction,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
-    Contract(contract::Request),
+    Contract(model::Request),
     Membership(membership::Request),
     /// One transaction of user writes by a principal that has no replica.
     Write(Vec<PreparedWrite>),
     /// As `Write`. Repeating it returns the first versions and stores nothing.
-    WriteOnce(contract::WriteId, Vec<PreparedWrite>),
+    WriteOnce(model::WriteId, Vec<PreparedWrite>),
     Restore(restore::Request),
     /// Operator only.
     SetQuota {
@@ -22,7 +22,7 @@ pub enum Request {
     },
     /// A change of the policy or a budget that applies at most once, and never after a change that its sender did not
     /// know. It needs [`crate::wire::Features::ORDERED_CHANGES`].
-    Change(ChangeId, Box<contract::Request>),
+    Change(ChangeId, Box<model::Request>),
     /// It needs [`crate::wire::Features::COMPARISON`].
     Compare(PageDigest),
 }
@@ -45,7 +45,7 @@ impl Request {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Response {
-    Contract(contract::Response),
+    Contract(model::Response),
     Membership(membership::Response),
     Written(Vec<Version>),
     Done,

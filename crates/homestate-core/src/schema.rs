@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 
-use crate::{DeviceId, HouseholdId, Version, contract::JsonText, token::ReadToken};
+use crate::{DeviceId, HouseholdId, Version, model::JsonText, token::ReadToken};
 
 macro_rules! implement_schemas {
     ($($name:ident: $schema:tt),* $(,)?) => {$(

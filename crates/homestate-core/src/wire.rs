@@ -14,21 +14,26 @@
 //! The first `Writes`, and what follows a complete backlog, may precede `Welcome`.
 //! Between two devices, each sends `Hello` and plays both parts, without requests.
 
+mod fragment;
+mod manifest;
+pub mod packing;
+pub mod resumption;
+
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use crate::sync::{
-    fragments::{Fragment, FragmentKind},
-    manifest::ManifestMessage,
+pub use self::{
+    fragment::{Fragment, FragmentKind},
+    manifest::{ManifestMessage, Matches},
     packing::Packed,
     resumption::PartialMessage,
 };
 use crate::{
     ActorId, Cursor, DeviceId, Error, Knowledge, Position, Result,
     batch::Batch,
-    escrow::HolderId,
+    id::HolderId,
     knowledge::{Epoch, EpochHistory, VersionVector},
     log::ActorEntry,
     record::{Assignment, Record},
@@ -42,7 +47,7 @@ pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 2..=2;
 /// A node that keeps a session waiting sends [`Message::build_keepalive`] this often.
 pub const KEEPALIVE_INTERVAL_MS: u64 = 1_000;
 
-/// The first six variants can be resumed by bytes. [`crate::sync::resumption`] relies on their order and
+/// The first six variants can be resumed by bytes. [`crate::wire::resumption`] relies on their order and
 /// on their first fields. A field that may differ in the next session is last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
@@ -353,19 +358,6 @@ pub enum CloseReason {
     HouseholdDeleted,
     #[error("this cluster was replaced by a restore that the device has already seen; connect to the restored cluster")]
     StaleGeneration,
-}
-
-pub fn encode_positions(positions: &roaring::RoaringTreemap) -> Bytes {
-    let mut positions = positions.clone();
-    positions.optimize();
-    let mut bytes = Vec::with_capacity(positions.serialized_size());
-    positions.serialize_into(&mut bytes).expect("writing to a vector cannot fail");
-    bytes.into()
-}
-
-pub fn decode_positions(bytes: &[u8]) -> Result<roaring::RoaringTreemap> {
-    roaring::RoaringTreemap::deserialize_from(bytes)
-        .map_err(|error| Error::Malformed(format!("invalid position bitmap: {error}")))
 }
 
 impl crate::system::SystemValue for Vec<ReuploadActor> {}

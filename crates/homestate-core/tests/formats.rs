@@ -4,11 +4,12 @@ use bytes::Bytes;
 use homestate_core::{
     ActorId, Cursor, DeviceId, EpochId, Error, Knowledge, Version,
     batch::{Batch, BatchBuilder, Operation, ValueColumn, WriteHeader, find_entries},
+    encoding::decode_positions,
     knowledge::{Epoch, EpochHistory},
     limits::{self, MAX_BATCH_VALUE_BYTES},
     record::{Positions, Record},
     token::{ReadToken, SelectorSet},
-    wire::{Message, decode_positions},
+    wire::Message,
 };
 use proptest::{collection::vec, prelude::*, sample::Index};
 

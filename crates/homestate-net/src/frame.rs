@@ -58,7 +58,7 @@ impl<S> Framed<S> {
     }
 
     /// For the frames of a sync session. A frame that arrives slowly, or is cut off, is preceded by
-    /// frames with its previews: see [`homestate_core::sync::resumption`].
+    /// frames with its previews: see [`homestate_core::wire::resumption`].
     pub fn with_previews(self) -> Self {
         Self { previewer: Some(Previewer::default()), ..self }
     }

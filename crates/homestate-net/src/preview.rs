@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use homestate_core::sync::resumption::{MIN_PREVIEWED_BYTES, PREVIEW_DELAY_MS, PREVIEW_INTERVAL_MS, build_preview};
+use homestate_core::wire::resumption::{MIN_PREVIEWED_BYTES, PREVIEW_DELAY_MS, PREVIEW_INTERVAL_MS, build_preview};
 use tokio::time::Instant;
 
 /// The state for one frame.

@@ -6,10 +6,8 @@ use std::collections::BTreeMap;
 
 use homestate_core::{
     DeviceId,
-    sync::{
-        Session,
-        resumption::{PARTIAL_LIFETIME_MS, Part},
-    },
+    sync::Session,
+    wire::resumption::{PARTIAL_LIFETIME_MS, Part},
 };
 use serde::{Deserialize, Serialize};
 

@@ -19,11 +19,12 @@ use homestate_core::{
     ActorId, DeviceId, Position, Result, Version,
     batch::{Batch, BatchBuilder, Operation, WriteHeader},
     contract::ReuploadWatches,
+    encoding::decode_positions,
     item::{Item, LiveVersion},
     restore::{FormerKnowledge, RestoreState, Reuploads, SkippedWrites},
     system::{self, PURGE_HORIZON_KEY, is_system_key},
     view::ItemView,
-    wire::{ReuploadActor, decode_positions},
+    wire::ReuploadActor,
 };
 use roaring::RoaringTreemap;
 use rustc_hash::FxHashMap;

@@ -3,10 +3,11 @@
 use homestate_core::{
     DeviceId, Position, Result, Version,
     batch::{Batch, BatchBuilder, WriteHeader},
+    encoding::decode_positions,
     restore::{SkippedWrites, get_copy_version},
     sync::manifest::collect_knowledge,
     view::ItemView,
-    wire::{ReuploadActor, decode_positions},
+    wire::ReuploadActor,
 };
 use rustc_hash::FxHashMap;
 

@@ -3,11 +3,12 @@
 use homestate_core::{
     DeviceId, Position, Result, Version,
     batch::Batch,
+    encoding::decode_positions,
     knowledge::VersionVector,
     restore::RestoreId,
-    sync::{manifest::collect_knowledge, resumption::PrefixHash},
+    sync::manifest::collect_knowledge,
     view::ItemView,
-    wire::{ReuploadActor, decode_positions},
+    wire::{ReuploadActor, resumption::PrefixHash},
 };
 use serde::{Deserialize, Serialize};
 

@@ -1,12 +1,11 @@
 //! The checks that a device and the gate both make, each against its own state.
 
-use super::{
-    Cause, Commit, Consistency, KindPolicy, Policy, Reason, Submission, build_removal_cause, policy::find_policy,
-};
+use super::{Cause, Commit, Consistency, KindPolicy, Policy, Reason, Submission, build_removal_cause};
 use crate::{
     DeviceId, Principal, Result, Version,
     delegation::Delegation,
     membership,
+    model::policy::find_policy,
     request::Context,
     token::{Coverage, MAX_CHANGED_KEYS, Read, ReadSet, Selector},
     view::ItemView,

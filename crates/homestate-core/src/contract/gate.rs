@@ -3,19 +3,14 @@
 //! An action that it cannot decide yet becomes a held record, and [`super::resume`] brings it back here when its
 //! cause has ended.
 
-use serde::{Deserialize, Serialize};
-
 use super::{
-    ActionId, ActionRecord, Cause, Charge, Commit, Consistency, Decision, Executor, Hold, Predecessors, Process,
-    Reason, Submission, Transition,
+    ActionId, ActionRecord, Attempt, Cause, Charge, Commit, Consistency, Decision, Executor, GateReply, Hold, Permit,
+    Predecessors, Reason, Submission, Transition,
     checks::{PolicyEvaluation, build_expiry_cause, find_changed_state, find_flagged_reads},
     get_lost_commit,
     hold::{self, Condition, Content, HoldIndex, IndexEntry},
-    idempotency::{build_idempotency_key, find_duplicate, take_idempotency_key},
     outbox,
-    permit::{Permit, request_permit},
-    policy::{POLICY_KEY, get_kind_policy},
-    record::{apply_submitted_writes, get_record_or_hold, insert_record},
+    permit::request_permit,
     suspension::find_suspension,
     sync_wait::{SyncWaits, WaitingAction},
     watch::add_watch,
@@ -26,43 +21,17 @@ use crate::{
     DeviceId, Error, Position, Result,
     escrow::{self, Debit},
     item::LiveVersion,
+    model::{
+        idempotency::{build_idempotency_key, find_duplicate, take_idempotency_key},
+        policy::{POLICY_KEY, get_kind_policy},
+        record::{apply_submitted_writes, get_record_or_hold, insert_record},
+    },
     request::Context,
     view::ItemView,
 };
 
 /// Most recalls end within a round trip, so their hold is logged only after this long.
 const RECALL_LOG_DELAY_MS: i64 = 1000;
-
-/// What differs between the requests for one submission.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Attempt {
-    /// The time since the action was submitted, as the device measures or estimates it.
-    pub age_ms: i64,
-    /// A reading of the authority's clock from before the submission. It bounds `age_ms`.
-    pub not_before_ms: Option<i64>,
-    /// The process that asks for the permit of [`Executor::Device`].
-    pub process: Option<Process>,
-}
-
-/// The gate's answer to a submission or a cancellation.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum GateReply {
-    Decided {
-        record: ActionRecord,
-        permit: Permit,
-    },
-    /// The gate has stored the action. Its decision arrives with the log.
-    Held {
-        record: ActionRecord,
-        /// Present if the wait is bounded by seconds.
-        decision_delay_ms: Option<u64>,
-    },
-    /// The action must wait, and the gate held [`super::MAX_HELD_ACTIONS`] others at `position`. Nothing was stored.
-    Full {
-        cause: Cause,
-        position: Position,
-    },
-}
 
 /// A submission on its way through the gate.
 #[derive(Debug)]

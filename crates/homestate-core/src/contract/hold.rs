@@ -8,10 +8,16 @@ use std::collections::{BTreeMap, btree_map::Entry};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ActionId, Cause, ContentHash, Decision, Submission, action::compute_hash, get_record_or_hold, outbox,
-    record::select_records, suspension::find_suspension, sync_wait::SyncWaits,
+    ActionId, Cause, ContentHash, Decision, Submission, get_record_or_hold, outbox, suspension::find_suspension,
+    sync_wait::SyncWaits,
 };
-use crate::{DeviceId, Principal, Result, escrow, request::Context, system, view::ItemView};
+use crate::{
+    DeviceId, Principal, Result, escrow,
+    model::{action::compute_hash, record::select_records},
+    request::Context,
+    system,
+    view::ItemView,
+};
 
 const INDEX_KEY: &str = "\0holds";
 const CONTENT_PREFIX: &str = "\0held/";

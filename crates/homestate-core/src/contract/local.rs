@@ -3,12 +3,12 @@
 use super::{
     ActionId, ActionRecord, Cause, Charge, Commit, Consistency, Decision, Executor, Process, Reason, Submission,
     checks::{PolicyEvaluation, find_changed_state, find_flagged_reads},
-    record::{apply_writes, insert_record},
 };
 use crate::{
     Principal, Result,
     delegation::Delegation,
     escrow,
+    model::record::{apply_writes, insert_record},
     view::{ItemView, Transaction},
 };
 

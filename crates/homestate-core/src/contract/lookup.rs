@@ -5,7 +5,7 @@ use super::{
     hold::{self, Condition, HoldIndex},
     is_same_content,
 };
-use crate::{Error, Result, request::Context, sync::resumption::MIN_PREVIEWED_BYTES};
+use crate::{Error, Result, request::Context, wire::resumption::MIN_PREVIEWED_BYTES};
 
 /// Answers [`super::Request::FindSubmission`], and changes nothing.
 pub(super) fn find_submission(

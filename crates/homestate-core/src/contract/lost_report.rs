@@ -1,4 +1,4 @@
-//! Reports on [lost commits](super::lost). They have an item of their own, because a peer may still deliver the record.
+//! Reports on [lost commits](crate::model::lost). They have an item of their own, because a peer may still deliver the record.
 
 use super::{
     ActionId, ActionRecord, ActionStatus, Charge, Commit, Decision, Outcome, PreparedReport, get_record,
@@ -7,32 +7,16 @@ use super::{
     write_record,
 };
 use crate::{
-    DeviceId, Principal, Result, membership,
+    DeviceId, Principal, Result,
+    model::lost_report::{LOST_REPORT_PREFIX, find_reports, is_submitter_removed},
     request::Context,
     restore, system,
     view::{ItemView, Transaction},
 };
 
-const LOST_REPORT_PREFIX: &str = "\0lost-report/";
-
-fn find_reports(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<ActionRecord>> {
-    if !view.may_have_items(LOST_REPORT_PREFIX)? {
-        return Ok(None);
-    }
-    system::read_value(view, &id.build_key(LOST_REPORT_PREFIX), ActionRecord::merge)
-}
-
-pub(super) fn has_lost_reports(view: &mut dyn ItemView) -> Result<bool> {
-    Ok(view.may_have_items(LOST_REPORT_PREFIX)? && !view.list_items(LOST_REPORT_PREFIX, None, 1)?.is_empty())
-}
-
 fn list_reported_ids(view: &mut dyn ItemView) -> Result<Vec<ActionId>> {
     let items = view.list_items(LOST_REPORT_PREFIX, None, usize::MAX)?;
     Ok(items.iter().filter_map(|item| ActionId::parse_prefixed_key(LOST_REPORT_PREFIX, &item.key)).collect())
-}
-
-fn is_submitter_removed(view: &mut dyn ItemView, id: &ActionId) -> Result<bool> {
-    Ok(membership::get_device(view, id.device)?.is_some_and(|device| device.is_removed()))
 }
 
 /// Returns a record that has only the charge of the lost commit `id`, and what the reports on it have stated.
@@ -66,25 +50,6 @@ pub fn report_lost_commit(
     }
     report.apply_to_item(transaction, principal, (LOST_REPORT_PREFIX, id), record)?;
     get_lost_commit_status(transaction, id, "")
-}
-
-/// Returns `record` with the reports that were made while it was lost, and with what the ledger has credited for them.
-pub(super) fn add_lost_reports(view: &mut dyn ItemView, id: &ActionId, record: ActionRecord) -> Result<ActionRecord> {
-    let reports = if record.get_commit().is_some() { find_reports(view, id)? } else { None };
-    let Some(report) = reports.as_ref().and_then(ActionRecord::get_commit) else { return Ok(record) };
-    let mut reported = record.clone();
-    if let Some(commit) = reported.get_commit_mut() {
-        let is_applied = !commit.is_pending() && !is_submitter_removed(view, id)?;
-        if is_applied {
-            (commit.outcome, commit.report_hash) = (report.outcome, report.report_hash);
-            commit.result = report.result.clone();
-        }
-        if let Some((charge, lost)) = commit.charge.as_mut().zip(report.charge.as_ref()) {
-            (charge.credited, charge.credit_count) = (lost.credited, lost.credit_count);
-            charge.reported = lost.reported.filter(|_| is_applied);
-        }
-    }
-    Ok(record.merge_later(reported))
 }
 
 /// Moves the reports on `id` into its record, if that has arrived and has no pending effect. Returns whether it has.

@@ -1,4 +1,4 @@
-//! The spends of [lost commits](super::lost), so that a report on one can move its money.
+//! The spends of [lost commits](crate::model::lost), so that a report on one can move its money.
 //!
 //! The rollback guard's encoding is fixed, so a spend is stored in tagged entries that follow the commit's fingerprint.
 
@@ -6,13 +6,11 @@ use std::collections::{HashMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use super::{
-    ActionId, ActionRecord, Charge, Fingerprint, Spend, action::compute_hash, find_charges, find_records,
-    has_lost_fingerprint, lost::list_possible_commits, summary::hash_request_id,
-};
+use super::{ActionId, ActionRecord, Charge, Fingerprint, Spend, find_charges, find_records, has_lost_fingerprint};
 use crate::{
     DeviceId, Result,
     escrow::{Funding, GuardState, HolderCounters, HolderId},
+    model::{action::compute_hash, lost::list_possible_commits, summary::hash_request_id},
     system,
     view::{ItemView, Transaction},
 };

@@ -24,104 +24,79 @@
 //! [`handle_request`] and [`handle_event`] are the authority's side, and [`evaluate_locally`] and
 //! [`commit_locally`] the device's. Every request is idempotent, and [`crate::request::Request::Change`] orders an owner's.
 
-mod action;
 mod checks;
-mod content_hash;
 mod copies;
-mod dispatcher;
 mod gate;
 mod hold;
-mod idempotency;
-mod json;
-mod lifecycle;
 mod local;
 mod lookup;
-mod lost;
 mod lost_report;
 mod lost_spend;
-mod messages;
 mod outbox;
 mod outcome;
 mod permit;
-mod policy;
-mod predecessors;
-mod record;
+mod prepare;
 pub mod repetition;
 mod restore;
 mod resume;
-mod status;
-mod summary;
 mod suspension;
 mod sync_wait;
 mod untrusted;
-mod version_1;
 mod watch;
-mod write;
 mod write_basis;
 
-pub(crate) use self::{
-    action::validate_name,
-    lost_report::list_lost_charges,
-    record::{find_charges, find_records, find_repeated_charges},
-};
+pub(crate) use self::lost_report::list_lost_charges;
 pub use self::{
-    action::{Action, Consistency, ContentHash, Executor, MAX_RESULT_BYTES, OnUnavailable, Spend, Submission},
     checks::find_refusal,
-    content_hash::is_same_content,
     copies::{
         announce_store, answer_sync_waits, clamp_store_sync_times, has_had_copies, has_pending_store_record,
         have_stores_coexisted, record_store_sync,
     },
-    dispatcher::{Command, Delivery, Dispatcher, Input, TargetTerms},
-    gate::{Attempt, GateReply, has_outdated_executor},
+    gate::has_outdated_executor,
     hold::{HoldIndex, MAX_HELD_ACTIONS, build_missing_content_cause, count_free_hold_slots, get_held_submission},
-    json::{ActionWrite, JsonText},
-    lifecycle::{Charge, Commit, Decision, Hold, Transition},
     local::{
         LocalContext, LocalDecision, build_no_handler_cause, commit_locally, evaluate_locally, is_gated, record_locally,
     },
-    lost::{Fingerprint, get_lost_commit, has_lost_fingerprint, list_unrefused_actions, record_lost_commits},
     lost_report::{get_lost_commit_status, merge_lost_reports, report_lost_commit},
     lost_spend::GuardedSpends,
-    messages::{Event, Request, Response},
-    outbox::{Dispatch, Effect, EffectState, OUTBOX_KEY, Outbox, OutboxEntry, count_free_outbox_slots, get_outbox},
-    outcome::{EffectResult, PreparedReport, Report, record_not_run, record_outcome, report_outcome},
-    permit::{Permit, stop_forgotten_effects},
-    policy::{
-        GRANT_PREFIX, KindPolicy, POLICY_KEY, Policy, StoredPolicy, Writers, check_write_permission, get_kind_policy,
-        get_policy, list_policies,
-    },
-    predecessors::Predecessors,
-    record::{
-        ACTION_PREFIX, ActionId, ActionRecord, Process, apply_transition, get_record, get_record_or_hold,
-        get_record_position, list_actions, resolve_action, write_record,
-    },
+    outbox::{OUTBOX_KEY, count_free_outbox_slots, get_outbox},
+    outcome::{PreparedReport, record_not_run, record_outcome, report_outcome},
+    permit::stop_forgotten_effects,
     restore::{
         abandon_forgotten_effects, apply_deferred_charges, apply_reported_writes, build_removal_cause,
         continue_settlement, has_due_reported_writes, has_due_settlement, has_reported_writes, restore_decision,
     },
     resume::{Answer, DeferredRequest, postpone_action, resume_action},
-    status::{ActionState, ActionStatus, Cause, Outcome, Reason},
-    summary::SummaryPass,
     sync_wait::{build_full_gate_cause, get_version_1_restore_hold, has_revertible_write_off, list_sync_wait_ids},
     untrusted::UntrustedResult,
-    version_1::ActionRecordV1,
     watch::{
         ContestedWatches, MAX_WATCHED_ACTIONS, ReuploadWatches, ServiceWatches, WATCH_DURATION_MS, contest_action,
         decode_watched_id,
     },
-    write::{RepeatedTransaction, WriteId, save_writes},
 };
 use self::{
     gate::GateInput,
     sync_wait::{Subject, SyncWaits, select_devices, update_sync_waits},
 };
+pub use crate::model::{
+    ACTION_PREFIX, Action, ActionId, ActionRecord, ActionRecordV1, ActionState, ActionStatus, ActionWrite, Attempt,
+    Cause, Charge, Commit, Consistency, ContentHash, Decision, Dispatch, Effect, EffectResult, EffectState, Event,
+    Executor, Fingerprint, GRANT_PREFIX, GateReply, Hold, JsonText, KindPolicy, MAX_RESULT_BYTES, OnUnavailable,
+    Outbox, OutboxEntry, Outcome, POLICY_KEY, Permit, Policy, Predecessors, Process, Reason, RepeatedTransaction,
+    Report, Request, Response, Spend, StoredPolicy, Submission, SummaryPass, Transition, WriteId, Writers,
+    apply_transition, check_write_permission, get_kind_policy, get_lost_commit, get_policy, get_record,
+    get_record_or_hold, get_record_position, has_lost_fingerprint, is_same_content, list_actions, list_policies,
+    list_unrefused_actions, record_lost_commits, resolve_action, write_record,
+};
+pub(crate) use crate::model::{find_charges, find_records, find_repeated_charges, validate_name};
 use crate::{
-    DeviceId, Error, Result, Role,
+    DeviceId, Error, Result, Role, Version,
     escrow::{self, HolderId},
+    item::PreparedWrite,
+    limits,
     membership::list_devices,
     request::Context,
-    view::ItemView,
+    view::{ItemView, Transaction},
 };
 
 /// Answers `request` in this step. A hold for a recall is logged at once.
@@ -199,7 +174,7 @@ fn answer_request(context: &mut Context<'_>, request: Request) -> Result<Respons
         Request::DeferEffect { id, delay_ms } => outbox::defer_effect(context, &id, delay_ms),
         Request::GetOutbox => return get_outbox(context.transaction).map(Response::Outbox),
         Request::Settle { holder, wait_ids } => settle_holder(context, holder, &wait_ids),
-        Request::SetPolicy(policy) => policy::set_policy(context, policy),
+        Request::SetPolicy(policy) => set_policy(context, policy),
         Request::SetBudget { name, definition } => escrow::set_budget(context, &name, definition),
         Request::SetBudgetLimit { name, definition } => escrow::set_budget_limit(context, &name, definition),
         Request::SplitBudget { name, targets } => escrow::split_budget(context, &name, &targets),
@@ -324,4 +299,26 @@ pub fn get_next_deadline_ms(view: &mut dyn ItemView) -> Result<Option<i64>> {
         return Ok(None);
     }
     Ok(waits.get_deadline_ms().into_iter().chain(escrow::get_deadline_ms(view)?).min())
+}
+
+fn set_policy(context: &mut Context<'_>, policy: Policy) -> Result<()> {
+    policy.validate()?;
+    sync_wait::extend_waits(context, &policy)?;
+    crate::restore::RuleOrigins::record_rule(context.transaction, context.now_ms)?;
+    crate::restore::LastChange::record_change(context.transaction, POLICY_KEY, context.now_ms)?;
+    StoredPolicy { set_at_ms: context.now_ms, policy }.write(context.transaction)
+}
+
+/// Applies the transaction of a principal that has no replica.
+pub fn save_writes(context: &mut Context<'_>, id: Option<WriteId>, writes: Vec<PreparedWrite>) -> Result<Vec<Version>> {
+    limits::validate_transaction(writes.iter().map(|write| (write.key.as_str(), write.value.as_deref())))?;
+    let principal = context.principal;
+    let save = |transaction: &mut (dyn Transaction + '_)| {
+        check_write_permission(transaction, principal, &writes)?;
+        writes.into_iter().map(|write| transaction.write(write)).collect()
+    };
+    match id {
+        Some(id) => id.save_once(context.transaction, principal.device, save),
+        None => save(context.transaction),
+    }
 }

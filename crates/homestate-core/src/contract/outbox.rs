@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ActionId, Cause, Consistency, EffectResult, Executor, JsonText, Outcome, Spend, Submission, Transition,
-    apply_transition,
+    ActionId, Cause, Consistency, Dispatch, Effect, EffectResult, EffectState, Executor, Outbox, OutboxEntry, Outcome,
+    Submission, Transition, apply_transition,
     checks::recheck_commit,
     get_record,
     outcome::{credit_action, record_not_run, record_outcome},
@@ -26,41 +26,6 @@ const SEVERAL_ATTEMPTS: u64 = 0;
 /// An effect that has waited this long for the archive says so in its status, which costs a write.
 const VISIBLE_ARCHIVE_WAIT_MS: u64 = 5_000;
 const MAX_PENDING_EFFECTS: usize = 256;
-
-/// What an executor is told about a committed action.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Effect {
-    pub request_id: String,
-    /// The submitter.
-    pub device: DeviceId,
-    pub kind: String,
-    pub spend: Option<Spend>,
-    pub idempotency_key: Option<String>,
-    pub payload: Option<JsonText>,
-}
-
-impl Effect {
-    pub fn new(submission: &Submission, device: DeviceId) -> Self {
-        Self {
-            request_id: submission.request_id.clone(),
-            device,
-            kind: submission.kind.clone(),
-            spend: submission.spend.clone(),
-            idempotency_key: submission.idempotency_key.clone(),
-            payload: submission.payload.clone(),
-        }
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OutboxEntry {
-    pub kind: String,
-    /// The only attempt that was started, or [`SEVERAL_ATTEMPTS`], and the authority's clock at the first start.
-    /// `None` proves that no request has left.
-    pub start: Option<(u64, i64)>,
-    /// `None` in an entry of format version 1.
-    pub committed_at_ms: Option<i64>,
-}
 
 #[derive(Serialize, Deserialize)]
 struct StoredEffect {
@@ -81,39 +46,6 @@ impl system::SystemValue for Outbox {
         Ok(entries.into_iter().map(convert).collect())
     }
 }
-
-/// The permission to send one effect.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Dispatch {
-    pub effect: Effect,
-    pub committed_at_ms: i64,
-    /// The time since the effect was first started, which counts against the retry window.
-    pub elapsed_ms: u64,
-    /// Release 0.1.0 committed the effect, and may have sent it.
-    pub is_from_version_1: bool,
-}
-
-/// The authority's answer to a dispatcher.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum EffectState {
-    /// The effect may be started for this much longer, as far as time decides that.
-    Pending {
-        remaining_ms: u64,
-    },
-    /// A restore could still lose the commit, and the action would then commit again.
-    AwaitingArchive {
-        retry_after_ms: u64,
-    },
-    Started(Box<Dispatch>),
-    /// The outbox no longer has the effect. It has the outcome if this request ended it.
-    Ended(Option<Outcome>),
-    /// The target's `Retry-After` has not passed. The next check is due after `delay_ms`.
-    Deferred {
-        delay_ms: u64,
-    },
-}
-
-pub type Outbox = BTreeMap<ActionId, OutboxEntry>;
 
 pub fn get_outbox(view: &mut dyn ItemView) -> Result<Outbox> {
     let merge = |mut left: Outbox, right: Outbox| {

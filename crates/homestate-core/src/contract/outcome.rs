@@ -4,23 +4,20 @@
 //! authority moves money: it credits the difference between the declared amount and the net charge,
 //! and notes in the record what it has credited.
 
-use schemars::JsonSchema;
-use serde::{Deserialize, Serialize};
-
 use super::{
-    ACTION_PREFIX, ActionId, ActionRecord, ActionWrite, Cause, Commit, ContentHash, Executor, JsonText, Outcome,
-    Transition, WriteId,
-    action::validate_name,
-    apply_transition, check_write_permission, get_record, is_same_content,
-    permit::skip_stopped_effect,
-    record::{apply_submitted_writes, find_records, insert_record, replace_contradicting_versions},
-    summary::{ActionHash, find_summarized_commits, store_summary, update_summary},
-    version_1::{hash_report, parse_byte_arrays},
+    ACTION_PREFIX, ActionId, ActionRecord, Cause, Commit, ContentHash, EffectResult, Executor, Report, Transition,
+    WriteId, apply_transition, check_write_permission, get_record, is_same_content, permit::skip_stopped_effect,
     write_basis::prepare_writes,
 };
 use crate::{
     Cursor, DeviceId, Error, Principal, Result, Role, Version, escrow,
     item::{LiveVersion, PreparedWrite},
+    model::{
+        action::validate_name,
+        record::{apply_submitted_writes, find_records, insert_record, replace_contradicting_versions},
+        summary::{ActionHash, find_summarized_commits, store_summary, update_summary},
+        version_1::{hash_report, parse_byte_arrays},
+    },
     request::Context,
     system,
     view::{ItemView, Transaction},
@@ -28,45 +25,6 @@ use crate::{
 
 /// Even a full transaction takes this many writes of a step that continues in the next. Each has about 24 KiB at most.
 const MIN_STEP_WRITES: u64 = 32;
-
-/// What an executor observed.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct EffectResult {
-    pub outcome: Outcome,
-    /// What the effect really cost. More than the declared amount sets `overcharged`.
-    #[serde(default)]
-    pub charged: Option<u64>,
-    /// Replaced by `{"error": TEXT}` if it exceeds [`super::MAX_RESULT_BYTES`].
-    #[serde(default)]
-    pub result: Option<JsonText>,
-}
-
-impl From<Outcome> for EffectResult {
-    fn from(outcome: Outcome) -> Self {
-        Self { outcome, charged: None, result: None }
-    }
-}
-
-/// The application's report of a committed action's outcome, at any time after the commit.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Report {
-    pub outcome: Outcome,
-    /// What the effect really cost. More than the declared amount sets `overcharged`.
-    #[serde(default)]
-    pub charged: Option<u64>,
-    #[serde(default)]
-    pub result: Option<JsonText>,
-    /// Applied atomically with the report.
-    #[serde(default)]
-    pub writes: Vec<ActionWrite>,
-}
-
-impl From<Outcome> for Report {
-    fn from(outcome: Outcome) -> Self {
-        Self { outcome, charged: None, result: None, writes: Vec::new() }
-    }
-}
 
 /// Merges an executor's result into `record`, and writes the record if that changed it.
 pub fn record_outcome(

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ActionId, ActionRecord, Cause, Commit, GateReply, Reason, Transition, apply_transition,
+    ActionId, ActionRecord, Cause, Commit, GateReply, Permit, Reason, Transition, apply_transition,
     checks::recheck_commit,
     copies::may_have_copy_after,
     gate::GateInput,
@@ -26,18 +26,6 @@ use crate::{
 const EXPIRIES_KEY: &str = "\0permit-expiries";
 /// Two requests of one entry yield expiries that differ by their delays on the link.
 const EXPIRY_TOLERANCE_MS: i64 = 1000;
-
-/// Whether the process that asked may start the effect.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Permit {
-    /// The action has no pending effect for this process.
-    None,
-    Granted,
-    /// The recheck failed. Only the process knows whether it has started, so it records `not_run`.
-    Denied(Cause),
-    /// The gate is suspended. Ask again when the log has grown.
-    Postponed,
-}
 
 /// The expiries of claimed effects for which a renewal would compute later ones, as that of a restored store does.
 #[derive(Default, Serialize, Deserialize)]

@@ -7,15 +7,15 @@ use std::collections::BTreeMap;
 
 use rustc_hash::FxHashSet;
 
-use super::{
-    is_same_content,
-    summary::receipts::find_summarized_receipt,
-    write::{RECEIPT_PREFIX, Receipt},
-};
+use super::is_same_content;
 use crate::{
     DeviceId, Error, Result, Version,
     batch::{Batch, Operation, WriteHeader},
     knowledge::VersionVector,
+    model::{
+        summary::receipts::find_summarized_receipt,
+        write::{RECEIPT_PREFIX, Receipt},
+    },
     system,
     view::ItemView,
 };

@@ -8,16 +8,18 @@ use super::{
     ACTION_PREFIX, ActionId, ActionRecord, Cause, Commit, Consistency, Executor, Outcome, Predecessors, Process,
     Reason, Submission, get_record,
     hold::index_orphaned_holds,
-    idempotency::{build_idempotency_key, take_idempotency_key},
     outbox,
     outcome::{apply_while_room, credit_actions, record_outcome},
-    record::{apply_submitted_writes, find_records},
     sync_wait::{Subject, refuse_waiting_action, update_sync_waits},
     write_record,
 };
 use crate::{
     Cursor, DeviceId, Position, Result, escrow,
     item::{Item, PreparedWrite},
+    model::{
+        idempotency::{build_idempotency_key, take_idempotency_key},
+        record::{apply_submitted_writes, find_records},
+    },
     request::Context,
     restore::{self, RestoreId},
     system,
@@ -259,7 +261,8 @@ pub(super) fn mark_effects_unknown(
 impl ActionId {
     /// Reports whether two consecutive writes of a device end one action's writes and start another's.
     pub fn is_action_boundary(previous_key: &str, key: &str) -> bool {
-        let last_prefixes = [super::ACTION_PREFIX, REPORTED_WRITES_PREFIX, super::idempotency::IDEMPOTENCY_PREFIX];
+        let last_prefixes =
+            [super::ACTION_PREFIX, REPORTED_WRITES_PREFIX, crate::model::idempotency::IDEMPOTENCY_PREFIX];
         key.starts_with(super::ACTION_PREFIX) && last_prefixes.iter().any(|prefix| previous_key.starts_with(prefix))
     }
 }

@@ -2,19 +2,23 @@
 
 use super::{
     ActionId, ActionRecord, Attempt, Cause, Commit, ContentHash, Decision, GateReply, Permit, Reason, Response,
-    Transition,
-    action::validate_name,
-    apply_transition, build_removal_cause,
+    Transition, apply_transition, build_removal_cause,
     checks::build_expiry_cause,
     gate::{GateInput, GateOutput, evaluate_action, hold_action},
     hold::{self, Condition, HoldIndex, IndexEntry},
     permit::{skip_stopped_effect, skip_unclaimed_effect},
-    record::{build_unknown_action_error, get_record_or_hold},
     suspension::find_suspension,
     sync_wait::SyncWaits,
     write_record,
 };
-use crate::{DeviceId, Error, Principal, Result, membership, request::Context};
+use crate::{
+    DeviceId, Error, Principal, Result, membership,
+    model::{
+        action::validate_name,
+        record::{build_unknown_action_error, get_record_or_hold},
+    },
+    request::Context,
+};
 
 /// The result of a request that may wait for a recall.
 pub enum Answer {

@@ -6,10 +6,14 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ACTION_PREFIX, ActionId, ActionRecord, Cause, Commit, ContentHash, Executor, Outcome, Reason, Report, WriteId,
-    action::compute_hash, get_record, is_same_content, record::end_orphaned_effect, version_1::hash_report,
-    write_record,
+    get_record, is_same_content, write_record,
 };
-use crate::{Result, Version, system, view::Transaction};
+use crate::{
+    Result, Version,
+    model::{action::compute_hash, record::end_orphaned_effect, version_1::hash_report},
+    system,
+    view::Transaction,
+};
 
 /// The part of one version of a record that is from a removed device. One with an outcome is greater than one without.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

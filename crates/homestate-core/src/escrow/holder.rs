@@ -1,6 +1,6 @@
 //! A holder's cumulative counters, and the operations that a device performs on its own share.
 
-use std::{collections::BTreeMap, fmt};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
@@ -8,22 +8,13 @@ use super::{Funding, Period, history::Histories, holders::Holders, ledger::get_l
 use crate::{
     DeviceId, Error, Result,
     contract::{Charge, Process, Spend, find_charges, find_repeated_charges},
+    id::HolderId,
     item::Item,
     system,
     view::{ItemView, Transaction},
 };
 
 pub const HOLDER_PREFIX: &str = "\0holder/";
-
-/// A store together with its rollback guard. A copy of a store is a new holder of the same device.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct HolderId(pub u64);
-
-impl fmt::Display for HolderId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:016x}", self.0)
-    }
-}
 
 /// Cumulative amounts by recipient.
 pub(super) type Transfers = BTreeMap<HolderId, u64>;

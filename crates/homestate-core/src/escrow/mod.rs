@@ -46,8 +46,8 @@ pub use self::{
     deferral::get_deferral,
     guard::{GuardState, MAX_GUARDED_COMMITS, MIN_GUARDED_COMMITS},
     holder::{
-        Counters, HOLDER_PREFIX, HolderCounters, HolderId, discard_unused_counters, get_counters, get_share,
-        merge_counters, record_demand, release_for_spend, release_shares, transfer_share,
+        Counters, HOLDER_PREFIX, HolderCounters, discard_unused_counters, get_counters, get_share, merge_counters,
+        record_demand, release_for_spend, release_shares, transfer_share,
     },
     ledger::{BUDGET_PREFIX, Funding, Ledger, count_budgets, list_ledgers},
     lost_transfers::GuardedTransfers,
@@ -63,6 +63,7 @@ pub(crate) use self::{
     holder::spend_share,
     recorded_spends::note_recorded_spend,
 };
+pub use crate::id::HolderId;
 
 /// Reports whether `key` holds a ledger or a holder's counters.
 pub fn is_escrow_key(key: &str) -> bool {

@@ -20,7 +20,7 @@ pub fn is_directory(household: HouseholdId) -> bool {
 }
 
 /// Returns the household that `external_id` names, which is `candidate` if it named none.
-pub(super) fn reserve_external_id(
+pub(crate) fn reserve_external_id(
     transaction: &mut dyn Transaction,
     external_id: &str,
     candidate: HouseholdId,
@@ -31,7 +31,7 @@ pub(super) fn reserve_external_id(
     }
 }
 
-pub(super) fn release_external_id(
+pub(crate) fn release_external_id(
     transaction: &mut dyn Transaction,
     external_id: &str,
     household: HouseholdId,
@@ -46,7 +46,7 @@ pub fn find_household(view: &mut (impl ItemView + ?Sized), external_id: &str) ->
     system::read_value(view, &build_key(external_id), HouseholdId::min)
 }
 
-pub(super) fn list_external_ids(view: &mut dyn ItemView, after_id: Option<&str>) -> Result<Vec<(String, HouseholdId)>> {
+pub(crate) fn list_external_ids(view: &mut dyn ItemView, after_id: Option<&str>) -> Result<Vec<(String, HouseholdId)>> {
     let mut entries = Vec::new();
     for item in view.list_items(KEY_PREFIX, after_id.map(build_key).as_deref(), LIST_PAGE_ITEMS)? {
         let household = system::decode_item(&item, HouseholdId::min)?;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{DeviceId, Position, Principal, Result, Role, system, view::ItemView};
 
-pub(super) const HOUSEHOLD_KEY: &str = "\0household";
+pub(crate) const HOUSEHOLD_KEY: &str = "\0household";
 const DEVICE_PREFIX: &str = "\0device/";
 const INVITE_PREFIX: &str = "\0invite/";
 
@@ -111,15 +111,15 @@ pub fn list_invites(view: &mut (impl ItemView + ?Sized)) -> Result<Vec<InviteRec
     list_records(view, INVITE_PREFIX, merge_invites)
 }
 
-pub(super) fn get_invite(view: &mut (impl ItemView + ?Sized), secret_hash: &Digest) -> Result<Option<InviteRecord>> {
+pub(crate) fn get_invite(view: &mut (impl ItemView + ?Sized), secret_hash: &Digest) -> Result<Option<InviteRecord>> {
     system::read_value(view, &build_invite_key(secret_hash), merge_invites)
 }
 
-pub(super) fn build_device_key(device: DeviceId) -> String {
+pub(crate) fn build_device_key(device: DeviceId) -> String {
     format!("{DEVICE_PREFIX}{device}")
 }
 
-pub(super) fn build_invite_key(secret_hash: &Digest) -> String {
+pub(crate) fn build_invite_key(secret_hash: &Digest) -> String {
     secret_hash.iter().fold(INVITE_PREFIX.to_owned(), |mut key, byte| {
         write!(key, "{byte:02x}").expect("writing to a string cannot fail");
         key

@@ -5,7 +5,7 @@
 
 use crate::{
     DeviceId, Result, Version,
-    escrow::HolderId,
+    id::HolderId,
     item::{CausalContext, LiveVersion, PreparedWrite},
     system,
     view::{ItemView, Transaction},

@@ -3,7 +3,7 @@
 use super::{RestoreId, StoreId, get_state};
 use crate::{
     DeviceId, Result,
-    escrow::HolderId,
+    id::HolderId,
     system::{self, SystemValue},
     view::{ItemView, Transaction},
 };

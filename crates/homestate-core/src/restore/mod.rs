@@ -25,7 +25,6 @@
 mod activation;
 mod archive;
 mod copied;
-mod history;
 mod incomplete;
 mod last_change;
 mod repaired;
@@ -43,7 +42,6 @@ pub use self::{
     },
     archive::{ArchiveProgress, DEFAULT_STORE_IDLE_TIMEOUT_MS},
     copied::{find_copies, record_copy},
-    history::list_retained_positions,
     incomplete::{list_incomplete_reports, record_incomplete_report},
     last_change::LastChange,
     repaired::FormerKnowledge,
@@ -53,12 +51,11 @@ pub use self::{
     state::{Generation, Input, RestoreId, RestoreSource, RestoreState, StoreId},
 };
 use crate::{
-    DeviceId, Error, Position, Result, Role, Version,
-    contract::{self, Cause, Event, Reason},
-    escrow::HolderId,
+    DeviceId, Position, Result,
+    id::HolderId,
     item::Item,
     membership,
-    request::{self, Context},
+    model::{Cause, Reason},
     system,
     view::ItemView,
 };
@@ -113,15 +110,6 @@ pub fn is_unreported_removal(restore_item: &Item, key: &str, value: &[u8]) -> Re
     Ok(record.is_removed() && state.is_some_and(|state| state.lacks_device_report(record.device)))
 }
 
-/// As [`get_awaited_devices`], also for a hold of format version 1 that no authority has converted yet.
-pub fn inspect_hold(view: &mut dyn ItemView) -> Result<Option<Vec<DeviceId>>> {
-    if get_restore_id(view)? != RestoreId::default() {
-        return get_awaited_devices(view);
-    }
-    let hold = contract::get_version_1_restore_hold(view)?;
-    Ok(hold.map(|(awaited, _)| Vec::from_iter(awaited)).filter(|devices| !devices.is_empty()))
-}
-
 /// Returns why the gate decides nothing, if the household is held.
 pub fn get_hold_cause(view: &mut dyn ItemView) -> Result<Option<Cause>> {
     Ok(get_awaited_devices(view)?.map(|devices| {
@@ -141,81 +129,4 @@ pub fn get_confirmation_limit(view: &mut (impl ItemView + ?Sized)) -> Result<Opt
 pub fn find_due_report(view: &mut dyn ItemView, device: DeviceId, holder: HolderId) -> Result<Option<RestoreId>> {
     let state = get_state(view)?;
     Ok(state.lacks_report(device, holder).then_some(state.id))
-}
-
-pub fn handle_request(context: &mut Context<'_>, request: Request) -> Result<()> {
-    let (device, role) = (context.principal.device, context.principal.role);
-    match request {
-        Request::Report { id, holder } => apply_input(context, Input::Report { id, device, holder }),
-        Request::OverrideHold if device == DeviceId::CLOUD && role == Role::Owner => {
-            apply_input(context, Input::Override)
-        }
-        Request::OverrideHold => {
-            Err(Error::PermissionDenied("only the operator may override the restore hold".to_owned()))
-        }
-    }
-}
-
-/// Fails if the household is held, and a missing report may change the answer to `request`: it may contain the removal of
-/// the requesting owner, the write or the action that the request names, or that action's outcome or refunds.
-pub fn check_request(context: &mut Context<'_>, request: &request::Request) -> Result<()> {
-    use contract::Request::{Cancel, GetStatus, Refund, Report, SetPolicy};
-    use request::Request::{Contract, Membership, WriteOnce};
-    let (view, device) = (&mut *context.transaction, context.principal.device);
-    let Some(cause) = get_hold_cause(view)? else { return Ok(()) };
-    let restriction = match request {
-        Membership(_) | Contract(SetPolicy(_)) if device != DeviceId::CLOUD => {
-            "only the operator may change membership or policy"
-        }
-        Contract(Refund { .. } | Report { .. }) => "the action's decision, outcome or refunds may be missing",
-        Contract(request @ (Cancel { request_id } | GetStatus { request_id })) => {
-            match contract::resolve_action(view, request_id, device) {
-                Ok((id, _)) if id.device == device || matches!(request, GetStatus { .. }) => return Ok(()),
-                Ok(_) | Err(Error::NotFound(_)) => "the action may be missing",
-                Err(error) => return Err(error),
-            }
-        }
-        WriteOnce(id, _) if device == DeviceId::CLOUD => return find_stored_write(view, id).map(drop),
-        _ => return Ok(()),
-    };
-    Err(build_hold_error(device, restriction, &cause))
-}
-
-/// Returns the versions of the cloud service's write `id`, if it is stored. Fails if only an awaited store may have it.
-pub fn find_stored_write(view: &mut dyn ItemView, id: &contract::WriteId) -> Result<Option<Vec<Version>>> {
-    let versions = id.find_versions(view, DeviceId::CLOUD)?;
-    match get_hold_cause(view)?.filter(|_| versions.is_none()) {
-        Some(cause) => Err(build_hold_error(DeviceId::CLOUD, "a write with this request_id may be missing", &cause)),
-        None => Ok(versions),
-    }
-}
-
-fn build_hold_error(device: DeviceId, restriction: &str, cause: &Cause) -> Error {
-    let message = format!("until the hold after a cloud restore ends, {restriction}; {}", cause.detail);
-    if device == DeviceId::CLOUD { Error::Unavailable(message) } else { Error::PermissionDenied(message) }
-}
-
-/// Stores the state that follows `input`, and raises the contract events of the transition.
-pub fn apply_input(context: &mut Context<'_>, input: Input) -> Result<()> {
-    let previous = get_state(context.transaction)?;
-    let is_beginning = matches!(input, Input::Begin { .. });
-    if previous.id == RestoreId::default() && !is_beginning {
-        return Ok(());
-    }
-    let is_upload = input == Input::Upload;
-    let is_report = matches!(input, Input::Report { .. });
-    let next = previous.clone().apply(input, &membership::list_devices(context.transaction)?);
-    if next != previous {
-        system::write_value(context.transaction, RESTORE_KEY, &next)?;
-    }
-    if is_beginning || (next.is_held() && !previous.is_held()) {
-        contract::handle_event(context, Event::RestoreBegan)?;
-    }
-    match (previous.is_held() || is_beginning, next.is_held()) {
-        (true, false) => contract::handle_event(context, Event::RestoreEnded),
-        (false, false) if is_upload || (is_report && next != previous) => {
-            contract::handle_event(context, Event::LateReport)
-        }
-        _ => Ok(()),
-    }
 }

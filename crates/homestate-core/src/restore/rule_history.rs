@@ -12,10 +12,10 @@ use serde::{Deserialize, Serialize};
 use super::{RestoreId, get_restore_id, get_state};
 use crate::{
     ActorId, Result, Version,
+    encoding::{decode_positions, encode_positions},
     item::Item,
     system::{self, SystemValue},
     view::{ItemView, Transaction},
-    wire::{decode_positions, encode_positions},
 };
 
 const ORIGINS_KEY: &str = "\0rule-origins";

@@ -12,9 +12,9 @@ use sha2::{Digest, Sha256};
 use crate::{
     ActorId, Position, Result, Version,
     batch::{Operation, WriteHeader},
+    encoding::{decode_positions, encode_positions},
     system::{self, SystemValue},
     view::{ItemView, Transaction},
-    wire::{decode_positions, encode_positions},
 };
 
 const SKIPPED_PREFIX: &str = "\0skipped/";

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DeviceId, Position, escrow::HolderId, membership::DeviceRecord, system::SystemValue};
+use crate::{DeviceId, Position, id::HolderId, membership::DeviceRecord, system::SystemValue};
 
 /// Identifies a restore. It is 0 before the first, and each restore takes a greater one from the archive.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -5,8 +5,9 @@
 use super::{SessionKind, required_parts::PartReceiver};
 use crate::{
     Cursor, Error, Position, Result, Version,
+    encoding::decode_positions,
     log::Replica,
-    wire::{CatchUpEnd, LogChunk, StagedCatchUp, decode_positions},
+    wire::{CatchUpEnd, LogChunk, StagedCatchUp},
 };
 
 pub(super) fn build_divergence_error() -> Error {

@@ -5,19 +5,21 @@
 //! A device's catch-up also ends with its writes without a position that supersede omitted ones.
 
 use super::{
-    CatchUpEndCache,
     chunk_builder::{LiveFilter, Selection, build_content, count_chunk_records, is_small},
     fragments::has_low_bandwidth,
     required_parts::{MAX_END_BATCH_COUNT, PartSender},
-    resumption::{Extent, PartialMessage},
     uploader::MAX_BATCH_RAW_BYTES,
 };
 use crate::{
     Cursor, DeviceId, Error, Position, Result, Version,
+    encoding::encode_positions,
     knowledge::VersionVector,
-    log::{LogSource, RequiredBatch},
+    log::{CatchUpEndCache, LogSource, RequiredBatch},
     record::Record,
-    wire::{CatchUpEnd, Features, Hello, LogChunk, Message, StagedCatchUp, encode_positions},
+    wire::{
+        CatchUpEnd, Features, Hello, LogChunk, Message, StagedCatchUp,
+        resumption::{Extent, PartialMessage},
+    },
 };
 
 const MAX_CHUNK_BYTES: usize = 256 << 10;

@@ -3,31 +3,25 @@
 //! [`Session`] is a device's end of a connection to the cloud or to a peer. The authority's end is
 //! in `homestate-authority`. Both send their log through the same `LogSender`.
 
-mod catch_up_ends;
 mod chunk_builder;
 mod elision;
 pub mod fragments;
 mod log_receiver;
 mod log_sender;
 pub mod manifest;
-pub mod packing;
 mod queued;
 mod required_parts;
-pub mod resumption;
 mod send_deadline;
 mod session;
 mod submission_age;
-mod takeovers;
 mod uploader;
 mod window;
 
 pub use self::{
-    catch_up_ends::CatchUpEndCache,
     log_sender::LogSender,
     send_deadline::SendDeadline,
     session::{Event, Progress, Session, SessionKind, Statistics},
     submission_age::SubmissionBound,
-    takeovers::Takeovers,
 };
 use crate::{Error, Result, Version, batch::Batch, knowledge::VersionVector, view::ItemView};
 

@@ -2,9 +2,9 @@
 
 use crate::{
     Result, Version,
-    contract::{self, POLICY_KEY, StoredPolicy},
     knowledge::VersionVector,
     log::Replica,
+    model::{self, POLICY_KEY, StoredPolicy},
     request::Request,
     system,
     token::SelectorSet,
@@ -65,7 +65,7 @@ impl Queued {
 /// If `message` is a submission, returns the pending writes of its reads and its grant.
 fn list_writes_under_reads(replica: &mut (impl Replica + ?Sized), message: &Message) -> Result<Vec<Version>> {
     let mut versions = Vec::new();
-    if let Message::Request { request: Request::Contract(contract::Request::Submit { submission, .. }), .. } = message {
+    if let Message::Request { request: Request::Contract(model::Request::Submit { submission, .. }), .. } = message {
         let stored = system::read_value(replica, POLICY_KEY, StoredPolicy::merge)?;
         let grant = stored.as_ref().and_then(|stored| stored.policy.get_kind(&submission.kind)?.grant.as_deref());
         let (mut selectors, head) = (SelectorSet::for_reads(submission.reads.iter()), replica.get_head()?.position);

@@ -11,9 +11,7 @@ use super::{
     fragments::FragmentReceiver,
     log_receiver::{LogReceiver, build_divergence_error},
     manifest::{ManifestContext, ManifestSender, PeerManifest},
-    packing::{is_link_slow, unpack_message},
     queued::Queued,
-    resumption::{Part, RemotePartial},
     send_deadline::ReleaseWindow,
     submission_age::{SubmissionAges, SubmissionBound},
     uploader::{MAX_BATCH_RAW_BYTES, Upload, Uploader},
@@ -21,16 +19,18 @@ use super::{
 use crate::{
     Cursor, DeviceId, Error, Position, Result, Version,
     batch::Batch,
-    contract,
-    escrow::HolderId,
+    id::HolderId,
     knowledge::{EpochHistory, VersionVector},
     log::Replica,
     membership::precedes_enrollment,
+    model,
     request::{Request, Response},
     restore::{self, Generation},
     wire::{
         CatchUpEnd, CloseReason, Features, Fragment, FragmentKind, Hello, ManifestMessage, Message, RequiredPart,
         Welcome, Writes,
+        packing::{is_link_slow, unpack_message},
+        resumption::{Part, RemotePartial},
     },
 };
 
@@ -328,7 +328,7 @@ impl Session {
     pub fn find_awaited_request(&self) -> Option<usize> {
         let is_awaited = |message: &Message| match message {
             // Every session starts with one.
-            Message::Request { request: Request::Contract(contract::Request::Settle { wait_ids, .. }), .. } => {
+            Message::Request { request: Request::Contract(model::Request::Settle { wait_ids, .. }), .. } => {
                 !wait_ids.is_empty()
             }
             other => matches!(other, Message::Request { .. }),
@@ -495,7 +495,7 @@ impl Session {
         let Some(Queued { message: Message::Request { id, request }, .. }) = self.queued_requests.front() else {
             return true;
         };
-        let (Some(deadline), Request::Contract(contract::Request::Submit { submission, .. })) =
+        let (Some(deadline), Request::Contract(model::Request::Submit { submission, .. })) =
             (self.send_deadlines.get(id), request)
         else {
             return true;
@@ -514,7 +514,7 @@ impl Session {
             self.release_window.record_release(*id, self.now_ms, self.count_unconfirmed_bytes(id + 1) as u64);
         } else {
             let (request_id, content_hash) = (submission.request_id.clone(), submission.content_hash);
-            let lookup = contract::Request::FindSubmission { request_id, content_hash };
+            let lookup = model::Request::FindSubmission { request_id, content_hash };
             self.replace_queued_request(*id, Request::Contract(lookup));
         }
         true

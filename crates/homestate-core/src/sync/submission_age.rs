@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 
 use crate::{
     Result,
-    contract::{self, Attempt},
-    escrow::HolderId,
+    id::HolderId,
+    model::{self, Attempt},
     request::{Request, Response},
 };
 
@@ -72,7 +72,7 @@ impl SubmissionAges {
     pub fn poll_clock_request(&mut self, id: u64, holder: HolderId, now_ms: u64) -> Option<Request> {
         self.clock_request.is_none().then(|| {
             self.clock_request = Some((id, now_ms));
-            Request::Contract(contract::Request::Settle { holder, wait_ids: Vec::new() })
+            Request::Contract(model::Request::Settle { holder, wait_ids: Vec::new() })
         })
     }
 
@@ -89,7 +89,7 @@ impl SubmissionAges {
         for (_, time) in self.queue_times.range_mut(..id) {
             let QueueTime::Local { uptime_ms, clock_reader: Some(_) } = *time else { continue };
             *time = match result {
-                Ok(Response::Contract(contract::Response::Done { now_ms: cloud_ms, .. })) => QueueTime::Cloud {
+                Ok(Response::Contract(model::Response::Done { now_ms: cloud_ms, .. })) => QueueTime::Cloud {
                     time_ms: cloud_ms.saturating_sub_unsigned(sent_at_ms).saturating_add_unsigned(uptime_ms),
                 },
                 _ => QueueTime::Local { uptime_ms, clock_reader: None },
@@ -98,8 +98,8 @@ impl SubmissionAges {
     }
 
     /// Call it when the request `id` leaves the queue.
-    pub fn update_request(&self, id: u64, request: &mut contract::Request, now_ms: u64) {
-        let (contract::Request::Submit { attempt, .. }, Some(time)) = (request, self.queue_times.get(&id)) else {
+    pub fn update_request(&self, id: u64, request: &mut model::Request, now_ms: u64) {
+        let (model::Request::Submit { attempt, .. }, Some(time)) = (request, self.queue_times.get(&id)) else {
             return;
         };
         *attempt = match *time {

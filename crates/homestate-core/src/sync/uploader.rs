@@ -11,7 +11,6 @@ use std::collections::VecDeque;
 use super::{
     SessionKind,
     elision::{Run, can_start_run},
-    resumption::{Extent, PartialMessage},
     window::{Window, WindowOptions},
 };
 use crate::{
@@ -19,7 +18,10 @@ use crate::{
     batch::Batch,
     knowledge::VersionVector,
     log::Replica,
-    wire::{Hello, Message, Writes},
+    wire::{
+        Hello, Message, Writes,
+        resumption::{Extent, PartialMessage},
+    },
 };
 
 /// One such batch fills a collapsed window.

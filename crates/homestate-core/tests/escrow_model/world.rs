@@ -8,9 +8,10 @@ use homestate_core::{
         self, Action, ActionId, Attempt, Consistency, Event, GateReply, KindPolicy, LocalContext, LocalDecision,
         Outcome, Policy, Process, Request, Response, Spend,
     },
+    enrollment,
     escrow::{self, BudgetDefinition, GuardState, HolderId, Ledger, PeriodLength},
     item::{Item, PreparedWrite},
-    membership,
+    membership, recovery,
     request::Context,
     restore::{self, Generation, Input, RestoreId, RestoreSource},
     system,
@@ -104,7 +105,7 @@ impl World {
             ]
         });
         for request in [creation].into_iter().chain(enrollments) {
-            world.run_authority(None, |context| membership::handle_request(context, request))?;
+            world.run_authority(None, |context| enrollment::handle_request(context, request))?;
         }
         world.split_budget([2, 1])?;
         for (index, device) in DEVICES.into_iter().enumerate() {
@@ -161,7 +162,7 @@ impl World {
         let (device, holder) = (DEVICES[index], get_holder(index));
         if let Some(id) = restore::find_due_report(&mut replica, device, holder)? {
             self.run_authority(Some(index), |context| {
-                restore::apply_input(context, Input::Report { id, device, holder })
+                recovery::apply_input(context, Input::Report { id, device, holder })
             })?;
         }
         let wait_ids = contract::list_sync_wait_ids(&mut replica, DEVICES[index])?;
@@ -319,7 +320,7 @@ impl World {
             let id = RestoreId { generation: Generation(1), rollback_count: 0 };
             let (source, now_ms) = (RestoreSource::Snapshot, context.now_ms);
             let begin = Input::Begin { id, source, position: 0, now_ms, active_stores: Vec::new() };
-            if holds_gate { restore::apply_input(context, begin) } else { Ok(()) }
+            if holds_gate { recovery::apply_input(context, begin) } else { Ok(()) }
         })
     }
 

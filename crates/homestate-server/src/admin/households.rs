@@ -11,7 +11,7 @@ use homestate_core::{
     contract::{self, Policy},
     escrow::{self, BudgetDefinition, Period, PeriodLength},
     item::Item,
-    membership,
+    membership, recovery,
     request::Request,
     restore,
 };
@@ -183,7 +183,7 @@ pub async fn inspect_household(
             budgets: escrow::list_budget_statuses(log, None)?,
             pending_effect_count: contract::get_outbox(log)?.len(),
             active_devices: restore::list_active_devices(log)?,
-            restore_hold: restore::inspect_hold(log)?,
+            restore_hold: recovery::inspect_hold(log)?,
             incomplete_reports: restore::list_incomplete_reports(log)?,
         }))
     });

@@ -26,9 +26,10 @@ use std::{
 
 use anyhow::{Context, Result};
 use futures::future::BoxFuture;
+use homestate_authority::dispatcher::{Command, Delivery, Dispatcher, Input};
 use homestate_core::{
     HouseholdId,
-    contract::{ActionId, Command, Delivery, Dispatcher, Input, OutboxEntry, Outcome, Request, Response},
+    contract::{ActionId, OutboxEntry, Outcome, Request, Response},
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -36,10 +37,12 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-pub(crate) use self::capacity::MAX_CONNECTIONS;
-pub(crate) use self::node::{observe_activation, observe_append, sweep_shards};
 pub use self::webhook::WebhookConfig;
 use self::{capacity::Capacity, handover::ObservedStart, metrics::Counters, webhook::Target};
+pub(crate) use self::{
+    capacity::MAX_CONNECTIONS,
+    node::{observe_activation, observe_append, sweep_shards},
+};
 use crate::archive::LeaseExpiry;
 
 /// The target of every kind that has none of its own.

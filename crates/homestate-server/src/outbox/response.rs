@@ -2,7 +2,8 @@
 
 use std::time::{Duration, SystemTime};
 
-use homestate_core::contract::{Delivery, EffectResult, Outcome};
+use homestate_authority::dispatcher::Delivery;
+use homestate_core::contract::{EffectResult, Outcome};
 use hyper::{
     HeaderMap, StatusCode,
     header::{CONTENT_ENCODING, RETRY_AFTER},

@@ -206,7 +206,7 @@ async fn new_leader_waits_for_the_retry_after_that_its_predecessor_received() {
     let id = ActionId::new("trip", homestate_core::DeviceId::CLOUD);
     for (now_ms, expected) in [(100_000, Command::Sleep { duration_ms: 500_000 }), (600_000, Command::Connect)] {
         household.now_ms.store(now_ms, Ordering::Relaxed);
-        let terms = homestate_core::contract::TargetTerms { retry_window_ms: Some(3_570_000) };
+        let terms = homestate_authority::dispatcher::TargetTerms { retry_window_ms: Some(3_570_000) };
         let mut successor = Dispatcher::new(id.clone(), Some(terms));
         let Command::Submit(check) = successor.handle_input(Input::Timer, 0, 0) else { panic!("expected a check") };
         assert_eq!(successor.handle_input(Input::Response(Some(household.submit(check))), 0, 0), expected);

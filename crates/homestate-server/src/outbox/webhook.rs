@@ -8,9 +8,10 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use homestate_authority::dispatcher::{Delivery, TargetTerms};
 use homestate_core::{
     HouseholdId,
-    contract::{Delivery, Dispatch, Outcome, TargetTerms},
+    contract::{Dispatch, Outcome},
 };
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::{StatusCode, Uri, client::conn::http1};

@@ -10,7 +10,7 @@ use homestate_core::{
     contract::{self, ActionId, Cause, ContentHash},
     escrow,
     item::PreparedWrite,
-    request, restore,
+    recovery, request,
     view::ItemView,
 };
 use tokio::time::{Instant, timeout_at};
@@ -47,7 +47,7 @@ impl HouseholdBackend {
         let prepare_all = |view: &mut dyn ItemView| {
             // The tokens of a stored write may be from a log that a restore has lost, so its receipt comes first.
             if let Some(id) = &id
-                && let Some(versions) = restore::find_stored_write(view, id)?
+                && let Some(versions) = recovery::find_stored_write(view, id)?
             {
                 return Ok(ControlFlow::Break(versions));
             }

@@ -18,8 +18,7 @@ use homestate_core::{
     record::Append,
     request::{Request, Response},
     restore::{ArchiveProgress, DEFAULT_STORE_IDLE_TIMEOUT_MS},
-    sync::resumption::PARTIAL_LIFETIME_MS,
-    wire::{CloseReason, Message},
+    wire::{CloseReason, Message, resumption::PARTIAL_LIFETIME_MS},
 };
 use homestate_server::{
     NodeError, NodeResult,

@@ -6,9 +6,10 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail, ensure};
+use homestate_authority::dispatcher::{Command, Delivery, Dispatcher, Input, TargetTerms};
 use homestate_core::{
     HouseholdId, Role,
-    contract::{self, ActionId, Command, Delivery, Dispatch, Dispatcher, Input, Outcome, TargetTerms},
+    contract::{self, ActionId, Dispatch, Outcome},
     request::{Request, Response},
 };
 use rand::{Rng as _, rngs::SmallRng};

@@ -9,10 +9,11 @@ use anyhow::{Result, ensure};
 use homestate::{Store, Version};
 use homestate_core::{
     Position,
+    encoding::decode_positions,
     log::{LogSource as _, Replica as _},
     memory_log::MemoryLog,
     view::ItemView as _,
-    wire::{ReuploadActor, decode_positions},
+    wire::ReuploadActor,
 };
 
 const MAX_RESTART_COUNT: usize = 2;
@@ -115,7 +116,7 @@ impl RepairRestarts {
 
 #[cfg(test)]
 mod tests {
-    use homestate_core::{ActorId, DeviceId, wire::encode_positions};
+    use homestate_core::{ActorId, DeviceId, encoding::encode_positions};
 
     use super::*;
 

@@ -3,9 +3,9 @@
 use std::{collections::VecDeque, hash::Hasher as _};
 
 use anyhow::Result;
-use homestate_core::{
-    sync::resumption::{MIN_PREVIEWED_BYTES, build_preview},
-    wire::{Fragment, FragmentKind, Message},
+use homestate_core::wire::{
+    Fragment, FragmentKind, Message,
+    resumption::{MIN_PREVIEWED_BYTES, build_preview},
 };
 use rand::Rng as _;
 

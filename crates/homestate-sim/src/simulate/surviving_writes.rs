@@ -9,10 +9,10 @@ use homestate_check::history;
 use homestate_core::{
     ActorId,
     batch::{Entry, Operation, WriteHeader},
+    encoding::decode_positions,
     log::Replica as _,
     restore::{get_copy_version, get_relinked_copy_version, may_be_copy_version},
     system::{decode_value, is_system_key},
-    wire::decode_positions,
 };
 
 use super::{

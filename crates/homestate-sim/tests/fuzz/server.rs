@@ -6,18 +6,21 @@ use homestate_core::{
     ActorId, Cursor, DeviceId, HouseholdId, Knowledge, Version,
     batch::{Batch, BatchBuilder, Operation, ValueColumn, WriteHeader},
     contract::{self, Action},
+    encoding::encode_positions,
     log::LogSource,
     memory_log::MemoryLog,
     request::Request,
     token::ReadToken,
     view::ItemView,
-    wire::{CloseReason, Hello, Message, ReuploadActor, Writes, encode_positions},
+    wire::{CloseReason, Hello, Message, ReuploadActor, Writes},
 };
 use homestate_net::{CertificateAuthority, Invite, InviteSecret};
 use proptest::{prelude::*, sample::select};
 
-use crate::cloud::{Cloud, build_principal};
-use crate::mutation::{Edit, MAX_HEAP_BYTES, apply_edits, build_config, generate_edits, mutate_frame};
+use crate::{
+    cloud::{Cloud, build_principal},
+    mutation::{Edit, MAX_HEAP_BYTES, apply_edits, build_config, generate_edits, mutate_frame},
+};
 
 /// Edits the document inside a token or an invite and repairs its checksum, to get past that check.
 fn edit_text(text: &str, prefix: &str, edits: &[Edit]) -> String {

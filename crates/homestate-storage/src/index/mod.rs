@@ -108,5 +108,5 @@ impl IndexCursor {
 pub fn read_live_positions(files: &mut FileSet, runs: &[Run]) -> Result<RoaringTreemap> {
     let Some(run) = runs.last() else { return Ok(RoaringTreemap::new()) };
     let bytes = files.read_block(run.file.id, run.summary)?;
-    homestate_core::wire::decode_positions(&bytes).map_err(|error| files.build_corrupt(run.file.id, error))
+    homestate_core::encoding::decode_positions(&bytes).map_err(|error| files.build_corrupt(run.file.id, error))
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use homestate_core::wire::encode_positions;
+use homestate_core::encoding::encode_positions;
 
 use super::{Job, tombstones::find_purgeable_tombstones};
 use crate::{

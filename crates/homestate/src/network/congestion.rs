@@ -5,10 +5,7 @@
 //! Only the receiver sees that. It closes the connection, which discards the queue, and opens a *paced* one: the
 //! request is answered first, and the download resumes at the same byte under a small window.
 
-use homestate_core::{
-    sync::resumption::PREVIEW_DELAY_MS,
-    wire::{Fragment, FragmentKind, Message},
-};
+use homestate_core::wire::{Fragment, FragmentKind, Message, resumption::PREVIEW_DELAY_MS};
 use tokio::time::{Duration, Instant};
 
 /// With [`RECONNECT_ROUND_TRIP_COUNT`] round trips, about what a new connection costs at 32 kbit/s.

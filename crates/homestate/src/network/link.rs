@@ -14,8 +14,7 @@ use futures::future::OptionFuture;
 use homestate_core::{
     Position,
     limits::MAX_MESSAGE_BYTES,
-    sync::resumption::MIN_PREVIEWED_BYTES,
-    wire::{AddressList, Message},
+    wire::{AddressList, Message, resumption::MIN_PREVIEWED_BYTES},
 };
 use homestate_net::{Framed, TlsStream, decode_frame};
 use tokio::{

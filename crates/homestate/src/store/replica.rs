@@ -2,15 +2,16 @@
 
 use std::ops::ControlFlow;
 
+use homestate_core as core;
 use homestate_core::{
-    self as core, Cursor, Position, Version,
+    Cursor, Position, Version,
     batch::{Batch, BatchBuilder, Entry, Operation},
     contract::ActionId,
     knowledge::{EpochHistory, VersionVector},
     limits::MAX_TRANSACTION_BYTES,
-    log::{ActorEntry, LogSource, Replica, RequiredBatch, Withholding},
+    log::{ActorEntry, CatchUpEndCache, LogSource, Replica, RequiredBatch, Takeovers, Withholding},
     record::Record,
-    sync::{CatchUpEndCache, Takeovers, check_sequences},
+    sync::check_sequences,
     system,
     view::ItemView,
     wire::{CatchUpEnd, LogChunk, StagedCatchUp},

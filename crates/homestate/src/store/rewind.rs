@@ -5,10 +5,11 @@ use std::{collections::BTreeMap, ops::ControlFlow};
 use homestate_core::{
     Cursor, DeviceId, Position, Version,
     contract::{ACTION_PREFIX, ActionId},
+    encoding::{decode_positions, encode_positions},
     knowledge::VersionVector,
     log::{ActorEntry, LogSource},
     token::LostLog,
-    wire::{ReuploadActor, decode_positions, encode_positions},
+    wire::ReuploadActor,
 };
 use roaring::RoaringTreemap;
 use rusqlite::Connection;

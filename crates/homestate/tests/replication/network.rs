@@ -13,8 +13,10 @@ use homestate::{
         memory_log::MemoryLog,
         request::Request,
         restore,
-        sync::resumption::{MIN_PREVIEWED_BYTES, build_preview},
-        wire::{Fragment, FragmentKind, Message},
+        wire::{
+            Fragment, FragmentKind, Message,
+            resumption::{MIN_PREVIEWED_BYTES, build_preview},
+        },
     },
     exchange::Event,
 };

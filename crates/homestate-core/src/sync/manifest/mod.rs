@@ -14,63 +14,20 @@
 mod receiver;
 mod sender;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::receiver::{ManifestContext, ManifestReceiver};
 pub(super) use self::{receiver::PeerManifest, sender::ManifestSender};
-use super::resumption::{Part, PrefixHash, compute_hash};
 use crate::{
     Cursor, Result, Version,
     knowledge::VersionVector,
-    wire::{Hello, Message, ReuploadActor, Welcome},
+    wire::{Hello, ManifestMessage, Matches, Message, ReuploadActor, Welcome, resumption::compute_hash},
 };
 
 /// A `Hello` lists up to this many actors itself, in about 1.5 KB.
 const MAX_LISTED_ACTOR_COUNT: usize = 128;
 /// A part is never previewed, so it leaves the receiver's partial message in place.
 const PART_BYTES: usize = 1 << 10;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ManifestMessage {
-    /// Precedes `Hello`, whose pending writes also have the `matches`. A manifest of one part follows it unrequested.
-    Reference {
-        hash: PrefixHash,
-        byte_count: u32,
-        matches: Matches,
-    },
-    /// Asks for the manifest from `offset` on.
-    Request {
-        offset: u32,
-    },
-    Part(Part),
-    /// The versions of the next `Welcome` or `Staged` also have these.
-    Matches(Matches),
-}
-
-/// A subset of a manifest's versions, as one bit for each.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Matches(Bytes);
-
-impl Matches {
-    /// Moves the versions that `base` has too out of `versions`.
-    fn extract(base: &VersionVector, versions: &mut VersionVector) -> Self {
-        let mut bits = Vec::new();
-        for (index, version) in base.iter().enumerate() {
-            if versions.get_sequence(version.actor) == version.sequence {
-                bits.resize(index / 8 + 1, 0);
-                bits[index / 8] |= 1 << (index % 8);
-            }
-        }
-        versions.retain(|version| version.sequence != 0 && version.sequence != base.get_sequence(version.actor));
-        Self(bits.into())
-    }
-
-    fn restore(&self, base: &VersionVector, versions: &mut VersionVector) {
-        let is_set = |index: usize| self.0.get(index / 8).is_some_and(|byte| byte & (1 << (index % 8)) != 0);
-        versions.extend(base.iter().enumerate().filter(|(index, _)| is_set(*index)).map(|(_, version)| version));
-    }
-}
 
 #[derive(Debug, Serialize, Deserialize)]
 struct Manifest {

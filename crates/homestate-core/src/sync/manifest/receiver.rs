@@ -5,8 +5,10 @@ use crate::{
     Error, Result,
     knowledge::VersionVector,
     limits::MAX_MESSAGE_BYTES,
-    sync::resumption::{Part, PrefixHash},
-    wire::{Hello, Message},
+    wire::{
+        Hello, Message,
+        resumption::{Part, PrefixHash},
+    },
 };
 
 /// What follows from one message to a [`ManifestReceiver`].

@@ -4,8 +4,7 @@ use super::{MAX_LISTED_ACTOR_COUNT, Manifest, ManifestMessage, Matches, PART_BYT
 use crate::{
     Result,
     knowledge::VersionVector,
-    sync::resumption::Part,
-    wire::{Hello, Message},
+    wire::{Hello, Message, resumption::Part},
 };
 
 /// A device's own manifest, in one session.

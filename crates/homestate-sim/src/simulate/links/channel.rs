@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 
 use anyhow::Result;
-use homestate_core::{
-    sync::resumption::{MIN_PREVIEWED_BYTES, PREVIEW_DELAY_MS, PREVIEW_INTERVAL_MS, build_preview},
-    wire::Message,
+use homestate_core::wire::{
+    Message,
+    resumption::{MIN_PREVIEWED_BYTES, PREVIEW_DELAY_MS, PREVIEW_INTERVAL_MS, build_preview},
 };
 use rand::{Rng as _, rngs::SmallRng};
 

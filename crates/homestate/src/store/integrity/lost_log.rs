@@ -17,13 +17,13 @@ use homestate_core::{
     ActorId, DeviceId, Position, Version,
     batch::{Operation, WriteHeader},
     contract::{self, POLICY_KEY},
+    encoding::encode_positions,
     knowledge::VersionVector,
     log::{ActorEntry, LogSource, Replica},
     membership,
     restore::{self, Reuploads, SkippedWrites, get_copy_version, may_be_copy_version},
     system::{self, DAMAGED_REPORT_KEY, PURGE_HORIZON_KEY, is_system_key},
     view::ItemView,
-    wire::encode_positions,
 };
 use roaring::RoaringTreemap;
 use rusqlite::Connection;

@@ -161,7 +161,7 @@ pub struct ActionStatus {
 }
 
 impl ActionStatus {
-    pub(super) fn new(request_id: &str, device: DeviceId, kind: &str, state: ActionState) -> Self {
+    pub(crate) fn new(request_id: &str, device: DeviceId, kind: &str, state: ActionState) -> Self {
         Self {
             request_id: request_id.to_owned(),
             device,

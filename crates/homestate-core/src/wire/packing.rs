@@ -10,8 +10,8 @@ use super::resumption::Extent;
 use crate::{
     Error, Result,
     batch::{KeyColumn, ValueColumn},
-    contract,
     limits::MAX_BATCH_VALUE_BYTES,
+    model,
     request::Request,
     token::ReadSet,
     wire::{LogChunk, Message, Writes},
@@ -91,7 +91,7 @@ pub(crate) fn pack_message(message: Message) -> Message {
 
 fn get_reads(request: &mut Request) -> Option<&mut ReadSet> {
     match request {
-        Request::Contract(contract::Request::Submit { submission, .. }) => Some(&mut submission.reads),
+        Request::Contract(model::Request::Submit { submission, .. }) => Some(&mut submission.reads),
         _ => None,
     }
 }

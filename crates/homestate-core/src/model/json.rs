@@ -31,12 +31,12 @@ impl JsonText {
     }
 
     /// Returns the form that content hashes cover: no spaces, sorted keys, and numbers rounded to 64 bits.
-    pub(super) fn normalize(&self) -> Result<Self> {
+    pub(crate) fn normalize(&self) -> Result<Self> {
         parse_json::<Value>(&self.0).map(Self::from)
     }
 }
 
-pub(super) fn parse_json<'a, T: Deserialize<'a>>(text: &'a str) -> Result<T> {
+pub(crate) fn parse_json<'a, T: Deserialize<'a>>(text: &'a str) -> Result<T> {
     serde_json::from_str(text).map_err(|error| Error::InvalidInput(format!("invalid JSON: {error}")))
 }
 

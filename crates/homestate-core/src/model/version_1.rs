@@ -13,7 +13,7 @@ use crate::{Position, Result, Role, Version, escrow::Funding};
 
 /// Hashes the fields that version 1 had, as it encoded them. A later field is appended only if it is set, so that an
 /// action that is retried across an upgrade is its own duplicate.
-pub(super) fn hash_action(action: &Action) -> Result<ContentHash> {
+pub(crate) fn hash_action(action: &Action) -> Result<ContentHash> {
     let Action {
         request_id,
         kind,
@@ -38,13 +38,13 @@ pub(super) fn hash_action(action: &Action) -> Result<ContentHash> {
 }
 
 /// As [`hash_action`].
-pub(super) fn hash_report(Report { outcome, charged, result, writes }: &Report) -> Result<ContentHash> {
+pub(crate) fn hash_report(Report { outcome, charged, result, writes }: &Report) -> Result<ContentHash> {
     let rounded_result = result.as_ref().map(JsonText::normalize).transpose()?;
     refine_hash(compute_hash(&(outcome, charged, rounded_result, writes))?, result.as_ref())
 }
 
 /// Returns `writes` as version 1 parsed them, if that differs: it took a JSON array of bytes for the value itself.
-pub(super) fn parse_byte_arrays(writes: &[ActionWrite]) -> Option<Vec<ActionWrite>> {
+pub(crate) fn parse_byte_arrays(writes: &[ActionWrite]) -> Option<Vec<ActionWrite>> {
     let parse_array = |write: &ActionWrite| {
         serde_json::from_slice::<Vec<u8>>(write.value.as_deref().filter(|value| value.starts_with(b"["))?).ok()
     };
@@ -145,7 +145,7 @@ impl From<ActionRecordV1> for ActionRecord {
 }
 
 #[derive(Deserialize)]
-pub(super) struct PolicyV1 {
+pub(crate) struct PolicyV1 {
     kinds: BTreeMap<String, KindPolicyV1>,
     writers: BTreeMap<String, Writers>,
 }

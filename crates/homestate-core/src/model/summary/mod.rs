@@ -7,7 +7,7 @@
 
 mod columns;
 mod pass;
-pub(super) mod receipts;
+pub(crate) mod receipts;
 mod trie;
 
 use std::collections::BTreeMap;
@@ -26,7 +26,7 @@ use crate::{
 
 /// An action without the text of its request id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct ActionHash {
+pub(crate) struct ActionHash {
     pub request_hash: [u8; 8],
     pub device: DeviceId,
 }
@@ -37,7 +37,7 @@ impl ActionHash {
     }
 }
 
-pub(super) fn hash_request_id(request_id: &str) -> [u8; 8] {
+pub(crate) fn hash_request_id(request_id: &str) -> [u8; 8] {
     let digest = Sha256::digest(request_id);
     std::array::from_fn(|index| digest[index])
 }
@@ -104,12 +104,12 @@ fn insert_merged<K: Ord>(records: &mut BTreeMap<K, ActionRecord>, key: K, record
     records.insert(key, merged);
 }
 
-pub(super) fn has_summaries(view: &mut dyn ItemView) -> Result<bool> {
+pub(crate) fn has_summaries(view: &mut dyn ItemView) -> Result<bool> {
     Ok(!trie::is_empty(view)?)
 }
 
 /// Returns, by device, the summarized records whose request id has the hash that `compute_hash` returns.
-pub(super) fn find_summarized_records(
+pub(crate) fn find_summarized_records(
     view: &mut dyn ItemView,
     compute_hash: impl FnOnce() -> [u8; 8],
 ) -> Result<BTreeMap<DeviceId, ActionRecord>> {
@@ -121,12 +121,12 @@ pub(super) fn find_summarized_records(
     Ok(records)
 }
 
-pub(super) fn get_summarized_record(view: &mut dyn ItemView, action: ActionHash) -> Result<Option<ActionRecord>> {
+pub(crate) fn get_summarized_record(view: &mut dyn ItemView, action: ActionHash) -> Result<Option<ActionRecord>> {
     Ok(find_summarized_records(view, || action.request_hash)?.remove(&action.device))
 }
 
 /// Returns `stored`, the record in the item of `id`, merged with its summary.
-pub(super) fn merge_summary(
+pub(crate) fn merge_summary(
     view: &mut dyn ItemView,
     id: &ActionId,
     stored: Option<ActionRecord>,
@@ -137,7 +137,7 @@ pub(super) fn merge_summary(
 }
 
 /// Returns the summarized commits that `filter` accepts. It reads every summary: only for restores.
-pub(super) fn find_summarized_commits(
+pub(crate) fn find_summarized_commits(
     view: &mut dyn ItemView,
     filter: impl Fn(&Commit) -> bool,
 ) -> Result<BTreeMap<ActionHash, ActionRecord>> {
@@ -154,7 +154,7 @@ pub(super) fn find_summarized_commits(
 
 /// Updates the summary of a gated commit whose later outcome has released its idempotency key, or taken it again. The
 /// summary of that key leads only to the action's summary, and not to its item.
-pub(super) fn update_summary(transaction: &mut dyn Transaction, id: &ActionId, record: &ActionRecord) -> Result<()> {
+pub(crate) fn update_summary(transaction: &mut dyn Transaction, id: &ActionId, record: &ActionRecord) -> Result<()> {
     let Some(commit) = record.get_commit().filter(|commit| commit.class == Consistency::Gated) else { return Ok(()) };
     let summarized = merge_summary(transaction, id, None)?;
     if summarized.is_some_and(|known| known.get_commit().map(Commit::is_void) != Some(commit.is_void())) {
@@ -163,13 +163,13 @@ pub(super) fn update_summary(transaction: &mut dyn Transaction, id: &ActionId, r
     Ok(())
 }
 
-pub(super) fn store_summary(transaction: &mut dyn Transaction, action: ActionHash, record: ActionRecord) -> Result<()> {
+pub(crate) fn store_summary(transaction: &mut dyn Transaction, action: ActionHash, record: ActionRecord) -> Result<()> {
     let entry = (u64::from_be_bytes(action.request_hash), Summary::for_action(action.device, record));
     trie::insert_entries(transaction, vec![entry])
 }
 
 /// Returns the hash in the key of an idempotency key's item or of a receipt, which ends with 32 hexadecimal digits.
-pub(super) fn parse_key_hash(key: &str) -> Option<u64> {
+pub(crate) fn parse_key_hash(key: &str) -> Option<u64> {
     u64::from_str_radix(key.rsplit('/').next()?.get(..16)?, 16).ok()
 }
 
@@ -178,7 +178,7 @@ fn find_key_summaries(view: &mut (impl ItemView + ?Sized), key: &str) -> Result<
 }
 
 /// Returns the summarized actions that have committed with the idempotency key whose item is at `key`.
-pub(super) fn list_idempotency_key_holders(view: &mut dyn ItemView, key: &str) -> Result<Vec<ActionHash>> {
+pub(crate) fn list_idempotency_key_holders(view: &mut dyn ItemView, key: &str) -> Result<Vec<ActionHash>> {
     let select_action = |summary| if let Summary::IdempotencyKey(action) = summary { Some(action) } else { None };
     Ok(find_key_summaries(view, key)?.into_iter().filter_map(select_action).collect())
 }

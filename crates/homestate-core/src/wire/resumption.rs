@@ -12,10 +12,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::{
-    fragments::{Fragment, FragmentKind},
-    packing::pack_message,
-};
+use super::{Fragment, FragmentKind, packing::pack_message};
 use crate::{Cursor, Result, wire::Message};
 
 /// How long a frame may be incomplete before its first preview.
@@ -33,7 +30,7 @@ const VOLATILE_SUFFIX_BYTES: usize = 16;
 
 pub type PrefixHash = [u8; 16];
 
-pub(super) fn compute_hash(bytes: &[u8]) -> PrefixHash {
+pub(crate) fn compute_hash(bytes: &[u8]) -> PrefixHash {
     *Sha256::digest(bytes).first_chunk().expect("SHA-256 is 32 bytes")
 }
 
@@ -128,7 +125,7 @@ impl PartialMessage {
     }
 
     /// Returns the rest of `message` if this is a prefix of it.
-    pub(super) fn build_remainder(&self, message: &Message) -> Result<Option<Fragment>> {
+    pub(crate) fn build_remainder(&self, message: &Message) -> Result<Option<Fragment>> {
         let message = if self.is_packed { pack_message(message.clone()) } else { message.clone() };
         let mut bytes = Bytes::from(postcard::to_stdvec(&message)?);
         let is_prefix = bytes.get(..self.byte_count as usize).is_some_and(|prefix| compute_hash(prefix) == self.hash);

@@ -6,7 +6,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::{ActionWrite, JsonText, policy::get_kind_policy, version_1::hash_action, write_basis::prepare_writes};
+use super::{ActionWrite, JsonText};
 use crate::{
     Cursor, DeviceId, Error, Result,
     delegation::Delegation,
@@ -14,7 +14,6 @@ use crate::{
     item::PreparedWrite,
     limits::{self, MAX_NAME_BYTES, validate_count, validate_size},
     token::{ReadSet, ReadToken},
-    view::ItemView,
 };
 
 pub const MAX_PAYLOAD_BYTES: usize = limits::MAX_VALUE_BYTES;
@@ -62,7 +61,7 @@ impl Executor {
         Self::Default
     }
 
-    pub(super) fn resolve(self, policy_executor: Option<Self>) -> Self {
+    pub(crate) fn resolve(self, policy_executor: Option<Self>) -> Self {
         if self == Self::Default { policy_executor.unwrap_or(Self::None) } else { self }
     }
 }
@@ -150,43 +149,6 @@ impl Action {
     pub fn new(request_id: impl Into<String>, kind: impl Into<String>) -> Self {
         Self { request_id: request_id.into(), kind: kind.into(), ..Self::default() }
     }
-
-    /// Validates the action and fixes what its writes supersede, as `device` sees them in `view`.
-    pub fn prepare(&self, view: &mut dyn ItemView, device: DeviceId) -> Result<Submission> {
-        let policy = if self.executor == Executor::Default { get_kind_policy(view, &self.kind)? } else { None };
-        let mut reads = ReadSet::from_tokens(view, &self.reads)?;
-        // The point of a declaration is the start of the log, from which every check would scan.
-        for (knowledge, _) in reads.groups.iter_mut().filter(|(_, reads)| reads.iter().all(Delegation::is_declaration))
-        {
-            *knowledge = view.get_knowledge()?;
-        }
-        let version_1_hash = self.find_version_1_hash(|| {
-            let id = super::ActionId::new(&self.request_id, device);
-            Ok(match super::get_record_or_hold(view, &id)? {
-                Some(record) => Some(record.content_hash),
-                None => super::SyncWaits::load(view)?.find_action(&id).map(|action| action.content_hash),
-            })
-        })?;
-        let submission = Submission {
-            request_id: self.request_id.clone(),
-            content_hash: version_1_hash.map_or_else(|| hash_action(self), Ok)?,
-            kind: self.kind.clone(),
-            consistency: self.consistency,
-            reads,
-            accept_conflicts: self.accept_conflicts,
-            spend: self.spend.clone(),
-            writes: prepare_writes(view, device, &self.writes, &self.reads)?,
-            cursor: view.get_knowledge()?.cursor,
-            idempotency_key: self.idempotency_key.clone(),
-            fresh_from: self.fresh_from.clone(),
-            expires_in_s: self.expires_in_s,
-            executor: self.executor.resolve(policy.and_then(|policy| policy.executor)),
-            payload: self.payload.clone(),
-        };
-        submission.validate()?;
-        submission.validate_total_size()?;
-        Ok(submission)
-    }
 }
 
 /// An [`Action`] whose writes have a basis, so that they never overwrite a concurrent write.
@@ -234,13 +196,13 @@ impl Submission {
     }
 
     /// The gate answers a failure with a refusal, because a device may have saved the action.
-    pub(super) fn validate_total_size(&self) -> Result<()> {
+    pub(crate) fn validate_total_size(&self) -> Result<()> {
         let byte_count = postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default())?;
         validate_size("the action with its reads, writes and payload", byte_count, limits::MAX_ACTION_BYTES)
     }
 }
 
-pub(super) fn compute_hash(value: &impl Serialize) -> Result<ContentHash> {
+pub(crate) fn compute_hash(value: &impl Serialize) -> Result<ContentHash> {
     let digest = Sha256::digest(postcard::to_stdvec(value)?);
     Ok(std::array::from_fn(|index| digest[index]))
 }
@@ -254,6 +216,6 @@ pub(crate) fn validate_name(field: &str, name: &str) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn validate_json_size(field: &str, text: Option<&JsonText>, limit: usize) -> Result<()> {
+pub(crate) fn validate_json_size(field: &str, text: Option<&JsonText>, limit: usize) -> Result<()> {
     validate_size(field, text.map_or(0, |text| text.as_str().len()), limit)
 }

@@ -7,8 +7,8 @@ use super::{
 };
 use crate::{
     DeviceId, Error, Position, Result,
-    contract::{ACTION_PREFIX, ActionId, idempotency::IDEMPOTENCY_PREFIX, record::decode_entry, write::RECEIPT_PREFIX},
     item::Item,
+    model::{ACTION_PREFIX, ActionId, idempotency::IDEMPOTENCY_PREFIX, record::decode_entry, write::RECEIPT_PREFIX},
     system,
     view::{ItemView, Transaction},
 };

@@ -21,7 +21,7 @@ pub struct Takeovers {
 
 impl Takeovers {
     /// Returns whether the peer may discard the catch-up from `head` to `staged_end`.
-    pub(super) fn record_attempt(&mut self, head: Cursor, staged_end: Cursor) -> bool {
+    pub(crate) fn record_attempt(&mut self, head: Cursor, staged_end: Cursor) -> bool {
         if self.head != head {
             *self = Self { head, ..Self::default() };
         }

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     DeviceId, Result,
-    escrow::HolderId,
+    id::HolderId,
     system,
     view::{ItemView, Transaction},
 };
@@ -36,7 +36,7 @@ const REQUEST_SUFFIX: &str = "\0\0";
 /// Identifies an action among those of its device. It is short, because each guard write has them all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Fingerprint {
-    pub(super) request_hash: [u8; 8],
+    pub(crate) request_hash: [u8; 8],
     content_hash: [u8; 4],
 }
 
@@ -47,7 +47,7 @@ impl Fingerprint {
         Self::from_hash(&submission.request_id, &submission.content_hash)
     }
 
-    pub(super) fn from_hash(request_id: &str, content_hash: &ContentHash) -> Self {
+    pub(crate) fn from_hash(request_id: &str, content_hash: &ContentHash) -> Self {
         Self {
             request_hash: hash_request_id(request_id),
             content_hash: std::array::from_fn(|index| content_hash[index]),
@@ -89,12 +89,12 @@ impl Fingerprint {
     }
 
     /// `data` has up to 8 bytes.
-    pub(super) fn for_attachment(data: &[u8]) -> Self {
+    pub(crate) fn for_attachment(data: &[u8]) -> Self {
         let request_hash = std::array::from_fn(|index| data.get(index).copied().unwrap_or(0));
         Self { request_hash, content_hash: ATTACHMENT_TAG }
     }
 
-    pub(super) fn get_attachment(&self) -> Option<[u8; 8]> {
+    pub(crate) fn get_attachment(&self) -> Option<[u8; 8]> {
         (self.content_hash == ATTACHMENT_TAG).then_some(self.request_hash)
     }
 
@@ -196,7 +196,7 @@ pub fn list_unrefused_actions(view: &mut dyn ItemView, device: DeviceId) -> Resu
 }
 
 /// Returns those of `guarded` that have a duplicate record, and may stand for a commit of `device`.
-pub(super) fn list_possible_commits<'a>(
+pub(crate) fn list_possible_commits<'a>(
     view: &mut dyn ItemView,
     device: DeviceId,
     guarded: impl IntoIterator<Item = &'a Fingerprint>,

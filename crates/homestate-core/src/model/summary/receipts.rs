@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{Summary, find_key_summaries, trie};
 use crate::{
     Position, Result,
-    contract::{content_hash::shorten_hash, write::Receipt},
+    model::{content_hash::shorten_hash, write::Receipt},
     view::{ItemView, Transaction},
 };
 
@@ -34,10 +34,7 @@ impl Summary {
 }
 
 /// Returns the summarized receipt whose item was at `key`, and a dropped one only if there is no other.
-pub(in crate::contract) fn find_summarized_receipt(
-    view: &mut (impl ItemView + ?Sized),
-    key: &str,
-) -> Result<Option<Receipt>> {
+pub(crate) fn find_summarized_receipt(view: &mut (impl ItemView + ?Sized), key: &str) -> Result<Option<Receipt>> {
     let receipts: Vec<_> = find_key_summaries(view, key)?.into_iter().filter_map(Summary::into_receipt).collect();
     let is_dropped = |receipt: &Receipt| {
         receipts.iter().any(|(other, kind)| *kind == ReceiptKind::Dropped && other.versions == receipt.versions)
@@ -47,13 +44,13 @@ pub(in crate::contract) fn find_summarized_receipt(
 
 /// What the summaries have of one request id of the cloud service.
 #[derive(Default)]
-pub(in crate::contract) struct ServiceReceipts {
+pub(crate) struct ServiceReceipts {
     /// Each with the position of the node that has it.
     pub stored: Vec<(Receipt, Option<Position>)>,
     pub dropped: Vec<Receipt>,
 }
 
-pub(in crate::contract) fn find_service_receipts(view: &mut dyn ItemView, hash: u64) -> Result<ServiceReceipts> {
+pub(crate) fn find_service_receipts(view: &mut dyn ItemView, hash: u64) -> Result<ServiceReceipts> {
     let mut receipts = ServiceReceipts::default();
     for (summary, position) in trie::locate_summaries(view, || hash)? {
         match summary.into_receipt() {
@@ -66,7 +63,7 @@ pub(in crate::contract) fn find_service_receipts(view: &mut dyn ItemView, hash: 
 }
 
 /// Returns the hashes of the cloud service's receipts in the nodes that have changed after `position`.
-pub(in crate::contract) fn list_changed_receipts(view: &mut dyn ItemView, position: Position) -> Result<BTreeSet<u64>> {
+pub(crate) fn list_changed_receipts(view: &mut dyn ItemView, position: Position) -> Result<BTreeSet<u64>> {
     let mut hashes = BTreeSet::new();
     trie::visit_changed_entries(view, position, |(hash, summary)| {
         hashes.extend(matches!(summary, Summary::Receipt { kind: ReceiptKind::Service, .. }).then_some(hash));
@@ -74,7 +71,7 @@ pub(in crate::contract) fn list_changed_receipts(view: &mut dyn ItemView, positi
     Ok(hashes)
 }
 
-pub(in crate::contract) fn mark_receipts_dropped<'a>(
+pub(crate) fn mark_receipts_dropped<'a>(
     transaction: &mut dyn Transaction,
     receipts: impl Iterator<Item = (u64, &'a Receipt)>,
 ) -> Result<()> {

@@ -11,9 +11,7 @@ use crate::{
     Error, Principal, Result, Role, Version,
     escrow::validate_budget_name,
     item::{LiveVersion, PreparedWrite},
-    limits,
-    request::Context,
-    system,
+    limits, system,
     view::{ItemView, Transaction},
 };
 
@@ -216,7 +214,7 @@ impl Policy {
     }
 
     /// Describes the first of `writes` that `principal` may not make.
-    pub(super) fn find_forbidden_write(&self, principal: &Principal, writes: &[PreparedWrite]) -> Option<String> {
+    pub(crate) fn find_forbidden_write(&self, principal: &Principal, writes: &[PreparedWrite]) -> Option<String> {
         writes.iter().find_map(|write| self.find_write_violation(principal, &write.key, write.value.is_none()))
     }
 }
@@ -232,7 +230,7 @@ pub fn list_policies(view: &mut dyn ItemView) -> Result<Vec<Policy>> {
 }
 
 /// Returns `None` if no owner has set a policy.
-pub(super) fn find_policy(view: &mut dyn ItemView) -> Result<Option<Policy>> {
+pub(crate) fn find_policy(view: &mut dyn ItemView) -> Result<Option<Policy>> {
     let stored = match system::read_value(view, POLICY_KEY, StoredPolicy::merge)? {
         None => view.read_initial_policy()?.map(|value| system::decode_value(&value)).transpose()?,
         stored => stored,
@@ -242,14 +240,6 @@ pub(super) fn find_policy(view: &mut dyn ItemView) -> Result<Option<Policy>> {
 
 pub fn get_kind_policy(view: &mut dyn ItemView, kind: &str) -> Result<Option<KindPolicy>> {
     Ok(get_policy(view)?.take_kind(kind))
-}
-
-pub(super) fn set_policy(context: &mut Context<'_>, policy: Policy) -> Result<()> {
-    policy.validate()?;
-    super::sync_wait::extend_waits(context, &policy)?;
-    crate::restore::RuleOrigins::record_rule(context.transaction, context.now_ms)?;
-    crate::restore::LastChange::record_change(context.transaction, POLICY_KEY, context.now_ms)?;
-    StoredPolicy { set_at_ms: context.now_ms, policy }.write(context.transaction)
 }
 
 /// Checks that `principal` may make these user writes. Called before the local save.

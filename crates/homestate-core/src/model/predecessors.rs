@@ -43,7 +43,7 @@ impl Predecessors {
     }
 
     /// Call it after the decision on `id` is written.
-    pub(super) fn delete(transaction: &mut dyn Transaction, id: &ActionId) -> Result<()> {
+    pub(crate) fn delete(transaction: &mut dyn Transaction, id: &ActionId) -> Result<()> {
         let is_unneeded = Self::load(transaction, id)?.is_some() && !Self::are_retained(transaction, id)?;
         if is_unneeded { Self::delete_retained(transaction, id) } else { Ok(()) }
     }
@@ -59,7 +59,7 @@ impl Predecessors {
     }
 
     /// Calls [`Self::supersede_versions`] with the stored predecessors of `id`.
-    pub(super) fn extend_bases(view: &mut dyn ItemView, id: &ActionId, writes: &mut [PreparedWrite]) -> Result<()> {
+    pub(crate) fn extend_bases(view: &mut dyn ItemView, id: &ActionId, writes: &mut [PreparedWrite]) -> Result<()> {
         let Some(predecessors) = (if writes.is_empty() { None } else { Self::load(view, id)? }) else { return Ok(()) };
         predecessors.supersede_versions(view, id.device, writes)
     }

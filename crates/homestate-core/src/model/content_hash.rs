@@ -12,13 +12,13 @@ use super::{ContentHash, JsonText, action::compute_hash, json::parse_json};
 use crate::Result;
 
 const PRECISE_TAG: [u8; 4] = *b"num2";
-pub(super) const SHORT_HASH_BYTES: usize = 6;
+pub(crate) const SHORT_HASH_BYTES: usize = 6;
 const TAG_RANGE: Range<usize> = SHORT_HASH_BYTES..SHORT_HASH_BYTES + PRECISE_TAG.len();
 /// Follows [`PRECISE_TAG`], so that every release keeps it in a summary and compares only the bytes before the tags.
 const CONFIRMATION_TAG: [u8; 6] = *b"agreed";
 
 /// Returns the hash of content that includes `json`, and whose version 1 hash is `rounded_hash`.
-pub(super) fn refine_hash(rounded_hash: ContentHash, json: Option<&JsonText>) -> Result<ContentHash> {
+pub(crate) fn refine_hash(rounded_hash: ContentHash, json: Option<&JsonText>) -> Result<ContentHash> {
     let mut numbers = Vec::new();
     json.map_or(Ok(()), |json| collect_rounded_numbers(json.as_str(), &mut numbers))?;
     if numbers.is_empty() {
@@ -35,18 +35,18 @@ fn is_precise(hash: &ContentHash) -> bool {
 }
 
 /// Marks `report_hash` as that of a report which agrees with the outcome of the executor or the gate.
-pub(super) fn add_confirmation_tag(mut report_hash: ContentHash) -> ContentHash {
+pub(crate) fn add_confirmation_tag(mut report_hash: ContentHash) -> ContentHash {
     report_hash[TAG_RANGE].copy_from_slice(&PRECISE_TAG);
     report_hash[TAG_RANGE.end..].copy_from_slice(&CONFIRMATION_TAG);
     report_hash
 }
 
-pub(super) fn has_confirmation_tag(report_hash: ContentHash) -> bool {
+pub(crate) fn has_confirmation_tag(report_hash: ContentHash) -> bool {
     report_hash == add_confirmation_tag(report_hash)
 }
 
 /// Zeroes all but [`SHORT_HASH_BYTES`], so that the hash compresses. A precise hash stays as it is.
-pub(super) fn shorten_hash(mut hash: ContentHash) -> ContentHash {
+pub(crate) fn shorten_hash(mut hash: ContentHash) -> ContentHash {
     if !is_precise(&hash) {
         hash[SHORT_HASH_BYTES..].fill(0);
     }

@@ -13,17 +13,17 @@ use crate::{
     view::{ItemView, Transaction},
 };
 
-pub(super) const IDEMPOTENCY_PREFIX: &str = "\0idempotency/";
+pub(crate) const IDEMPOTENCY_PREFIX: &str = "\0idempotency/";
 
 /// Returns the system key that stands for the submission's idempotency key, if it has one.
-pub(super) fn build_idempotency_key(submission: &Submission) -> Result<Option<String>> {
+pub(crate) fn build_idempotency_key(submission: &Submission) -> Result<Option<String>> {
     let hash = submission.idempotency_key.as_ref().map(compute_hash).transpose()?;
     Ok(hash.map(|hash| format!("{IDEMPOTENCY_PREFIX}{:032x}", u128::from_be_bytes(hash))))
 }
 
 /// Makes `key` name the action `id`, and returns whether that took a write. It keeps naming the earlier actions,
 /// because a later report may overturn their failure.
-pub(super) fn take_idempotency_key(transaction: &mut dyn Transaction, key: String, id: &ActionId) -> Result<bool> {
+pub(crate) fn take_idempotency_key(transaction: &mut dyn Transaction, key: String, id: &ActionId) -> Result<bool> {
     let value = system::encode_value(id)?;
     let is_missing = transaction.get_item(&key)?.iter_values().all(|known| *known != value);
     if is_missing {
@@ -33,7 +33,7 @@ pub(super) fn take_idempotency_key(transaction: &mut dyn Transaction, key: Strin
 }
 
 /// Returns the refusal of `submission` if another action has its idempotency key.
-pub(super) fn find_duplicate(view: &mut dyn ItemView, submission: &Submission) -> Result<Option<Cause>> {
+pub(crate) fn find_duplicate(view: &mut dyn ItemView, submission: &Submission) -> Result<Option<Cause>> {
     let Some(key) = build_idempotency_key(submission)? else { return Ok(None) };
     let is_void =
         |record: Option<ActionRecord>| record.as_ref().and_then(ActionRecord::get_commit).is_some_and(Commit::is_void);

@@ -5,7 +5,7 @@
 //! change, and is `not_run` at its expiry. A request that may have arrived is repeated only to an
 //! idempotent target. The authority rechecks the action before every attempt.
 
-use super::{ActionId, Dispatch, EffectResult, EffectState, Outcome, Request, Response};
+use homestate_core::contract::{ActionId, Dispatch, EffectResult, EffectState, Outcome, Request, Response};
 
 /// A dispatch that is older than this when it could be sent is requested again, with a recheck.
 const DISPATCH_LIFETIME_MS: u64 = 10_000;

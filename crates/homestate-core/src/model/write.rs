@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use super::{
     ActionId, ContentHash, Fingerprint,
     action::{compute_hash, validate_name},
-    check_write_permission,
     content_hash::{SHORT_HASH_BYTES, has_confirmation_tag, shorten_hash},
     is_same_content,
     summary::{
@@ -17,16 +16,12 @@ use super::{
     },
 };
 use crate::{
-    DeviceId, Error, Position, Result, Version,
-    item::PreparedWrite,
-    limits,
-    request::Context,
-    system,
+    DeviceId, Error, Position, Result, Version, system,
     token::SelectorSet,
     view::{ItemView, Transaction},
 };
 
-pub(super) const RECEIPT_PREFIX: &str = "\0receipt/";
+pub(crate) const RECEIPT_PREFIX: &str = "\0receipt/";
 
 /// The identity of a transaction among those of its principal.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,7 +32,7 @@ pub struct WriteId {
 
 /// The duplicate record of a transaction. It never expires.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Receipt {
+pub(crate) struct Receipt {
     pub content_hash: ContentHash,
     pub versions: Vec<Version>,
 }
@@ -59,7 +54,7 @@ impl WriteId {
     }
 
     /// Identifies a report among those of the action `id`. No caller's request id has a control character.
-    pub(super) fn for_report(id: &ActionId, mut report_hash: ContentHash) -> Self {
+    pub(crate) fn for_report(id: &ActionId, mut report_hash: ContentHash) -> Self {
         if has_confirmation_tag(report_hash) {
             report_hash[SHORT_HASH_BYTES..].fill(0);
         }
@@ -72,7 +67,7 @@ impl WriteId {
     }
 
     /// Makes [`Self::save_once`] save this transaction again.
-    pub(super) fn delete_receipt(&self, transaction: &mut dyn Transaction, device: DeviceId) -> Result<()> {
+    pub(crate) fn delete_receipt(&self, transaction: &mut dyn Transaction, device: DeviceId) -> Result<()> {
         let key = build_receipt_key(&ActionId::new(&self.request_id, device))?;
         if transaction.get_item(&key)?.is_absent() { Ok(()) } else { system::delete_value(transaction, &key) }
     }
@@ -108,20 +103,6 @@ impl WriteId {
 
 fn build_receipt_key(id: &ActionId) -> Result<String> {
     Ok(format!("{RECEIPT_PREFIX}{:032x}", u128::from_be_bytes(compute_hash(id)?)))
-}
-
-/// Applies the transaction of a principal that has no replica.
-pub fn save_writes(context: &mut Context<'_>, id: Option<WriteId>, writes: Vec<PreparedWrite>) -> Result<Vec<Version>> {
-    limits::validate_transaction(writes.iter().map(|write| (write.key.as_str(), write.value.as_deref())))?;
-    let principal = context.principal;
-    let save = |transaction: &mut (dyn Transaction + '_)| {
-        check_write_permission(transaction, principal, &writes)?;
-        writes.into_iter().map(|write| transaction.write(write)).collect()
-    };
-    match id {
-        Some(id) => id.save_once(context.transaction, principal.device, save),
-        None => save(context.transaction),
-    }
 }
 
 /// A transaction that the authority stored twice, because a restore had lost its receipt.

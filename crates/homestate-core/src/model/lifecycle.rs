@@ -192,7 +192,7 @@ impl Hold {
 }
 
 impl Charge {
-    pub(super) fn new(spend: Spend, funding: Funding) -> Self {
+    pub(crate) fn new(spend: Spend, funding: Funding) -> Self {
         Self { spend, funding, reported: None, refunds: BTreeMap::new(), credited: 0, credit_count: 0 }
     }
 }
@@ -217,7 +217,7 @@ impl Commit {
     }
 
     /// Reports whether no transition has followed the commit.
-    pub(super) fn is_unchanged(&self) -> bool {
+    pub(crate) fn is_unchanged(&self) -> bool {
         let Self { class, executor, process, writes, .. } = *self;
         let charge = self.charge.as_ref().map(|charge| Charge::new(charge.spend.clone(), charge.funding));
         *self == Self { class, executor, process, writes, charge, ..Self::default() }
@@ -235,14 +235,14 @@ impl Commit {
     }
 
     /// Returns the value that [`Charge::credited`] must have, if it has another.
-    pub(super) fn find_due_credit(&self) -> Option<i64> {
+    pub(crate) fn find_due_credit(&self) -> Option<i64> {
         let charge = self.charge.as_ref()?;
         // Both are at most `MAX_AMOUNT`.
         Some(charge.spend.amount as i64 - self.get_net_charge()? as i64).filter(|due| *due != charge.credited)
     }
 
     /// Returns why the effect was not run or waits, or that a cancellation has not undone the commit.
-    pub(super) fn get_visible_cause(&self) -> Option<Cause> {
+    pub(crate) fn get_visible_cause(&self) -> Option<Cause> {
         let (reason, detail) = match self.outcome {
             outcome if outcome == Some(Outcome::NotRun) || self.is_contradicted() => return self.stop_cause.clone(),
             None if self.is_cancel_requested && self.is_pending() => {
@@ -258,7 +258,7 @@ impl Commit {
     }
 
     /// Combines concurrent versions, field by field.
-    pub(super) fn merge(&mut self, other: Self) {
+    pub(crate) fn merge(&mut self, other: Self) {
         let executor_outcome = self.get_executor_outcome().max(other.get_executor_outcome());
         if other.is_contradicted() && !self.is_contradicted() {
             self.stop_cause = None;
@@ -293,7 +293,7 @@ impl Commit {
         }
     }
 
-    pub(super) fn is_contradicted(&self) -> bool {
+    pub(crate) fn is_contradicted(&self) -> bool {
         self.stop_cause.as_ref().is_some_and(|cause| cause.reason == Reason::Conflict)
     }
 
@@ -338,7 +338,7 @@ impl Commit {
     }
 
     /// Drops a report that would win the merge against the outcome that the executor or the gate recorded in `earlier`.
-    pub(super) fn discard_contradicting_report(&mut self, earlier: &Self) {
+    pub(crate) fn discard_contradicting_report(&mut self, earlier: &Self) {
         if let Some((kept, discarded)) = self.find_contradiction(earlier)
             && self.get_executor_outcome().is_none()
             && earlier.get_executor_outcome() == Some(kept)

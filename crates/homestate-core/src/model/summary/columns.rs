@@ -7,8 +7,8 @@ use super::Summary;
 use crate::{
     Error, Result,
     batch::{ValueColumn, varint},
-    contract::content_hash::SHORT_HASH_BYTES,
     escrow::Funding,
+    model::content_hash::SHORT_HASH_BYTES,
 };
 
 /// Moves a field into the column or out of it. `None` if the column ends early.

@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     Cursor, DeviceId, Error, Position, Result, Version,
-    escrow::HolderId,
+    id::HolderId,
     item::{CausalContext, Item, PreparedWrite},
     membership, system,
     view::{ItemView, Transaction},
@@ -111,7 +111,7 @@ impl ActionRecord {
     pub const REWRITE_READ_POSITION: Position = 2;
 
     /// Returns the initial state of an action that has reached the gate.
-    pub(super) fn for_arrival(content_hash: ContentHash, kind: &str, spend: Option<Spend>, expires_at_ms: i64) -> Self {
+    pub(crate) fn for_arrival(content_hash: ContentHash, kind: &str, spend: Option<Spend>, expires_at_ms: i64) -> Self {
         let hold = Hold { cause: Cause::new(Reason::NeedsGate, ""), spend, expires_at_ms, is_cancel_requested: false };
         Self {
             content_hash,
@@ -123,7 +123,7 @@ impl ActionRecord {
     }
 
     /// Ends the hold with the gate's decision against the log through `position`.
-    pub(super) fn decide(&mut self, transition: Transition, position: Position, now_ms: i64) -> Result<()> {
+    pub(crate) fn decide(&mut self, transition: Transition, position: Position, now_ms: i64) -> Result<()> {
         self.decision.apply(transition)?;
         (self.position, self.decided_at_ms) = (position, Some(now_ms));
         Ok(())
@@ -174,13 +174,13 @@ impl ActionRecord {
     }
 
     /// As [`Self::merge`], with a version that follows this one in the log.
-    pub(super) fn merge_later(self, later: Self) -> Self {
+    pub(crate) fn merge_later(self, later: Self) -> Self {
         let later = later.discard_contradicting_report(&self);
         self.merge(later)
     }
 
     /// Prepares this version for its merge with `earlier`, which precedes it in the log.
-    pub(super) fn discard_contradicting_report(mut self, earlier: &Self) -> Self {
+    pub(crate) fn discard_contradicting_report(mut self, earlier: &Self) -> Self {
         if (self.position, self.decided_at_ms) == (earlier.position, earlier.decided_at_ms)
             && let (Some(commit), Some(earlier)) = (self.get_commit_mut(), earlier.get_commit())
         {
@@ -241,7 +241,7 @@ fn decode_record(item: &Item) -> Result<Option<ActionRecord>> {
 }
 
 /// Stores the merge of versions whose outcomes contradict each other, which an earlier release merges differently.
-pub(super) fn replace_contradicting_versions(
+pub(crate) fn replace_contradicting_versions(
     transaction: &mut dyn Transaction,
     id: &ActionId,
     record: &ActionRecord,
@@ -280,7 +280,7 @@ pub fn apply_transition(
 }
 
 /// Writes the record of an action that has none, without a second lookup.
-pub(super) fn insert_record(transaction: &mut dyn Transaction, id: &ActionId, record: &ActionRecord) -> Result<()> {
+pub(crate) fn insert_record(transaction: &mut dyn Transaction, id: &ActionId, record: &ActionRecord) -> Result<()> {
     let value = Some(system::encode_value(record)?);
     transaction
         .write(PreparedWrite { key: id.build_key(ACTION_PREFIX), value, basis: CausalContext::default() })
@@ -288,7 +288,7 @@ pub(super) fn insert_record(transaction: &mut dyn Transaction, id: &ActionId, re
 }
 
 /// Applies an action's user writes, and returns the value of [`Commit::writes`].
-pub(super) fn apply_writes(
+pub(crate) fn apply_writes(
     transaction: &mut dyn Transaction,
     writes: impl IntoIterator<Item = PreparedWrite>,
 ) -> Result<Option<(Version, u32)>> {
@@ -297,7 +297,7 @@ pub(super) fn apply_writes(
 
 /// As [`apply_writes`], for writes that were prepared at `cursor`. If a cloud restore has lost that cursor, their read
 /// positions say nothing about this log, so they count as below every purge horizon.
-pub(super) fn apply_submitted_writes(
+pub(crate) fn apply_submitted_writes(
     transaction: &mut dyn Transaction,
     cursor: Cursor,
     mut writes: Vec<PreparedWrite>,
@@ -352,7 +352,7 @@ fn resolve_request_id(view: &mut dyn ItemView, request_id: &str, device: DeviceI
     end_orphaned_effect(view, (id, record))
 }
 
-pub(super) fn build_unknown_action_error(request_id: &str) -> Error {
+pub(crate) fn build_unknown_action_error(request_id: &str) -> Error {
     Error::NotFound(format!("no action has request_id {request_id:?}"))
 }
 
@@ -364,7 +364,7 @@ pub fn list_actions(view: &mut dyn ItemView, after: Option<&ActionId>, limit: us
 }
 
 /// Gives a removed device's pending effect the outcome `unknown`. Doing so at the removal would read every record.
-pub(super) fn end_orphaned_effect(
+pub(crate) fn end_orphaned_effect(
     view: &mut dyn ItemView,
     (id, mut record): (ActionId, ActionRecord),
 ) -> Result<(ActionId, ActionRecord)> {
@@ -434,7 +434,7 @@ pub(crate) fn find_records(
 }
 
 /// As [`find_records`], also for refusals and holds.
-pub(super) fn select_records(
+pub(crate) fn select_records(
     view: &mut dyn ItemView,
     filter: impl Fn(&ActionId, &ActionRecord) -> bool,
 ) -> Result<Vec<(ActionId, ActionRecord)>> {
@@ -465,7 +465,7 @@ fn list_records(
     items.iter().map(read_entry).collect()
 }
 
-pub(super) fn decode_entry(item: &Item) -> Result<(ActionId, ActionRecord)> {
+pub(crate) fn decode_entry(item: &Item) -> Result<(ActionId, ActionRecord)> {
     ActionId::parse_key(&item.key)
         .zip(decode_record(item)?)
         .ok_or_else(|| Error::Malformed(format!("{:?} is not an action record", item.key)))

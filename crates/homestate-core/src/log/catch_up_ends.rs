@@ -20,11 +20,11 @@ pub struct CatchUpEndCache(Vec<(Position, CatchUpEnd)>);
 impl SystemValue for CatchUpEndCache {}
 
 impl CatchUpEndCache {
-    pub(super) fn iter_ends(&self, visible_position: Position) -> impl Iterator<Item = &CatchUpEnd> {
+    pub(crate) fn iter_ends(&self, visible_position: Position) -> impl Iterator<Item = &CatchUpEnd> {
         self.0.iter().filter(move |(position, _)| *position == visible_position).map(|(_, end)| end)
     }
 
-    pub(super) fn insert_end(&mut self, visible_position: Position, end: CatchUpEnd) {
+    pub(crate) fn insert_end(&mut self, visible_position: Position, end: CatchUpEnd) {
         self.0.push((visible_position, end));
         while self.0.len() > MAX_ENTRY_COUNT || self.count_encoded_bytes() > MAX_ENCODED_BYTES {
             self.0.remove(0);

@@ -3,12 +3,13 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Action, ActionId, ActionState, ActionStatus, Attempt, ContentHash, EffectResult, EffectState, GateReply, Outbox,
-    Policy, Report, Submission,
+    Action, ActionId, ActionRecord, ActionState, ActionStatus, Cause, ContentHash, EffectResult, EffectState, Outbox,
+    Permit, Policy, Process, Report, Submission,
 };
 use crate::{
     DeviceId, Position,
-    escrow::{BudgetDefinition, Directive, HolderId},
+    escrow::{BudgetDefinition, Directive},
+    id::HolderId,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -180,4 +181,35 @@ pub enum Event {
     /// The time that the last call of [`super::get_next_deadline_ms`] returned has come, or the server
     /// asked for an evaluation.
     Timer,
+}
+
+/// What differs between the requests for one submission.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Attempt {
+    /// The time since the action was submitted, as the device measures or estimates it.
+    pub age_ms: i64,
+    /// A reading of the authority's clock from before the submission. It bounds `age_ms`.
+    pub not_before_ms: Option<i64>,
+    /// The process that asks for the permit of [`Executor::Device`].
+    pub process: Option<Process>,
+}
+
+/// The gate's answer to a submission or a cancellation.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum GateReply {
+    Decided {
+        record: ActionRecord,
+        permit: Permit,
+    },
+    /// The gate has stored the action. Its decision arrives with the log.
+    Held {
+        record: ActionRecord,
+        /// Present if the wait is bounded by seconds.
+        decision_delay_ms: Option<u64>,
+    },
+    /// The action must wait, and the gate held [`super::MAX_HELD_ACTIONS`] others at `position`. Nothing was stored.
+    Full {
+        cause: Cause,
+        position: Position,
+    },
 }

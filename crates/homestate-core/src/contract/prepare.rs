@@ -1,0 +1,49 @@
+//! Turns an [`Action`] into the [`Submission`] that a device stores and the gate evaluates.
+
+use super::{Action, ActionId, Executor, Submission, SyncWaits, get_record_or_hold, write_basis::prepare_writes};
+use crate::{
+    DeviceId, Result,
+    delegation::Delegation,
+    model::{policy::get_kind_policy, version_1::hash_action},
+    token::ReadSet,
+    view::ItemView,
+};
+
+impl Action {
+    /// Validates the action and fixes what its writes supersede, as `device` sees them in `view`.
+    pub fn prepare(&self, view: &mut dyn ItemView, device: DeviceId) -> Result<Submission> {
+        let policy = if self.executor == Executor::Default { get_kind_policy(view, &self.kind)? } else { None };
+        let mut reads = ReadSet::from_tokens(view, &self.reads)?;
+        // The point of a declaration is the start of the log, from which every check would scan.
+        for (knowledge, _) in reads.groups.iter_mut().filter(|(_, reads)| reads.iter().all(Delegation::is_declaration))
+        {
+            *knowledge = view.get_knowledge()?;
+        }
+        let version_1_hash = self.find_version_1_hash(|| {
+            let id = ActionId::new(&self.request_id, device);
+            Ok(match get_record_or_hold(view, &id)? {
+                Some(record) => Some(record.content_hash),
+                None => SyncWaits::load(view)?.find_action(&id).map(|action| action.content_hash),
+            })
+        })?;
+        let submission = Submission {
+            request_id: self.request_id.clone(),
+            content_hash: version_1_hash.map_or_else(|| hash_action(self), Ok)?,
+            kind: self.kind.clone(),
+            consistency: self.consistency,
+            reads,
+            accept_conflicts: self.accept_conflicts,
+            spend: self.spend.clone(),
+            writes: prepare_writes(view, device, &self.writes, &self.reads)?,
+            cursor: view.get_knowledge()?.cursor,
+            idempotency_key: self.idempotency_key.clone(),
+            fresh_from: self.fresh_from.clone(),
+            expires_in_s: self.expires_in_s,
+            executor: self.executor.resolve(policy.and_then(|policy| policy.executor)),
+            payload: self.payload.clone(),
+        };
+        submission.validate()?;
+        submission.validate_total_size()?;
+        Ok(submission)
+    }
+}

@@ -1,0 +1,46 @@
+//! The data of contracts: actions, the policy, action records, effects and the gate's messages, with their merge rules and
+//! storage keys. Nothing here decides an action. [`crate::contract`] does, and exports these types.
+
+pub(crate) mod action;
+pub(crate) mod content_hash;
+pub(crate) mod effect;
+pub(crate) mod idempotency;
+pub(crate) mod json;
+pub(crate) mod lifecycle;
+pub(crate) mod lost;
+pub(crate) mod lost_report;
+pub(crate) mod messages;
+pub(crate) mod policy;
+pub(crate) mod predecessors;
+pub(crate) mod record;
+pub(crate) mod status;
+pub(crate) mod summary;
+pub(crate) mod version_1;
+pub(crate) mod write;
+
+pub(crate) use self::{
+    action::validate_name,
+    record::{find_charges, find_records, find_repeated_charges},
+};
+pub use self::{
+    action::{Action, Consistency, ContentHash, Executor, MAX_RESULT_BYTES, OnUnavailable, Spend, Submission},
+    content_hash::is_same_content,
+    effect::{Dispatch, Effect, EffectResult, EffectState, Outbox, OutboxEntry, Permit, Report},
+    json::{ActionWrite, JsonText},
+    lifecycle::{Charge, Commit, Decision, Hold, Transition},
+    lost::{Fingerprint, get_lost_commit, has_lost_fingerprint, list_unrefused_actions, record_lost_commits},
+    messages::{Attempt, Event, GateReply, Request, Response},
+    policy::{
+        GRANT_PREFIX, KindPolicy, POLICY_KEY, Policy, StoredPolicy, Writers, check_write_permission, get_kind_policy,
+        get_policy, list_policies,
+    },
+    predecessors::Predecessors,
+    record::{
+        ACTION_PREFIX, ActionId, ActionRecord, Process, apply_transition, get_record, get_record_or_hold,
+        get_record_position, list_actions, resolve_action, write_record,
+    },
+    status::{ActionState, ActionStatus, Cause, Outcome, Reason},
+    summary::SummaryPass,
+    version_1::ActionRecordV1,
+    write::{RepeatedTransaction, WriteId},
+};

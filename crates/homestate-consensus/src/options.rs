@@ -45,6 +45,12 @@ pub struct Options {
     pub slow_sync_ms: u64,
     /// A node whose median round trip to its peers is persistently longer, and 4 times a peer's, gives up leadership.
     pub slow_round_trip_ms: u64,
+    /// The longest stop of all nodes after which cluster time follows the wall clocks without `cluster confirm-clock`.
+    pub max_downtime_ms: u64,
+    /// Empty disks form no cluster before [`Request::Bootstrap`](crate::node::Request::Bootstrap). It is no setting,
+    /// because it holds for one start.
+    #[serde(skip)]
+    pub awaits_bootstrap: bool,
     /// How long an empty disk waits for the nodes of an existing cluster that the initial map lacks. 0 declares that
     /// there are none. It is no setting, because it holds for one start.
     #[serde(skip)]
@@ -91,6 +97,8 @@ impl Default for Options {
             max_snapshot_count: 4,
             slow_sync_ms: 15,
             slow_round_trip_ms: 50,
+            max_downtime_ms: 3_600_000,
+            awaits_bootstrap: false,
             bootstrap_delay_ms: 0,
         }
     }

@@ -20,7 +20,7 @@ use futures::StreamExt;
 
 use crate::{
     Node, NodeError, NodeResult,
-    admin::{ClientLease, SIGNATURE_HEADER, build_precondition_failure, build_signed_message, parse_command},
+    admin::{ClientLease, SIGNATURE_HEADER, attach_command, build_signed_message, check_nonce, needs_command},
     credentials::{AUTHORITY_FILE, Api},
     forward,
     http::FromNode,
@@ -90,7 +90,7 @@ pub(crate) async fn check_token(
 /// Middleware directly before the handler. It gives a change of the cluster its [`homestate_consensus::CommandId`].
 pub(crate) async fn recheck_token(
     State((node, api)): State<(Arc<Node>, Api)>,
-    mut request: Request,
+    request: Request,
     next: Next,
 ) -> NodeResult<Response> {
     let credential = Credential::from_request(node.clone(), api, &request)?;
@@ -99,13 +99,15 @@ pub(crate) async fn recheck_token(
         credential.check_with_refresh().await?;
         return Ok(next.run(request).await);
     }
+    let route = path.strip_prefix("/v1/admin").unwrap_or(path).to_owned();
     // The lease starts before the nonce shows that the client is waiting.
-    let (is_recovery, lease) = (is_served_without_quorum(request.method(), path), ClientLease::start());
-    let nonce = request.headers().get(header::IF_MATCH).filter(|_| is_recovery || is_backup_or_restore_step(path));
-    if let Some(Err(issued)) = nonce.map(|nonce| node.nonces.consume_nonce(path, nonce)) {
-        return Ok(build_precondition_failure(issued));
-    }
+    let (is_recovery, lease) = (is_served_without_quorum(request.method(), &route), ClientLease::start());
+    let mut request = match check_nonce(&node, &route, is_recovery, request).await {
+        Ok(request) => request,
+        Err(response) => return Ok(response),
+    };
     if is_recovery {
+        let nonce = request.headers().get(header::IF_MATCH);
         if !nonce.is_some_and(|nonce| has_authority_signature(&node, &request, nonce)) {
             forward::confirm_map(&node).await.map_err(|_| {
                 NodeError::Unavailable(format!(
@@ -114,10 +116,10 @@ pub(crate) async fn recheck_token(
                 ))
             })?;
         }
-    } else if request.method() != Method::GET && path.starts_with("/v1/admin/cluster/") {
-        let map_version = node.read_cluster_map().await?.version;
-        let command = parse_command(request.headers(), map_version)?;
-        request.extensions_mut().insert(command);
+    } else if needs_command(request.method(), &route) {
+        if let Some(response) = attach_command(&node, &mut request).await? {
+            return Ok(response);
+        }
     } else {
         forward::confirm_map(&node).await?;
     }
@@ -136,16 +138,12 @@ pub(crate) fn check_repeated_response(response: Response) -> NodeResult<Response
 }
 
 /// The admin requests that diagnose and repair a cluster in which no group has a leader.
-fn is_served_without_quorum(method: &Method, path: &str) -> bool {
-    match path.strip_prefix("/v1/admin").unwrap_or(path) {
+fn is_served_without_quorum(method: &Method, route: &str) -> bool {
+    match route {
         "/cluster" | "/archive" => method == Method::GET,
         "/node" | "/backups/list" | "/backups/verify" => true,
-        path => path.starts_with("/node/"),
+        route => route.starts_with("/node/"),
     }
-}
-
-fn is_backup_or_restore_step(path: &str) -> bool {
-    ["/v1/admin/backups/", "/v1/admin/restores/", "/v1/admin/shards/"].iter().any(|prefix| path.starts_with(prefix))
 }
 
 fn has_authority_signature(node: &Node, request: &Request, nonce: &HeaderValue) -> bool {

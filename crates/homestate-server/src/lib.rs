@@ -13,6 +13,7 @@ mod admission;
 mod announcements;
 mod archive;
 mod authentication;
+mod bootstrap;
 pub mod config;
 mod connection;
 pub mod credentials;

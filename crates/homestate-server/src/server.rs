@@ -150,6 +150,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
     let http_listener = TcpListener::from_std(bind(&config.node.http_address)?)?;
     let is_first_start = std::env::var_os(FIRST_START_VARIABLE).is_some();
     let bootstrap_delay_ms = if is_first_start { 0 } else { config.consensus.get_max_reconnect_delay_ms() };
+    let awaits_bootstrap = !crate::bootstrap::get_marker_path(&config.data_directory).exists();
     let consensus_config = homestate_consensus::Config {
         node: config.node.id,
         wal_directory,
@@ -158,7 +159,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
         credentials: credentials.clone(),
         generation: crate::credentials::read_generation(&config.credentials_directory)?,
         initial_map: build_initial_map(&config)?,
-        options: homestate_consensus::Options { bootstrap_delay_ms, ..config.consensus.clone() },
+        options: homestate_consensus::Options { bootstrap_delay_ms, awaits_bootstrap, ..config.consensus.clone() },
         clock: test_controls.clone().map_or(Arc::new(SystemClock), |controls| controls as Arc<dyn Clock>),
         faults: test_controls.as_ref().map(|controls| controls.get_faults()).unwrap_or_default(),
         executor: executor.clone(),
@@ -199,6 +200,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
         test_controls,
     });
     start_disk_monitor(&node)?;
+    tokio::spawn(crate::bootstrap::consume_marker(node.clone()));
     tokio::spawn(release_lost_shards(node.clone()));
     tokio::spawn(outbox::sweep_shards(node.clone()));
     tokio::spawn(crate::archive::supervise_archive(node.clone()));

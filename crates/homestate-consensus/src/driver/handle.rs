@@ -190,6 +190,11 @@ impl Consensus {
         call!(self, Request::GetClusterStatus, Reply::ClusterStatus)
     }
 
+    /// Lets this node's empty disk take part in forming a cluster. It has no effect on a member of one.
+    pub async fn allow_bootstrap(&self) -> Result<()> {
+        self.submit_request(Request::Bootstrap).await.map(drop)
+    }
+
     /// The operator's assertion that this node's disk is neither old nor empty. Its recovering replicas stop
     /// waiting for unreachable voters. Returns their shards. A wrong assertion can lose committed entries.
     pub async fn confirm_disk(&self) -> Result<Vec<ShardId>> {

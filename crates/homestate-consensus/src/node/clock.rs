@@ -11,6 +11,7 @@
 //! the earliest clock among a majority of all members, which a minority of wrong clocks cannot put ahead. If that is
 //! short of the median, a node that has not heard the limiting clock needs every member for a further step. The
 //! downtime has ended once the clocks of half of all members agree with the time, because those include a right one.
+//! An error that all clocks share looks like a downtime, so a step above `max_downtime_ms` needs the operator.
 //!
 //! A gap in a node's monotonic clock may be a suspension or a jump of that clock, so the node treats it as a restart.
 
@@ -20,13 +21,13 @@ use super::{Header, Time};
 const MAX_STEP_MS: i64 = 600_000;
 /// The largest step ahead that needs no clocks but the peers'.
 const MAX_LOCAL_STEP_MS: i64 = 1_000;
-/// No monotonic clock measures the time for which all nodes were stopped, so that step may be this large.
-const MAX_DOWNTIME_MS: i64 = 35 * 86_400_000;
+/// A single clock that is further ahead is wrong, and no sign of a downtime that the time lacks.
+const MAX_PLAUSIBLE_DOWNTIME_MS: i64 = 35 * 86_400_000;
 /// A median that is further behind is wrong. The time falls back to a closer one by running at `SLOW_RATE_PERCENT`.
 const MAX_LAG_MS: i64 = 86_400_000;
 const SLOW_RATE_PERCENT: u64 = 90;
-/// A node that writes nothing else stores its time at this interval.
-const STORE_INTERVAL_MS: u64 = 3_600_000;
+/// A node that writes nothing else stores its time at this interval. An idle cluster's downtime seems that much longer.
+const STORE_INTERVAL_MS: u64 = 300_000;
 /// The longest interval between two observations of the monotonic clock that counts as elapsed time.
 const MAX_GAP_MS: u64 = 300_000;
 /// Limits how often an observation changes the clock, since each change is published.
@@ -183,14 +184,15 @@ impl ClusterClock {
     }
 
     /// A clock that is behind the time is wrong whatever the downtime was, so it counts as not heard.
-    fn step_to_earliest_clock(&mut self, member_offsets_ms: &[Option<i64>], monotonic_ms: u64) {
+    fn step_to_earliest_clock(&mut self, member_offsets_ms: &[Option<i64>], max_step_ms: u64, monotonic_ms: u64) {
         let get_step_ms = |offset_ms: i64| offset_ms.saturating_sub(self.highest_offset_ms);
         let plausible = member_offsets_ms.iter().flatten().filter(|offset_ms| get_step_ms(**offset_ms) >= -MAX_STEP_MS);
         let member_count = member_offsets_ms.len();
         let may_miss_limiting_clock = self.has_partial_step && !self.has_heard_limiting_clock;
         let required_count = if may_miss_limiting_clock { member_count } else { member_count / 2 + 1 };
         if plausible.clone().count() >= required_count
-            && let Some(&earliest_ms) = plausible.min().filter(|offset_ms| get_step_ms(**offset_ms) <= MAX_DOWNTIME_MS)
+            && let Some(&earliest_ms) = plausible.min()
+            && get_step_ms(earliest_ms).max(0).unsigned_abs() <= max_step_ms
         {
             self.set_offset(earliest_ms.max(self.offset_ms), Source::Median, monotonic_ms);
             self.has_partial_step = true;
@@ -230,6 +232,7 @@ impl ClusterClock {
         peer_offsets_ms: impl Iterator<Item = i64>,
         list_member_clocks: impl FnOnce() -> MemberClocks,
         is_leader: bool,
+        max_downtime_ms: u64,
         time: Time,
     ) {
         if !is_leader && self.source != Source::Median {
@@ -247,7 +250,7 @@ impl ClusterClock {
         let members =
             if may_follow_downtime || is_median_ahead { list_member_clocks() } else { MemberClocks::default() };
         if may_follow_downtime && median_ms.saturating_sub(self.highest_offset_ms) > MAX_STEP_MS {
-            self.step_to_earliest_clock(&members.offsets_ms, time.monotonic_ms);
+            self.step_to_earliest_clock(&members.offsets_ms, max_downtime_ms, time.monotonic_ms);
         }
         let step_ms = median_ms.saturating_sub(self.highest_offset_ms);
         let is_plausible = self.source == Source::None || (-MAX_LAG_MS..=MAX_STEP_MS).contains(&step_ms);
@@ -320,5 +323,5 @@ impl ClusterClock {
 }
 
 fn is_possible_downtime(step_ms: i64) -> bool {
-    (MAX_STEP_MS + 1..=MAX_DOWNTIME_MS).contains(&step_ms)
+    (MAX_STEP_MS + 1..=MAX_PLAUSIBLE_DOWNTIME_MS).contains(&step_ms)
 }

@@ -146,7 +146,7 @@ impl Context {
             let lost_count = clocks.iter().filter(|(node, offset_ms)| offset_ms.is_none() && is_lost(**node)).count();
             MemberClocks { offsets_ms: clocks.into_values().collect(), lost_count }
         };
-        self.clock.follow_median(offsets_ms, list_member_clocks, is_leader, self.time);
+        self.clock.follow_median(offsets_ms, list_member_clocks, is_leader, self.options.max_downtime_ms, self.time);
         if self.clock.has_followed_median() && !self.clock.needs_member_clocks() {
             // Nothing renews the other samples, so they must not support a later step.
             let (node, table) = (self.node, &self.peers.table);

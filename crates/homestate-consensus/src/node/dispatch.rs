@@ -145,6 +145,10 @@ impl Node {
                 self.context.has_recreated_group |= result.is_ok();
                 self.context.reply(request_id, result.map(|()| Reply::Done));
             }
+            Request::Bootstrap => {
+                self.context.options.awaits_bootstrap = false;
+                self.context.reply(request_id, Ok(Reply::Done));
+            }
             Request::ConfirmDisk => {
                 let intact = self.replicas.values_mut().filter(|replica| !replica.is_damaged);
                 let shards = intact.filter_map(|replica| replica.recovery.confirm_disk().then_some(replica.shard));

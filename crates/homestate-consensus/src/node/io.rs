@@ -47,6 +47,8 @@ pub enum Request {
         shard: ShardId,
         node: NodeId,
     },
+    /// Lets this node's empty disk take part in forming a cluster, until the node stops.
+    Bootstrap,
     ConfirmDisk,
     RecreateGroup {
         shard: ShardId,

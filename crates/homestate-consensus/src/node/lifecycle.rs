@@ -6,6 +6,7 @@
 //! map lists the group as new. The initial map lists every group as new, so a node relies on it only once all its peers
 //! have shown that they have no later one. It does not know the added nodes, so it gives them time to connect, and then
 //! creates only the metadata group. That group's first map has a lineage, which keeps its shards apart from theirs.
+//! Added nodes may also be cut off, so the initial map creates nothing without the operator's `Request::Bootstrap`.
 //!
 //! A shard that is added to a running cluster needs only a quorum. Each initial voter registers its disk and its boot in the
 //! map before it creates its replica. In that boot it has forgotten no promise, so it skips recovery. In a later boot it may
@@ -160,6 +161,7 @@ impl Node {
                     && bootstrap.origin != Origin::Unregistered
                     && self.context.map.new_shards.contains_key(&shard)
                     && !self.may_have_outdated_initial_map()
+                    && !(self.context.map.version == 0 && self.context.options.awaits_bootstrap)
                     && !self.awaits_added_nodes(shard);
         if !may_create || !bootstrap.is_empty || self.snapshots.is_receiving(shard) {
             return;

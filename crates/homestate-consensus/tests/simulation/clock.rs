@@ -11,10 +11,19 @@ const DAY_MS: i64 = 24 * HOUR_MS;
 const YEAR_MS: i64 = 365 * DAY_MS;
 const ORIGIN_MS: i64 = 57 * YEAR_MS;
 
+/// Permits downtimes of days, which the assertions can tell apart from the tolerated steps of minutes.
+fn build_options() -> Options {
+    Options { max_downtime_ms: 35 * DAY_MS as u64, ..Options::default() }
+}
+
 /// Returns the leader and the two followers.
 fn start_world() -> (World, [NodeId; 3]) {
+    start_world_with(build_options())
+}
+
+fn start_world_with(options: Options) -> (World, [NodeId; 3]) {
     let map = ClusterMap::new((1..=3).map(build_node_info).collect(), 1, 3).unwrap();
-    let mut world = World::new(1, map, Options::default());
+    let mut world = World::new(1, map, options);
     set_clocks(&mut world, &[1, 2, 3], 0);
     world.wait_until_settled();
     let leader = world.get_leader(0).node;
@@ -125,7 +134,7 @@ fn time_of_a_commit_is_never_undone_and_the_lead_decays() {
 /// Returns a cluster whose nodes are all stopped, and the voters of shard 0.
 fn create_stopped_world(node_count: u64) -> (World, Vec<NodeId>) {
     let map = ClusterMap::new((1..=node_count).map(build_node_info).collect(), 1, 3).unwrap();
-    let mut world = World::new(1, map, Options::default());
+    let mut world = World::new(1, map, build_options());
     let nodes = world.list_nodes();
     set_clocks(&mut world, &nodes, 0);
     world.wait_until_settled();
@@ -359,7 +368,7 @@ fn time_follows_a_suspension_of_every_node() {
 fn minority_that_is_minutes_ahead_does_not_move_the_time_when_it_hears_only_itself() {
     for (node_count, shard_count, wrong_count) in [(5, 1, 2), (5, 8, 2), (9, 1, 4), (30, 30, 14)] {
         let map = ClusterMap::new((1..=node_count).map(build_node_info).collect(), shard_count, 3).unwrap();
-        let mut world = World::new(1, map, Options::default());
+        let mut world = World::new(1, map, build_options());
         let mut nodes = world.list_nodes();
         set_clocks(&mut world, &nodes, 0);
         world.wait_until_settled();
@@ -410,4 +419,45 @@ fn short_downtime_stays_open_while_a_slow_clock_may_hide_it() {
         assert_waiting(&mut world, false);
         assert_time(&mut world, 300_000, false);
     }
+}
+
+/// Returns a cluster with the default options that was idle for `idle_ms`, and has restarted with clocks that are
+/// `step_ms` further.
+fn restart_after_clock_step(idle_ms: u64, step_ms: i64) -> World {
+    let (mut world, nodes) = start_world_with(Options::default());
+    world.run_for(idle_ms);
+    nodes.iter().for_each(|node| world.cut_power(*node));
+    world.run_for(10);
+    set_clocks(&mut world, &nodes, step_ms);
+    start_nodes(&mut world, &nodes);
+    world
+}
+
+#[test]
+fn stop_of_over_an_hour_moves_the_time_only_after_confirmation() {
+    for step_ms in [2 * HOUR_MS, 20 * DAY_MS] {
+        let mut world = restart_after_clock_step(0, step_ms);
+        assert_waiting(&mut world, true);
+        assert!((read_time_ms(&world) as i64 - ORIGIN_MS) < HOUR_MS);
+        let time_ms = (ORIGIN_MS + step_ms) as u64 + world.now_ms;
+        (1..=3).for_each(|node| _ = world.call(node, Request::ConfirmTime { time_ms }).unwrap());
+        assert_time(&mut world, step_ms, false);
+        assert_waiting(&mut world, false);
+    }
+}
+
+#[test]
+fn correction_of_a_common_clock_error_ends_the_wait_and_leaves_the_time_right() {
+    let mut world = restart_after_clock_step(0, 20 * DAY_MS);
+    set_clocks(&mut world, &[1, 2, 3], 0);
+    assert_time(&mut world, 0, false);
+    assert_waiting(&mut world, false);
+}
+
+#[test]
+fn idle_cluster_needs_no_confirmation_after_a_stop_of_under_an_hour() {
+    let step_ms = 50 * 60_000;
+    let mut world = restart_after_clock_step(step_ms as u64, step_ms);
+    assert_time(&mut world, step_ms, false);
+    assert_waiting(&mut world, false);
 }

@@ -158,3 +158,22 @@ fn status_lists_no_restore_that_ended_before_its_request() {
         assert_eq!(list_restoring_shards(&mut world), [0; 0]);
     }
 }
+
+#[test]
+fn empty_disks_form_a_cluster_only_after_bootstrap_in_the_same_boot() {
+    let map = homestate_consensus::ClusterMap::new((1..=3).map(build_node_info).collect(), 4, 3).unwrap();
+    let mut world = World::new(1, map, Options { awaits_bootstrap: true, ..Options::default() });
+    for _ in 0..2 {
+        for node in 1..=3 {
+            world.run_for(20_000);
+            assert!((0..4).chain([METADATA_SHARD]).all(|shard| world.list_leaders(shard).is_empty()));
+            world.call(node, Request::Bootstrap).unwrap();
+        }
+        world.wait_until_settled();
+        world.commit_entry(0, 8);
+        (1..=3).for_each(|node| world.cut_power(node));
+        world.run_for(1_000);
+        world.checker = Default::default();
+        (1..=3).for_each(|node| world.restart_with_disk(node, &Disk::default()));
+    }
+}

@@ -1,22 +1,21 @@
 //! Orders the operator's changes to one household, so that no late copy of a request undoes a later one.
 //!
-//! A request with `If-Match` runs only with the tag that the household's leader has issued in its term, and any change
-//! voids that tag. Otherwise the status is 412, with the tag in `ETag`. Only a client that still waits repeats the request.
+//! A request runs only with the tag that the household's leader has issued in its term, and any change voids that tag.
 
 use std::sync::Arc;
 
 use axum::{
-    Json, RequestExt,
+    RequestExt,
     extract::{MatchedPath, Path, Request, State},
-    http::{HeaderValue, Method, StatusCode, header},
+    http::{HeaderValue, Method, header},
     middleware::Next,
-    response::{IntoResponse, Response},
+    response::Response,
 };
 use homestate_core::HouseholdId;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use super::ErrorBody;
+use super::preconditions::build_precondition_failure;
 use crate::{Node, NodeError, NodeResult};
 
 /// No leader issues it, so it only asks for the tag.
@@ -38,7 +37,7 @@ impl ChangeTags {
     ) -> Result<(), HeaderValue> {
         let mut tags = self.0.lock();
         let issued = tags.remove(&household).filter(|(issued_term, _)| *issued_term == term).map(|(_, tag)| tag);
-        if presented.is_none() || presented == issued.as_ref() {
+        if presented.is_some() && presented == issued.as_ref() {
             return Ok(());
         }
         if tags.len() >= MAX_TAG_COUNT {
@@ -50,13 +49,8 @@ impl ChangeTags {
     }
 }
 
-pub(super) fn generate_tag() -> HeaderValue {
+fn generate_tag() -> HeaderValue {
     format!("\"{}\"", rand::random_range(1..=u64::MAX)).try_into().expect("the tag is ASCII")
-}
-
-pub(crate) fn build_precondition_failure(tag: HeaderValue) -> Response {
-    let error = "nothing was changed; repeat the request with this response's ETag in If-Match".to_owned();
-    (StatusCode::PRECONDITION_FAILED, [(header::ETAG, tag)], Json(ErrorBody { error })).into_response()
 }
 
 /// Whether a later command or a restore can reverse the request.
@@ -80,7 +74,7 @@ pub(crate) async fn check_change_tag(
     let Path(household): Path<HouseholdId> = request.extract_parts().await.map_err(NodeError::from_invalid_input)?;
     let term = node.require_led_term(household.shard)?;
     if let Err(tag) = node.change_tags.consume_tag(household, term, request.headers().get(header::IF_MATCH)) {
-        return Ok(build_precondition_failure(tag));
+        return Ok(build_precondition_failure(request.headers(), tag));
     }
     Ok(next.run(request).await)
 }

@@ -17,6 +17,7 @@ mod mount_probe;
 mod nonces;
 mod other_locations;
 mod outdated_copies;
+mod preconditions;
 mod quota;
 mod restore;
 mod restore_losses;
@@ -33,13 +34,14 @@ pub use hyper::Method;
 use self::routes::{Binary, Routes};
 pub(crate) use self::{
     backup_tasks::BackupTasks,
-    change_tags::{ChangeTags, build_precondition_failure, check_change_tag},
+    change_tags::{ChangeTags, check_change_tag},
     client_lease::ClientLease,
     command::parse_command,
     configuration::MAX_TOKEN_COUNT,
     external_ids::{EXTERNAL_ID_COPY_COUNT, replicate_external_ids},
     nonces::{Nonces, SIGNATURE_HEADER, build_signed_message},
     other_locations::{list_unmarked_locations, retry_restore_mark},
+    preconditions::{attach_command, check_nonce, needs_command},
 };
 pub use self::{
     backup_types::*,
@@ -91,6 +93,8 @@ fn build_routes() -> Routes {
             "Pause or resume webhooks.")
         .add::<(), NodeStatus, _>(Method::GET, "/node", get_node_status,
             "Report the state of the node that receives the request.")
+        .add::<(), Done, _>(Method::POST, "/node/bootstrap", crate::bootstrap::allow_bootstrap,
+            "Let this node form a new cluster with the other initial nodes, if all their disks are empty.")
         .add::<(), DiskConfirmed, _>(Method::POST, "/node/confirm-disk", confirm_disk,
             "Assert that this node's disk is neither old nor empty. A wrong assertion can lose confirmed data.")
         .add::<ConfirmClock, Done, _>(Method::POST, "/node/confirm-clock", confirm_clock,

@@ -1,7 +1,7 @@
 //! Proves that the client of a backup, restore or node request is still waiting for it, without any quorum.
 //!
-//! Such a request with `If-Match` runs only with a nonce that this process has issued for its path within
-//! [`NONCE_LIFETIME`], and only once. Otherwise the status is 412, with a new nonce in `ETag`.
+//! Such a request runs only with a nonce that this process has issued for its path within [`NONCE_LIFETIME`], and only
+//! once. A nonce is `"NODE-RANDOM"`, so that another node can forward the request to its issuer.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -9,7 +9,7 @@ use axum::http::HeaderValue;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::change_tags::generate_tag;
+use crate::NodeId;
 
 /// Holds the authority's signature of [`build_signed_message`], in base64.
 pub(crate) const SIGNATURE_HEADER: &str = "homestate-signature";
@@ -29,17 +29,17 @@ pub(crate) struct Nonces(Mutex<VecDeque<Nonce>>);
 
 impl Nonces {
     /// Returns a new nonce unless `presented` is valid for `path`.
-    pub fn consume_nonce(&self, path: &str, presented: &HeaderValue) -> Result<(), HeaderValue> {
+    pub fn consume_nonce(&self, node: NodeId, path: &str, presented: Option<&HeaderValue>) -> Result<(), HeaderValue> {
         let mut nonces = self.0.lock();
         nonces.retain(|nonce| nonce.issue_time.elapsed() < NONCE_LIFETIME);
-        if let Some(index) = nonces.iter().position(|nonce| nonce.value == presented && nonce.path == path) {
+        if let Some(index) = nonces.iter().position(|nonce| Some(&nonce.value) == presented && nonce.path == path) {
             nonces.remove(index);
             return Ok(());
         }
         if nonces.len() >= MAX_NONCE_COUNT {
             nonces.pop_front();
         }
-        let value = generate_tag();
+        let value = HeaderValue::try_from(format!("\"{node}-{}\"", rand::random::<u64>())).expect("it is ASCII");
         nonces.push_back(Nonce { value: value.clone(), path: path.to_owned(), issue_time: Instant::now() });
         Err(value)
     }
@@ -47,6 +47,10 @@ impl Nonces {
     pub fn void_nonces(&self, path: &str) {
         self.0.lock().retain(|nonce| nonce.path != path);
     }
+}
+
+pub(super) fn parse_issuer(nonce: &HeaderValue) -> Option<NodeId> {
+    nonce.to_str().ok()?.strip_prefix('"')?.split_once('-')?.0.parse().ok()
 }
 
 pub(crate) fn build_signed_message(path: &str, nonce: &HeaderValue) -> Vec<u8> {
@@ -61,11 +65,11 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn nonce_is_valid_once_for_its_path_until_it_expires() {
         let nonces = Nonces::default();
-        let [first, second] = [(); 2].map(|()| nonces.consume_nonce("/a", &INITIAL_TAG).unwrap_err());
-        assert!(nonces.consume_nonce("/b", &first).is_err());
-        assert!(nonces.consume_nonce("/a", &first).is_ok());
-        assert!(nonces.consume_nonce("/a", &first).is_err());
+        let [first, second] = [(); 2].map(|()| nonces.consume_nonce(1, "/a", Some(&INITIAL_TAG)).unwrap_err());
+        assert!(nonces.consume_nonce(1, "/b", Some(&first)).is_err());
+        assert!(nonces.consume_nonce(1, "/a", Some(&first)).is_ok());
+        assert!(nonces.consume_nonce(1, "/a", Some(&first)).is_err());
         tokio::time::advance(NONCE_LIFETIME).await;
-        assert!(nonces.consume_nonce("/a", &second).is_err());
+        assert!(nonces.consume_nonce(1, "/a", Some(&second)).is_err());
     }
 }

@@ -52,7 +52,8 @@ impl Routes {
             "responses": {
                 "200": { "description": "The result", "content": self.describe_content::<Reply>() },
                 "default": {
-                    "description": "An error. After status 503 the outcome is unknown: retry on any node.",
+                    "description": "An error. After status 412 or 428, repeat the request with the response's \
+                                    `ETag` in `If-Match`. After status 503 the outcome is unknown: retry on any node.",
                     "content": self.describe_content::<ErrorBody>(),
                 },
             },

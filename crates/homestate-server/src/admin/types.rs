@@ -44,6 +44,11 @@ pub struct ClusterStatus {
 }
 
 impl ClusterStatus {
+    /// Whether nodes answer, and all of them have empty disks.
+    pub fn is_unformed(&self) -> bool {
+        self.map_version == Some(0) && self.nodes.iter().any(|node| node.up)
+    }
+
     /// As `healthy`, except that a restore may be unfinished, and with every leader on its preferred node.
     pub fn is_replication_settled(&self) -> bool {
         let is_replicated = self.stalled_shards.is_empty() && self.degraded_shards.is_empty();

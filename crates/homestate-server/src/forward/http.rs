@@ -43,7 +43,7 @@ use super::{
     wait_for_leader_change,
 };
 use crate::{
-    Node, NodeError, NodeResult, authentication::check_repeated_response, connection::Stream, http::FromNode,
+    Node, NodeError, NodeId, NodeResult, authentication::check_repeated_response, connection::Stream, http::FromNode,
     service_api::LargeAction,
 };
 
@@ -196,6 +196,27 @@ pub(crate) async fn handle_submit(State(node): State<Arc<Node>>, body: Bytes) ->
     Ok(postcard::to_stdvec(&result).map_err(NodeError::from_unavailable)?.into_response())
 }
 
+/// Returns `None` if the address of `target` is unknown.
+fn address_request(node: &Node, target: NodeId, parts: &Parts, body: Body) -> NodeResult<Option<Request>> {
+    let Some(address) = node.get_forward_address(target) else { return Ok(None) };
+    let path = parts.uri.path_and_query().map_or("/", |path| path.as_str());
+    let mut request = Request::new(body);
+    (*request.method_mut(), *request.headers_mut()) = (parts.method.clone(), parts.headers.clone());
+    *request.uri_mut() = format!("http://{address}{path}").parse().map_err(NodeError::from_invalid_input)?;
+    Ok(Some(request))
+}
+
+/// Runs `request` on the node `target`. Returns `None` if it did not reach that node.
+pub(crate) async fn forward_to_node(node: &Node, target: NodeId, request: Request) -> NodeResult<Option<Response>> {
+    let (parts, body) = request.into_parts();
+    let Some(request) = address_request(node, target, &parts, body)? else { return Ok(None) };
+    match node.http_forwarder.client.request(request).await {
+        Ok(response) => Ok(Some(response.map(Body::new))),
+        Err(error) if error.is_connect() => Ok(None),
+        Err(error) => Err(NodeError::Unavailable(format!("the connection to node {target} failed: {error}"))),
+    }
+}
+
 /// Returns `None` if the request did not reach a handler, so that it can be sent elsewhere.
 pub(super) async fn send_request(
     node: &Node,
@@ -204,11 +225,7 @@ pub(super) async fn send_request(
     parts: &Parts,
     body: Bytes,
 ) -> NodeResult<Option<Response>> {
-    let Some(address) = node.get_forward_address(leader.node) else { return Ok(None) };
-    let path = parts.uri.path_and_query().map_or("/", |path| path.as_str());
-    let mut request = Request::new(Body::from(body));
-    (*request.method_mut(), *request.headers_mut()) = (parts.method.clone(), parts.headers.clone());
-    *request.uri_mut() = format!("http://{address}{path}").parse().map_err(NodeError::from_invalid_input)?;
+    let Some(request) = address_request(node, leader.node, parts, body.into())? else { return Ok(None) };
     let HttpForwarder { client, port_probes } = &node.http_forwarder;
     // A pooled connection to a port that drops packets fails only after a minute.
     let probe_late = async {

@@ -6,7 +6,7 @@
 //! service.token, authority.json
 //! nodes/<id>/node.toml      with credentials/, all that a node needs; copy the directory to its host
 //! nodes/<id>/credentials/
-//! nodes/<id>/data/
+//! nodes/<id>/data/          at first only with the marker of a new cluster
 //! nodes/<id>/node.log       written by `LocalCluster`
 //! *.pending                 what an interrupted command has chosen
 //! cluster.json              written by `homestate cluster up`
@@ -14,6 +14,7 @@
 
 mod addresses;
 mod archive_record;
+mod bootstrap;
 mod local;
 mod nodes;
 mod pending;
@@ -180,6 +181,7 @@ impl ClusterDirectory {
         }
         for node in directory.get_nodes() {
             directory.write_node(secrets, &Config { webhooks: webhooks.clone(), ..directory.build_config(node) })?;
+            files::write_private_file(&crate::bootstrap::get_marker_path(&directory.get_data_directory(node.id)), "")?;
         }
         directory.save_manifest()?;
         Ok(directory)

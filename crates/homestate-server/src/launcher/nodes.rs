@@ -45,6 +45,7 @@ impl ClusterDirectory {
     pub async fn add_node(&mut self, node: NodeAddresses) -> Result<NodeAddresses> {
         let (client, secrets) = (self.build_admin_client()?, ClusterSecrets::load(&self.path)?);
         let configuration = self.refresh_nodes(&client).await?;
+        self.remove_bootstrap_markers()?;
         let existing = configuration.nodes.iter().find(|member| member.list_addresses() == node.list_addresses());
         let node = NodeAddresses { id: existing.map_or(self.get_highest_node_id() + 1, |member| member.id), ..node };
         if let Some(NodeAddresses { id, zone, weight, .. }) = existing.filter(|member| **member != node) {

@@ -30,6 +30,12 @@ pub struct RotateTokenArgs {
     force: bool,
 }
 
+pub async fn bootstrap_cluster(cluster: ClusterArgs) -> Result<Output> {
+    let is_new = cluster.open_directory()?.bootstrap_cluster().await?;
+    let text = if is_new { "The nodes have formed a cluster." } else { "The nodes already belong to a cluster." };
+    Ok(Output::new(&json!({ "created": is_new }), text))
+}
+
 pub async fn add_shards(cluster: ClusterArgs, total: u32) -> Result<Output> {
     let (client, body) = (cluster.build_client()?, ShardCount { shard_count: total });
     let previous_count = client.get_cluster_status().await?.shard_count;
@@ -45,21 +51,20 @@ pub async fn add_shards(cluster: ClusterArgs, total: u32) -> Result<Output> {
 }
 
 /// Returns a client with the addresses that the cluster has for its nodes, which the directory may not know.
-async fn locate_nodes(cluster: &ClusterArgs) -> Result<(AdminClient, ClusterStatus)> {
-    let client = cluster.build_client()?;
-    let status = wait_for_status(&client, 0, |_| Ok(None)).await?;
+async fn locate_nodes(client: &AdminClient) -> Result<(AdminClient, ClusterStatus)> {
+    let status = wait_for_status(client, 0, |_| Ok(None)).await?;
     let members = status.nodes.iter().filter(|node| !node.revoked);
     Ok((client.with_nodes(members.map(|node| (node.id, node.http_address.clone())).collect()), status))
 }
 
 pub async fn confirm_disk(NodeArgs { cluster, node }: NodeArgs) -> Result<Output> {
-    let (client, _) = locate_nodes(&cluster).await?;
+    let (client, _) = locate_nodes(&cluster.build_client()?).await?;
     let confirmed: DiskConfirmed = client.call_node(node, Method::POST, "/v1/admin/node/confirm-disk", &()).await?;
     Ok(Output::new(&confirmed, format!("Node {node} may now vote in {} shards.", confirmed.shards.len())))
 }
 
-pub async fn confirm_clock(cluster: ClusterArgs) -> Result<Output> {
-    let (client, status) = locate_nodes(&cluster).await?;
+pub async fn confirm_clock(client: &AdminClient) -> Result<Output> {
+    let (client, status) = locate_nodes(client).await?;
     let errors_ms: Vec<_> = status.nodes.iter().filter_map(|node| node.clock_error_ms).collect();
     let is_needed = status.waiting_for_clocks || !errors_ms.is_empty();
     ensure!(

@@ -27,6 +27,8 @@ pub enum Command {
     Up(up::Args),
     /// Write the credentials and configuration of a cluster on other hosts
     Init(nodes::InitArgs),
+    /// Let empty nodes form a new cluster, and wait until it serves
+    Bootstrap(ClusterArgs),
     /// Show the nodes, and the shards that are stalled or degraded. Exit 1 if one is stalled, a restore is
     /// unfinished or no node answers
     Status(ClusterArgs),
@@ -134,6 +136,7 @@ pub fn run_command(command: Command) -> Result<Output> {
         match command {
             Command::Up(args) => up::run_cluster(args).await,
             Command::Init(args) => nodes::init_cluster(args).await,
+            Command::Bootstrap(cluster) => maintenance::bootstrap_cluster(cluster).await,
             Command::Status(cluster) => status::show_status(cluster).await,
             Command::SafeToStop(args) => status::check_safe_to_stop(args).await,
             Command::AddNode(args) => nodes::add_node(args).await,
@@ -144,7 +147,7 @@ pub fn run_command(command: Command) -> Result<Output> {
             Command::RevokeNode(args) => nodes::revoke_node(args).await,
             Command::RotateToken(args) => maintenance::rotate_token(args).await,
             Command::ReplaceDeviceIssuer(cluster) => maintenance::replace_device_issuer(cluster).await,
-            Command::ConfirmClock(cluster) => maintenance::confirm_clock(cluster).await,
+            Command::ConfirmClock(cluster) => maintenance::confirm_clock(&cluster.build_client()?).await,
             Command::AddShards { cluster, total } => maintenance::add_shards(cluster, total).await,
             Command::PreferLeaders { cluster, zones } => {
                 let text = "The leaders are moving. `cluster status` shows the progress.";

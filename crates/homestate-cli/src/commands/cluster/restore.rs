@@ -64,6 +64,9 @@ pub struct RestoreArgs {
 pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
     let (directory, is_shard_restore) = (args.cluster.open_directory()?, args.stalled_shards || !args.shard.is_empty());
     ensure!(is_shard_restore || !args.reset_credentials, "--reset-credentials needs --stalled-shards or --shard");
+    if !is_shard_restore && args.household.is_none() {
+        directory.bootstrap_cluster().await?;
+    }
     let client =
         if is_shard_restore { directory.build_survivor_client().await? } else { directory.build_admin_client()? };
     let archive: ArchiveStatus = client.call(Method::GET, "/v1/admin/archive", &()).await?;

@@ -64,12 +64,22 @@ pub async fn show_status(cluster: ClusterArgs) -> Result<Output> {
     }
     let mut output = Output::new(&status, lines.join("\n"));
     let no_node_error = (!has_answer(&status)).then(|| describe_missing_answer(&client));
-    let cause = no_node_error.or_else(|| format_shards("stalled", &status.stalled_shards));
+    let cause = no_node_error
+        .or_else(|| describe_unformed_cluster(&status))
+        .or_else(|| format_shards("stalled", &status.stalled_shards));
     if let Some(cause) = cause.or_else(|| describe_restore(&status)).or_else(|| describe_clock_wait(&status)) {
         eprintln!("error: {cause}");
         output.exit_code = 1;
     }
     Ok(output)
+}
+
+fn describe_unformed_cluster(status: &ClusterStatus) -> Option<String> {
+    status.is_unformed().then(|| {
+        "every shard is stalled, because the nodes that answer have empty disks; run `cluster bootstrap` to start a new \
+         cluster, or `cluster restore` to recover one"
+            .to_owned()
+    })
 }
 
 fn describe_restore(status: &ClusterStatus) -> Option<String> {

@@ -3,15 +3,22 @@
 use std::{
     fs::{self, File},
     path::PathBuf,
+    time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, Result, ensure};
-use homestate_server::launcher::{ClusterDirectory, ClusterOptions, LocalCluster};
+use homestate_server::{
+    admin::AdminClient,
+    launcher::{ClusterDirectory, ClusterOptions, LocalCluster},
+};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::output::Output;
 
 const DEFAULT_NODE_COUNT: u16 = 3;
+const SUSPENSION_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const MIN_SUSPENSION: Duration = Duration::from_secs(600);
+const MAX_DOWNTIME_MS: i64 = 35 * 86_400_000;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,16 +49,24 @@ pub async fn run_cluster(args: Args) -> Result<Output> {
     let mut cluster = LocalCluster::spawn(open_or_create_directory(&args)?, &std::env::current_exe()?)?;
     let supervise = async {
         cluster.wait_until_healthy().await?;
+        let client = cluster.build_admin_client()?;
+        confirm_downtime(&client).await;
         let processes = cluster.list_processes();
         processes.save(&process_list_path)?;
         for node in &processes.nodes {
             eprintln!("node {}: devices {}, HTTP {}, pid {}", node.id, node.address, node.http_address, node.pid);
         }
         eprintln!("The cluster in {} is ready. Stop it with Ctrl-C.", args.dir.display());
-        while child_exit.recv().await.is_some() {
+        loop {
+            let wait_start = SystemTime::now();
+            let _ = tokio::time::timeout(SUSPENSION_CHECK_INTERVAL, child_exit.recv()).await;
             cluster.reap_exited()?.iter().for_each(|(node, status)| eprintln!("node {node} exited ({status})"));
+            if wait_start.elapsed().is_ok_and(|elapsed| elapsed > MIN_SUSPENSION) {
+                // The nodes first elect their leaders again.
+                tokio::time::sleep(SUSPENSION_CHECK_INTERVAL).await;
+                confirm_downtime(&client).await;
+            }
         }
-        Ok(())
     };
     let result: Result<()> = tokio::select! {
         result = supervise => result,
@@ -61,6 +76,17 @@ pub async fn run_cluster(args: Args) -> Result<Output> {
     let _ = fs::remove_file(&process_list_path);
     cluster.shut_down().await?;
     result.map(|()| Output::new(&serde_json::json!({ "stopped": true }), ""))
+}
+
+/// The nodes share the operator's clock, so a stop or a suspension of this machine needs no `cluster confirm-clock`.
+async fn confirm_downtime(client: &AdminClient) {
+    let Ok(status) = client.get_cluster_status().await else { return };
+    let step_ms = status.nodes.iter().filter_map(|node| node.clock_error_ms).max();
+    if step_ms.is_some_and(|step_ms| (1..=MAX_DOWNTIME_MS).contains(&step_ms))
+        && let Err(error) = super::maintenance::confirm_clock(client).await
+    {
+        eprintln!("cannot confirm the clock: {error:#}");
+    }
 }
 
 fn lock_directory(args: &Args) -> Result<File> {

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod backups;
+mod bootstrap;
 mod clocks;
 mod commands;
 mod dead_nodes;
@@ -11,6 +12,7 @@ mod late_copies;
 mod load;
 mod lost_quorums;
 mod nodes;
+mod preconditions;
 mod proxy;
 mod restores;
 mod revoked_credentials;

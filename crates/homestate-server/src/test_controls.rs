@@ -22,6 +22,12 @@ pub struct TestControls {
     pub confirms_clock: bool,
     /// Delays each Raft message that this node sends.
     pub peer_delay_us: u64,
+    /// The share of the sent Raft messages that wait 200 ms for a retransmission.
+    pub peer_loss_share: f64,
+    /// Drops every Raft message that this node sends. It opens and accepts no forwarded connection.
+    pub drops_sent: bool,
+    /// The same for the messages that it receives.
+    pub drops_received: bool,
     /// Nothing is exchanged with these nodes. Devices and HTTP clients still reach this node.
     pub blocked_peers: Vec<NodeId>,
     /// Added to each sync of the Raft log.
@@ -66,6 +72,9 @@ impl ActiveTestControls {
         let controls = self.current.read();
         FaultInjection {
             send_delay: Duration::from_micros(controls.peer_delay_us),
+            send_loss_share: controls.peer_loss_share,
+            drops_sent: controls.drops_sent,
+            drops_received: controls.drops_received,
             blocked_peers: controls.blocked_peers.iter().copied().collect(),
             is_isolated: false,
             sync_delay: Duration::from_millis(controls.sync_delay_ms),
@@ -73,7 +82,8 @@ impl ActiveTestControls {
     }
 
     pub fn is_peer_blocked(&self, peer: NodeId) -> bool {
-        self.current.read().blocked_peers.contains(&peer)
+        let controls = self.current.read();
+        controls.drops_sent || controls.drops_received || controls.blocked_peers.contains(&peer)
     }
 
     pub fn draw_reply_drop(&self) -> bool {

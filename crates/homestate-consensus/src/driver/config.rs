@@ -27,17 +27,34 @@ impl Clock for SystemClock {
     }
 }
 
+/// What an injected packet loss costs: the least retransmission timeout of Linux.
+const RETRANSMISSION_DELAY: Duration = Duration::from_millis(200);
+
 /// Controls for fault tests. The default injects nothing.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct FaultInjection {
     /// Added to every message that this node sends.
     pub send_delay: Duration,
+    /// The share of the sent messages that wait for a retransmission. Later ones wait behind them.
+    pub send_loss_share: f64,
+    /// Every message that this node sends is dropped silently.
+    pub drops_sent: bool,
+    /// Every message that this node receives is dropped silently.
+    pub drops_received: bool,
     /// Messages to and from these nodes are dropped silently.
     pub blocked_peers: BTreeSet<NodeId>,
     /// Messages to and from every node are dropped silently.
     pub is_isolated: bool,
     /// Added to every WAL sync.
     pub sync_delay: Duration,
+}
+
+impl FaultInjection {
+    /// Returns `None` if the message is dropped.
+    pub(super) fn draw_send_delay(&self) -> Option<Duration> {
+        let is_lost = self.send_loss_share > 0.0 && rand::random::<f64>() < self.send_loss_share;
+        (!self.drops_sent).then(|| self.send_delay + if is_lost { RETRANSMISSION_DELAY } else { Duration::ZERO })
+    }
 }
 
 pub struct Config {

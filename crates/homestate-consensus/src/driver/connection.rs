@@ -162,7 +162,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
                 self.shared.revoke_nodes([self.shared.node]);
                 return Err("this node is revoked".into());
             }
-            Some(Frame::Packet(_)) if self.shared.is_blocked(self.node) => {}
+            Some(Frame::Packet(_)) if self.shared.is_blocked(self.node) || self.shared.faults.read().drops_received => {
+            }
             Some(Frame::Packet(mut packet)) => {
                 packet.header.extension = self.received_extension;
                 self.has_received_packet = true;

@@ -182,7 +182,8 @@ impl Transport {
         let link = inbound.unwrap_or(&outbound.link);
         let length = packet.get_payload_bytes().max(MIN_PACKET_BYTES) as u32;
         if let Ok(permit) = link.capacity.clone().try_acquire_many_owned(length) {
-            let (queued, delay) = (QueuedPacket { packet, _permit: permit }, endpoint.shared.faults.read().send_delay);
+            let queued = QueuedPacket { packet, _permit: permit };
+            let Some(delay) = endpoint.shared.faults.read().draw_send_delay() else { return };
             if delay.is_zero() {
                 let _ = link.queue.send(queued);
             } else {

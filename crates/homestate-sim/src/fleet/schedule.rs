@@ -104,8 +104,13 @@ impl Timeline {
             - self.anchor.duration_since(instant).as_secs_f64()
     }
 
+    /// A time before the timeline's creation gives the instant of that.
+    pub fn get_instant(&self, time_s: f64) -> Instant {
+        self.anchor + Duration::from_secs_f64((time_s - self.anchor_s).max(0.0))
+    }
+
     pub fn sleep_until(&self, time_s: f64) -> timer::Sleep {
-        timer::sleep_until(self.anchor + Duration::from_secs_f64((time_s - self.anchor_s).max(0.0)))
+        timer::sleep_until(self.get_instant(time_s))
     }
 }
 

@@ -56,6 +56,7 @@ impl Household {
             devices.iter().filter(|device| device.is_online()).map(|device| self.sync_with_cloud(device)),
         )
         .await?;
+        devices.iter().for_each(|device| _ = device.link.take_connection_count());
         devices.into_iter().for_each(|device| self.start_observer(device));
         Ok(())
     }

@@ -124,6 +124,7 @@ impl Household {
 
         let timeline = self.context.timeline.get().context("the measured phase did not run")?;
         for (device, device_log) in devices.iter().zip(&mut log.devices) {
+            result.add_count("connections", device.link.take_connection_count());
             device_log.loss_stalls = device
                 .link
                 .get_loss_stalls()

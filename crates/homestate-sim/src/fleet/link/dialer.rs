@@ -9,7 +9,7 @@ use homestate::{BoxedStream, Dialer};
 use homestate_server::config::NODE_PLACEHOLDER;
 use rand::seq::SliceRandom;
 
-use super::Link;
+use super::{Link, ServerPath};
 use crate::fleet::{household::Context, workload::LoadBalancer};
 
 pub const INITIAL_HOST: &str = "initial.balancer.test";
@@ -33,7 +33,7 @@ pub struct LinkDialer {
 impl LinkDialer {
     async fn connect(&self, address: &str) -> io::Result<BoxedStream> {
         let Some(balancer) = &self.context.workload.load_balancer else {
-            return Ok(Box::new(self.link.connect(address).await?));
+            return self.connect_any(&[address.to_owned()]).await;
         };
         let time_s = self.context.timeline.get().map(|timeline| timeline.convert_instant(std::time::Instant::now()));
         let has_moved = balancer.moved_at_s.is_some_and(|moved_at_s| time_s >= Some(moved_at_s));
@@ -50,7 +50,20 @@ impl LinkDialer {
         if let Some(index) = node.and_then(|(node, _)| self.context.node_ids.iter().position(|id| *id == node)) {
             servers = vec![self.context.server_addresses[index].clone()];
         }
-        Ok(Box::new(self.link.connect_any(&servers).await?))
+        self.connect_any(&servers).await
+    }
+
+    async fn connect_any(&self, addresses: &[String]) -> io::Result<BoxedStream> {
+        let Context { workload, timeline, server_addresses, .. } = &*self.context;
+        let find_path = |address: &str| {
+            let index = server_addresses.iter().position(|known| known == address);
+            timeline
+                .get()
+                .zip(index)
+                .map(|(timeline, index)| ServerPath::new(workload, timeline, index))
+                .unwrap_or_default()
+        };
+        Ok(Box::new(self.link.connect(addresses, find_path).await?))
     }
 }
 

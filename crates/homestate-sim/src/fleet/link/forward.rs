@@ -8,7 +8,7 @@ use tokio::{
     sync::watch,
 };
 
-use super::{Direction, Link, LinkState, PACKET_BYTES, STREAM_BUFFER_BYTES, records::RecordTracker};
+use super::{Direction, Link, LinkState, PACKET_BYTES, STREAM_BUFFER_BYTES, ServerPath, records::RecordTracker};
 use crate::fleet::timer::sleep_until;
 
 /// Packets that take less than this to serialize are delivered together, to bound the timer load.
@@ -22,13 +22,14 @@ const IDLE_READ_BYTES: usize = 2048;
 pub async fn run_connection(
     link: Arc<Link>,
     mut state: watch::Receiver<LinkState>,
+    path: ServerPath,
     near_end: DuplexStream,
     far_end: impl AsyncRead + AsyncWrite,
 ) {
     let (mut near_reader, mut near_writer) = tokio::io::split(near_end);
     let (mut far_reader, mut far_writer) = tokio::io::split(far_end);
-    let upload = forward_bytes(&link, Direction::Upload, &mut near_reader, &mut far_writer);
-    let download = forward_bytes(&link, Direction::Download, &mut far_reader, &mut near_writer);
+    let upload = forward_bytes(&link, &path, Direction::Upload, &mut near_reader, &mut far_writer);
+    let download = forward_bytes(&link, &path, Direction::Download, &mut far_reader, &mut near_writer);
     tokio::select! {
         biased;
         _ = state.changed() => {}
@@ -45,6 +46,7 @@ pub async fn run_connection(
 
 async fn forward_bytes(
     link: &Link,
+    path: &ServerPath,
     direction: Direction,
     reader: &mut (impl AsyncRead + Unpin),
     writer: &mut (impl AsyncWrite + Unpin),
@@ -88,6 +90,7 @@ async fn forward_bytes(
             while !buffer.is_empty() {
                 let part = &buffer[length..buffer.len().min(length + segment_bytes)];
                 let arrival = link.schedule_segment(direction, part.len(), now);
+                let arrival = path.delay_arrival(direction, part.len(), arrival, &mut link.channel.lock().rng);
                 length += part.len();
                 // A device would only buffer the middle of a record. A server is to pay for every segment.
                 if direction == Direction::Upload || records.advance(part) || length == buffer.len() {

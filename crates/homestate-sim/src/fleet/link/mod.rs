@@ -7,6 +7,7 @@
 pub mod dialer;
 mod forward;
 mod records;
+mod server_path;
 
 use std::{
     io,
@@ -18,6 +19,7 @@ use parking_lot::Mutex;
 use rand::Rng as _;
 use tokio::{io::DuplexStream, sync::watch};
 
+use self::server_path::ServerPath;
 use super::{random::Rng, timer::sleep_until, workload::LinkProfile};
 
 const PACKET_BYTES: usize = 1460;
@@ -51,6 +53,7 @@ struct Channel {
     busy_until: [Instant; 2],
     byte_counts: [u64; 2],
     loss_stalls: Vec<[Instant; 2]>,
+    connection_count: u64,
 }
 
 impl LinkProfile {
@@ -74,8 +77,14 @@ impl Link {
     /// The link starts in `LinkState::Down`, without emulation.
     pub fn new(rng: Rng) -> Arc<Self> {
         let profile = LinkProfile::default();
-        let channel =
-            Channel { profile, rng, busy_until: [Instant::now(); 2], byte_counts: [0; 2], loss_stalls: Vec::new() };
+        let channel = Channel {
+            profile,
+            rng,
+            busy_until: [Instant::now(); 2],
+            byte_counts: [0; 2],
+            loss_stalls: Vec::new(),
+            connection_count: 0,
+        };
         Arc::new(Self { state: watch::Sender::new(LinkState::Down), channel: Mutex::new(channel) })
     }
 
@@ -101,13 +110,17 @@ impl Link {
         self.channel.lock().loss_stalls.clone()
     }
 
-    /// Opens a TCP connection to `address`, which takes one round trip.
-    pub async fn connect(self: &Arc<Self>, address: &str) -> io::Result<DuplexStream> {
-        self.connect_any(&[address]).await
+    /// Returns how many connections have reached a server since the last call.
+    pub fn take_connection_count(&self) -> u64 {
+        std::mem::take(&mut self.channel.lock().connection_count)
     }
 
-    /// As [`Self::connect`], to the first of `addresses` that accepts.
-    async fn connect_any(self: &Arc<Self>, addresses: &[impl AsRef<str>]) -> io::Result<DuplexStream> {
+    /// Opens a TCP connection to the first of `addresses` that accepts, which takes one round trip.
+    async fn connect(
+        self: &Arc<Self>,
+        addresses: &[String],
+        find_path: impl FnOnce(&str) -> ServerPath,
+    ) -> io::Result<DuplexStream> {
         let mut state = self.state.subscribe();
         if state.wait_for(|state| *state != LinkState::Silent).await.is_ok_and(|state| *state == LinkState::Down) {
             return Err(io::Error::new(io::ErrorKind::NetworkUnreachable, "the emulated link is down"));
@@ -117,14 +130,22 @@ impl Link {
         let mut socket = Err(io::ErrorKind::AddrNotAvailable.into());
         for address in addresses {
             if socket.is_err() {
-                socket = homestate_net::connect_tcp(address.as_ref()).await;
+                socket = homestate_net::connect_tcp(address).await.map(|socket| (socket, address));
             }
         }
-        let socket = socket?;
+        let (socket, address) = socket?;
         // Setup opens more connections than there are ephemeral ports; a reset leaves no TIME_WAIT.
         socket.set_zero_linger()?;
+        let (path, now) = (find_path(address), Instant::now());
+        let established = [Direction::Upload, Direction::Download]
+            .into_iter()
+            .fold(now, |arrival, direction| path.delay_arrival(direction, 1, arrival, &mut self.channel.lock().rng));
+        if established > now {
+            sleep_until(established).await;
+        }
+        self.channel.lock().connection_count += 1;
         let (device_end, link_end) = tokio::io::duplex(STREAM_BUFFER_BYTES);
-        tokio::spawn(forward::run_connection(self.clone(), state, link_end, socket));
+        tokio::spawn(forward::run_connection(self.clone(), state, path, link_end, socket));
         Ok(device_end)
     }
 
@@ -132,7 +153,13 @@ impl Link {
     pub fn connect_pair(self: &Arc<Self>) -> (DuplexStream, DuplexStream) {
         let (near_end, near_link_end) = tokio::io::duplex(STREAM_BUFFER_BYTES);
         let (far_end, far_link_end) = tokio::io::duplex(STREAM_BUFFER_BYTES);
-        tokio::spawn(forward::run_connection(self.clone(), self.state.subscribe(), near_link_end, far_link_end));
+        tokio::spawn(forward::run_connection(
+            self.clone(),
+            self.state.subscribe(),
+            ServerPath::default(),
+            near_link_end,
+            far_link_end,
+        ));
         (near_end, far_end)
     }
 

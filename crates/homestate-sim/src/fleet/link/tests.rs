@@ -6,14 +6,18 @@ use tokio::{
 };
 
 use super::*;
-use crate::fleet::random::derive_rng;
+use crate::fleet::{
+    random::derive_rng,
+    schedule::{Timeline, read_unix_time_s},
+    workload::{Workload, tests::STORM},
+};
 
 async fn connect_link(profile: LinkProfile) -> (Arc<Link>, DuplexStream, TcpStream) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let link = Link::new(derive_rng(1, "test", 0));
     link.set_profile(profile);
     link.set_state(LinkState::Up);
-    let device = link.connect(&listener.local_addr().unwrap().to_string()).await.unwrap();
+    let device = link.connect(&[listener.local_addr().unwrap().to_string()], |_| ServerPath::default()).await.unwrap();
     (link, device, listener.accept().await.unwrap().0)
 }
 
@@ -36,7 +40,7 @@ async fn a_down_link_closes_connections_and_refuses_new_ones() {
     let (link, mut device, server) = connect_link(LinkProfile::default()).await;
     link.set_state(LinkState::Down);
     assert_eq!(device.read(&mut [0]).await.unwrap(), 0);
-    let error = link.connect(&server.local_addr().unwrap().to_string()).await.unwrap_err();
+    let error = link.connect(&[server.local_addr().unwrap().to_string()], |_| ServerPath::default()).await.unwrap_err();
     assert_eq!(error.kind(), io::ErrorKind::NetworkUnreachable);
 }
 
@@ -61,4 +65,32 @@ async fn a_closed_connection_leaves_the_bottlenecks_queue_on_the_link() {
     let queue_duration =
         Duration::from_secs_f64(profile.get_transfer_s(Direction::Download, 4.0 * PACKET_BYTES as f64));
     assert!(link.channel.lock().busy_until[Direction::Download as usize] >= start + queue_duration);
+}
+
+#[test]
+fn a_server_fault_delays_only_its_own_direction_server_and_interval() {
+    let faults = [
+        "kind = 'slow_server'\ndelay_ms = 500",
+        "kind = 'lossy_server'\nloss_share = 1.0",
+        "kind = 'cut_server'\ndirection = 'outbound'",
+        "kind = 'cut_server'\ndirection = 'inbound'",
+        "kind = 'cut_server'\ndirection = 'inbound'\nlinks = 'servers'",
+    ];
+    for (fault, expected_ms) in faults.into_iter().zip([[0, 500], [0, 200], [0, 3000], [3000, 0], [0, 0]]) {
+        let table = format!("[[faults]]\nat_s = 1\nduration_s = 4\nservers = [1]\n{fault}");
+        let workload = Workload::parse(&format!("{STORM}\n{table}")).unwrap();
+        let timeline = Timeline::start_at(read_unix_time_s() + 3600.0);
+        let get_delays_ms = |server_index, time_s| {
+            let (path, arrival) = (ServerPath::new(&workload, &timeline, server_index), timeline.get_instant(time_s));
+            [Direction::Upload, Direction::Download].map(|direction| {
+                (path.delay_arrival(direction, 1, arrival, &mut derive_rng(1, "test", 0)) - arrival)
+                    .as_secs_f64()
+                    .mul_add(1e3, 0.5) as u64
+            })
+        };
+        assert_eq!(
+            [get_delays_ms(1, 2.0), get_delays_ms(0, 2.0), get_delays_ms(1, 5.0)],
+            [expected_ms, [0; 2], [0; 2]]
+        );
+    }
 }

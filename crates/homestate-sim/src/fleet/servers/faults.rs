@@ -16,7 +16,7 @@ use crate::fleet::{
     measure::Sample,
     results::FaultRecord,
     schedule::Timeline,
-    workload::{Fault, FaultKind, Metric, ServerGroup, ServerSelection, Workload},
+    workload::{CutDirection, Fault, FaultKind, FaultLinks, Metric, ServerGroup, ServerSelection, Workload},
 };
 
 /// The busiest server is chosen this long before its fault. A paused one does not answer in time.
@@ -136,9 +136,12 @@ impl Servers<'_> {
                 server.power.track_writes(self.workload, &server.data_directory)
             }
             FaultKind::PauseServer => server.process.send_signal(libc::SIGSTOP),
-            FaultKind::PartitionServers | FaultKind::SlowDisk | FaultKind::DropReplies => {
-                self.send_controls(server).await
-            }
+            FaultKind::PartitionServers
+            | FaultKind::SlowServer
+            | FaultKind::LossyServer
+            | FaultKind::CutServer
+            | FaultKind::SlowDisk
+            | FaultKind::DropReplies => self.send_controls(server).await,
         }
     }
 
@@ -170,6 +173,11 @@ impl Servers<'_> {
         };
         for fault in self.list_active_faults(server) {
             match fault.kind {
+                kind if kind.impairs_network() && fault.links == FaultLinks::Devices => {}
+                FaultKind::SlowServer => controls.peer_delay_us += (fault.delay_ms * 1e3) as u64,
+                FaultKind::LossyServer => controls.peer_loss_share = controls.peer_loss_share.max(fault.loss_share),
+                FaultKind::CutServer if fault.direction == Some(CutDirection::Outbound) => controls.drops_sent = true,
+                FaultKind::CutServer => controls.drops_received = true,
                 FaultKind::SlowDisk => controls.sync_delay_ms += fault.sync_delay_ms.ceil() as u64,
                 FaultKind::DropReplies => controls.drop_reply_share = controls.drop_reply_share.max(fault.reply_share),
                 FaultKind::PartitionServers => {

@@ -6,12 +6,13 @@ mod faults;
 mod process;
 
 use std::{
+    collections::BTreeMap,
     path::{Path, PathBuf},
     time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use homestate_server::{NodeId, admin::AdminClient, launcher::ClusterDirectory};
 use parking_lot::Mutex;
 use process::{ProcessOptions, ServerProcess};
@@ -220,6 +221,7 @@ impl<'a> Servers<'a> {
     /// Injects the faults and measures the servers from 0 s until `drained` has completed and
     /// deferred work has stopped.
     pub async fn measure(&self, timeline: Timeline, drained: impl Future<Output = Result<()>>) -> Result<()> {
+        let initial_term_count = self.count_terms().await;
         timeline.sleep_until(0.0).await;
         let start_cpu_s: Vec<f64> = self.servers.iter().map(|server| server.process.read_cpu_time_s()).collect();
         let read_cpu_s = |index: usize| self.servers[index].process.read_cpu_time_s() - start_cpu_s[index];
@@ -249,7 +251,12 @@ impl<'a> Servers<'a> {
         tokio::try_join!(self.run_faults(timeline), sample_cpu, sample_storage, drained)?;
         let drained_s = timeline.get_time_s();
         self.wait_until_idle().await;
+        let term_count = self.count_terms().await.saturating_sub(initial_term_count);
         let mut result = self.result.lock();
+        // With several machines, one of them reports for the cluster.
+        if self.servers.iter().any(|server| server.index == 0) {
+            result.add_count("raft_terms", term_count);
+        }
         result.phase_durations_s.push(("5_deferred_work".to_owned(), timeline.get_time_s() - drained_s));
         for (index, (server, cpu_series)) in self.servers.iter().zip(cpu_series).enumerate() {
             let (cpu_s, peak_resident_bytes) = (read_cpu_s(index), server.process.take_peak_resident_bytes());
@@ -264,6 +271,16 @@ impl<'a> Servers<'a> {
             result.servers.push(ServerResult { index: server.index, cpu_s, peak_resident_bytes, cpu_series });
         }
         Ok(())
+    }
+
+    /// Returns the sum of the shards' Raft terms. Each leader change adds at least 1.
+    async fn count_terms(&self) -> u64 {
+        let statuses = join_all(self.cluster.get_nodes().iter().map(|node| self.admin.get_node_status(node.id))).await;
+        let mut terms = BTreeMap::<_, u64>::new();
+        for replica in statuses.into_iter().flatten().flat_map(|status| status.replicas) {
+            terms.entry(replica.shard).and_modify(|term| *term = replica.term.max(*term)).or_insert(replica.term);
+        }
+        terms.values().sum()
     }
 
     pub async fn record_final_storage(&self) -> Result<()> {

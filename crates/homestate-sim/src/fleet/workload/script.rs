@@ -107,9 +107,36 @@ pub enum FaultKind {
     ReplaceServer,
     PauseServer,
     PartitionServers,
+    SlowServer,
+    LossyServer,
+    CutServer,
     SlowDisk,
     DropReplies,
     PowerLossDevice,
+}
+
+impl FaultKind {
+    pub fn impairs_network(self) -> bool {
+        matches!(self, Self::SlowServer | Self::LossyServer | Self::CutServer)
+    }
+}
+
+/// What a `cut_server` fault drops, as seen from the server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CutDirection {
+    Inbound,
+    Outbound,
+}
+
+/// The links of a server that a network fault affects.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultLinks {
+    #[default]
+    All,
+    Devices,
+    Servers,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -149,6 +176,13 @@ pub struct Fault {
     #[serde(default)]
     pub device_share: f64,
     pub device_filter: Option<DeviceFilter>,
+    #[serde(default)]
+    pub delay_ms: f64,
+    #[serde(default)]
+    pub loss_share: f64,
+    pub direction: Option<CutDirection>,
+    #[serde(default)]
+    pub links: FaultLinks,
 }
 
 fn get_full_share() -> f64 {

@@ -230,8 +230,19 @@ fn validate_fault(fault: &Fault, workload: &Workload) -> Result<()> {
         ("at_s", fault.at_s),
         ("duration_s", fault.duration_s),
         ("sync_delay_ms", fault.sync_delay_ms),
+        ("delay_ms", fault.delay_ms),
     ])?;
-    check_shares(&[("reply_share", fault.reply_share), ("device_share", fault.device_share)])?;
+    check_shares(&[
+        ("reply_share", fault.reply_share),
+        ("device_share", fault.device_share),
+        ("loss_share", fault.loss_share),
+    ])?;
+    ensure!(
+        fault.direction.is_some() == (fault.kind == FaultKind::CutServer),
+        "direction is required for cut_server, and invalid for any other kind"
+    );
+    let is_busiest = matches!(fault.servers, Some(ServerSelection::Group(ServerGroup::Busiest)));
+    ensure!(!(is_busiest && fault.kind.impairs_network()), "servers is \"busiest\", expected indexes or \"all\"");
     if let Some(ServerSelection::Indexes(indexes)) = &fault.servers {
         let server_count = workload.servers.count;
         ensure!(

@@ -47,6 +47,8 @@ pub struct ReplicaRecord {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tombstone {
     pub term: u64,
+    /// The last entry that the replica knew to be committed. No other replica may know that.
+    pub commit_position: LogPosition,
     /// A committed membership without the replica.
     pub membership: Membership,
 }

@@ -237,7 +237,8 @@ impl Node {
         if let Some(leadership) = replica.leadership.take() {
             leadership.fail_requests(shard, &mut self.context);
         }
-        let tombstone = Tombstone { term: replica.get_term().max(membership.position.term), membership };
+        let commit_position = replica.raft.get_commit_position().max(membership.position);
+        let tombstone = Tombstone { term: replica.get_term().max(commit_position.term), commit_position, membership };
         let write_sequence =
             self.context.wal.push_operation(WalOperation::Remove { shard, tombstone: tombstone.clone() });
         self.context.has_membership_change = true;
@@ -308,6 +309,7 @@ impl Node {
             self.tombstones.get(&shard).map(|tombstone| ReplicaState {
                 term: tombstone.term,
                 last_position: tombstone.membership.position,
+                commit_position: tombstone.commit_position,
                 is_electable: false,
                 is_ready_leader: false,
                 membership: tombstone.membership.clone(),

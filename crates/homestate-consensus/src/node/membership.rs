@@ -23,6 +23,24 @@ pub struct Membership {
     /// The voters before a voter change. A replica that does not know that the change is committed can still win
     /// an election among them, so recovery must cover them until the next membership entry, which clears this.
     pub previous_voters: Vec<ReplicaId>,
+    /// The voters and learners that store only the log. A replica never changes its kind.
+    pub witnesses: Vec<ReplicaId>,
+}
+
+/// A [`Membership`] as releases 0.1.0 to 0.3.0 stored it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LegacyMembership {
+    version: u32,
+    position: LogPosition,
+    voters: Vec<ReplicaId>,
+    learners: Vec<ReplicaId>,
+    previous_voters: Vec<ReplicaId>,
+}
+
+impl From<LegacyMembership> for Membership {
+    fn from(LegacyMembership { version, position, voters, learners, previous_voters }: LegacyMembership) -> Self {
+        Self { version, position, voters, learners, previous_voters, witnesses: Vec::new() }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,7 +59,13 @@ impl Membership {
             voters: nodes.iter().map(|node| ReplicaId::new(*node, 0)).collect(),
             learners: Vec::new(),
             previous_voters: Vec::new(),
+            witnesses: Vec::new(),
         }
+    }
+
+    /// Decodes the payload of a membership entry of any release.
+    pub(super) fn decode(data: &[u8]) -> Option<Self> {
+        postcard::from_bytes(data).or_else(|_| postcard::from_bytes::<LegacyMembership>(data).map(Self::from)).ok()
     }
 
     pub(super) fn iter_members(&self) -> impl Iterator<Item = ReplicaId> + '_ {

@@ -170,6 +170,7 @@ pub struct LedShard {
 pub struct ReplicaState {
     pub term: u64,
     pub last_position: LogPosition,
+    pub commit_position: LogPosition,
     /// The replica is intact, and a voter in `membership`.
     pub is_electable: bool,
     pub is_ready_leader: bool,
@@ -261,7 +262,7 @@ impl RaftMessage {
     pub(super) fn is_well_formed(&self) -> bool {
         let is_valid = |(entry, offset): (&LogEntry, u64)| {
             self.position.index.checked_add(offset) == Some(entry.position.index)
-                && (!entry.is_membership || postcard::from_bytes::<Membership>(&entry.data).is_ok())
+                && (!entry.is_membership || Membership::decode(&entry.data).is_some())
         };
         self.term > 0 && self.entries.iter().zip(1..).all(is_valid)
     }

@@ -40,6 +40,7 @@ use std::{
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
+pub(crate) use self::membership::LegacyMembership;
 pub use self::{
     clock::ClusterClock,
     durable::{EntrySummary, LogEntry, LogReader, ReplicaRecord, StoredReplica, StoredState, Tombstone, WalOperation},

@@ -98,12 +98,6 @@ fn list_voter_sets<'a>(states: &[&'a ReplicaState]) -> Vec<&'a [ReplicaId]> {
     [committed].into_iter().chain(pending).flat_map(get_sets).filter(|voters| !voters.is_empty()).collect()
 }
 
-/// Whether `replica` can be the only voter that two quorums share. Two majorities of one even set share two.
-fn can_be_sole_shared_voter(replica: ReplicaId, voter_sets: &[&[ReplicaId]]) -> bool {
-    let mut own_sets = voter_sets.iter().filter(|voters| voters.contains(&replica));
-    own_sets.next().is_some_and(|first| first.len() % 2 == 1 || own_sets.any(|voters| voters != first))
-}
-
 /// The other nodes that a sole voter with `state` may have promoted since, if its map is current.
 fn list_possible_voters(shard: ShardId, state: &ReplicaState, context: &mut Context) -> Vec<NodeId> {
     let mut nodes = context.get_targets(shard);
@@ -176,7 +170,7 @@ impl Replica {
         let has_replied = |voter: &ReplicaId| *voter == self.id || round.replies.contains_key(&voter.get_node());
         let has_all_replies = |voters: &&[ReplicaId]| !voters.contains(&self.id) || voters.iter().all(has_replied);
         let is_covered = voter_sets.iter().all(|voters| round.intersects_every_quorum(voters, context.node, term == 0))
-            && (!can_be_sole_shared_voter(self.id, &voter_sets) || voter_sets.iter().all(has_all_replies))
+            && voter_sets.iter().all(has_all_replies)
             && possible_voters.iter().all(|node| round.replies.contains_key(node))
             && !(is_sole_voter && context.peers.has_later_map(context.map.version));
         // A former voter may not be monitored, so a node counts as silent unless it has been heard.
@@ -184,8 +178,11 @@ impl Replica {
         let is_overridden = self.recovery.is_disk_confirmed
             && unanswered.iter().all(|node| round.replies.contains_key(node) || is_silent(*node));
         if is_covered || is_overridden {
-            // A log that cannot campaign would block every election. Its committed entries are in one that can.
-            let floor = states.iter().filter(|state| state.is_electable).map(|state| state.last_position).max();
+            // The whole log of a replica that cannot campaign would block every election. Its committed entries count,
+            // because a leader that has committed its own removal may be their only remaining copy.
+            let get_floor =
+                |state: &&ReplicaState| if state.is_electable { state.last_position } else { state.commit_position };
+            let floor = states.iter().map(get_floor).max();
             return self.complete_round(term, floor, context);
         }
         if is_retry_due {

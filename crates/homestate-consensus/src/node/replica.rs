@@ -151,6 +151,7 @@ impl Replica {
         ReplicaState {
             term: self.get_term(),
             last_position: self.get_last_position(),
+            commit_position: self.raft.get_commit_position(),
             is_electable: !self.is_damaged && membership.voters.contains(&self.id),
             is_ready_leader: self.is_ready_leader(),
             membership,
@@ -313,7 +314,7 @@ impl Replica {
             let (is_membership, mut data) = self.raft.get_log().get_unapplied_entry(index);
             self.applied_index = index;
             if is_membership {
-                let membership = postcard::from_bytes(&std::mem::take(&mut data)).expect("validated on receipt");
+                let membership = Membership::decode(&std::mem::take(&mut data)).expect("validated on receipt");
                 self.apply_membership(membership, context);
             }
             if self.shard == METADATA_SHARD {

@@ -68,6 +68,8 @@ pub struct Machine {
     pub(super) process: Option<Process>,
 }
 
+pub type MessageFilter = dyn Fn(NodeId, NodeId, &Message) -> bool;
+
 #[derive(Default)]
 pub struct Network {
     pub max_extra_delay_ms: u64,
@@ -81,6 +83,8 @@ pub struct Network {
     pub duplicate_share: f64,
     /// Links on which only queries and their replies arrive.
     pub query_only: BTreeSet<(NodeId, NodeId)>,
+    /// Returns whether a message from the first node to the second arrives.
+    pub message_filter: Option<Box<MessageFilter>>,
     /// Links whose packets are collected, for [`World::deliver_packets`].
     pub delayed: BTreeMap<(NodeId, NodeId), Vec<Packet>>,
     /// Directed links.
@@ -340,6 +344,9 @@ impl World {
         }
         if self.network.query_only.contains(&(from, to)) {
             packet.messages.retain(|message| matches!(message, Message::Query { .. } | Message::QueryReply { .. }));
+        }
+        if let Some(filter) = &self.network.message_filter {
+            packet.messages.retain(|message| filter(from, to, message));
         }
         if self.random.random_bool(self.network.duplicate_share) {
             let delay_ms = self.random.random_range(1..3_000);

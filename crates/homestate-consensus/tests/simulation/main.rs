@@ -11,5 +11,6 @@ mod randomized;
 mod recovery;
 mod recreation;
 mod returning_nodes;
+mod rollbacks;
 mod scale;
 mod stale_maps;

@@ -11,8 +11,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterMap, ShardId,
-    node::{LogEntry, LogPosition, ReplicaRecord, Tombstone, WalOperation},
+    ClusterMap, ReplicaId, ShardId,
+    node::{LegacyMembership, LogEntry, LogPosition, Membership, ReplicaRecord, Tombstone, WalOperation},
 };
 
 pub(super) const HEADER_BYTES: usize = 32;
@@ -29,10 +29,16 @@ pub(super) struct FrameHeader {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Record {
-    Replica {
+    /// Of formats 1 and 2. [`decode_record`] converts it.
+    LegacyReplica {
         shard: ShardId,
         is_reset: bool,
-        record: ReplicaRecord,
+        replica: ReplicaId,
+        term: u64,
+        vote: u64,
+        commit_index: u64,
+        truncated: LogPosition,
+        membership: LegacyMembership,
     },
     /// An appended entry replaces those from its index on. A relocated one is a copy from an old segment.
     Entry {
@@ -42,9 +48,11 @@ pub(super) enum Record {
         is_relocated: bool,
         length: u32,
     },
-    Tombstone {
+    /// As `LegacyReplica`.
+    LegacyTombstone {
         shard: ShardId,
-        tombstone: Tombstone,
+        term: u64,
+        membership: LegacyMembership,
     },
     Map(Arc<ClusterMap>),
     /// Since format 2.
@@ -54,6 +62,29 @@ pub(super) enum Record {
         shard: ShardId,
         index: u64,
     },
+    Replica {
+        shard: ShardId,
+        is_reset: bool,
+        record: ReplicaRecord,
+    },
+    Tombstone {
+        shard: ShardId,
+        tombstone: Tombstone,
+    },
+}
+
+fn upgrade_record(record: Record) -> Record {
+    match record {
+        Record::LegacyReplica { shard, is_reset, replica, term, vote, commit_index, truncated, membership } => {
+            let record = ReplicaRecord { replica, term, vote, commit_index, truncated, membership: membership.into() };
+            Record::Replica { shard, is_reset, record }
+        }
+        Record::LegacyTombstone { shard, term, membership } => {
+            let membership = Membership::from(membership);
+            Record::Tombstone { shard, tombstone: Tombstone { term, commit_position: membership.position, membership } }
+        }
+        current => current,
+    }
 }
 
 pub(super) fn encode_record(record: &Record, output: &mut Vec<u8>) {
@@ -89,7 +120,7 @@ pub(super) fn decode_record(body: &[u8]) -> Option<(Record, &[u8], &[u8])> {
     let (record, rest) = postcard::take_from_bytes(body).ok()?;
     let length = if let Record::Entry { length, .. } = record { length as usize } else { 0 };
     let (payload, rest) = rest.split_at_checked(length)?;
-    Some((record, payload, rest))
+    Some((upgrade_record(record), payload, rest))
 }
 
 /// Fills the first `HEADER_BYTES` of `frame`.

@@ -85,6 +85,7 @@ impl Index {
             }
             Record::Replica { shard, is_reset: false, ref record } => (shard, record.truncated.index),
             Record::Replica { shard, .. } | Record::Tombstone { shard, .. } => (shard, u64::MAX),
+            Record::LegacyReplica { .. } | Record::LegacyTombstone { .. } => unreachable!("converted when decoded"),
         };
         let ShardIndex { state, entries } = self.shards.entry(shard).or_default();
         while let Some(first) = entries.first_entry().filter(|first| *first.key() <= truncated_index) {
@@ -134,9 +135,7 @@ impl Index {
                     stored.replicas.insert(shard, StoredReplica { record, entries });
                 }
                 Record::Tombstone { tombstone, .. } => drop(stored.tombstones.insert(shard, tombstone)),
-                Record::Entry { .. } | Record::Map(_) | Record::Time(_) | Record::Commit { .. } => {
-                    unreachable!("not stored as a shard's state")
-                }
+                _ => unreachable!("not stored as a shard's state"),
             }
         }
         Some(stored)

@@ -17,9 +17,9 @@ use crate::node::StoredState;
 
 /// Holds the format version, and is locked while the WAL is open.
 const FORMAT_FILE: &str = "format";
-const FORMAT: &str = "homestate-wal 2\n";
-/// It lacks only a kind of record, so its files are valid in the current format.
-const FORMAT_1: &str = "homestate-wal 1\n";
+const FORMAT_PREFIX: &str = "homestate-wal ";
+/// Each version only adds kinds of records, so the files of the earlier ones are valid in this one.
+const FORMAT_VERSION: u32 = 3;
 const SECTOR_BYTES: usize = 4096;
 /// The delay before each pass over the sectors that could not be read.
 const READ_DELAYS_MS: [u64; 4] = [0, 100, 400, 1_500];
@@ -31,23 +31,33 @@ pub(super) fn get_file_path(directory: &Location, file: FileId) -> Location {
 }
 
 /// Creates the directory if needed, checks its format version, and returns the lock.
+///
+/// A format file with no version is new, torn or damaged. It is rewritten, and the replay decides whether the segments
+/// are intact: each frame has a checksum, and a record of an unknown kind is damage.
 pub(super) fn lock_directory(directory: &Location) -> io::Result<File> {
     directory.create_directories()?;
     let path = directory.join(FORMAT_FILE);
     let lock = path.open_file(OpenMode::Create)?;
     lock.try_lock().map_err(|error| io::Error::other(format!("another process may have it open: {error}")))?;
-    let format = String::from_utf8_lossy(&path.read_file()?).into_owned();
-    // A power loss before the sync leaves either version, or a part of this one and zeros.
-    let is_torn = format != FORMAT && FORMAT.starts_with(format.trim_end_matches('\0'));
-    if is_torn || format == FORMAT_1 {
+    let format = String::from_utf8_lossy(&read_segment(&path)?).into_owned();
+    let version = format.strip_prefix(FORMAT_PREFIX).and_then(|rest| rest.strip_suffix('\n')?.parse::<u32>().ok());
+    if version > Some(FORMAT_VERSION) {
+        return Err(io::Error::other(format!(
+            "its format is {format:?}, and this release reads 1 to {FORMAT_VERSION}"
+        )));
+    }
+    if version.is_none() && !format.is_empty() {
+        tracing::error!(path = ?*path, "the WAL's format file is damaged; rewriting it");
+    }
+    if version != Some(FORMAT_VERSION) {
         // The ancestors may be new too. One that cannot be opened was not created here.
         for ancestor in [".", "..", "../.."].map(|name| directory.join(name)) {
             ancestor.open_file(OpenMode::Read).map_or(Ok(()), |ancestor| ancestor.sync_data())?;
         }
-        lock.write_all_at(FORMAT.as_bytes(), 0)?;
+        let format = format!("{FORMAT_PREFIX}{FORMAT_VERSION}\n");
+        lock.write_all_at(format.as_bytes(), 0)?;
+        lock.set_length(format.len() as u64)?;
         lock.sync_data()?;
-    } else if format != FORMAT {
-        return Err(io::Error::other(format!("its format is {format:?}, and this release reads {FORMAT:?}")));
     }
     Ok(lock)
 }

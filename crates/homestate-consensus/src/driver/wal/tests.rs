@@ -29,7 +29,14 @@ fn list_files(directory: &Path) -> io::Result<Vec<FileId>> {
 
 fn build_membership() -> Membership {
     let voters = vec![ReplicaId::new(1, 0)];
-    Membership { version: 0, position: LogPosition::default(), voters, learners: vec![], previous_voters: vec![] }
+    Membership {
+        version: 0,
+        position: LogPosition::default(),
+        voters,
+        learners: vec![],
+        previous_voters: vec![],
+        witnesses: vec![],
+    }
 }
 
 fn build_update(shard: ShardId, truncated_index: u64, first_index: u64, payloads: Vec<Bytes>) -> WalOperation {
@@ -60,7 +67,14 @@ fn generate_operation(random: &mut SmallRng, model: &StoredState) -> WalOperatio
     match random.random_range(if shard == 0 { 0..10 } else { 0..20 }) {
         0 => build_update(shard, first, random.random_range(first..=last) + 1, payloads),
         10..17 => build_update(shard, random.random_range(first..=last), 0, vec![]),
-        17 => WalOperation::Remove { shard, tombstone: Tombstone { term: last, membership: build_membership() } },
+        17 => WalOperation::Remove {
+            shard,
+            tombstone: Tombstone {
+                term: last,
+                commit_position: LogPosition::default(),
+                membership: build_membership(),
+            },
+        },
         19 if last.is_multiple_of(5) => WalOperation::SetTime(random.random()),
         18 => {
             let mut operation = build_update(shard, random.random_range(0..100), 0, vec![]);
@@ -234,20 +248,50 @@ fn second_process_and_newer_format_are_refused() {
     let wal = write_entries(directory.path(), 1..=1);
     assert!(get_error().contains("another process"));
     drop(wal);
-    fs::write(directory.path().join("format"), "homestate-wal 3\n").unwrap();
-    assert!(get_error().contains("homestate-wal 3"));
+    fs::write(directory.path().join("format"), "homestate-wal 4\n").unwrap();
+    assert!(get_error().contains("homestate-wal 4"));
     assert_eq!(list_files(directory.path()).unwrap(), [0]);
 }
 
 #[test]
-fn format_1_is_stable() {
-    let mut data = vec![0; HEADER_BYTES];
-    frame::encode_operation(&build_update(7, 2, 3, vec!["abc".into()]), &mut data);
-    frame::write_header(FrameHeader { segment_id: 9, number: 5, oldest_number: 4 }, &mut data);
-    let hexadecimal: String = data.iter().map(|byte| format!("{byte:02x}")).collect();
-    let (header, body) = hexadecimal.split_at(2 * HEADER_BYTES);
-    assert_eq!(header, "210e1e311a000000090000000000000005000000000000000400000000000000");
-    assert_eq!(body, "0007000101000201020000000101000001070103000003616263");
+fn garbage_in_the_format_file_loses_no_entry() {
+    for garbage in [&b"\xff\xfe\x00"[..], &[b'x'; 5_000], b"homestate-wal x\n", b"homestate-wal 3\nmore"] {
+        let directory = TempDir::new().unwrap();
+        drop(write_entries(directory.path(), 1..=3));
+        fs::write(directory.path().join("format"), garbage).unwrap();
+        let (_wal, stored) = open_wal(directory.path()).unwrap();
+        assert_eq!(stored.replicas[&0].entries.len(), 3);
+        assert_eq!(fs::read(directory.path().join("format")).unwrap(), b"homestate-wal 3\n");
+    }
+}
+
+fn parse_hexadecimal(text: &str) -> Vec<u8> {
+    (0..text.len()).step_by(2).map(|offset| u8::from_str_radix(&text[offset..offset + 2], 16).unwrap()).collect()
+}
+
+#[test]
+fn records_of_formats_1_and_2_are_decoded() {
+    let header = "210e1e311a000000090000000000000005000000000000000400000000000000";
+    let data = parse_hexadecimal(&format!("{header}0007000101000201020000000101000001070103000003616263"));
+    let (header, body) = frame::decode_frame(&data).unwrap();
+    assert_eq!((header.segment_id, header.number, header.oldest_number), (9, 5, 4));
+    let mut index = super::index::Index::default();
+    index.apply_frame(0, 0, body).unwrap();
+    // The tombstone of shard 8 in term 5, with a membership at position (4, 9).
+    index.apply_frame(0, 0, &parse_hexadecimal("02080502040901010000")).unwrap();
+    let stored = index.build_stored_state().unwrap();
+    let WalOperation::Update { record, .. } = build_update(7, 2, 3, vec!["abc".into()]) else { unreachable!() };
+    assert_eq!((&stored.replicas[&7].record, stored.replicas[&7].entries.len()), (&record, 1));
+    let position = LogPosition { term: 4, index: 9 };
+    let membership = Membership { version: 2, position, ..build_membership() };
+    assert_eq!(stored.tombstones[&8], Tombstone { term: 5, commit_position: position, membership });
+}
+
+#[test]
+fn format_3_is_stable() {
+    let mut body = Vec::new();
+    frame::encode_operation(&build_update(7, 2, 3, vec!["abc".into()]), &mut body);
+    assert_eq!(body, parse_hexadecimal("060700010100020102000000010100000001070103000003616263"));
 }
 
 #[test]

@@ -57,9 +57,8 @@ impl Log {
             if summary.is_membership || index > applied_index {
                 let data = self.reader.read_payload(self.shard, index)?;
                 if summary.is_membership {
-                    let membership = postcard::from_bytes(&data);
-                    self.memberships
-                        .push_back(membership.map_err(|_| Error::DamagedEntry { shard: self.shard, index })?);
+                    let membership = Membership::decode(&data);
+                    self.memberships.push_back(membership.ok_or(Error::DamagedEntry { shard: self.shard, index })?);
                 }
                 if index > applied_index {
                     self.payloads.push_back(data);
@@ -105,7 +104,7 @@ impl Log {
         self.memberships.retain(|membership| membership.position.index < first.position.index);
         for entry in entries {
             if entry.is_membership {
-                self.memberships.push_back(postcard::from_bytes(&entry.data).expect("validated on receipt"));
+                self.memberships.push_back(Membership::decode(&entry.data).expect("validated on receipt"));
             }
             self.total_bytes += compute_size(&entry.summarize());
             self.summaries.push_back(entry.summarize());

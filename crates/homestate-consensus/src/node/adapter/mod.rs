@@ -162,6 +162,11 @@ impl RaftGroup {
         self.raw.raft.raft_log.committed
     }
 
+    pub fn get_commit_position(&self) -> LogPosition {
+        let index = self.get_commit_index();
+        LogPosition { term: self.get_log().find_term(index).expect("only committed entries are truncated"), index }
+    }
+
     pub fn contains_position(&self, LogPosition { term, index }: LogPosition) -> bool {
         self.raw.raft.raft_log.match_term(index, term)
     }

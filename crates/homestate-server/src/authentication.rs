@@ -102,19 +102,17 @@ pub(crate) async fn recheck_token(
     let route = path.strip_prefix("/v1/admin").unwrap_or(path).to_owned();
     // The lease starts before the nonce shows that the client is waiting.
     let (is_recovery, lease) = (is_served_without_quorum(request.method(), &route), ClientLease::start());
+    if is_recovery && !request.headers().contains_key(header::IF_MATCH) {
+        confirm_recovery_token(&node).await?;
+    }
     let mut request = match check_nonce(&node, &route, is_recovery, request).await {
         Ok(request) => request,
         Err(response) => return Ok(response),
     };
     if is_recovery {
         let nonce = request.headers().get(header::IF_MATCH);
-        if !nonce.is_some_and(|nonce| has_authority_signature(&node, &request, nonce)) {
-            forward::confirm_map(&node).await.map_err(|_| {
-                NodeError::Unavailable(format!(
-                    "this node reaches no leader that confirms the token; without one it serves only commands from a \
-                     cluster directory with {AUTHORITY_FILE}"
-                ))
-            })?;
+        if nonce.is_some_and(|nonce| !has_authority_signature(&node, &request, nonce)) {
+            confirm_recovery_token(&node).await?;
         }
     } else if needs_command(request.method(), &route) {
         if let Some(response) = attach_command(&node, &mut request).await? {
@@ -125,6 +123,15 @@ pub(crate) async fn recheck_token(
     }
     credential.check_locally()?;
     Ok(lease.run_future(next.run(request)).await)
+}
+
+async fn confirm_recovery_token(node: &Arc<Node>) -> NodeResult<()> {
+    forward::confirm_map(node).await.map_err(|_| {
+        NodeError::Unavailable(format!(
+            "this node reaches no leader that confirms the token; without one it serves only commands from a cluster \
+             directory with {AUTHORITY_FILE}"
+        ))
+    })
 }
 
 /// Replaces status 401, which promises that nothing changed, for a request of which an earlier attempt may have run.

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::join_all;
+use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
 
 use super::ClusterDirectory;
 use crate::{
-    admin::{AdminClient, Done, Method},
+    admin::{AdminClient, AdminError, Done, Method},
     bootstrap::get_marker_path,
 };
 
@@ -34,17 +34,22 @@ impl ClusterDirectory {
                  and every initial node; these do not answer: {down_nodes:?}"
             );
             if status.is_unformed() {
-                has_sent |= self.send_bootstrap(&client).await;
+                has_sent |= self.send_bootstrap(&client).await?;
             }
             sleep(POLL_INTERVAL).await;
         }
     }
 
     /// Sends the request to each initial node, once. Returns whether any accepted it.
-    pub(super) async fn send_bootstrap(&self, client: &AdminClient) -> bool {
-        let nodes = self.manifest.bootstrap.initial_nodes.iter();
-        let calls = nodes.map(|node| client.call_node::<Done>(node.id, Method::POST, "/v1/admin/node/bootstrap", &()));
-        join_all(calls).await.iter().any(Result::is_ok)
+    pub(super) async fn send_bootstrap(&self, client: &AdminClient) -> Result<bool> {
+        let calls = self.manifest.bootstrap.initial_nodes.iter().map(async |node| {
+            match client.call_node::<Done>(node.id, Method::POST, "/v1/admin/node/bootstrap", &()).await {
+                Ok(_) => Ok(true),
+                Err(error) if error.is_transient() || matches!(error, AdminError::UnknownNode(_)) => Ok(false),
+                Err(error) => Err(error).with_context(|| format!("node {} refuses to form a cluster", node.id)),
+            }
+        });
+        Ok(try_join_all(calls).await?.contains(&true))
     }
 
     /// A node's directory that is copied to a host again must not start a second cluster.

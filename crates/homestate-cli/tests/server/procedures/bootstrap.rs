@@ -5,16 +5,20 @@ use super::{
     *,
 };
 
-#[tokio::test]
-async fn emptied_nodes_deny_no_household_and_form_a_cluster_after_bootstrap() {
-    let mut cluster = Cluster::start().await;
-    let household = cluster.create_household().await;
-    assert_eq!(expect_success("cluster bootstrap", cluster.get_path()).await["created"], false);
+pub fn restart_with_empty_disks(cluster: &mut Cluster) {
     for node in 1..=3 {
         cluster.processes.kill_node(node).unwrap();
         std::fs::remove_dir_all(cluster.processes.get_directory().get_data_directory(node)).unwrap();
     }
     (1..=3).for_each(|node| cluster.processes.start_node(node).unwrap());
+}
+
+#[tokio::test]
+async fn emptied_nodes_deny_no_household_and_form_a_cluster_after_bootstrap() {
+    let mut cluster = Cluster::start().await;
+    let household = cluster.create_household().await;
+    assert_eq!(expect_success("cluster bootstrap", cluster.get_path()).await["created"], false);
+    restart_with_empty_disks(&mut cluster);
     wait_until("every node is up", async || {
         cluster.admin.get_cluster_status().await.unwrap().nodes.iter().all(|node| node.up)
     })

@@ -14,6 +14,11 @@ use super::{
     *,
 };
 
+/// The downtimes of these tests are long enough to end a budget's period.
+async fn start_with_long_downtimes() -> Cluster {
+    Cluster::start_with(|options| options.consensus.max_downtime_ms = 35 * 86_400_000).await
+}
+
 const YEAR_MS: i64 = 365 * 86_400_000;
 
 fn get_now_ms() -> i64 {
@@ -145,7 +150,7 @@ async fn service_reads_the_current_period_of_an_idle_household() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn nothing_that_expired_during_a_downtime_runs_while_cluster_time_is_behind() {
-    let (mut cluster, root) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let (mut cluster, root) = (start_with_long_downtimes().await, tempfile::tempdir().unwrap());
     let mut webhooks = crate::effects::start_receiver(&mut cluster).await;
     let household = cluster.create_household().await;
     let device = crate::effects::join_device(&cluster.admin, household, &root.path().join("device")).await;
@@ -195,7 +200,7 @@ async fn nothing_that_expired_during_a_downtime_runs_while_cluster_time_is_behin
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn escrow_spends_and_new_invites_do_not_use_a_cluster_time_that_is_behind() {
     use homestate::action::{BudgetDefinition, PeriodLength};
-    let (mut cluster, root) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let (mut cluster, root) = (start_with_long_downtimes().await, tempfile::tempdir().unwrap());
     let policy = Some(serde_json::json!({ "kinds": { "buy": { "consistency": "escrow" } } }).into());
     let creation = homestate_server::admin::CreateHousehold { name: "home".to_owned(), policy, ..Default::default() };
     let household = cluster.admin.create_household(&creation).await.unwrap();

@@ -49,6 +49,24 @@ pub async fn send_request<S: AsyncRead + AsyncWrite + Unpin>(stream: S, request:
     (status_line[9..12].parse().unwrap(), stream)
 }
 
+/// Reads the `ETag` from the rest of a response.
+pub async fn read_tag(response: BufReader<TcpStream>) -> Option<String> {
+    let mut lines = response.lines();
+    while let Some(line) = lines.next_line().await.unwrap().filter(|line| !line.is_empty()) {
+        if let Some(tag) = line.strip_prefix("etag: ") {
+            return Some(tag.to_owned());
+        }
+    }
+    None
+}
+
+/// Returns `request` with the tag that `node` issues for it.
+pub async fn add_tag(cluster: &Cluster, node: NodeId, request: &str) -> String {
+    let (status, response) = send_until_available(async || connect_http(cluster, node).await, request).await;
+    assert_eq!(status, 428, "{request}");
+    request.replacen("Host:", &format!("If-Match: {}\r\nHost:", read_tag(response).await.unwrap()), 1)
+}
+
 pub async fn connect_http(cluster: &Cluster, node: NodeId) -> TcpStream {
     TcpStream::connect(&cluster.get_node(node).http_address).await.unwrap()
 }

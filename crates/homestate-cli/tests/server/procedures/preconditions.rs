@@ -1,10 +1,9 @@
 //! An admin request that a later one could reverse needs a current tag, also behind a load balancer.
 
 use serde_json::json;
-use tokio::io::AsyncBufReadExt;
 
 use super::{
-    commands::{connect_http, format_request, read_token, send_until_available},
+    commands::{connect_http, format_request, read_tag, read_token, send_until_available},
     *,
 };
 
@@ -13,13 +12,7 @@ async fn send_tagged(cluster: &Cluster, node: NodeId, target: &str, body: &Value
     let request = format_request(target, &read_token(cluster.get_path(), "admin"), &body.to_string());
     let request = request.replace("Host:", &tag.map_or("Host:".to_owned(), |tag| format!("If-Match: {tag}\r\nHost:")));
     let (status, response) = send_until_available(async || connect_http(cluster, node).await, &request).await;
-    let mut lines = response.lines();
-    while let Some(line) = lines.next_line().await.unwrap().filter(|line| !line.is_empty()) {
-        if let Some(tag) = line.strip_prefix("etag: ") {
-            return (status, tag.to_owned());
-        }
-    }
-    (status, String::new())
+    (status, read_tag(response).await.unwrap_or_default())
 }
 
 /// Follows the documented procedure, with each attempt at the next node. Returns the tag that was accepted.

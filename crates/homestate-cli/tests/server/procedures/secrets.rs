@@ -173,7 +173,7 @@ async fn restore_refuses_a_single_node_whose_files_have_a_replaced_token() {
         let current_hash = std::fs::read_to_string(&path).unwrap();
         let hashes = ["0".repeat(64), current_hash.clone()];
         std::fs::write(&path, hashes[..=usize::from(has_current_token)].join("\n")).unwrap();
-        backups::erase_cluster(&mut cluster).await;
+        super::bootstrap::restart_with_empty_disks(&mut cluster);
         expect_refusal(&format!("cluster restore {}", location.option), cluster.get_path(), "node 3").await;
         std::fs::write(path, current_hash).unwrap();
     }

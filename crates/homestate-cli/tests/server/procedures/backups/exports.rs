@@ -8,7 +8,10 @@ const DOWNTIME_MS: i64 = 7_200_000;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn export_omits_the_writes_and_backups_that_were_made_while_cluster_time_lacked_a_downtime() {
-    let (mut cluster, location) = (start_single_shard().await, Location::create());
+    let configure = |options: &mut ClusterOptions| {
+        (options.shard_count, options.consensus.max_downtime_ms) = (Some(1), 2 * DOWNTIME_MS as u64);
+    };
+    let (mut cluster, location) = (Cluster::start_with(configure).await, Location::create());
     let household = cluster.create_household().await;
     put_rule(&cluster, 1, household, "earlier").await;
     location.back_up(&cluster).await;

@@ -6,7 +6,7 @@ use homestate_server::{admin::COMMAND_HEADER, test_controls::TestControls};
 use tokio::task::JoinHandle;
 
 use super::{
-    super::commands::{connect_http, send_request},
+    super::commands::{add_tag, connect_http, send_request},
     *,
 };
 
@@ -35,10 +35,11 @@ impl PausedRequest {
     }
 
     async fn start_at_node(cluster: &Cluster, node: NodeId, request: &str, path: &Path) -> Self {
+        let request = add_tag(cluster, node, request).await;
         let (content, staged_path) = (fs::read(path).unwrap(), path.with_file_name("original"));
         let mut fifo = create_fifo(path);
         fifo.write_all(&content).unwrap();
-        let (stream, request) = (connect_http(cluster, node).await, request.to_owned());
+        let stream = connect_http(cluster, node).await;
         let status = tokio::spawn(async move { send_request(stream, &request).await.0 });
         wait_until("the handler has read the object", async || {
             assert!(!status.is_finished(), "the request ended before it read {path:?}");
@@ -87,7 +88,7 @@ async fn read_archive_status(cluster: &Cluster) -> Value {
 /// Pauses one copy of `request`, and lets another copy and then the command `arguments` finish.
 async fn assert_late_copy_keeps_archive(cluster: &Cluster, location: &Location, request: &str, arguments: &str) {
     let late_copy = PausedRequest::start(cluster, request, &location.path.join(OWNER_RECORD)).await;
-    assert_eq!(send_request(connect_http(cluster, 2).await, request).await.0, 200);
+    assert_eq!(send_request(connect_http(cluster, 2).await, &add_tag(cluster, 2, request).await).await.0, 200);
     expect_success(&format!("{arguments} {}", location.option), cluster.get_path()).await;
     let expected = read_archive_status(cluster).await;
     late_copy.resume().await;

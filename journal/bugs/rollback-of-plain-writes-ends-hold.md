@@ -18,4 +18,4 @@ transaction in each step, and sync would fail with the guard.
 
 **Cost.** One more disk sync in each such step. The guard file has 24 more bytes after its slots, which earlier releases
 ignore. A guard of the application's own stores the count as a second holder. A rolled-back store needs the override even if
-the archive had all that it lost. [One case has no evidence](../limits/rollback-under-an-earlier-release.md).
+the archive had all that it lost.

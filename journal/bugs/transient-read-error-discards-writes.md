@@ -12,6 +12,6 @@ while another part of the file can be read. Only the scan and the salvage take s
 
 **Test.** `a_database_that_cannot_be_read_for_a_while_is_not_replaced`. It failed before the fix.
 
-**Left.** A fault that hits only some pages for over 2 s [counts as damage](../limits/long-read-errors.md).
+**Left.** A fault that hits only some pages for over 2 s counts as damage.
 
 **Cost.** Such a rebuild takes up to 4 s longer for each file. A file with no readable part must be removed by hand.

@@ -50,9 +50,9 @@ pub fn build_action_filter(request_id: &str, is_offline: bool) -> StreamEffects 
     StreamEffects { request_id, max_running, ..StreamEffects::default() }
 }
 
-pub fn open_backend(directory: &Path) -> homestate::Result<LocalBackend> {
+pub fn open_backend(directory: &Path, accept_loss: bool) -> homestate::Result<LocalBackend> {
     // The handle serves many callers, and one's read must not change another's write.
-    let device = Device::open(directory, Options { max_remembered_reads: 0, ..Options::default() })?;
+    let device = Device::open(directory, Options { max_remembered_reads: 0, accept_loss, ..Options::default() })?;
     reserve_files(directory);
     Ok(LocalBackend::new(device))
 }
@@ -75,14 +75,18 @@ impl Target {
         Self::open_path(directory.get_path())
     }
 
-    /// The process that has the store locked may be a daemon that has not published its endpoint yet.
     pub fn open_path(directory: &Path) -> Result<Self> {
+        Self::open_for_repair(directory, false)
+    }
+
+    /// The process that has the store locked may be a daemon that has not published its endpoint yet.
+    pub fn open_for_repair(directory: &Path, accept_loss: bool) -> Result<Self> {
         let deadline = Instant::now() + LOCK_TIMEOUT;
         loop {
             if let Some(endpoint) = Endpoint::find(directory)? {
                 return Ok(Self::Daemon(DaemonClient::new(&endpoint).into()));
             }
-            match open_backend(directory) {
+            match open_backend(directory, accept_loss) {
                 Err(homestate::Error::Locked { .. }) if Instant::now() < deadline => {
                     std::thread::sleep(LOCK_RETRY_INTERVAL)
                 }

@@ -62,6 +62,11 @@ impl Losses {
         *self == Self::default()
     }
 
+    /// The records other than those of actions are caches and bookkeeping.
+    pub fn may_include_user_data(&self) -> bool {
+        self.write_count > 0 || self.is_incomplete || self.records.iter().any(|name| name.starts_with("action"))
+    }
+
     pub fn add_write(&mut self, version: Version, key: Option<&str>) {
         self.write_count += 1;
         if self.writes.len() < MAX_LISTED_WRITES {

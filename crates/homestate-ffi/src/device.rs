@@ -88,12 +88,13 @@ impl Device {
         Ok(Self::from_device(process, device))
     }
 
-    /// Opens a store without connecting.
-    #[uniffi::constructor(default(guard_directory = None))]
-    pub fn new(directory: String, guard_directory: Option<String>) -> Result<Self> {
+    /// Opens a store without connecting. With `accept_loss`, the repair of a damaged store may discard unsent writes that
+    /// may be intact, such as those on an unreadable page.
+    #[uniffi::constructor(default(guard_directory = None, accept_loss = false))]
+    pub fn new(directory: String, guard_directory: Option<String>, accept_loss: bool) -> Result<Self> {
         let process = Process::get_current()?;
         let _context = process.runtime.enter();
-        let device = homestate::Device::open(directory, build_options(guard_directory))?;
+        let device = homestate::Device::open(directory, Options { accept_loss, ..build_options(guard_directory) })?;
         Ok(Self::from_device(process, device))
     }
 

@@ -16,6 +16,9 @@ pub enum Error {
     /// Stored bytes fail their checks. The next sync repairs the store.
     #[error("the store is damaged: {0}")]
     Damaged(String),
+    /// The repair would discard writes that may be intact. See [`crate::Options::accept_loss`].
+    #[error("the store is damaged: {0}")]
+    LossNotAccepted(String),
     #[error("{} holds no device; join a household first", .directory.display())]
     NotJoined { directory: PathBuf },
     #[error("{} already holds a device", .directory.display())]
@@ -74,6 +77,7 @@ impl Error {
             Self::Closed(reason) => Self::Closed(reason.clone()),
             Self::Untrusted { address, cause } => Self::Untrusted { address: address.clone(), cause: cause.clone() },
             Self::Damaged(cause) => Self::Damaged(cause.clone()),
+            Self::LossNotAccepted(cause) => Self::LossNotAccepted(cause.clone()),
             Self::DiskFull => Self::DiskFull,
             other => homestate_core::Error::Storage(other.to_string()).into(),
         }

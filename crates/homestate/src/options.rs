@@ -30,6 +30,9 @@ pub struct Options {
     pub max_backoff: Duration,
     /// Reconnects with a session ticket, which is kept in memory only. With `false`, each handshake is a full one.
     pub resume_tls_sessions: bool,
+    /// Lets a repair discard unsent writes that may be intact, such as those on a page whose read fails. With `false` the
+    /// open or the sync fails with [`Error::LossNotAccepted`](crate::Error::LossNotAccepted), and discards nothing.
+    pub accept_loss: bool,
 }
 
 impl Default for Options {
@@ -46,6 +49,7 @@ impl Default for Options {
             keepalive_interval: Duration::from_secs(60),
             max_backoff: Duration::from_secs(15),
             resume_tls_sessions: true,
+            accept_loss: false,
         }
     }
 }

@@ -49,12 +49,32 @@ pub struct Synchronize {
     /// At the timeout, return the report with `complete: false` instead of an error.
     #[serde(default)]
     pub allow_incomplete: bool,
+    /// Let the repair of a damaged store discard unsent writes that may be intact, such as those on an unreadable page.
+    #[serde(default)]
+    pub accept_loss: bool,
+}
+
+/// Ends the consent to a loss with the sync that gave it.
+struct AcceptedLoss<'a>(&'a Device);
+
+impl<'a> AcceptedLoss<'a> {
+    fn begin(device: &'a Device) -> Self {
+        device.set_accept_loss(true);
+        Self(device)
+    }
+}
+
+impl Drop for AcceptedLoss<'_> {
+    fn drop(&mut self) {
+        self.0.set_accept_loss(false);
+    }
 }
 
 impl ExecuteOnDevice for Synchronize {
     async fn execute(self, backend: &LocalBackend) -> Result<SyncReport> {
         let device = backend.get_device();
         let timeout = convert_timeout(self.timeout_s.unwrap_or(DEFAULT_SYNC_TIMEOUT_S))?;
+        let _accepted_loss = (self.accept_loss && !device.accepts_loss()).then(|| AcceptedLoss::begin(device));
         let earlier_losses = device.get_losses().unwrap_or_default();
         let initial_position = device.read(|transaction| Ok(transaction.get_received_position())).unwrap_or(0);
         let (start, mut may_retry) = (Instant::now(), true);

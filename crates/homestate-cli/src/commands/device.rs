@@ -67,7 +67,7 @@ pub async fn run_command(command: DeviceCommand, is_json: bool) -> Result<Output
         DeviceCommand::Item(command) => item::run_command(command, is_json).await,
         DeviceCommand::Import(import) => transfer::run_import(import.arguments, &import.directory).await,
         DeviceCommand::Export(directory) => transfer::run_export(&Target::open(&directory)?).await,
-        DeviceCommand::Sync(sync) => store::run_sync(sync.arguments, &Target::open(&sync.directory)?).await,
+        DeviceCommand::Sync(sync) => store::run_sync(sync.arguments, &sync.directory).await,
         DeviceCommand::Serve(serve) => daemon::run_daemon(serve.arguments, serve.directory.get_path(), is_json).await,
         DeviceCommand::Console(directory) => daemon::describe_console(directory.get_path()),
         DeviceCommand::Mcp(server) => mcp::run_server(server.arguments, server.directory).await,

@@ -53,6 +53,9 @@ pub struct SyncArgs {
     /// Stop after this time, and report what remains. The next sync continues there [default: 60]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     timeout: Option<Duration>,
+    /// Let the repair of a damaged store discard unsent writes that may be intact, such as those on an unreadable page
+    #[arg(long)]
+    accept_loss: bool,
     #[command(flatten)]
     exec: ExecArgs,
 }
@@ -115,11 +118,13 @@ fn build_join_options(store_directory: &Path, guard_directory: Option<&Path>) ->
     Ok(Options { guard: Arc::new(FileGuard::new(directory)), ..Options::default() })
 }
 
-pub async fn run_sync(arguments: SyncArgs, target: &Target) -> Result<Output> {
+pub async fn run_sync(arguments: SyncArgs, directory: &DirectoryArgs) -> Result<Output> {
+    let target = &Target::open_for_repair(directory.get_path(), arguments.accept_loss)?;
     let request = Synchronize {
         peer: arguments.peer,
         timeout_s: arguments.timeout.map(|timeout| timeout.as_secs_f64()),
         allow_incomplete: true,
+        accept_loss: arguments.accept_loss,
     };
     let report = tokio::select! {
         report = target.sync_backlog(request, arguments.exec.build_command()) => report?,
@@ -131,9 +136,7 @@ pub async fn run_sync(arguments: SyncArgs, target: &Target) -> Result<Output> {
     );
     let mut output = Output::new(&report, text);
     if let Some(lost) = &report.lost {
-        // The other records are caches and bookkeeping.
-        let has_lost_action = lost.records.iter().any(|name| name.starts_with("action"));
-        let has_lost_writes = lost.write_count > 0 || lost.is_incomplete || has_lost_action;
+        let has_lost_writes = lost.may_include_user_data();
         let severity = if has_lost_writes { "error" } else { "warning" };
         eprintln!("{severity}: the store was damaged, and its repair lost {lost}");
         output.exit_code = has_lost_writes.into();

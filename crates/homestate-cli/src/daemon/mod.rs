@@ -208,7 +208,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn daemon_opens_the_store_once_a_killed_daemons_lock_is_released() {
         let directory = tempfile::tempdir().unwrap();
-        let expected_error = crate::target::open_backend(directory.path()).err().unwrap().to_string();
+        let expected_error = crate::target::open_backend(directory.path(), false).err().unwrap().to_string();
         let endpoint = Endpoint {
             pid: 1,
             http_address: ([127, 0, 0, 1], 1).into(),

@@ -242,7 +242,12 @@ impl Session {
 
     pub async fn synchronize(&self, target: &Target) -> Result<Value> {
         ensure!(!self.is_offline, "this server was started with --offline");
-        let request = Synchronize { peer: None, timeout_s: Some(DEFAULT_ACTION_TIMEOUT_S), allow_incomplete: false };
+        let request = Synchronize {
+            peer: None,
+            timeout_s: Some(DEFAULT_ACTION_TIMEOUT_S),
+            allow_incomplete: false,
+            accept_loss: false,
+        };
         Ok(json!(target.sync_backlog(request, self.effect_command.clone()).await?))
     }
 

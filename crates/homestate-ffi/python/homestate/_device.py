@@ -106,9 +106,13 @@ class Device:
     """
 
     @translate_errors
-    def __init__(self, directory: Path, *, guard_directory: Path | None = None) -> None:
-        """Opens a store without connecting."""
-        self._device = ffi.Device(os.fspath(directory), _convert_path(guard_directory))
+    def __init__(self, directory: Path, *, guard_directory: Path | None = None, accept_loss: bool = False) -> None:
+        """Opens a store without connecting.
+
+        With `accept_loss`, the repair of a damaged store may discard unsent writes that may be intact,
+        such as those on an unreadable page.
+        """
+        self._device = ffi.Device(os.fspath(directory), _convert_path(guard_directory), accept_loss)
 
     @classmethod
     @translate_errors

@@ -31,7 +31,13 @@ impl DownloadCount {
             Err(error) if error.kind() == ErrorKind::InvalidData => None,
             result => Some(result?),
         };
-        if guarded_count.is_none_or(|count| count > stored_count) {
+        if saved_count.is_none() && guarded_count == Some(0) {
+            // Releases before 0.3.0 counted nothing, so no guard shows a rollback of their stores.
+            if transaction.read_holder_id()?.is_some() || transaction.get_received_position() > 0 {
+                report::record_data_loss(transaction)?;
+            }
+            transaction.write_document(DOCUMENT_NAME, &stored_count)?;
+        } else if guarded_count.is_none_or(|count| count > stored_count) {
             if saved_count.is_some() || !is_salvaged {
                 report::record_data_loss(transaction)?;
             }

@@ -26,6 +26,8 @@ pub(super) struct Admission {
     deferred_hello: Option<(Cursor, Vec<Message>)>,
     /// The peer has been sent the store's cursor.
     awaits_peer_welcome: bool,
+    /// The cloud has a later generation than the store has seen.
+    is_cloud_restored: bool,
 }
 
 impl Admission {
@@ -98,7 +100,7 @@ impl Exchange {
             self.admission = Some(admission);
             return Ok(None);
         }
-        self.rebuild_count = store.rebuild_files(self.rebuild_count)?;
+        self.rebuild_count = store.rebuild_files(self.rebuild_count, admission.is_cloud_restored)?;
         Ok(Some(admission.received))
     }
 
@@ -139,7 +141,9 @@ impl Exchange {
         for message in &admission.received {
             if let Message::Welcome(welcome) = message {
                 let revocations = store.read(|transaction| transaction.read_revocations()).unwrap_or_default();
-                let is_replaced = welcome.generation < revocations.unwrap_or_default().restore_id.generation;
+                let seen_generation = revocations.unwrap_or_default().restore_id.generation;
+                admission.is_cloud_restored = welcome.generation > seen_generation;
+                let is_replaced = welcome.generation < seen_generation;
                 return if is_replaced { Err(CloseReason::StaleGeneration.into()) } else { Ok(true) };
             }
         }

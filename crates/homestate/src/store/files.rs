@@ -17,7 +17,7 @@ use rusqlite::{Connection, config::DbConfig};
 use super::{
     database::{self, FORMAT_VERSION},
     integrity::{
-        self, LOCK_FILE, Monitor,
+        self, ConfirmedWrites, LOCK_FILE, Monitor,
         page::{self, Condition, PAGE_BYTES, RESERVED_BYTES_OFFSET},
         spare::{self, SPARE_FILE},
         vfs,
@@ -56,6 +56,7 @@ impl Files {
             is_closed: false.into(),
             monitor: Arc::new(Monitor::lock_directory(directory, options.sync_to_disk)?),
         };
+        files.monitor.accepts_loss.store(options.accept_loss, SeqCst);
         install_replacement(directory, &files.monitor)?;
         Ok(files)
     }
@@ -111,7 +112,7 @@ impl Files {
             };
             if !has_failed_read || is_damage_confirmed {
                 tracing::warn!(cause, "rebuilding the damaged store");
-                return self.rebuild_database();
+                return self.rebuild_database(ConfirmedWrites::Replicated);
             }
             if !(was_damaged && integrity::has_damaged_page(self)?) {
                 self.monitor.set_damaged(true);
@@ -189,10 +190,10 @@ impl Files {
     }
 
     /// No connection may be open.
-    pub fn rebuild_database(&self) -> Result<Connection> {
+    pub fn rebuild_database(&self, confirmed_writes: ConfirmedWrites) -> Result<Connection> {
         *self.database.lock() = None;
         install_replacement(&self.directory, &self.monitor)?;
-        integrity::rebuild_files(&self.directory, &self.monitor)?;
+        integrity::rebuild_files(&self.directory, &self.monitor, confirmed_writes)?;
         self.open_database_checked()
     }
 

@@ -53,7 +53,7 @@ impl Writer {
         &mut self,
         store: &Store,
         files: &Files,
-        open: fn(&Files) -> Result<Connection>,
+        open: impl FnOnce(&Files) -> Result<Connection>,
     ) -> Result<()> {
         self.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
         *self = Self::new(Connection::open_in_memory()?, std::mem::take(&mut self.item_cache))?;

@@ -1,6 +1,4 @@
-# Known issue, rank 1: A store that is rolled back past writes which it synchronized under 0.2.0 ends a restore hold
-# without them (no evidence remains).
-"""A store that fd4c218 synchronized is rolled back and upgraded, and ends a restore hold without its confirmed put.
+"""A store that fd4c218 synchronized is rolled back and upgraded, and a restore hold awaits it until the override.
 
 In the control fd4c218 writes only the backup, and the new release sends the put. Needs FD4C218_HOMESTATE.
 """
@@ -40,8 +38,12 @@ def run_scenario(root):
     shutil.copytree(root / "phone-backup", phone.directory)
     phone.binary = BINARY
     phone.run("sync")
+    report = cluster.run("household", "inspect", "--household", household)
+    check_equal(report["restore_hold"] is not None, True, "the household is held")
+    check_equal(report["incomplete_reports"], [phone.run("status")["device"]], "the incomplete reports")
+    cluster.run("household", "override-restore-hold", "--household", household)
     hold = cluster.run("household", "inspect", "--household", household)["restore_hold"]
-    check_equal(hold is not None, True, "the household is held")
+    check_equal(hold, None, "the hold after the override")
 
 
 run_script(run_scenario)

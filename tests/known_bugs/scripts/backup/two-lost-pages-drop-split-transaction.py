@@ -1,8 +1,6 @@
-# Known issue, rank 1: Under 0.2.0 a store learns that the cloud has a part of a peer's catch-up. If it loses its
-# state's page and another before the upgrade, its repair drops intact unsent writes, and reports them as lost.
 """Under fd4c218 a new tablet gets two devices' unsent writes from a peer, and later the positions of one device's.
 It then saves a write. Before the upgrade its database loses the page of the state and another page that has no
-write. The repair drops the tablet's intact write, and reports it as lost.
+write. The repair keeps the tablet's intact write.
 
 In the control only the page of the state is lost. Needs FD4C218_HOMESTATE.
 """

@@ -2,9 +2,9 @@
 //!
 //! The format is in sections 1.6 and 2.1 of <https://www.sqlite.org/fileformat2.html>.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use rusqlite::types::ValueRef;
+use rusqlite::{Connection, types::ValueRef};
 
 use super::{
     image::PageSource,
@@ -35,12 +35,43 @@ pub(super) fn scan_rows(source: &dyn PageSource, mut visit: impl FnMut(Row<'_>) 
     source.visit_pages(&mut |page, condition| visit_rows(source, page, condition, &mut visit))
 }
 
+/// The tables of a damaged database.
+pub(super) struct Tables<'a> {
+    source: &'a dyn PageSource,
+    /// By table name.
+    root_page_numbers: BTreeMap<Vec<u8>, u32>,
+}
+
+impl<'a> Tables<'a> {
+    /// A schema row of a damaged page counts only if `new_database` agrees with it.
+    pub fn find(source: &'a dyn PageSource, new_database: &Connection) -> Result<Self> {
+        let mut root_page_numbers = BTreeMap::new();
+        let mut find_root =
+            new_database.prepare("SELECT 1 FROM sqlite_schema WHERE name = CAST(? AS TEXT) AND rootpage = ?")?;
+        scan_rows(source, |row| {
+            if let &[ValueRef::Text(b"table"), ValueRef::Text(name), _, ValueRef::Integer(root), _] = row.columns
+                && (row.is_checked || find_root.exists((name, root))?)
+            {
+                root_page_numbers.insert(name.to_vec(), root as u32);
+            }
+            Ok(())
+        })?;
+        Ok(Self { source, root_page_numbers })
+    }
+
+    /// Calls `visit` with the rows of the table `name`. Returns whether those were all its rows.
+    pub fn walk(&self, name: &str, visit: impl FnMut(Row<'_>) -> Result<()>) -> Result<bool> {
+        let root = self.root_page_numbers.get(name.as_bytes()).filter(|_| self.source.is_current());
+        root.map_or(Ok(false), |root| walk_table(self.source, *root, visit))
+    }
+
+    pub fn is_intact(&self, name: &str) -> Result<bool> {
+        self.walk(name, |_| Ok(()))
+    }
+}
+
 /// Calls `visit` in any order with the rows of the table at page `root`. Returns `false` at the first damaged page.
-pub(super) fn walk_table(
-    source: &dyn PageSource,
-    root: u32,
-    mut visit: impl FnMut(Row<'_>) -> Result<()>,
-) -> Result<bool> {
+fn walk_table(source: &dyn PageSource, root: u32, mut visit: impl FnMut(Row<'_>) -> Result<()>) -> Result<bool> {
     let (mut page_numbers, mut visited) = (vec![root], BTreeSet::from([0]));
     while let Some(page_number) = page_numbers.pop() {
         if !visited.insert(page_number) {

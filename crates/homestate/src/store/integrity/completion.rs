@@ -7,7 +7,6 @@ use homestate_core::{
     damage::Losses,
     membership::sync_time,
     restore::{get_copy_version, get_restore_id},
-    system::is_system_key,
     view::ItemView,
 };
 use rusqlite::Connection;
@@ -107,14 +106,9 @@ impl StoreTransaction<'_> {
             if lost.needs_reupload() && lost.has_only_copies() {
                 self.add_lost_copies(&log, &mut lost)?;
             }
-            let is_forked = log.was_reuploading || Some(fork) < salvage.head;
-            // A `read_position` of the lost log is valid only within a reupload.
-            let mut has_lost_reads = false;
+            let (is_forked, has_lost_reads) = (log.is_forked(&salvage, fork), lost.has_lost_reads);
             if is_forked {
                 self.note_salvaged_reads(&log, fork)?;
-                self.visit_independent_writes(&salvage, &arrivals, &lost.sequences, |header| {
-                    has_lost_reads |= header.read_position > fork && !is_system_key(header.key);
-                })?;
             }
             // Each reupload ends the store's sessions, so these writes and the value carriers cause at most one per restore.
             let restore_id = get_restore_id(self)?;
@@ -161,6 +155,9 @@ impl StoreTransaction<'_> {
         if !replay.awaited_devices.is_empty() {
             self.replay_independent_writes(&replay)?;
             return self.await_devices(&replay.awaited_devices, arrivals);
+        }
+        if replay.losses.write_count > 0 {
+            self.check_split_transactions(&replay.losses)?;
         }
         if let Some(fork) = fork.filter(|fork| Some(*fork) < salvage.head) {
             let rewind = self.build_former_rewind(&log, fork)?;

@@ -13,13 +13,14 @@ use homestate_core::{
 };
 use rusqlite::{
     Connection,
-    types::ValueRef::{Blob, Integer, Null, Text},
+    types::ValueRef::{Blob, Integer, Null},
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
-    cells::{self, Row},
+    cells::{self, Row, Tables},
     image::PageSource,
+    salvage::Salvage,
 };
 use crate::{
     Result,
@@ -75,28 +76,12 @@ impl FormerLog {
         head: Position,
         target: &Connection,
     ) -> Result<Self> {
-        let mut roots = BTreeMap::new();
-        let mut find_root =
-            target.prepare("SELECT 1 FROM sqlite_schema WHERE name = CAST(? AS TEXT) AND rootpage = ?")?;
-        cells::scan_rows(source, |row| {
-            // A row of a damaged page counts only if a new database agrees with it.
-            if let &[Text(b"table"), Text(name), _, Integer(root), _] = row.columns
-                && (row.is_checked || find_root.exists((name, root))?)
-            {
-                roots.insert(name.to_vec(), root as u32);
-            }
-            Ok(())
-        })?;
-        let walk_table = |name: &str, visit: &mut dyn FnMut(Row<'_>) -> Result<()>| {
-            let root = roots.get(name.as_bytes()).filter(|_| source.is_current());
-            root.map_or(Ok(false), |root| cells::walk_table(source, *root, visit))
-        };
-        let is_intact = |name| walk_table(name, &mut |_| Ok(()));
+        let tables = Tables::find(source, target)?;
         let revocations = documents::read_document::<Revocations>(target, revocations::DOCUMENT_NAME)?;
         let mut log = Self {
             restore_id: revocations.unwrap_or_default().restore_id,
             cursor: state.map(|state| state.head),
-            has_all_blocks: is_intact("base_blocks")? && is_intact("recent_blocks")?,
+            has_all_blocks: tables.is_intact("base_blocks")? && tables.is_intact("recent_blocks")?,
             ..Self::default()
         };
         let (mut block_count, mut record_count, mut epochs) = (0u32, 0u32, BTreeMap::new());
@@ -106,8 +91,8 @@ impl FormerLog {
             documents::write_document(target, &format!("{BLOCK_PREFIX}{block_count:08x}"), &block)
         };
         if log.has_all_blocks {
-            walk_table("base_blocks", &mut copy_block)?;
-            walk_table("recent_blocks", &mut copy_block)?;
+            tables.walk("base_blocks", &mut copy_block)?;
+            tables.walk("recent_blocks", &mut copy_block)?;
         }
         cells::scan_rows(source, |row| {
             match (row.id.filter(|_| row.is_checked), row.columns) {
@@ -141,12 +126,17 @@ impl FormerLog {
         let rewound = rewind::read_lost_positions(target)?;
         log.was_reuploading = state.map_or(!log.positioned.contains_all(&rewound), |state| state.is_reuploading);
         log.positioned.extend(rewound.iter());
-        log.has_all_records = is_intact("records")? && (!log.was_reuploading || is_intact("pending")?);
+        log.has_all_records = tables.is_intact("records")? && (!log.was_reuploading || tables.is_intact("pending")?);
         pending::scan_salvaged(target, |row| {
             log.devices.insert(row.version.actor, row.decode_header()?.device);
             Ok(())
         })?;
         Ok(log)
+    }
+
+    /// Reports whether the log had positions after `fork`.
+    pub fn is_forked(&self, salvage: &Salvage, fork: Position) -> bool {
+        self.was_reuploading || Some(fork) < salvage.head
     }
 
     pub fn may_lack_rewound_writes(&self) -> bool {

@@ -73,6 +73,8 @@ pub(super) struct LostLog {
     purge_horizon: Option<Position>,
     /// A destroyed write may be the marker of an intact one that a policy or a removal forbids.
     may_lack_marker: bool,
+    /// An unsent write has a `read_position` of the lost log, which is valid only within a reupload.
+    pub has_lost_reads: bool,
     /// The puts that were live in the damaged store, and that a downloaded write has replaced.
     pub replaced_puts: BTreeSet<Version>,
     /// What the reupload adds to the log's sequences.
@@ -220,9 +222,13 @@ impl<'a> Liveness<'a> {
         let find_successor = |version| self.superseded_versions.get(&version).copied();
         let has_retirement = |version| matches!(find_successor(version), Some((Operation::Retire, _)));
         let mut successors = std::iter::successors(find_successor(version), |(_, version)| find_successor(*version));
+        // A rewound store's index omits a rewound write that an unsent one supersedes.
+        let is_unsent = |entry: &IndexEntry| {
+            !self.log.was_reuploading && entry.get_position().is_none() && !self.log.positioned.contains(entry.version)
+        };
         has_retirement(version)
             || successors.any(|(operation, version)| operation == Operation::Delete && has_retirement(version))
-            || (self.log.has_all_blocks && self.rows.get(key).is_none_or(|row| row.entries.is_empty()))
+            || (self.log.has_all_blocks && self.rows.get(key).is_none_or(|row| row.entries.iter().all(is_unsent)))
     }
 }
 
@@ -431,12 +437,17 @@ impl StoreTransaction<'_> {
         let sequences = lost.find_sequences(&liveness);
         lost.set_sequences(&liveness, &sequences, &self.read_sequences(sequences.iter())?);
         lost.sequences.extend(lost.copied_writes.iter().copied().map(get_copy_version));
-        let mut unsent_keys = BTreeSet::new();
-        if log.may_lack_rewound_writes() && lost.needs_reupload() && !lost.has_only_copies() {
-            self.visit_independent_writes(salvage, arrivals, &lost.sequences, |header| {
-                header.supersedes.iter().for_each(|version| _ = unlisted_writes.remove(version));
-                unsent_keys.insert(header.key.to_owned());
-            })?;
+        let (mut unsent_keys, mut overwritten_versions) = (BTreeSet::new(), Vec::new());
+        self.visit_independent_writes(salvage, arrivals, &lost.sequences, |header| {
+            lost.has_lost_reads |= header.read_position > fork && !is_system_key(header.key);
+            overwritten_versions.extend(header.supersedes);
+            unsent_keys.insert(header.key.to_owned());
+        })?;
+        lost.has_lost_reads &= log.is_forked(salvage, fork);
+        if lost.has_lost_reads || (log.may_lack_rewound_writes() && lost.needs_reupload() && !lost.has_only_copies()) {
+            overwritten_versions.iter().for_each(|version| _ = unlisted_writes.remove(version));
+        } else {
+            unsent_keys.clear();
         }
         liveness.damaged_keys = listed_keys.into_iter().chain(unlisted_writes.into_values()).collect();
         self.flush_index()?;

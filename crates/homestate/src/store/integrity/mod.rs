@@ -12,6 +12,7 @@
 //! with an empty log. That store shows nothing until a sync has fetched the log again, a restored
 //! cloud has its [`lost_log`] back, and [`replay`] has put the pending writes back.
 
+mod accepted_loss;
 mod arrivals;
 mod cells;
 mod completion;
@@ -41,6 +42,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(super) use self::{
+    accepted_loss::ConfirmedWrites,
     image::{get_page_offset, open_existing, read_page_at},
     monitor::{LOCK_FILE, Monitor},
     read_errors::is_read_error,

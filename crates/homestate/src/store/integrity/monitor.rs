@@ -41,6 +41,8 @@ pub struct Monitor {
     /// A copy of the record's flag, readable during a sync.
     is_damaged: AtomicBool,
     has_failed_read: AtomicBool,
+    /// See [`crate::Options::accept_loss`].
+    pub accepts_loss: AtomicBool,
     pub(super) wal_frames: Mutex<WalFrames>,
     pub(super) page_table: RwLock<PageTable>,
     first_page_lock: Mutex<()>,
@@ -66,6 +68,7 @@ impl Monitor {
             is_damaged: confirmed.as_ref().is_some_and(|record| record.is_damaged).into(),
             commits: Mutex::new(Commits { confirmed, is_file_unsynced, ..Commits::default() }),
             has_failed_read: false.into(),
+            accepts_loss: false.into(),
             wal_frames: Mutex::default(),
             first_page_lock: Mutex::new(()),
             page_table: RwLock::new(PageTable::new(&std::path::absolute(directory)?)),

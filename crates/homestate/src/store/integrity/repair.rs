@@ -12,6 +12,7 @@ use homestate_core::{
 use rusqlite::Connection;
 
 use super::{
+    ConfirmedWrites,
     completion::{self, LOSSES_DOCUMENT, RepairProgress},
     former_log,
     image::{Image, PageSource, get_page_offset},
@@ -189,7 +190,8 @@ impl Store {
 
     /// Rebuilds the store, which then shows nothing until a sync has fetched its log. Returns the new number of rebuilds
     /// since the open. Fails if that is no longer `rebuild_count`, or if the damage has ended.
-    pub(crate) fn rebuild_files(&self, rebuild_count: u64) -> Result<u64> {
+    pub(crate) fn rebuild_files(&self, rebuild_count: u64, is_cloud_restored: bool) -> Result<u64> {
+        let confirmed_writes = if is_cloud_restored { ConfirmedWrites::MayBeLost } else { ConfirmedWrites::Replicated };
         let mut compaction = self.compaction.lock();
         let _excluded_snapshots = self.snapshot_lock.write();
         let (mut writer, mut reader) = (self.writer.lock(), self.reader.lock());
@@ -200,7 +202,7 @@ impl Store {
         };
         (*compaction, *reader) = (None, None);
         self.rebuild_count.fetch_add(1, SeqCst);
-        if let Err(error) = writer.replace_connection(self, files, Files::rebuild_database) {
+        if let Err(error) = writer.replace_connection(self, files, |files| files.rebuild_database(confirmed_writes)) {
             // The failure has left either the old database or the new one. Each later call repeats a failed open.
             let _ = writer.reopen_closed_files(self);
             return Err(error);

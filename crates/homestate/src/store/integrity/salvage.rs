@@ -7,6 +7,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io,
     path::Path,
+    sync::atomic::Ordering::SeqCst,
 };
 
 use homestate_core::{ActorId, DeviceId, Position, Version, batch::Operation, knowledge::VersionVector};
@@ -18,14 +19,15 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Monitor, Witness,
+    accepted_loss::{self, ConfirmedWrites},
     arrivals::{self, ANY_PEER, Arrivals, PEER_COPIES_DOCUMENT, RELAYED_ACTORS_DOCUMENT},
-    cells::{self, Row},
+    cells::{self, Row, Tables},
     former_log::{self, FormerLog},
     image::{Image, PageSource, open_existing},
     page::{Condition, PAGE_BYTES, Page, RESERVED_BYTES_OFFSET},
     read_errors::build_unreadable_error,
     spare,
-    split_transactions::PendingEvidence,
+    split_transactions::{self, PendingEvidence},
 };
 use crate::{
     Error, Result, StoreTransaction,
@@ -167,6 +169,12 @@ impl Collector<'_> {
         })?;
         let (row_ids, has_current_ids) =
             (&self.arrivals.row_ids, source.is_current() && self.earlier_versions.is_empty());
+        if has_current_ids && Tables::find(source, self.target)?.is_intact("pending")? {
+            let last_versions = witness.into_iter().flat_map(|witness| witness.pending.iter());
+            if split_transactions::restore_all_boundaries(self.target, row_ids.keys().copied().chain(last_versions))? {
+                return Ok(());
+            }
+        }
         let is_one_page_damaged = has_current_ids && damaged_page_count == 1;
         let pending = match &self.state {
             Some(state) => state.unpositioned.clone(),
@@ -357,7 +365,7 @@ pub(super) fn salvage_image(
 }
 
 /// Replaces the closed, damaged database in `directory` with what can be salvaged from it.
-pub fn rebuild_files(directory: &Path, monitor: &Monitor) -> Result<()> {
+pub fn rebuild_files(directory: &Path, monitor: &Monitor, confirmed_writes: ConfirmedWrites) -> Result<()> {
     let database = open_existing(&directory.join(files::DATABASE_FILE))?;
     let image = Image::load(database.as_ref(), &directory.join(files::WAL_FILE), monitor)?;
     files::replace_database(directory, monitor, |path| {
@@ -365,6 +373,9 @@ pub fn rebuild_files(directory: &Path, monitor: &Monitor) -> Result<()> {
         super::vfs::reserve_checksum_bytes(&target);
         database::configure_connection(&target, files::BULK_CACHE_KIB)?;
         salvage_image(&image, directory, monitor.get_witness(), Scope::Rebuild, &target)?;
+        if image.has_failed_read() && !monitor.accepts_loss.load(SeqCst) {
+            accepted_loss::check_unreadable_pages(&target, confirmed_writes)?;
+        }
         Ok(target)
     })
 }

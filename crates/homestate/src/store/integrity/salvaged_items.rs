@@ -1,4 +1,5 @@
-//! The items of a rebuilt store whose repair cannot end, because its device was removed or its household deleted.
+//! The items of a rebuilt store whose repair cannot end: its device was removed, its household was deleted, or it
+//! [awaits consent](super::accepted_loss).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,7 +19,7 @@ use super::{
     replay::scan_transactions,
     salvage::{self, Salvage},
 };
-use crate::{Result, Store, StoreTransaction};
+use crate::{Result, Store, StoreTransaction, store::pending::PendingRow};
 
 /// The end of the repair deletes it with the former log.
 const REFUSAL_DOCUMENT: &str = "repair/log/refusal";
@@ -48,7 +49,8 @@ impl Store {
 impl StoreTransaction<'_> {
     /// Returns `None` unless the store is under a repair that was refused.
     pub(in crate::store) fn read_salvaged_items(&self) -> Result<Option<SalvagedItems>> {
-        if !self.state.is_repairing || self.read_document::<()>(REFUSAL_DOCUMENT)?.is_none() {
+        let is_doubtful = self.state.is_repairing && self.has_doubtful_transaction()?;
+        if !self.state.is_repairing || (!is_doubtful && self.read_document::<()>(REFUSAL_DOCUMENT)?.is_none()) {
             return Ok(None);
         }
         let log: FormerLog = self.read_document(former_log::DOCUMENT_NAME)?.unwrap_or_default();
@@ -56,13 +58,15 @@ impl StoreTransaction<'_> {
         let head = salvage.head.unwrap_or(Position::MAX);
         let rows = log.read_index(self.connection, head)?;
         let mut superseded = BTreeSet::new();
-        visit_intact_writes(self.connection, |_, header, _| superseded.extend(header.supersedes.iter().copied()))?;
+        visit_intact_writes(self.connection, is_doubtful, |_, header, _| {
+            superseded.extend(header.supersedes.iter().copied())
+        })?;
         let user_rows = rows.iter().filter(|(key, _)| !system::is_system_key(key));
         let indexed =
             BTreeSet::from_iter(user_rows.flat_map(|(_, row)| row.iter_visible(head)).map(|live| live.version));
         let mut missing = &indexed - &superseded;
         let mut items = BTreeMap::<String, BTreeMap<Version, LiveVersion>>::new();
-        visit_intact_writes(self.connection, |position, header, value| {
+        visit_intact_writes(self.connection, is_doubtful, |position, header, value| {
             let &WriteHeader { version, device, operation, key, read_position, timestamp_ms, .. } = header;
             if operation == Operation::Retire || system::is_system_key(key) || superseded.contains(&version) {
                 return;
@@ -79,18 +83,26 @@ impl StoreTransaction<'_> {
         })?;
         let losses = predict_losses(self.connection, self.store.get_principal().device)?;
         losses.writes.iter().for_each(|write| _ = missing.remove(&write.version));
+        let mut exported_loss_count = 0;
+        scan_transactions(self.connection, |rows, is_intact| {
+            let is_lost = |row: &&PendingRow<'_>| is_doubtful && !is_intact && !salvage.confirmed.contains(row.version);
+            exported_loss_count += rows.iter().filter(is_lost).count() as u64;
+            Ok(())
+        })?;
         let items = items.into_iter().map(|(key, versions)| Item::new(key, versions.into_values().collect()));
         Ok(Some(SalvagedItems {
             items: items.filter(|item| !item.is_absent()).collect(),
-            damaged_write_count: losses.write_count + missing.len() as u64,
+            damaged_write_count: losses.write_count.saturating_sub(exported_loss_count) + missing.len() as u64,
             is_incomplete: losses.is_incomplete || !log.has_all_blocks,
         }))
     }
 }
 
 /// Calls `visit` with the writes of the former log and their positions, and then with those of the intact pending transactions.
+/// With `includes_partial`, a transaction that has a gap counts too.
 fn visit_intact_writes(
     connection: &Connection,
+    includes_partial: bool,
     mut visit: impl FnMut(Option<Position>, &WriteHeader<'_>, &[u8]),
 ) -> Result<()> {
     former_log::visit_writes(connection, |position, header, value| {
@@ -98,7 +110,7 @@ fn visit_intact_writes(
         Ok(())
     })?;
     scan_transactions(connection, |rows, is_intact| {
-        for row in rows.iter().filter(|_| is_intact) {
+        for row in rows.iter().filter(|_| is_intact || includes_partial) {
             visit(None, &row.decode_header()?, &row.value);
         }
         Ok(())

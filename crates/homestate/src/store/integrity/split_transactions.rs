@@ -3,7 +3,7 @@
 //! Such a transaction looks like one with a destroyed row. It is intact if no write that was still pending can have been
 //! in the gap.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use homestate_core::{ActorId, Version, knowledge::VersionVector};
 use rusqlite::Connection;
@@ -67,34 +67,58 @@ impl PendingEvidence<'_> {
     /// Gives consecutive ids and both boundary flags to each salvaged transaction that has lost no pending write.
     pub fn restore_boundaries(&self, connection: &Connection) -> Result<()> {
         let stored_rows = list_rows(connection)?;
-        let (mut rows, mut ranges) = (stored_rows.clone(), self.list_destroyed_ranges(&stored_rows));
-        ranges.sort_unstable_by_key(|range| std::cmp::Reverse(*range));
-        let mut destroyed_end = i64::MIN;
-        for index in 0..=rows.len() {
-            let previous_id = stored_rows[..index].last().map_or(i64::MIN, |row| row.id);
-            let next_id = stored_rows.get(index).map_or(i64::MAX, |row| row.id);
-            while let Some((_, end)) = ranges.pop_if(|(start, _)| *start < next_id) {
-                destroyed_end = destroyed_end.max(end);
+        let destroyed_ranges = self.list_destroyed_ranges(&stored_rows);
+        close_gaps(connection, &stored_rows, destroyed_ranges, |version| self.pending.contains(version))
+    }
+}
+
+/// As [`PendingEvidence::restore_boundaries`], if every page of the pending table passes its check. Returns `false` if that
+/// lacks one of `expected_versions`, as it may after a lost write of a page.
+pub(super) fn restore_all_boundaries(
+    connection: &Connection,
+    mut expected_versions: impl Iterator<Item = Version>,
+) -> Result<bool> {
+    let rows = list_rows(connection)?;
+    let versions = BTreeSet::from_iter(rows.iter().map(|row| row.version));
+    if !expected_versions.all(|version| versions.contains(&version)) {
+        return Ok(false);
+    }
+    close_gaps(connection, &rows, Vec::new(), |_| true).map(|()| true)
+}
+
+/// Closes each gap between `stored_rows` that overlaps none of `destroyed_ranges`. A row that `is_listed` rejects is of a
+/// later commit than the evidence, and so of another transaction.
+fn close_gaps(
+    connection: &Connection,
+    stored_rows: &[RowBoundaries],
+    mut destroyed_ranges: Vec<(i64, i64)>,
+    is_listed: impl Fn(Version) -> bool,
+) -> Result<()> {
+    destroyed_ranges.sort_unstable_by_key(|range| std::cmp::Reverse(*range));
+    let (mut rows, mut destroyed_end) = (stored_rows.to_vec(), i64::MIN);
+    for index in 0..=rows.len() {
+        let previous_id = stored_rows[..index].last().map_or(i64::MIN, |row| row.id);
+        let next_id = stored_rows.get(index).map_or(i64::MAX, |row| row.id);
+        while let Some((_, end)) = destroyed_ranges.pop_if(|(start, _)| *start < next_id) {
+            destroyed_end = destroyed_end.max(end);
+        }
+        if destroyed_end > previous_id && previous_id + 1 != next_id {
+            continue;
+        }
+        let (earlier, later) = rows.split_at_mut(index);
+        let is_covered = |row: &&mut RowBoundaries| is_listed(row.version);
+        match (earlier.last_mut().filter(is_covered), later.first_mut().filter(is_covered)) {
+            (Some(previous), Some(next)) if !previous.ends_transaction && !next.starts_transaction => {
+                next.id = previous.id + 1
             }
-            if destroyed_end > previous_id && previous_id + 1 != next_id {
-                continue;
-            }
-            // A row that `pending` does not cover is of a later commit, and so of another transaction.
-            let (earlier, later) = rows.split_at_mut(index);
-            let is_covered = |row: &&mut RowBoundaries| self.pending.contains(row.version);
-            match (earlier.last_mut().filter(is_covered), later.first_mut().filter(is_covered)) {
-                (Some(previous), Some(next)) if !previous.ends_transaction && !next.starts_transaction => {
-                    next.id = previous.id + 1
-                }
-                (previous, next) => {
-                    previous.into_iter().for_each(|row| row.ends_transaction = true);
-                    next.into_iter().for_each(|row| row.starts_transaction = true);
-                }
+            (previous, next) => {
+                previous.into_iter().for_each(|row| row.ends_transaction = true);
+                next.into_iter().for_each(|row| row.starts_transaction = true);
             }
         }
-        let changed = rows.iter().zip(&stored_rows).filter(|(row, stored)| row != stored);
-        store_rows(connection, &changed.map(|(row, _)| (row.version, *row)).collect())
     }
+    let changed = rows.iter().zip(stored_rows).filter(|(row, stored)| row != stored);
+    store_rows(connection, &changed.map(|(row, _)| (row.version, *row)).collect())
 }
 
 fn list_rows(connection: &Connection) -> Result<Vec<RowBoundaries>> {

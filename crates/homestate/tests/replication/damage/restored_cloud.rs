@@ -302,3 +302,27 @@ fn a_confirmed_put_is_flagged_for_a_purged_delete_that_a_second_restore_loses_du
     network.sync_all();
     assert_values_everywhere(&network, "grant", &["deleted", "edited"]);
 }
+
+#[test]
+fn one_reupload_retires_the_tombstone_that_a_lost_log_purged_before_an_unsent_put() {
+    for is_compacted in [false, true] {
+        let mut network = Network::new(1);
+        network.stores[LAPTOP].put("note", "first").unwrap();
+        network.sync_all();
+        network.stores[LAPTOP].delete("note").unwrap();
+        network.sync_all();
+        let backup = network.log.clone();
+        purge_tombstones(&mut network, LAPTOP);
+        if is_compacted {
+            network.stores[LAPTOP].compact().unwrap();
+        }
+        network.stores[LAPTOP].put("note", "second").unwrap();
+        network.restart_cloud(Some(backup));
+        let options = network.build_options();
+        network.replace_store(LAPTOP, network.stores[LAPTOP].salvage_to_memory(&options, |_| {}).unwrap());
+        assert!(matches!(network.try_sync(LAPTOP, None), Err(Error::Damaged(_))));
+        network.try_sync(LAPTOP, None).unwrap();
+        assert_eq!(network.stores[LAPTOP].get_losses().unwrap(), Losses::default(), "is_compacted is {is_compacted}");
+        assert_values_everywhere(&network, "note", &["second"]);
+    }
+}

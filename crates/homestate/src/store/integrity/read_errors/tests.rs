@@ -9,8 +9,15 @@ use std::{
     sync::Arc,
 };
 
-use homestate_authority::{Authority, Round};
-use homestate_core::{EpochId, membership, memory_log::MemoryLog, request::Request, view::ItemView, wire::Message};
+use homestate_authority::{Authority, Round, begin_generation};
+use homestate_core::{
+    EpochId, membership,
+    memory_log::MemoryLog,
+    request::Request,
+    restore::{Generation, RestoreSource},
+    view::ItemView,
+    wire::Message,
+};
 use tempfile::TempDir;
 
 use crate::{
@@ -141,6 +148,20 @@ fn an_unreadable_confirmed_frame_is_damage() {
 }
 
 #[test]
+fn an_open_discards_an_unreadable_unsent_write_only_with_accept_loss() {
+    let (directory, options) = create_killed_store();
+    let path = directory.path().join(WAL_FILE);
+    let content = fs::read(&path).unwrap();
+    let offset = content.windows(5).rposition(|bytes| bytes == b"saved").unwrap() as u64;
+    inject_fault(&path, offset..offset + 1, usize::MAX);
+    assert!(matches!(Store::open(&directory, &options), Err(Error::Io(_))));
+    assert!(matches!(Store::open(&directory, &options), Err(Error::LossNotAccepted(_))));
+    assert_eq!(fs::read(&path).unwrap(), content);
+    let store = Store::open(&directory, &Options { accept_loss: true, ..options }).unwrap();
+    assert_eq!(store.verify().unwrap().lost.write_count, 1);
+}
+
+#[test]
 fn an_unreadable_identity_file_is_written_again_and_prevents_no_rebuild() {
     for is_wal_lost in [false, true] {
         let (directory, options) = create_killed_store();
@@ -211,23 +232,72 @@ impl Cloud {
         }
     }
 
-    /// Runs a session until it is idle.
     fn sync_store(&mut self, store: &Store) {
+        self.try_sync_store(store).unwrap();
+    }
+
+    /// Runs a session until it is idle or fails.
+    fn try_sync_store(&mut self, store: &Store) -> Result<(), Error> {
         let (mut exchange, mut incoming) = (Exchange::for_cloud(), Vec::new());
         self.session += 1;
         self.authority.open_session(self.session, store.get_principal().clone());
         loop {
             let step = exchange.run_step(store, incoming, usize::MAX);
-            assert!(step.error.is_none(), "{:?}", step.error);
             step.messages.into_iter().for_each(|message| self.authority.receive(self.session, message));
             self.run_rounds();
             incoming =
                 std::iter::from_fn(|| self.authority.poll_message(&mut self.log, self.session).unwrap()).collect();
-            if incoming.is_empty() {
-                return self.authority.close_session(self.session);
+            if step.error.is_some() || incoming.is_empty() {
+                self.authority.close_session(self.session);
+                return step.error.map_or(Ok(()), Err);
             }
         }
     }
+}
+
+/// Makes the page with the middle of `note` unreadable, and opens the store.
+fn open_with_unreadable_note(directory: &TempDir, options: &Options) -> Store {
+    let (path, note) = (directory.path().join(DATABASE_FILE), generate_note());
+    let offset = fs::read(&path).unwrap().windows(16).rposition(|bytes| bytes == &note[20_000..20_016]).unwrap() as u64;
+    let store = Store::open(directory, options).unwrap();
+    inject_fault(&path, offset..offset + 1, usize::MAX);
+    BAD_SECTOR_PATH.set(Some(path));
+    assert!(store.get("note").is_err());
+    store
+}
+
+#[test]
+fn a_sync_discards_an_unreadable_unsent_write_only_with_accept_loss() {
+    for is_accepted in [false, true] {
+        let (mut cloud, (directory, options)) = (Cloud::create(), create_killed_store());
+        let store = open_with_unreadable_note(&directory, &options);
+        let error = cloud.try_sync_store(&store).unwrap_err();
+        assert!(matches!(&error, Error::LossNotAccepted(cause) if cause.contains("of key \"note\"")), "{error}");
+        assert!(store.get("rule").unwrap().item.iter_values().eq(["saved"]));
+        match is_accepted {
+            true => store.set_accept_loss(true),
+            false => READ_FAULT.set(None),
+        }
+        cloud.sync_store(&store);
+        assert_eq!(store.get_losses().unwrap().write_count, u64::from(is_accepted));
+        assert_eq!(cloud.log.get_item("note").unwrap().is_absent(), is_accepted);
+        assert!(cloud.log.get_item("rule").unwrap().iter_values().eq(["saved"]));
+    }
+}
+
+#[test]
+fn a_sync_keeps_an_unreadable_confirmed_write_that_a_restored_cloud_may_lack() {
+    let (mut cloud, (directory, options)) = (Cloud::create(), create_killed_store());
+    let mut backup = cloud.log.clone();
+    cloud.sync_store(&Store::open(&directory, &options).unwrap());
+    let append = begin_generation(&mut backup, Generation(1), RestoreSource::Snapshot, EpochId(2), 1);
+    assert!(backup.apply(&append.unwrap().unwrap()).unwrap());
+    (cloud.log, cloud.authority) = (backup, Authority::new(EpochId(3)));
+    let store = open_with_unreadable_note(&directory, &options);
+    assert!(matches!(cloud.try_sync_store(&store), Err(Error::LossNotAccepted(_))));
+    READ_FAULT.set(None);
+    cloud.sync_store(&store);
+    assert!(cloud.log.get_item("note").unwrap().iter_values().eq([&generate_note()]));
 }
 
 #[test]
@@ -237,12 +307,7 @@ fn a_sync_repairs_an_unreadable_page_and_uploads_the_unsent_write() {
     cloud.sync_store(&store);
     store.put("rule", "unsent").unwrap();
     drop(store);
-    let (path, note) = (directory.path().join(DATABASE_FILE), generate_note());
-    let offset = fs::read(&path).unwrap().windows(16).rposition(|bytes| bytes == &note[20_000..20_016]).unwrap() as u64;
-    let store = Store::open(&directory, &options).unwrap();
-    inject_fault(&path, offset..offset + 1, usize::MAX);
-    BAD_SECTOR_PATH.set(Some(path));
-    assert!(store.get("note").is_err());
+    let (store, note) = (open_with_unreadable_note(&directory, &options), generate_note());
     cloud.sync_store(&store);
     assert!(store.get("note").unwrap().item.iter_values().eq([&note]));
     assert!(cloud.log.get_item("rule").unwrap().iter_values().eq(["unsent"]));

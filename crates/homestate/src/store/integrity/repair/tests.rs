@@ -73,7 +73,7 @@ fn a_rebuilt_store_exports_its_intact_items_once_its_repair_is_refused() {
     for reason in [CloseReason::DeviceRemoved, CloseReason::HouseholdDeleted, CloseReason::Unavailable] {
         let (_directory, store) = create_damaged_store();
         store.put("rule", "changed").unwrap();
-        store.rebuild_files(0).unwrap();
+        store.rebuild_files(0, false).unwrap();
         let (mut exchange, mut output) = (Exchange::for_cloud(), Vec::new());
         exchange.run_step(&store, Vec::new(), usize::MAX);
         exchange.run_step(&store, vec![Message::Close(reason.clone())], usize::MAX);
@@ -95,12 +95,12 @@ fn a_store_that_a_failed_rebuild_left_closed_opens_again() {
     let (path, moved_path) = (directory.path().join(DATABASE_FILE), directory.path().join("moved"));
     fs::rename(&path, &moved_path).unwrap();
     fs::create_dir(&path).unwrap();
-    store.rebuild_files(0).unwrap_err();
+    store.rebuild_files(0, false).unwrap_err();
     store.get("rule").unwrap_err();
     fs::remove_dir(&path).unwrap();
     fs::rename(moved_path, path).unwrap();
     assert_rule_is_readable(&store);
     store.put("later", "saved").unwrap();
-    store.rebuild_files(store.get_rebuild_count()).unwrap();
+    store.rebuild_files(store.get_rebuild_count(), false).unwrap();
     assert!(store.is_repairing());
 }

@@ -6,11 +6,13 @@ use homestate_core::{
 };
 
 use crate::{
-    DeviceId, Options, Principal, Role, Store,
+    DeviceId, Error, Options, Principal, Role, Store, Write,
     action::MemoryGuard,
     store::{
-        integrity::{arrivals, former_log, page::PAGE_BYTES, replay::scan_transactions},
-        pending,
+        database::query_count,
+        files::DATABASE_FILE,
+        integrity::{arrivals, former_log, page::PAGE_BYTES, replay::scan_transactions, spare::SPARE_FILE},
+        pending, revocations,
     },
 };
 
@@ -19,6 +21,10 @@ const MERGED_WRITES: [(u64, u64); 5] = [(1, 1), (2, 1), (3, 1), (1, 2), (2, 2)];
 
 fn build_options() -> Options {
     Options { guard: Arc::new(MemoryGuard::default()), ..Options::default() }
+}
+
+fn build_principal() -> Principal {
+    Principal { device: DeviceId(1), member: "gisela".to_owned(), role: Role::Owner }
 }
 
 fn build_value(key: &str) -> String {
@@ -32,8 +38,7 @@ fn iter_positioned_sequences() -> impl Iterator<Item = [u64; 3]> {
 
 /// Returns a store as fd4c218 leaves it, with an own write after the merged transaction, and its pending keys.
 fn create_split_store(positioned_sequences: [u64; 3]) -> (Store, BTreeSet<String>) {
-    let principal = Principal { device: DeviceId(1), member: "gisela".to_owned(), role: Role::Owner };
-    let store = Store::create_in_memory(principal, &build_options()).unwrap();
+    let store = Store::create_in_memory(build_principal(), &build_options()).unwrap();
     let mut keys = BTreeSet::from(["own".to_owned()]);
     let result = store.write(|transaction| {
         for (index, (actor, sequence)) in MERGED_WRITES.into_iter().enumerate() {
@@ -81,21 +86,51 @@ fn find_value(bytes: &[u8], key: &str) -> usize {
 }
 
 #[test]
-fn a_split_transaction_survives_damage_to_any_other_page() {
+fn a_split_transaction_survives_damage_to_any_other_two_pages() {
     for sequences in iter_positioned_sequences() {
         let (store, keys) = create_split_store(sequences);
-        let (mut page_index, mut page_count) = (0, 1);
-        while page_index < page_count {
+        let page_count = store.read(|transaction| query_count(transaction.connection, "PRAGMA page_count")).unwrap();
+        // Without the first page, the tables of a migrated store cannot be found.
+        let pairs = (1..page_count as usize).flat_map(|last| (1..=last).map(move |first| [first, last]));
+        for page_indexes in pairs.chain([[0, 0]]) {
             let rebuilt = store.salvage_to_memory(&build_options(), |bytes| {
-                page_count = bytes.len() / PAGE_BYTES;
-                if find_value(bytes, "own") / PAGE_BYTES != page_index {
-                    bytes[page_index * PAGE_BYTES..][..PAGE_BYTES].fill(0);
+                let pending_index = find_value(bytes, "own") / PAGE_BYTES;
+                for index in page_indexes.into_iter().filter(|index| *index != pending_index) {
+                    bytes[index * PAGE_BYTES..][..PAGE_BYTES].fill(0);
                 }
             });
-            assert_eq!(list_intact_keys(&rebuilt.unwrap()), keys, "{sequences:?}, page index {page_index}");
-            page_index += 1;
+            assert_eq!(list_intact_keys(&rebuilt.unwrap()), keys, "{sequences:?}, page indexes {page_indexes:?}");
         }
     }
+}
+
+#[test]
+fn intact_writes_of_a_doubtful_transaction_are_exported_and_discarded_only_with_accept_loss() {
+    let (directory, options) = (tempfile::tempdir().unwrap(), build_options());
+    let store = Store::create(directory.path(), build_principal(), &options).unwrap();
+    store.save_transaction(&["first", "second", "third"].map(|key| Write::put(key, build_value(key)))).unwrap();
+    // Release 0.2.0 stored no revocations.
+    store.write(|transaction| transaction.delete_document(revocations::DOCUMENT_NAME)).unwrap();
+    drop(store);
+    std::fs::remove_file(directory.path().join(SPARE_FILE)).unwrap();
+    let path = directory.path().join(DATABASE_FILE);
+    let mut bytes = std::fs::read(&path).unwrap();
+    let offset = find_value(&bytes, "second");
+    bytes[offset..][..8].fill(0);
+    bytes[PAGE_BYTES * 2..][..PAGE_BYTES].fill(0);
+    std::fs::write(path, bytes).unwrap();
+
+    let store = Store::open(&directory, &options).unwrap();
+    for _ in 0..2 {
+        assert!(matches!(store.finish_repair(true, &mut None), Err(Error::LossNotAccepted(_))));
+        let mut export = Vec::new();
+        assert!(store.export(&mut export).unwrap_err().to_string().ends_with("lacks 1 damaged writes"));
+        let export = String::from_utf8(export).unwrap();
+        assert_eq!(["first", "second", "third"].map(|key| export.contains(&build_value(key))), [true, false, true]);
+    }
+    store.set_accept_loss(true);
+    assert!(store.finish_repair(true, &mut None).unwrap());
+    assert_eq!((store.list("").unwrap().items, store.get_losses().unwrap().write_count), (Vec::new(), 3));
 }
 
 #[test]

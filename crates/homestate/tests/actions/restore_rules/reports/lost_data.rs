@@ -1,5 +1,9 @@
 //! A store that knows that it has lost data does not end the hold.
 
+use std::sync::Arc;
+
+use homestate::action::{MemoryGuard, RollbackGuard};
+
 use super::*;
 
 #[test]
@@ -114,6 +118,29 @@ fn store_whose_rollback_undid_nothing_from_the_cloud_ends_the_hold() {
     world.reopen_device(PHONE, Some(&backup));
     world.sync_all();
     assert!(world.list_awaited().is_empty() && !world.log.get_item("rule").unwrap().is_absent());
+}
+
+#[test]
+fn store_without_a_download_count_stays_awaited_unless_it_has_synchronized_since_its_upgrade() {
+    for has_synchronized in [false, true] {
+        let mut world = ArchivedWorld::create();
+        // Release 0.2.0 left the count in neither the store nor the guard.
+        let holder = world.get_store(PHONE).read(|transaction| transaction.read_document("holder")).unwrap().unwrap();
+        let (guard, original) = (Arc::new(MemoryGuard::default()), &world.devices[PHONE].guard);
+        guard.store_state(holder, None, &original.load_state(holder, None).unwrap().unwrap()).unwrap();
+        world.get_store(PHONE).write(|transaction| transaction.delete_document("download_count")).unwrap();
+        world.devices[PHONE].guard = guard;
+        world.restart_device(PHONE);
+        if has_synchronized {
+            world.sync(PHONE);
+        }
+        world.restore();
+        (0..2).for_each(|_| world.sync_all());
+        let incomplete_devices = restore::list_incomplete_reports(&mut world.log).unwrap();
+        assert_eq!(incomplete_devices, Vec::from_iter((!has_synchronized).then(|| get_device_id(PHONE))));
+        world.start_call(OVERRIDE);
+        assert!(world.list_awaited().is_empty());
+    }
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
 use homestate_core::{
-    contract::{self, ActionState, Consistency, Executor, JsonText, OnUnavailable, Outcome, Spend},
+    contract::{self, ActionState, Consistency, ContestedCause, Executor, JsonText, OnUnavailable, Outcome, Spend},
     escrow::BudgetStatus,
 };
 use serde_json::json;
@@ -26,6 +26,12 @@ pub enum Consistency {
     Local,
     Escrow,
     Gated,
+}
+
+#[uniffi::remote(Enum)]
+pub enum ContestedCause {
+    Unverifiable,
+    Write,
 }
 
 #[uniffi::remote(Enum)]
@@ -123,6 +129,7 @@ pub struct ActionStatus {
     pub changed_keys: Vec<String>,
     pub outcome: Option<Outcome>,
     pub contested: bool,
+    pub contested_cause: Option<ContestedCause>,
     pub charged: Option<u64>,
     /// The effect cost more than the declared amount.
     pub overcharged: bool,
@@ -141,6 +148,7 @@ impl From<contract::ActionStatus> for ActionStatus {
             changed_keys: status.changed_keys,
             outcome: status.outcome,
             contested: status.contested,
+            contested_cause: status.contested_cause,
             charged: status.charged,
             overcharged: status.overcharged,
             result_json: status.result.map(|result| result.as_str().to_owned()),

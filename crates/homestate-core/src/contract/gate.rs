@@ -4,8 +4,8 @@
 //! cause has ended.
 
 use super::{
-    ActionId, ActionRecord, Attempt, Cause, Charge, Commit, Consistency, Decision, Executor, GateReply, Hold, Permit,
-    Predecessors, Reason, Submission, Transition,
+    ActionId, ActionRecord, Attempt, Cause, Charge, Commit, Consistency, ContestState, Decision, Executor, GateReply,
+    Hold, Permit, Predecessors, Reason, Submission, Transition,
     checks::{PolicyEvaluation, build_expiry_cause, find_changed_state, find_flagged_reads},
     get_lost_commit,
     hold::{self, Condition, Content, HoldIndex, IndexEntry},
@@ -236,6 +236,7 @@ fn apply_commit(
         process: attempt.process.filter(|_| submission.executor == Executor::Device),
         writes: apply_submitted_writes(context.transaction, submission.cursor, writes)?,
         charge,
+        contest: ContestState::for_reads(&submission.reads),
         ..Commit::default()
     }))
 }

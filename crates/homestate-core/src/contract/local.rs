@@ -1,7 +1,8 @@
 //! Decisions that a device makes on its own copy: local and escrow commits, and early refusals.
 
 use super::{
-    ActionId, ActionRecord, Cause, Charge, Commit, Consistency, Decision, Executor, Process, Reason, Submission,
+    ActionId, ActionRecord, Cause, Charge, Commit, Consistency, ContestState, Decision, Executor, Process, Reason,
+    Submission,
     checks::{PolicyEvaluation, find_changed_state, find_flagged_reads},
 };
 use crate::{
@@ -129,7 +130,8 @@ pub fn commit_locally(
     submission: &Submission,
     class: Consistency,
 ) -> Result<ActionRecord> {
-    let mut commit = Commit { class, executor: submission.executor, ..Commit::default() };
+    let contest = ContestState::for_reads(&submission.reads);
+    let mut commit = Commit { class, executor: submission.executor, contest, ..Commit::default() };
     commit.process = (submission.executor == Executor::Device).then_some(context.process);
     if let Some(spend) = &submission.spend {
         let funding =

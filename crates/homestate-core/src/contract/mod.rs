@@ -80,13 +80,13 @@ use self::{
 };
 pub use crate::model::{
     ACTION_PREFIX, Action, ActionId, ActionRecord, ActionRecordV1, ActionState, ActionStatus, ActionWrite, Attempt,
-    Cause, Charge, Commit, Consistency, ContentHash, Decision, Dispatch, Effect, EffectResult, EffectState, Event,
-    Executor, Fingerprint, GRANT_PREFIX, GateReply, Hold, JsonText, KindPolicy, MAX_RESULT_BYTES, OnUnavailable,
-    Outbox, OutboxEntry, Outcome, POLICY_KEY, Permit, Policy, Predecessors, Process, Reason, RepeatedTransaction,
-    Report, Request, Response, Spend, StoredPolicy, Submission, SummaryPass, Transition, WriteId, Writers,
-    apply_transition, check_write_permission, get_kind_policy, get_lost_commit, get_policy, get_record,
-    get_record_or_hold, get_record_position, has_lost_fingerprint, is_same_content, list_actions, list_policies,
-    list_unrefused_actions, record_lost_commits, resolve_action, write_record,
+    Cause, Charge, Commit, Consistency, ContentHash, ContestState, ContestedCause, Decision, Dispatch, Effect,
+    EffectResult, EffectState, Event, Executor, Fingerprint, GRANT_PREFIX, GateReply, Hold, JsonText, KindPolicy,
+    MAX_RESULT_BYTES, OnUnavailable, Outbox, OutboxEntry, Outcome, POLICY_KEY, Permit, Policy, Predecessors, Process,
+    Reason, RepeatedTransaction, Report, Request, Response, Spend, StoredPolicy, Submission, SummaryPass, Transition,
+    WriteId, Writers, apply_transition, check_write_permission, get_kind_policy, get_lost_commit, get_policy,
+    get_record, get_record_or_hold, get_record_position, has_lost_fingerprint, is_same_content, list_actions,
+    list_policies, list_unrefused_actions, record_lost_commits, resolve_action, write_record,
 };
 pub(crate) use crate::model::{find_charges, find_records, find_repeated_charges, validate_name};
 use crate::{

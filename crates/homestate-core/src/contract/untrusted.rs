@@ -94,7 +94,7 @@ impl UntrustedResult {
     ) -> Result<bool> {
         let Some(previous) = previous_record.get_commit().cloned() else { return Ok(false) };
         let (mut reverted, mut report_hashes) = (previous_record, Vec::new());
-        let (mut has_untrusted, mut is_contested) = (false, false);
+        let (mut has_untrusted, mut contest) = (false, previous.contest);
         for live in transaction.get_item(&id.build_key(ACTION_PREFIX))?.versions {
             let Some(record) = live.value.as_deref().map(system::decode_value::<ActionRecord>).transpose()? else {
                 continue;
@@ -104,7 +104,7 @@ impl UntrustedResult {
                 continue;
             };
             has_untrusted = true;
-            is_contested |= record.get_commit().is_some_and(|commit| commit.is_contested);
+            contest = record.get_commit().map_or(contest, |commit| commit.contest.max(contest));
             report_hashes.extend(untrusted.outcome.and_then(|(_, report_hash)| report_hash));
             reverted = untrusted.remove_from(record).into_iter().fold(reverted, ActionRecord::merge_later);
         }
@@ -115,7 +115,7 @@ impl UntrustedResult {
         }
         let (_, mut reverted) = end_orphaned_effect(transaction, (id.clone(), reverted))?;
         if let Some(commit) = reverted.get_commit_mut() {
-            commit.is_contested |= is_contested;
+            commit.contest = commit.contest.max(contest);
             // The cause would stop a pending effect.
             if !commit.is_pending() {
                 commit.stop_cause =

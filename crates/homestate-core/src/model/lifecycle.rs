@@ -18,8 +18,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Cause, Consistency, ContentHash, EffectResult, Executor, JsonText, MAX_RESULT_BYTES, Outcome, Process, Reason,
-    Spend,
+    Cause, Consistency, ContentHash, ContestState, ContestedCause, EffectResult, Executor, JsonText, MAX_RESULT_BYTES,
+    Outcome, Process, Reason, Spend,
     action::validate_json_size,
     content_hash::{add_confirmation_tag, has_confirmation_tag},
 };
@@ -66,7 +66,7 @@ pub struct Commit {
     pub result: Option<JsonText>,
     /// Of the last report. It has a tag if the executor or the gate recorded the `failed` or `not_run` of that report.
     pub report_hash: Option<ContentHash>,
-    pub is_contested: bool,
+    pub contest: ContestState,
     /// The webhook has waited unusually long for the archive.
     pub is_awaiting_archive: bool,
     /// A cancellation arrived after the commit.
@@ -112,6 +112,7 @@ pub enum Transition {
     /// The ledger now reflects this value of [`Charge::credited`], in the period of this [`Charge::funding`].
     Credit(i64, Funding),
     Contest,
+    MarkContested(ContestedCause),
     /// Sets [`Commit::is_awaiting_archive`].
     AwaitArchive(bool),
 }
@@ -169,7 +170,12 @@ impl Decision {
                     (charge.credit_count, charge.credited) = (charge.credit_count.saturating_add(1), credited);
                 }
             }
-            (Self::Committed(commit), Transition::Contest) => commit.is_contested = true,
+            (Self::Committed(commit), Transition::Contest) => {
+                commit.contest = commit.contest.max(ContestState::ContestedWithoutCause)
+            }
+            (Self::Committed(commit), Transition::MarkContested(cause)) => {
+                commit.contest = commit.contest.max(cause.into())
+            }
             (Self::Committed(commit), Transition::AwaitArchive(is_waiting)) => commit.is_awaiting_archive = is_waiting,
         }
         Ok(())
@@ -220,7 +226,8 @@ impl Commit {
     pub(crate) fn is_unchanged(&self) -> bool {
         let Self { class, executor, process, writes, .. } = *self;
         let charge = self.charge.as_ref().map(|charge| Charge::new(charge.spend.clone(), charge.funding));
-        *self == Self { class, executor, process, writes, charge, ..Self::default() }
+        let contest = if self.contest.is_contested() { ContestState::Uncontested } else { self.contest };
+        *self == Self { class, executor, process, writes, charge, contest, ..Self::default() }
     }
 
     pub fn is_overcharged(&self) -> bool {
@@ -274,7 +281,7 @@ impl Commit {
         self.stop_cause = self.stop_cause.take().or(other.stop_cause);
         self.result = self.result.take().or(other.result);
         self.report_hash = self.report_hash.or(other.report_hash);
-        self.is_contested |= other.is_contested;
+        self.contest = self.contest.max(other.contest);
         self.is_awaiting_archive |= other.is_awaiting_archive;
         self.is_cancel_requested |= other.is_cancel_requested;
         self.is_repeated |= other.is_repeated;

@@ -3,6 +3,7 @@
 
 pub(crate) mod action;
 pub(crate) mod content_hash;
+pub(crate) mod contest;
 pub(crate) mod effect;
 pub(crate) mod idempotency;
 pub(crate) mod json;
@@ -25,6 +26,7 @@ pub(crate) use self::{
 pub use self::{
     action::{Action, Consistency, ContentHash, Executor, MAX_RESULT_BYTES, OnUnavailable, Spend, Submission},
     content_hash::is_same_content,
+    contest::{ContestState, ContestedCause},
     effect::{Dispatch, Effect, EffectResult, EffectState, Outbox, OutboxEntry, Permit, Report},
     json::{ActionWrite, JsonText},
     lifecycle::{Charge, Commit, Decision, Hold, Transition},

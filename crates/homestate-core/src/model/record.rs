@@ -206,7 +206,8 @@ impl ActionRecord {
         };
         let status = ActionStatus {
             outcome: commit.outcome,
-            contested: commit.is_contested,
+            contested: commit.contest.is_contested(),
+            contested_cause: commit.contest.get_cause(),
             consistency: Some(commit.class),
             spend: commit.charge.as_ref().map(|charge| charge.spend.clone()),
             charged: commit.get_net_charge(),

@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{ActionId, Consistency, JsonText, Spend, Submission};
+use super::{ActionId, Consistency, ContestedCause, JsonText, Spend, Submission};
 use crate::{DeviceId, Error, Position, Result, Version};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
@@ -106,7 +106,7 @@ macro_rules! display_as_serialized {
     )*};
 }
 
-display_as_serialized!(ActionState, Reason, Outcome);
+display_as_serialized!(ActionState, Reason, Outcome, ContestedCause);
 
 /// A [`Reason`] with its particulars.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -141,8 +141,11 @@ pub struct ActionStatus {
     pub changed_keys: Vec<String>,
     /// `None` until the effect ends, and for an action with no executor and no report.
     pub outcome: Option<Outcome>,
-    /// A write that was concurrent with the action's reads arrived after the commit.
+    /// A write that was concurrent with the action's reads has arrived after the commit, or may have.
     pub contested: bool,
+    /// `None` unless `contested`, and for a flag that a release before 0.4.0 set.
+    #[serde(default)]
+    pub contested_cause: Option<ContestedCause>,
     /// The class in which the action committed.
     pub consistency: Option<Consistency>,
     pub spend: Option<Spend>,
@@ -172,6 +175,7 @@ impl ActionStatus {
             changed_keys: Vec::new(),
             outcome: None,
             contested: false,
+            contested_cause: None,
             consistency: None,
             spend: None,
             charged: None,

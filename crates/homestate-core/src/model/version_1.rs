@@ -100,7 +100,7 @@ struct CommitV1 {
     not_run_cause: Option<Cause>,
     result: Option<JsonText>,
     report_hash: Option<ContentHash>,
-    is_contested: bool,
+    contest: super::ContestState,
 }
 
 #[derive(Deserialize)]
@@ -137,7 +137,7 @@ impl From<ActionRecordV1> for ActionRecord {
                 stop_cause: commit.not_run_cause,
                 result: commit.result,
                 report_hash: commit.report_hash,
-                is_contested: commit.is_contested,
+                contest: commit.contest,
             })),
         };
         Self { content_hash, kind, position, decided_at_ms, decision }

@@ -23,6 +23,7 @@ from ._ffi.homestate_ffi import (
     ActionStatus,
     Budget,
     Consistency,
+    ContestedCause,
     Executor,
     Outcome,
     Status,
@@ -34,8 +35,8 @@ from ._json import JsonText
 from ._types import Action, Item, ItemList, ItemVersion, Spend
 
 __all__ = [
-    "Action", "ActionState", "ActionStatus", "Budget", "ConflictError", "Consistency", "Device", "Effect",
-    "EffectFailed", "EffectResult", "Executor", "HomestateError", "InternalError", "InvalidInputError",
+    "Action", "ActionState", "ActionStatus", "Budget", "ConflictError", "Consistency", "ContestedCause", "Device",
+    "Effect", "EffectFailed", "EffectResult", "Executor", "HomestateError", "InternalError", "InvalidInputError",
     "Item", "ItemList", "ItemVersion", "JsonText", "LockedError", "NotFoundError", "Outcome", "PermissionDeniedError",
     "Plan", "QuotaExceededError", "ResetError", "Spend", "Status", "SyncOutcome", "SyncReport", "Transaction",
     "UnavailableError", "Verification",

@@ -175,7 +175,7 @@ impl Watches {
         now: LocalTime,
     ) -> Result<bool> {
         let Some(read) = submission.reads.iter().next() else { return Ok(false) };
-        let is_lost = record.get_commit().is_some_and(|commit| !commit.is_contested)
+        let is_lost = record.get_commit().is_some_and(|commit| !commit.contest.is_contested())
             // The position of such a record may be in a lost log.
             && !record.precedes_restore(transaction)?
             && !has_watch(transaction, &submission.request_id, read)?;

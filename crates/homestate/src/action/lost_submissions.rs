@@ -46,7 +46,7 @@ impl LoggedSubmission {
     /// Returns `None` unless `record` is an uncontested and recent commit of it, at a position of this log.
     fn build_watch(&self, step: &mut Step<'_, '_>, record: &ActionRecord) -> Result<Option<Watch>> {
         if self.reads.groups.is_empty()
-            || record.get_commit().is_none_or(|commit| commit.is_contested)
+            || record.get_commit().is_none_or(|commit| commit.contest.is_contested())
             || record.precedes_restore(step.transaction)?
             || (record.decided_at_ms.is_none() && !step.transaction.contains_cursor(self.cursor)?)
         {

@@ -43,7 +43,8 @@ export function describeAction(action) {
   }
   if (action.contested) {
     const outcome = OUTCOMES[action.outcome] ?? "It was committed";
-    const text = `${outcome}. A change made at the same time on another device arrived later. Check that it is still right.`;
+    const verb = action.contested_cause === "unverifiable" ? "may have arrived" : "arrived";
+    const text = `${outcome}. A change made at the same time on another device ${verb} later. Check that it is still right.`;
     return { rank: 1, label: "Contested", tone: "warning", text };
   }
   if (action.state === "held") return { rank: 2, label: "Held", tone: "warning", text: reason };

@@ -102,7 +102,7 @@ impl Refusals {
             if let Some((record, fork)) = record.zip(fork)
                 && is_same_content(&record.content_hash, &content_hash)
                 && record.decided_at_ms.is_some()
-                && record.get_commit().is_some_and(|commit| !commit.is_contested)
+                && record.get_commit().is_some_and(|commit| !commit.contest.is_contested())
             {
                 // The lost writes that the action has read follow the fork too.
                 for (knowledge, _) in &mut watch.reads.groups {

@@ -1,22 +1,18 @@
-//! Opens TCP connections, directly or through an HTTP proxy. Each step has its own timeout.
+//! Opens TCP connections. Each step has its own timeout.
 
-use std::{error::Error, io, net::SocketAddr, str::FromStr, time::Duration};
+use std::{error::Error, io, net::SocketAddr, time::Duration};
 
-use http::{HeaderValue, Uri, uri::Authority};
-use hyper_util::client::{
-    legacy::connect::{HttpConnector, dns::Name, proxy::Tunnel},
-    proxy::matcher::Matcher,
-};
-use hyper_util::rt::TokioIo;
+use http::{Uri, uri::Authority};
+use hyper_util::client::legacy::connect::{HttpConnector, dns::Name};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
-use tower::{Service, ServiceExt, service_fn};
+use tower::{ServiceExt, service_fn};
 
 /// A resolver whose first name server is down answers after 5 s, or after 10 s with two.
 const RESOLVE_TIMEOUT: Duration = Duration::from_secs(15);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-const TUNNEL_TIMEOUT: Duration = Duration::from_secs(10);
-/// The longest that [`connect_tcp`] and [`HttpProxy::connect`] take.
+pub(crate) const TUNNEL_TIMEOUT: Duration = Duration::from_secs(10);
+/// The longest that [`connect_tcp`] and [`crate::HttpProxy::connect`] take.
 pub const MAX_DIAL_DURATION: Duration = RESOLVE_TIMEOUT.saturating_add(CONNECT_TIMEOUT).saturating_add(TUNNEL_TIMEOUT);
 /// RFC 8305, section 5.
 const CONNECTION_ATTEMPT_DELAY: Duration = Duration::from_millis(250);
@@ -72,7 +68,11 @@ async fn connect_with_resolver<F: Future<Output = io::Result<Vec<SocketAddr>>> +
     Ok(stream)
 }
 
-async fn run_step<T>(name: &str, timeout: Duration, step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+pub(crate) async fn run_step<T>(
+    name: &str,
+    timeout: Duration,
+    step: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
     let build_error = |_| io::Error::new(io::ErrorKind::TimedOut, format!("{name} timed out after {timeout:?}"));
     tokio::time::timeout(timeout, step).await.map_err(build_error)?
 }
@@ -83,61 +83,9 @@ fn build_uri(address: &str) -> io::Result<Uri> {
 }
 
 /// The connectors' messages omit their sources.
-fn flatten_error(error: &(dyn Error + 'static)) -> io::Error {
+pub(crate) fn flatten_error(error: &(dyn Error + 'static)) -> io::Error {
     let causes = std::iter::successors(Some(error), |&error| error.source());
     io::Error::other(causes.map(ToString::to_string).collect::<Vec<_>>().join(": "))
-}
-
-/// An HTTP proxy that supports `CONNECT`. It is parsed from `[http://][user:password@]host[:port]`.
-#[derive(Clone, Debug)]
-pub struct HttpProxy {
-    address: String,
-    authorization: Option<HeaderValue>,
-}
-
-impl FromStr for HttpProxy {
-    type Err = io::Error;
-
-    /// The error omits `url`, which may hold a password.
-    fn from_str(url: &str) -> io::Result<Self> {
-        let proxy = Matcher::builder().all(url).build_lossy().intercept(&Uri::from_static("https://cloud"));
-        let parsed = proxy.filter(|proxy| proxy.uri().scheme_str() == Some("http")).and_then(|proxy| {
-            let authority = proxy.uri().authority()?;
-            let address =
-                if authority.as_str() == authority.host() { format!("{authority}:80") } else { authority.to_string() };
-            parse_host(&address).is_ok().then(|| Self { address, authorization: proxy.basic_auth().cloned() })
-        });
-        let message = "the proxy must have the form http://[USER:PASSWORD@]HOST[:PORT]";
-        parsed.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidInput, message))
-    }
-}
-
-impl HttpProxy {
-    /// Opens a tunnel to `address`, whose name the proxy resolves.
-    pub async fn connect(&self, address: &str) -> io::Result<TcpStream> {
-        let connect = async {
-            let stream = connect_tcp(&self.address).await?;
-            run_step("CONNECT", TUNNEL_TIMEOUT, self.open_tunnel(stream, build_uri(address)?)?).await
-        };
-        connect.await.map_err(|error| io::Error::new(error.kind(), format!("proxy {}: {error}", self.address)))
-    }
-
-    fn open_tunnel(
-        &self,
-        stream: TcpStream,
-        target: Uri,
-    ) -> io::Result<impl Future<Output = io::Result<TcpStream>> + Send> {
-        let mut stream = Some(TokioIo::new(stream));
-        let connector =
-            service_fn(move |_| std::future::ready(stream.take().ok_or(io::Error::from(io::ErrorKind::NotConnected))));
-        let mut tunnel = Tunnel::new(build_uri(&self.address)?, connector);
-        if let Some(authorization) = &self.authorization {
-            tunnel = tunnel.with_auth(authorization.clone());
-        }
-        // The inner connector is always ready.
-        let request = tunnel.call(target);
-        Ok(async { request.await.map(TokioIo::into_inner).map_err(|error| flatten_error(&error)) })
-    }
 }
 
 #[cfg(test)]
@@ -146,6 +94,7 @@ mod tests {
     use tokio::net::TcpListener;
 
     use super::*;
+    use crate::HttpProxy;
 
     /// Linux drops the SYNs for a listener whose accept queue is full.
     #[cfg(target_os = "linux")]
@@ -182,7 +131,7 @@ mod tests {
         for address in ["", "a.test", ":1", "a.test:0", "a.test:70000", "::1:1", "u@a.test:1", "a b:1", "http://a:1"] {
             assert!(parse_host(address).is_err(), "{address}");
         }
-        assert_eq!("proxy.test".parse::<HttpProxy>().unwrap().address, "proxy.test:80");
+        assert_eq!("proxy.test".parse::<HttpProxy>().unwrap(), "http://proxy.test:80".parse().unwrap());
         for url in ["socks5://user:secret@proxy.test:1", "http://user:secret@proxy.test:port", "http://"] {
             assert!(!url.parse::<HttpProxy>().unwrap_err().to_string().contains("secret"));
         }

@@ -17,6 +17,7 @@ mod invite;
 mod output_queue;
 mod preview;
 mod protocol;
+mod proxy;
 mod thread_buffer;
 mod tls;
 mod verifier;
@@ -24,13 +25,14 @@ mod verifier;
 pub use authority::{CertificateAuthority, DEVICE_CERTIFICATE_LIFETIME_S, DeviceIssuer};
 pub use credentials::{Credentials, DeviceKey, TrustRoot};
 pub use device_verifier::ExpiryClock;
-pub use dial::{HttpProxy, MAX_DIAL_DURATION, connect_tcp, parse_host};
+pub use dial::{MAX_DIAL_DURATION, connect_tcp, parse_host};
 pub use error::{Error, Result};
 pub use frame::{Framed, decode_frame};
 pub use homestate_core::{encoding, shared_bytes};
 pub use identity::{DeviceIdentity, Identity, MAX_MEMBER_BYTES, validate_member};
 pub use invite::{Invite, InviteSecret};
 pub use protocol::{Priority, Protocol};
+pub use proxy::HttpProxy;
 pub use tls::{
     Accepted, Acceptor, ClientHello, Connected, Connector, TlsStream, build_https_client_config, build_https_config,
 };

@@ -99,13 +99,13 @@ fn export_and_import_keep_binary_values_and_conflicts() {
 }
 
 #[test]
-fn import_keeps_the_text_of_a_json_value_and_explains_an_array_of_lines() {
+fn import_keeps_the_text_of_a_json_value_and_reads_an_array_of_lines() {
     let (store, _directory) = create_store();
     let document = r#"{"tracking": 9400111899223197428490, "price": 1.10}"#;
     store.import(format!(r#"{{"key": "parcel", "value": {document}}}"#).as_bytes()).unwrap();
     assert!(store.get("parcel").unwrap().item.iter_values().eq([document]));
-    let error = store.import(&b"[\n{\"key\": \"a\", \"value\": \"1\"}\n]"[..]).unwrap_err();
-    assert!(error.to_string().contains("each line must be one JSON object"), "{error}");
+    assert_eq!(store.import(&b"[\n{\"key\": \"a\", \"value\": \"1\"}\n]"[..]).unwrap(), 1);
+    assert!(store.get("a").unwrap().item.iter_values().eq(["1"]));
 }
 
 #[test]

@@ -19,7 +19,7 @@ use rustls::{
     ClientConfig, CommonState, ServerConfig,
     crypto::{CryptoProvider, ring},
     pki_types::UnixTime,
-    server::{NoServerSessionStorage, WebPkiClientVerifier, danger::ClientCertVerifier},
+    server::{NoServerSessionStorage, danger::ClientCertVerifier},
     time_provider::TimeProvider,
     version::TLS13,
 };
@@ -65,10 +65,20 @@ impl TimeProvider for FixedTime {
     }
 }
 
-/// A server configuration for HTTPS with a node's certificate. Clients authenticate by token.
+/// A server configuration for HTTPS with a node's certificate. Clients authenticate by token. It also accepts
+/// TLS 1.2, which is all that some reverse proxies offer.
 pub fn build_https_config(credentials: &Credentials) -> Result<Arc<ServerConfig>> {
-    let verifier = WebPkiClientVerifier::no_client_auth();
-    build_server_config(credentials, verifier, vec![b"http/1.1".to_vec()])
+    #[expect(deprecated, reason = "as for PROVIDER")]
+    let provider = CryptoProvider { cipher_suites: ring::default_provider().cipher_suites, ..(**PROVIDER).clone() };
+    let (chain, key) = credentials.to_rustls();
+    let mut config = ServerConfig::builder_with_provider(Arc::new(provider))
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, key)?;
+    config.alpn_protocols = vec![b"http/1.1".to_vec(), b"http/1.0".to_vec()];
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    config.send_tls13_tickets = 0;
+    Ok(Arc::new(config))
 }
 
 /// A client configuration for HTTPS that trusts only `root_pem`, or nothing without it.

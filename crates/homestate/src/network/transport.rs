@@ -44,7 +44,7 @@ impl Dialer for TcpDialer {
             return self.dial_peer(address);
         };
         Box::pin(async move {
-            let build_error = |error| io::Error::other(format!("{PROXY_VARIABLE} is invalid: {error}"));
+            let build_error = |error| io::Error::other(ProxyRefusal(format!("{PROXY_VARIABLE} is invalid: {error}")));
             ProxyDialer::new(&url.to_string_lossy()).map_err(build_error)?.dial(address).await
         })
     }
@@ -57,6 +57,11 @@ impl Dialer for TcpDialer {
         MAX_DIAL_DURATION
     }
 }
+
+/// A proxy's setting is malformed, or the proxy has refused it. A retry would fail alike.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct ProxyRefusal(String);
 
 /// Connects to the cloud through an HTTP proxy, and to peers directly.
 #[derive(Clone, Debug)]
@@ -71,7 +76,15 @@ impl ProxyDialer {
 
 impl Dialer for ProxyDialer {
     fn dial<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<BoxedStream>> {
-        Box::pin(async move { Ok(Box::new(self.0.connect(address).await?) as BoxedStream) })
+        Box::pin(async move {
+            match self.0.connect(address).await {
+                Ok(stream) => Ok(Box::new(stream) as BoxedStream),
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                    Err(io::Error::other(ProxyRefusal(error.to_string())))
+                }
+                Err(error) => Err(error),
+            }
+        })
     }
 
     fn dial_peer<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<BoxedStream>> {
@@ -121,6 +134,9 @@ pub(super) fn translate_error(address: &str, error: homestate_net::Error) -> Err
     use homestate_net::Error as Net;
     let (address, cause) = (address.to_owned(), error.to_string());
     match error {
+        Net::Io(error) if error.get_ref().is_some_and(|inner| inner.is::<ProxyRefusal>()) => {
+            homestate_core::Error::PermissionDenied(cause).into()
+        }
         Net::CertificateExpired => Error::CertificateExpired,
         Net::ProtocolMismatch
         | Net::UntrustedCertificate(_)

@@ -5,8 +5,10 @@
 //! `"deleted": true` for a delete. Importing those lines recreates the conflict. A line with
 //! `"replaces_conflict": true` also supersedes the versions of a conflict that the importer has.
 
+mod records;
+
 use std::{
-    io::{self, BufRead, Read},
+    io::{self, BufRead},
     sync::Arc,
 };
 
@@ -22,11 +24,12 @@ use homestate_core::{
 };
 use serde::{Deserialize, Serialize};
 
+use self::records::RecordReader;
 use super::{Caller, Store, StoreTransaction, Write, index::RowFilter, integrity::SalvagedItems};
 use crate::{Error, Result};
 
 /// JSON escapes a control character in six bytes.
-const MAX_LINE_BYTES: u64 = 7 * limits::MAX_VALUE_BYTES as u64;
+const MAX_LINE_BYTES: usize = 7 * limits::MAX_VALUE_BYTES;
 const EXPORT_PAGE_ITEMS: usize = 1000;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -125,24 +128,13 @@ impl Store {
     }
 
     /// As [`Self::import`]. The writes are those of `caller`, or of this handle if it is `None`.
-    pub fn import_as(&self, caller: Option<Arc<Caller>>, mut input: impl BufRead) -> Result<u64> {
+    pub fn import_as(&self, caller: Option<Arc<Caller>>, input: impl BufRead) -> Result<u64> {
         self.write(|transaction| {
             transaction.caller = caller;
-            let (mut text, mut write_count) = (Vec::new(), 0);
+            let (mut records, mut write_count) = (RecordReader::new(input, MAX_LINE_BYTES), 0);
             let mut conflict: Option<(String, ItemImport)> = None;
-            for line_number in 1u64.. {
-                text.clear();
-                if input.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut text)? == 0 {
-                    break;
-                }
-                let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&text);
-                if text.trim_ascii().is_empty() {
-                    continue;
-                }
+            while let Some((line_number, line)) = records.read_record::<Line>()? {
                 let build_error = |cause| Error::from_invalid_input(format!("line {line_number}: {cause}"));
-                let line: Line = serde_json::from_slice(text.trim_ascii_end())
-                    .map_err(|error| error.to_string().replace(" at line 1 column ", " at column "))
-                    .map_err(|cause| build_error(format!("{cause}; each line must be one JSON object")))?;
                 let continued = conflict.take().filter(|(key, _)| line.conflict && *key == line.key);
                 let (is_conflict, replaces_conflict) = (line.conflict, line.replaces_conflict);
                 let write = line.into_write().map_err(build_error)?;

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod proxy;
+mod refusing_proxies;
 mod slow_links;
 
 use crate::support::Fixture;

@@ -544,7 +544,7 @@ impl Holder {
     pub fn describe_restore(&self) -> Option<&'static str> {
         self.is_restored.then_some(match &self.replaced {
             Some(replaced) if replaced.is_guard_damaged => "the rollback guard is damaged",
-            Some(_) => "the rollback guard is missing, or belongs to another copy of this store",
+            Some(_) => "the rollback guard is missing, was restored or copied as a file, or belongs to another copy of this store",
             None => "the store is older than its rollback guard",
         })
     }

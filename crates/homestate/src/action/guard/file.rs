@@ -1,9 +1,7 @@
 //! The default guard, as one checksummed file per holder.
 
 use std::{
-    fs::{self, File},
     io,
-    os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
 };
 
@@ -11,13 +9,14 @@ use homestate_core::escrow::{GuardState, HolderId};
 
 use super::{
     GuardWrite, RollbackGuard, check_sequence,
+    directory::{GuardFile, build_holder_directory},
+    identity::FileIdentity,
     slots::{Contents, Slot, has_download_count, read_contents, read_download_count, write_download_count, write_slot},
     submission_log,
 };
-use crate::lock_file::LockFile;
 
-/// One small file per holder. It records its store's path, so that a copy on the same machine is
-/// not mistaken for the original.
+/// One small file per holder. It records its store's path and its own identity, so that neither a copy of
+/// the store nor a copy of the file is mistaken for the original.
 #[derive(Clone, Debug, Default)]
 pub struct FileGuard {
     /// `None` selects the directory that the store has recorded, or else one of [`list_default_directories`].
@@ -40,38 +39,22 @@ impl FileGuard {
         &self,
         holder: HolderId,
         may_create: bool,
-        access: impl FnOnce(&File, Contents) -> io::Result<T>,
+        access: impl FnOnce(&mut GuardFile, Contents) -> io::Result<T>,
     ) -> io::Result<T> {
-        let (file, contents) = self.lock_file(holder, may_create)?;
-        access(&file, contents).map_err(self.build_error_mapper(holder)?)
+        let (mut file, contents) = self.lock_file(holder, may_create)?;
+        access(&mut file, contents).map_err(self.build_error_mapper(holder)?)
     }
 
     fn build_error_mapper(&self, holder: HolderId) -> io::Result<impl FnOnce(io::Error) -> io::Error + use<>> {
-        let path = self.get_directory()?.join(holder.to_string());
+        let path = build_holder_directory(&self.get_directory()?, holder);
         Ok(move |error: io::Error| io::Error::new(error.kind(), format!("rollback guard {}: {error}", path.display())))
     }
 
-    fn lock_file(&self, holder: HolderId, may_create: bool) -> io::Result<(LockFile, Contents)> {
-        let directory = self.get_directory()?;
-        let path = directory.join(holder.to_string());
-        let run = || {
-            let is_new = may_create && !path.exists();
-            if is_new {
-                fs::DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
-            }
-            let file = LockFile::open(&path, File::options().read(true).write(true).create(is_new).truncate(false))?;
-            file.lock()?;
-            if is_new {
-                // The directory and up to two of its parents may be new too.
-                directory
-                    .ancestors()
-                    .take(4)
-                    .filter_map(|path| File::open(path).ok())
-                    .try_for_each(|parent| parent.sync_all())?;
-            }
-            read_contents(&*file).map(|contents| (file, contents))
-        };
-        run().map_err(self.build_error_mapper(holder)?)
+    fn lock_file(&self, holder: HolderId, may_create: bool) -> io::Result<(GuardFile, Contents)> {
+        let open = if may_create { GuardFile::open_or_create } else { GuardFile::open };
+        open(&self.get_directory()?, holder)
+            .and_then(|file| read_contents(&*file).map(|contents| (file, contents)))
+            .map_err(self.build_error_mapper(holder)?)
     }
 }
 
@@ -83,8 +66,10 @@ fn list_default_directories() -> impl Iterator<Item = PathBuf> {
 }
 
 /// Durably stores the generation after `previous`. A new file gets both slots, so that a missing one is damage.
-fn write_state(file: &File, previous: Option<&Slot>, directory: Option<Vec<u8>>, state: GuardState) -> io::Result<()> {
-    let mut slot = Slot { generation: previous.map_or(1, |slot| slot.generation + 1), directory, state };
+fn write_state(file: &mut GuardFile, previous: Option<&Slot>, directory: Option<Vec<u8>>, state: GuardState) -> io::Result<()> {
+    file.increment_number()?;
+    let (file, identity) = (&**file, Some(FileIdentity::read(file)?));
+    let mut slot = Slot { generation: previous.map_or(1, |slot| slot.generation + 1), directory, state, identity };
     write_slot(file, &slot)?;
     if previous.is_none() {
         slot.generation += 1;
@@ -110,12 +95,17 @@ impl RollbackGuard for FileGuard {
         use std::os::unix::ffi::OsStrExt;
         let directory = encode_directory(directory)?;
         let result = self.access_file(holder, false, |file, Contents { slot, is_damaged }| match slot {
+            Some(Slot { identity: Some(identity), .. }) if !identity.is_same_file(FileIdentity::read(file)?) => Ok(None),
             Some(slot) if slot.directory != directory => {
                 let owner = slot.directory.as_deref().map(|bytes| Path::new(std::ffi::OsStr::from_bytes(bytes)));
                 if is_damaged || owner.is_none_or(Path::exists) {
                     return Ok(None);
                 }
                 // The owner is gone, so this store was moved and not copied.
+                write_state(file, Some(&slot), directory, slot.state.clone()).map(|()| Some(slot.state))
+            }
+            // From now on a copy of an earlier release's file is detected.
+            Some(slot) if !is_damaged && slot.identity.is_none() => {
                 write_state(file, Some(&slot), directory, slot.state.clone()).map(|()| Some(slot.state))
             }
             Some(slot) if !is_damaged => Ok(Some(slot.state)),
@@ -154,20 +144,23 @@ impl RollbackGuard for FileGuard {
         state: &GuardState,
     ) -> io::Result<Option<GuardWrite>> {
         // A missing file is an error too. Its volume may be unmounted, and would later hide a new one.
-        let (file, Contents { slot, .. }) = self.lock_file(holder, false)?;
+        let (mut file, Contents { slot, .. }) = self.lock_file(holder, false)?;
         check_sequence(slot.as_ref().map(|slot| &slot.state), state)?;
         let (directory, state, map_error) =
             (encode_directory(directory), state.clone(), self.build_error_mapper(holder)?);
-        Ok(Some(Box::new(move || write_state(&file, slot.as_ref(), directory?, state).map_err(map_error))))
+        Ok(Some(Box::new(move || write_state(&mut file, slot.as_ref(), directory?, state).map_err(map_error))))
     }
 
     fn load_download_count(&self, holder: HolderId, _directory: Option<&Path>) -> io::Result<u64> {
-        let result = self.access_file(holder, false, |file, _| read_download_count(file));
+        let result = self.access_file(holder, false, |file, _| read_download_count(&**file));
         result.or_else(|error| accept_missing_file(error).map(|_| 0))
     }
 
     fn store_download_count(&self, holder: HolderId, _directory: Option<&Path>, count: u64) -> io::Result<()> {
-        self.access_file(holder, false, |file, _| write_download_count(file, count).and_then(|()| file.sync_data()))
+        self.access_file(holder, false, |file, _| {
+            file.increment_number()?;
+            write_download_count(&**file, count).and_then(|()| file.sync_data())
+        })
     }
 
     fn append_submission(&self, holder: HolderId, entry: &[u8]) -> io::Result<()> {
@@ -181,7 +174,7 @@ impl RollbackGuard for FileGuard {
 
 #[cfg(test)]
 mod tests {
-    use std::os::unix::fs::FileExt;
+    use std::{fs::{self, File}, os::unix::fs::FileExt};
 
     use super::{
         super::slots::{COPY_OFFSETS, DOWNLOAD_COUNT_OFFSETS},
@@ -189,6 +182,11 @@ mod tests {
     };
 
     const HOLDER: HolderId = HolderId(7);
+
+    fn open_file(directory: &Path) -> File {
+        let entry = fs::read_dir(build_holder_directory(directory, HOLDER)).unwrap().next().unwrap();
+        File::options().write(true).open(entry.unwrap().path()).unwrap()
+    }
 
     fn build_state(sequence: u64) -> GuardState {
         GuardState { sequence, ..GuardState::default() }
@@ -198,7 +196,7 @@ mod tests {
     fn a_copy_of_the_descriptor_does_not_keep_the_lock() {
         let directory = tempfile::tempdir().unwrap();
         let _copy = FileGuard::new(directory.path()).access_file(HOLDER, true, |file, _| file.try_clone()).unwrap();
-        File::open(directory.path().join(HOLDER.to_string())).unwrap().try_lock().unwrap();
+        open_file(directory.path()).try_lock().unwrap();
     }
 
     #[test]
@@ -207,7 +205,7 @@ mod tests {
         let guard = FileGuard::new(directory.path());
         assert_eq!(guard.load_state(HOLDER, None).unwrap(), None);
         (1..=2).for_each(|sequence| guard.store_state(HOLDER, None, &build_state(sequence)).unwrap());
-        let file = File::options().write(true).open(directory.path().join(HOLDER.to_string())).unwrap();
+        let file = open_file(directory.path());
         file.write_all_at(&[0xff; 2], COPY_OFFSETS[1][0] + 9).unwrap();
         assert_eq!(guard.load_state(HOLDER, None).unwrap(), Some(build_state(2)));
 
@@ -226,7 +224,7 @@ mod tests {
         assert_eq!(guard.load_download_count(HOLDER, None).unwrap(), 0);
         guard.store_download_count(HOLDER, None, 9).unwrap();
         guard.store_state(HOLDER, None, &build_state(2)).unwrap();
-        let file = File::options().write(true).open(directory.path().join(HOLDER.to_string())).unwrap();
+        let file = open_file(directory.path());
         for offset in DOWNLOAD_COUNT_OFFSETS {
             assert_eq!(guard.load_download_count(HOLDER, None).unwrap(), 9);
             file.write_all_at(&[0xff], offset).unwrap();

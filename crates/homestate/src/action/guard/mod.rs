@@ -3,7 +3,9 @@
 //! The order of a spend or an effect start is store, guard, effect. So a store that is ahead of its
 //! guard had a crash, and a guard that is ahead of its store proves a restore.
 
+mod directory;
 mod file;
+mod identity;
 mod location;
 mod related;
 mod slots;
@@ -35,8 +37,8 @@ pub type GuardWrite = Box<dyn FnOnce() -> io::Result<()> + Send>;
 /// `directory` is the store's, or `None` for a store in memory. It is also `None` for the index of a device's holders,
 /// which is stored as the state of another holder.
 pub trait RollbackGuard: Debug + Send + Sync {
-    /// Returns `None` if `holder` has no guard here, or if its guard belongs to another store. The
-    /// store is then a copy, and becomes a new holder. An error of kind [`io::ErrorKind::InvalidData`]
+    /// Returns `None` if `holder` has no guard here, or if its guard belongs to another store or is itself
+    /// a copy. The store then becomes a new holder. An error of kind [`io::ErrorKind::InvalidData`]
     /// means that the guard is damaged, and [`Self::inspect_state`] then returns nothing or a state
     /// that lacks at most the last update. Any other error suspends the store's actions.
     fn load_state(&self, holder: HolderId, directory: Option<&Path>) -> io::Result<Option<GuardState>>;

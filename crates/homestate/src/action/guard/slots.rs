@@ -3,7 +3,7 @@
 //! It has two slots that are overwritten in turn, so that an update is one disk sync and a torn write
 //! leaves the previous state. Each slot is stored twice, so that one damaged block loses nothing.
 //! Release 0.1.0 wrote only the first copies. The space between the copies is a hole.
-//! Two copies of the download count follow, which earlier releases neither read nor write.
+//! Two copies of the download count follow, which 0.3.0 added.
 
 use std::{io, os::unix::fs::FileExt};
 
@@ -11,7 +11,9 @@ use homestate_core::escrow::GuardState;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
-const FORMAT_VERSION: u8 = 1;
+use super::identity::FileIdentity;
+
+const FORMAT_VERSION: u8 = 3;
 const MAX_SLOT_BYTES: usize = 256 << 10;
 const STRIDE: u64 = MAX_SLOT_BYTES as u64;
 /// By slot, the offsets of its copies.
@@ -28,6 +30,8 @@ pub(super) struct Slot {
     /// The canonical path of the store that owns the guard.
     pub directory: Option<Vec<u8>>,
     pub state: GuardState,
+    /// The file to which the slot was written. Format version 1 has none.
+    pub identity: Option<FileIdentity>,
 }
 
 pub(super) struct Contents {
@@ -98,8 +102,12 @@ fn read_copy(file: &impl FileExt, offset: u64) -> io::Result<Option<Slot>> {
     match body.filter(|body| crc32fast::hash(body) == checksum).as_deref() {
         None | Some([]) => Ok(None),
         Some([FORMAT_VERSION, document @ ..]) => postcard::from_bytes(document).map(Some).map_err(io::Error::other),
+        Some([1, document @ ..]) => {
+            let (generation, directory, state) = postcard::from_bytes(document).map_err(io::Error::other)?;
+            Ok(Some(Slot { generation, directory, state, identity: None }))
+        }
         Some([version, ..]) => Err(io::Error::other(format!(
-            "it has format version {version}; this release reads version {FORMAT_VERSION}"
+            "it has format version {version}; this release reads versions 1 and {FORMAT_VERSION}"
         ))),
     }
 }
@@ -169,7 +177,7 @@ mod tests {
 
     fn write_generations(file: &impl FileExt, generations: [u64; 2]) -> io::Result<()> {
         generations.into_iter().try_for_each(|generation| {
-            write_slot(file, &Slot { generation, directory: None, state: GuardState::default() })?;
+            write_slot(file, &Slot { generation, directory: None, state: GuardState::default(), identity: None })?;
             write_download_count(file, generation)
         })
     }

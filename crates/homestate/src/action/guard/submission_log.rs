@@ -1,4 +1,4 @@
-//! The log of submissions that follows the download count in a guard file. Earlier releases neither read nor write it.
+//! The log of submissions that follows the download count in a guard file.
 //!
 //! Each entry has a marker, its length and its CRC-32, so that a torn or damaged one hides no other.
 

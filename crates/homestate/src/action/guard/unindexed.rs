@@ -12,6 +12,7 @@ use homestate_core::{contract::Fingerprint, escrow::HolderId};
 
 use super::{
     GuardLocation,
+    directory::parse_holder,
     slots::{Slot, has_download_count, read_contents},
 };
 use crate::{Store, store::find_store_device};
@@ -38,9 +39,9 @@ impl UnindexedHolders {
             (store.get_directory().and_then(|path| path.canonicalize().ok()), Self::default());
         let directories = locations.iter().filter_map(|location| fs::read_dir(location.0.as_ref()?).ok());
         for entry in directories.flatten().flatten() {
-            let holder = entry.file_name().to_str().and_then(|name| u64::from_str_radix(name, 16).ok()).map(HolderId);
+            let holder = entry.file_name().to_str().and_then(parse_holder);
             let Some(holder) = holder.filter(|holder| *holder != own_holder) else { continue };
-            let Some(Slot { generation, directory: Some(bytes), state }) = read_earlier_slot(&entry.path()) else {
+            let Some(Slot { generation, directory: Some(bytes), state, .. }) = read_earlier_slot(&entry.path()) else {
                 continue;
             };
             let directory = Path::new(OsStr::from_bytes(&bytes));

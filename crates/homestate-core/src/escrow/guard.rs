@@ -46,7 +46,7 @@ impl GuardState {
         Ok(())
     }
 
-    fn from_counters(mut counters: HolderCounters, sequence: u64) -> Self {
+    pub fn from_counters(mut counters: HolderCounters, sequence: u64) -> Self {
         for budget in counters.0.values_mut() {
             budget.offline_demand = 0;
             budget.spent_before.clear();

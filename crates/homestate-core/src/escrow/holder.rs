@@ -242,7 +242,11 @@ fn find_recalls(view: &mut dyn ItemView, holder: HolderId) -> Result<Vec<Spend>>
     Ok(recalls)
 }
 
-/// Releases every recalled amount, and returns whether there was any. It precedes each spend and transfer, which would
+pub fn has_recalls(view: &mut dyn ItemView, holder: HolderId) -> Result<bool> {
+    Ok(!find_recalls(view, holder)?.is_empty())
+}
+
+/// Releases every recalled amount, and returns whether there was any. It precedes each spend, which would
 /// otherwise debit the recalled amount and leave the usable share unchanged.
 pub fn release_shares(transaction: &mut dyn Transaction, holder: HolderId) -> Result<bool> {
     let recalls = find_recalls(transaction, holder)?;
@@ -252,44 +256,56 @@ pub fn release_shares(transaction: &mut dyn Transaction, holder: HolderId) -> Re
     Ok(!recalls.is_empty())
 }
 
-/// Releases as much of the holder's share as the free pool lacks for a gated `spend`, which saves the gate a recall.
-/// Returns whether it released anything.
-pub fn release_for_spend(transaction: &mut dyn Transaction, holder: HolderId, spend: &Spend) -> Result<bool> {
-    let Some(ledger) = get_ledger(transaction, &spend.budget)? else { return Ok(false) };
+/// Returns as much of the holder's share as the free pool lacks for a gated `spend`.
+pub fn find_release_for_spend(view: &mut dyn ItemView, holder: HolderId, spend: &Spend) -> Result<u64> {
+    let Some(ledger) = get_ledger(view, &spend.budget)? else { return Ok(0) };
     let shortfall = spend.amount.saturating_sub(ledger.get_available());
     if shortfall == 0 || shortfall > ledger.get_outstanding() {
-        return Ok(false);
+        return Ok(0);
     }
-    let amount = Holders::load_counters(transaction)?.get_usable_share(transaction, &ledger, holder)?.min(shortfall);
-    if amount > 0 {
-        update_counters(transaction, holder, &spend.budget, |own| increase_counter(&mut own.released, amount))?;
-    }
-    Ok(amount > 0)
+    Ok(Holders::load_counters(view)?.get_usable_share(view, &ledger, holder)?.min(shortfall))
 }
 
-/// Debits the holder's share in favor of `recipient`, which can spend it once this write reaches it.
-pub fn transfer_share(
-    transaction: &mut dyn Transaction,
+/// Returns the counters of `holder` after it has released every recalled amount, and what [`find_release_for_spend`]
+/// returns for each of `spends`. [`merge_counters`] saves them.
+pub fn compute_release(view: &mut dyn ItemView, holder: HolderId, spends: &[Spend]) -> Result<HolderCounters> {
+    let (mut counters, mut releases) = (get_counters(view, holder)?, find_recalls(view, holder)?);
+    let mut released_amounts = BTreeMap::<&str, u64>::new();
+    for spend in spends {
+        let (budget, share) = (spend.budget.clone(), get_share(view, &spend.budget, holder)?.unwrap_or(0));
+        let total = released_amounts.entry(&spend.budget).or_default();
+        let amount = find_release_for_spend(view, holder, spend)?.min(share - *total);
+        *total += amount;
+        releases.extend((amount > 0).then_some(Spend { budget, amount }));
+    }
+    for Spend { budget, amount } in releases {
+        increase_counter(&mut counters.0.entry(budget).or_default().released, amount)?;
+    }
+    Ok(counters)
+}
+
+/// Returns the counters of `holder` after a transfer to `recipient`, which can spend `amount` once they reach it.
+pub fn compute_transfer(
+    view: &mut dyn ItemView,
     holder: HolderId,
     budget: &str,
     recipient: DeviceId,
     amount: u64,
-) -> Result<()> {
+) -> Result<HolderCounters> {
     validate_amount("amount", amount)?;
-    let ledger = get_ledger(transaction, budget)?.ok_or_else(|| super::ledger::build_unknown_budget_error(budget))?;
-    let is_enrolled = crate::membership::get_device(transaction, recipient)?.is_some_and(|record| !record.is_removed());
+    let ledger = get_ledger(view, budget)?.ok_or_else(|| super::ledger::build_unknown_budget_error(budget))?;
+    let is_enrolled = crate::membership::get_device(view, recipient)?.is_some_and(|record| !record.is_removed());
     let account = ledger.get_active_account(recipient).filter(|_| is_enrolled).ok_or_else(|| {
         Error::NotFound(format!("device {recipient} is removed or has not synchronized budget {budget:?}"))
     })?;
     if account.holder == holder {
         return Err(Error::InvalidInput("a device cannot transfer to itself".to_owned()));
     }
-    let share = Holders::load_counters(transaction)?.get_usable_share(transaction, &ledger, holder)?;
+    let share = Holders::load_counters(view)?.get_usable_share(view, &ledger, holder)?;
     if amount == 0 || amount > share {
         return Err(Error::InvalidInput(format!("amount {amount} is not in 1..={share}, this device's share")));
     }
-    release_shares(transaction, holder)?;
-    update_counters(transaction, holder, budget, |counters| {
-        increase_counter(counters.transferred.entry(account.holder).or_default(), amount)
-    })
+    let mut counters = compute_release(view, holder, &[])?;
+    let transferred = &mut counters.0.entry(budget.to_owned()).or_default().transferred;
+    increase_counter(transferred.entry(account.holder).or_default(), amount).map(|()| counters)
 }

@@ -24,16 +24,11 @@ const MAX_DONORS: usize = 8;
 pub struct GuardedTransfers(BTreeMap<String, Transfers>);
 
 impl GuardedTransfers {
-    /// Omits the budgets in which `holder` has used no more than its grants.
+    /// Omits the budgets in which `holder` has received nothing.
     pub fn read(view: &mut dyn ItemView, holder: HolderId) -> Result<Self> {
         let (holders, mut transfers) = (Holders::load_counters(view)?, Self::default());
         for ledger in list_ledgers(view)? {
-            let received = holders.get_received(holder, &ledger.name);
-            if received > 0
-                && ledger
-                    .get_account(holder)
-                    .is_some_and(|account| holders.get_balance(account, &ledger.name) < received)
-            {
+            if holders.get_received(holder, &ledger.name) > 0 {
                 let donors = holders.iter_donors(holder, &ledger.name).take(MAX_DONORS).collect();
                 transfers.0.insert(ledger.name, donors);
             }

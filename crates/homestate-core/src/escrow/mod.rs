@@ -47,7 +47,7 @@ pub use self::{
     guard::{GuardState, MAX_GUARDED_COMMITS, MIN_GUARDED_COMMITS},
     holder::{
         Counters, HOLDER_PREFIX, HolderCounters, discard_unused_counters, get_counters, get_share, merge_counters,
-        record_demand, release_for_spend, release_shares, transfer_share,
+        record_demand, compute_release, compute_transfer, find_release_for_spend, has_recalls, release_shares,
     },
     ledger::{BUDGET_PREFIX, Funding, Ledger, count_budgets, list_ledgers},
     lost_transfers::GuardedTransfers,

@@ -239,8 +239,9 @@ impl World {
         let device = Arc::make_mut(&mut self.devices[index]);
         let replica = &mut device.store.replica;
         if !device.is_restored
-            && escrow::transfer_share(replica, get_holder(index), BUDGET, DEVICES[1 - index], 1).is_ok()
+            && let Ok(counters) = escrow::compute_transfer(replica, get_holder(index), BUDGET, DEVICES[1 - index], 1)
         {
+            escrow::merge_counters(replica, get_holder(index), counters)?;
             device.write_guard(index)?;
         }
         Ok(())

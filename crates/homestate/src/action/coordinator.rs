@@ -14,8 +14,8 @@ use std::{
 
 use homestate_core::{
     Principal,
-    contract::{ActionStatus, Effect, EffectResult, Executor, LocalContext, Outcome, Process, Submission},
-    membership,
+    contract::{ActionStatus, Effect, EffectResult, Executor, LocalContext, Outcome, Process, Spend, Submission},
+    escrow, membership,
     view::ItemView,
 };
 use parking_lot::{Mutex, MutexGuard};
@@ -25,7 +25,7 @@ use super::{
     EffectCapacity, EffectHandler, RollbackGuard, StartedEffect,
     contested::Watches,
     entry::{Entry, LocalTime},
-    holder::Holder,
+    holder::{Debit, Holder},
     phase::Event,
     progress::advance_entries,
     send_deadlines::SendDeadlines,
@@ -117,6 +117,10 @@ pub(super) struct Output {
     pub has_stored_results: bool,
     /// The step wrote items or left something for a session to send.
     pub needs_session: bool,
+    /// The authority has recalled a part of a share, which is released after the step.
+    pub has_recall: bool,
+    /// The gated spends for which the free pool lacks money. It is released after the step, ahead of their requests.
+    unfunded_spends: Vec<Spend>,
 }
 
 impl ActionRuntime {
@@ -273,6 +277,7 @@ impl Coordinator {
         })?;
         *store.actions.compared_rebuild_count.lock() = Some(self.rebuild_count);
         state.holder.write_guard(store, guard)?;
+        Debit::complete_interrupted(store, &mut state.holder)?;
         self.state = Some(state);
         Ok(())
     }
@@ -292,7 +297,7 @@ impl Coordinator {
     ) -> Result<T> {
         self.load_state(store)?;
         let mut state = self.state.take().expect("loaded above");
-        let (value, output) = store.write_without_maintenance(|transaction| {
+        let (value, mut output) = store.write_without_maintenance(|transaction| {
             let mut step = self.begin_step(store, transaction, &mut state.holder, &mut state.watches);
             step.rewind_audited_position()?;
             let value = run(&mut step, &mut state.entries)?;
@@ -312,8 +317,28 @@ impl Coordinator {
             return Err(io::Error::new(error.kind(), message).into());
         }
         self.state = Some(state);
+        let (has_recall, spends) = (output.has_recall, std::mem::take(&mut output.unfunded_spends));
         self.release_output(store, output);
+        if (has_recall || !spends.is_empty())
+            && let Err(error) = self.run_debit(store, |step| prepare_release(step, &spends))
+        {
+            tracing::warn!(%error, "the release of an escrow share is not stored yet");
+        }
         Ok(value)
+    }
+
+    /// Saves the release or transfer that `prepare_debit` returns, if any.
+    pub fn run_debit(
+        &mut self,
+        store: &Store,
+        prepare_debit: impl FnOnce(&mut Step<'_, '_>) -> Result<Option<Debit>>,
+    ) -> Result<()> {
+        let Some(debit) = self.run_query(store, |step, _| prepare_debit(step))? else { return Ok(()) };
+        let mut state = self.state.take().expect("the query has loaded it");
+        debit.save(store, &mut state.holder)?;
+        self.state = Some(state);
+        self.release_output(store, Output { needs_session: true, ..Output::default() });
+        Ok(())
     }
 
     /// As [`Self::run_step`], for `read` that changes nothing. It does not wait for a running sync.
@@ -377,7 +402,24 @@ impl Coordinator {
     }
 }
 
+fn prepare_release(step: &mut Step<'_, '_>, unfunded_spends: &[Spend]) -> Result<Option<Debit>> {
+    let holder = step.process.holder;
+    let counters = escrow::compute_release(step.transaction, holder, unfunded_spends)?;
+    let has_release = counters.has_debit_beyond(&escrow::get_counters(step.transaction, holder)?);
+    (has_release && !step.holder.is_restored)
+        .then(|| Debit::prepare(step.transaction, holder, counters, None))
+        .transpose()
+}
+
 impl<'a> Step<'a, '_> {
+    /// Has the share released that the gate needs for `spend`, which saves it a recall. Returns whether it needs any.
+    pub fn request_release(&mut self, spend: &Spend) -> Result<bool> {
+        let is_needed = !self.holder.is_restored
+            && escrow::find_release_for_spend(self.transaction, self.process.holder, spend)? > 0;
+        self.output.unfunded_spends.extend(is_needed.then(|| spend.clone()));
+        Ok(is_needed)
+    }
+
     pub fn get_local_context(&self, submission: &Submission) -> LocalContext<'a> {
         LocalContext {
             principal: self.principal,

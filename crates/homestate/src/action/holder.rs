@@ -1,6 +1,7 @@
 //! This store's identity as an escrow holder, its standing with the rollback guard, and what it
 //! knows about the authority's clock.
 
+mod debits;
 mod retention;
 
 use std::path::PathBuf;
@@ -14,6 +15,8 @@ use homestate_core::{
 };
 use serde::{Deserialize, Serialize};
 
+use self::debits::DebitIntent;
+pub(super) use self::debits::{Debit, TransferReceipt};
 use super::{
     RollbackGuard,
     clock_history::ClockHistory,
@@ -83,6 +86,8 @@ pub(super) struct Holder {
     pub spends: GuardedSpends,
     transfers: GuardedTransfers,
     replaced: Option<ReplacedHolder>,
+    /// See [`Debit::complete_interrupted`].
+    interrupted_debit: Option<DebitIntent>,
     /// The guard is ahead of the store, or the store is a copy, until a sync merges the guard.
     pub is_restored: bool,
     /// This is the first load after a repair.
@@ -140,7 +145,8 @@ impl Holder {
         let mut transfers = GuardedTransfers::detach_from(&mut guarded.counters);
         candidates.record_location(transaction, &location)?;
         let stored = GuardState::read(transaction, document.id, document.sequence)?;
-        let is_restored = guarded.is_ahead_of(&stored);
+        let interrupted_debit = DebitIntent::load(transaction, &document, &guarded, is_salvaged)?;
+        let is_restored = interrupted_debit.is_none() && guarded.is_ahead_of(&stored);
         if let Some(sequence) = salvaged_sequence.max(transaction.read_document(REPAIRED_DOCUMENT_NAME)?) {
             let was_restored = guarded.sequence > sequence || replaced.is_some();
             if was_restored || salvaged_sequence.is_some() {
@@ -177,6 +183,7 @@ impl Holder {
             guarded,
             spends: spends.unwrap_or_default(),
             replaced,
+            interrupted_debit,
             is_restored,
             is_salvaged,
             is_guard_due,
@@ -238,7 +245,7 @@ impl Holder {
         Ok(())
     }
 
-    /// Counts a commit, an effect start, a release or a transfer. Call it after the counters changed.
+    /// Counts a commit or an effect start. Call it after the counters changed.
     pub fn record_guarded_change(&mut self, transaction: &mut StoreTransaction<'_>) -> Result<()> {
         (self.is_guard_due, self.has_dropped_commits) = (true, false);
         let stored = GuardState::read(transaction, self.document.id, self.document.sequence)?;

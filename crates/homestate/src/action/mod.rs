@@ -50,6 +50,7 @@ mod retained_predecessors;
 mod send_deadlines;
 mod session;
 mod submission;
+mod transfers;
 mod unguarded_debits;
 mod version_1;
 mod watch_index;

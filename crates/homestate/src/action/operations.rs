@@ -6,7 +6,6 @@ use homestate_core::{
     DeviceId,
     contract::{
         self, ActionId, ActionRecord, ActionStatus, Commit, EffectResult, Policy, Predecessors, PreparedReport, Report,
-        WriteId,
     },
     escrow::{self, BudgetStatus, HolderId},
 };
@@ -23,10 +22,6 @@ use super::{
     submission::{find_predecessors, track_submission},
 };
 use crate::{Caller, Error, Result, Store};
-
-/// The transfer ids of earlier releases, which have no receipts.
-const TRANSFERS_DOCUMENT: &str = "transfers";
-const MAX_TRANSFER_ID_BYTES: usize = 128;
 
 impl Store {
     /// Returns the status of this device's action, or else of the household's only action with that id.
@@ -287,38 +282,6 @@ impl Store {
         })
     }
 
-    /// Moves `amount` of this device's share to `recipient`, which can spend it after its next sync
-    /// with any replica that has the transfer.
-    pub fn transfer_share(&self, name: &str, recipient: DeviceId, amount: u64) -> Result<BudgetStatus> {
-        self.transfer_share_once(None, name, recipient, amount)
-    }
-
-    /// As [`Self::transfer_share`]. A repetition of a `transfer_id` of this device moves nothing.
-    pub fn transfer_share_once(
-        &self,
-        transfer_id: Option<&str>,
-        name: &str,
-        recipient: DeviceId,
-        amount: u64,
-    ) -> Result<BudgetStatus> {
-        self.actions.lock().run_step(self, |step, _| {
-            if let Some(id) = transfer_id
-                && !record_transfer(step, id, (name.to_owned(), recipient, amount))?
-            {
-                return Ok(());
-            }
-            let holder = get_spending_holder(step)?.ok_or_else(|| {
-                Error::from_invalid_input(
-                    "the store is a restore or a copy that has not synchronized, or the device was removed",
-                )
-            })?;
-            escrow::transfer_share(step.transaction, holder, name, recipient, amount)?;
-            step.output.needs_session = true;
-            step.holder.record_guarded_change(step.transaction)
-        })?;
-        self.get_budget(name)
-    }
-
     /// Returns the devices for which the hold after a cloud restore waits, or `None` if there is none.
     pub fn get_restore_hold(&self) -> Result<Option<Vec<DeviceId>>> {
         self.read(|transaction| Ok(homestate_core::restore::get_awaited_devices(transaction)?))
@@ -345,42 +308,7 @@ pub(super) fn cancel_known_action(step: &mut Step<'_, '_>, entries: &mut Vec<Ent
     record_late_cancellation(step, id, record).map(|_| is_pending)
 }
 
-/// Returns whether `transfer_id` is new. `terms` are the budget, the recipient and the amount.
-fn record_transfer(step: &mut Step<'_, '_>, transfer_id: &str, terms: (String, DeviceId, u64)) -> Result<bool> {
-    if !(1..=MAX_TRANSFER_ID_BYTES).contains(&transfer_id.len()) {
-        return Err(Error::from_invalid_input(format!("transfer_id must be 1 to {MAX_TRANSFER_ID_BYTES} bytes")));
-    }
-    let build_error = || Error::from_invalid_input(format!("transfer_id {transfer_id:?} names another transfer"));
-    let transfers: Vec<(String, (String, DeviceId, u64))> =
-        step.transaction.read_document(TRANSFERS_DOCUMENT)?.unwrap_or_default();
-    if let Some((_, previous)) = transfers.iter().find(|(id, _)| id == transfer_id) {
-        return if *previous == terms { Ok(false) } else { Err(build_error()) };
-    }
-    let ((id, fingerprint), device) = (WriteId::for_transfer(transfer_id, &terms)?, step.principal.device);
-    // Only the guard has a transfer that a restore has lost before any sync.
-    if step.holder.has_recorded(step.transaction, device, fingerprint)? {
-        return Ok(false);
-    }
-    let mut is_new = false;
-    let saved = id.save_once(step.transaction, device, |_| {
-        is_new = true;
-        Ok(Vec::new())
-    });
-    match saved {
-        Err(homestate_core::Error::InvalidInput(_)) => return Err(build_error()),
-        result => result?,
-    };
-    step.holder.drop_confirmed_commits(step.transaction)?;
-    if is_new && step.holder.is_guard_full() {
-        return Err(Error::from_invalid_input("the rollback guard is full; synchronize, then repeat the transfer"));
-    }
-    if is_new {
-        step.holder.add_commit(fingerprint);
-    }
-    Ok(is_new)
-}
-
-fn get_spending_holder(step: &mut Step<'_, '_>) -> Result<Option<HolderId>> {
+pub(super) fn get_spending_holder(step: &mut Step<'_, '_>) -> Result<Option<HolderId>> {
     let may_spend = !step.holder.is_restored && !step.is_removed()? && !step.is_household_deleted()?;
     Ok(may_spend.then_some(step.process.holder))
 }

@@ -59,10 +59,7 @@ pub(super) fn advance_actions(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>)
     if step.holder.is_restored {
         step.watches.acknowledger.acknowledge_inherited_commits(step.transaction)?;
     }
-    if !step.holder.is_restored && escrow::release_shares(step.transaction, step.process.holder)? {
-        step.holder.record_guarded_change(step.transaction)?;
-        step.output.needs_session = true;
-    }
+    step.output.has_recall = !step.holder.is_restored && escrow::has_recalls(step.transaction, step.process.holder)?;
     // A connected store may download its replacement, and be offline before its next confirmation.
     step.output.needs_session |= !step.holder.is_restored && step.holder.record_store_sync(step.transaction)?;
     for holder in [None, Some(step.process.holder)] {

@@ -483,9 +483,8 @@ fn insert_entry<'a>(
     let is_live = is_held && may_precede_backlog && step.is_connected && step.can_execute(&submission);
     let is_sent_next = is_live && has_free_slot(step, entries, &submission)?;
     if is_sent_next {
-        // The release is uploaded just before the request, and shares the guard's write with it.
-        if let Some(spend) = submission.spend.as_ref().filter(|_| !step.holder.is_restored) {
-            escrow::release_for_spend(step.transaction, step.process.holder, spend)?;
+        if let Some(spend) = &submission.spend {
+            step.request_release(spend)?;
         }
         step.holder.record_send(step.transaction, &submission)?;
     }

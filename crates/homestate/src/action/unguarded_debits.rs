@@ -1,4 +1,4 @@
-//! Keeps a spend, release or transfer that the rollback guard lacks from leaving the store.
+//! Keeps a spend that the rollback guard lacks from leaving the store.
 //!
 //! Another replica could use that money, and a restore of this store would not be detected and would use it again.
 

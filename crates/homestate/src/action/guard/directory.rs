@@ -108,8 +108,9 @@ fn open_optional(path: &Path, is_writable: bool) -> io::Result<Option<LockFile>>
 }
 
 fn find_highest_number(holder_directory: &Path) -> io::Result<Option<u64>> {
-    fs::read_dir(holder_directory)?
-        .try_fold(None, |highest, entry| Ok(highest.max(entry?.file_name().to_str().and_then(|name| name.parse().ok()))))
+    fs::read_dir(holder_directory)?.try_fold(None, |highest, entry| {
+        Ok(highest.max(entry?.file_name().to_str().and_then(|name| name.parse().ok())))
+    })
 }
 
 fn create_holder_directory(holder_directory: &Path) -> io::Result<()> {

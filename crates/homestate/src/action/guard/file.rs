@@ -66,7 +66,12 @@ fn list_default_directories() -> impl Iterator<Item = PathBuf> {
 }
 
 /// Durably stores the generation after `previous`. A new file gets both slots, so that a missing one is damage.
-fn write_state(file: &mut GuardFile, previous: Option<&Slot>, directory: Option<Vec<u8>>, state: GuardState) -> io::Result<()> {
+fn write_state(
+    file: &mut GuardFile,
+    previous: Option<&Slot>,
+    directory: Option<Vec<u8>>,
+    state: GuardState,
+) -> io::Result<()> {
     file.increment_number()?;
     let (file, identity) = (&**file, Some(FileIdentity::read(file)?));
     let mut slot = Slot { generation: previous.map_or(1, |slot| slot.generation + 1), directory, state, identity };
@@ -95,7 +100,9 @@ impl RollbackGuard for FileGuard {
         use std::os::unix::ffi::OsStrExt;
         let directory = encode_directory(directory)?;
         let result = self.access_file(holder, false, |file, Contents { slot, is_damaged }| match slot {
-            Some(Slot { identity: Some(identity), .. }) if !identity.is_same_file(FileIdentity::read(file)?) => Ok(None),
+            Some(Slot { identity: Some(identity), .. }) if !identity.is_same_file(FileIdentity::read(file)?) => {
+                Ok(None)
+            }
             Some(slot) if slot.directory != directory => {
                 let owner = slot.directory.as_deref().map(|bytes| Path::new(std::ffi::OsStr::from_bytes(bytes)));
                 if is_damaged || owner.is_none_or(Path::exists) {
@@ -174,7 +181,10 @@ impl RollbackGuard for FileGuard {
 
 #[cfg(test)]
 mod tests {
-    use std::{fs::{self, File}, os::unix::fs::FileExt};
+    use std::{
+        fs::{self, File},
+        os::unix::fs::FileExt,
+    };
 
     use super::{
         super::slots::{COPY_OFFSETS, DOWNLOAD_COUNT_OFFSETS},

@@ -193,10 +193,10 @@ impl ActionSession {
                 let (request_id, is_cancellation) = (Some(request_id.to_owned()), entry.progress.phase.is_cancelling());
                 let lacks_handler = !is_cancellation && !step.can_execute(&entry.submission);
                 if let (Phase::Unsent(_), Some(spend)) = (&entry.progress.phase, &entry.submission.spend)
-                    && !(lacks_handler || is_held || step.holder.is_restored)
+                    && !(lacks_handler || is_held)
                 {
                     // A recall of this share would wait behind the download.
-                    has_released |= escrow::release_for_spend(step.transaction, step.process.holder, spend)?;
+                    has_released |= step.request_release(spend)?;
                 }
                 if entry.is_held() {
                     step.holder.record_related_commit(step.transaction, &entry.submission.request_id)?;

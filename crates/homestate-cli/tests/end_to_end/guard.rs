@@ -1,6 +1,6 @@
 //! Where the rollback guard is, and what losing it or rolling it back costs, through the command line.
 
-use std::fs;
+use std::{fs, process::Command};
 
 use serde_json::{Value, json};
 
@@ -29,7 +29,7 @@ fn another_environment_finds_the_recorded_guard() {
     join(watch.directory.join("guards").to_str().unwrap()).expect_error("inside the store");
     join("guards").expect_json(0);
     grant_share(&phone, &watch);
-    assert_eq!(fs::read_dir(&guards).unwrap().count(), 1);
+    assert_eq!(fs::read_dir(&guards).unwrap().filter(|entry| entry.as_ref().unwrap().path().is_dir()).count(), 1);
 
     for device in [&phone, &watch] {
         let mut command = device.build_command(PROGRAM);
@@ -67,29 +67,100 @@ fn lost_guard_is_reported_and_its_share_can_be_written_off() {
     assert_eq!(watch.call(&["status"])["stranded_shares"], json!([]));
 }
 
+fn run_script(fixture: &Fixture, script: &str) {
+    let status = Command::new("sh").args(["-ec", script]).current_dir(fixture.get_path("")).status().unwrap();
+    assert!(status.success(), "{script}: {status}");
+}
+
+/// Returns a watch that has spent and run "milk" after `backup_script`, and has then been restored by `restore_script`.
+fn restore_home_directory(fixture: &Fixture, backup_script: &str, restore_script: &str) -> Device {
+    let [phone, watch] = fixture.join_owners(["phone", "watch"]);
+    grant_share(&phone, &watch);
+    run_script(fixture, backup_script);
+    run_purchase(&watch, "milk", &["--offline"]).expect_json(0);
+    watch.call(&["sync"]);
+    run_script(fixture, restore_script);
+    for request_id in ["milk", "bread"] {
+        run_purchase(&watch, request_id, &["--offline"]);
+    }
+    assert_eq!(fixture.read_effects(), ["milk"], "{restore_script}");
+    watch.call(&["sync"]);
+    assert_eq!(run_purchase(&watch, "milk", &[]).expect_json(0)["outcome"], "succeeded");
+    assert_eq!((fixture.read_effects().len(), get_budget_field(&watch, "overdraft")), (1, json!(0)));
+    watch
+}
+
+fn run_purchase(device: &Device, request_id: &str, options: &[&str]) -> CommandResult {
+    let mut action = build_purchase(request_id, 4000);
+    action["executor"] = json!("device");
+    device.submit_action(&action, &[&["--exec", "cat >> effects.jsonl"], options].concat())
+}
+
 #[test]
-fn restored_home_directory_adds_its_spend_and_reports_the_overdraft() {
+fn guard_that_a_restore_replaces_counts_as_lost() {
+    for (backup_script, restore_script) in [
+        ("tar cf home.tar watch state", "rm -r watch state; tar xf home.tar"),
+        ("mkdir old; cp -a watch state old", "rm -r watch state; cp -a old/. ."),
+        // As `rsync --inplace --delete`.
+        ("mkdir old; cp -a watch state old", "find state -type f ! -exec test -e old/{} \\; -delete; cp -a old/. ."),
+    ] {
+        let fixture = Fixture::start();
+        let watch = restore_home_directory(&fixture, backup_script, restore_script);
+        assert_ne!(watch.call(&["status"])["stranded_shares"], json!([]), "{restore_script}");
+    }
+}
+
+#[test]
+fn guard_survives_a_restore_over_its_directory() {
+    for (backup_script, restore_script) in [
+        ("tar cf home.tar watch state", "rm -r watch; tar xf home.tar"),
+        ("tar cf home.tar --exclude-caches watch state", "rm -r watch; tar xf home.tar"),
+        ("mkdir old; cp -a watch state old", "rm -r watch; cp -a old/. ."),
+    ] {
+        let fixture = Fixture::start();
+        let watch = restore_home_directory(&fixture, backup_script, restore_script);
+        assert_eq!(watch.call(&["status"])["stranded_shares"], json!([]), "{restore_script}");
+    }
+}
+
+#[test]
+fn guard_survives_changes_of_its_attributes_and_is_excluded_from_backups() {
     let fixture = Fixture::start();
     let [phone, watch] = fixture.join_owners(["phone", "watch"]);
     grant_share(&phone, &watch);
-    let paths = [
-        (watch.directory.clone(), fixture.get_path("old-store")),
-        (fixture.get_path("state"), fixture.get_path("old-state")),
-    ];
-    paths.iter().for_each(|(path, backup)| copy_directory(path, backup));
-    for _ in 0..2 {
-        for (path, backup) in &paths {
-            fs::remove_dir_all(path).unwrap();
-            copy_directory(backup, path);
-        }
-        watch.submit_action(&build_purchase("milk", 6000), &["--offline"]).expect_json(0);
-        watch.call(&["sync"]);
-    }
-    phone.call(&["sync"]);
-    assert_eq!(
-        (get_budget_field(&phone, "spent"), get_budget_field(&phone, "overdraft")),
-        (json!(12_000), json!(6000))
+    run_script(
+        &fixture,
+        "chmod -R g+r state; chown -R $(id -u) state; find state -exec touch {} +; cp -al state links",
     );
+    assert_eq!(get_budget_field(&watch, "local_share"), 6000);
+    run_script(
+        &fixture,
+        "tar cf home.tar --exclude-caches state; tar tf home.tar > names; ! grep 'guards/.*[.]d' names",
+    );
+}
+
+#[test]
+fn guard_of_an_earlier_release_keeps_its_share_and_its_later_copy_does_not() {
+    let fixture = Fixture::start();
+    let [phone, watch] = fixture.join_owners(["phone", "watch"]);
+    grant_share(&phone, &watch);
+    downgrade_guards(&fixture);
+    assert_eq!(get_budget_field(&watch, "local_share"), 6000);
+    run_script(&fixture, "mv state old; cp -a old state");
+    assert!(watch.call(&["status"])["guard_problem"].as_str().unwrap().contains("copied as a file"));
+}
+
+#[test]
+fn store_that_has_only_lost_its_guard_sends_its_held_actions_and_a_copy_does_not() {
+    let fixture = Fixture::start();
+    let [phone] = fixture.join_owners(["phone"]);
+    phone.submit_action(&json!({"request_id": "trip", "kind": "book"}), &["--offline"]).expect_json(3);
+    copy_directory(&phone.directory, &fixture.get_path("backup"));
+    fs::remove_dir_all(fixture.get_path("state")).unwrap();
+    for (device, exit_code) in [(restore_backup(&fixture, "copy"), 3), (phone, 0)] {
+        device.call(&["sync"]);
+        device.run(&["action", "status", "trip"]).expect_json(exit_code);
+    }
 }
 
 #[test]
@@ -102,13 +173,25 @@ fn budget_set_without_escrow_keeps_the_cap() {
     }
 }
 
-/// Leaves the guards as fd4c218 does: without a download count, and without the holder index, which never has one.
+/// Leaves the guards as 0.2.0 does: one file for each holder, in format version 1 and without a download count. There is no
+/// holder index, which never has that count.
 fn downgrade_guards(fixture: &Fixture) {
-    const DOWNLOAD_COUNT_OFFSET: u64 = 1 << 20;
-    for entry in fs::read_dir(fixture.get_path("state/homestate/guards")).unwrap().map(Result::unwrap) {
-        match entry.metadata().unwrap().len() > DOWNLOAD_COUNT_OFFSET {
-            true => fs::File::options().write(true).open(entry.path()).unwrap().set_len(DOWNLOAD_COUNT_OFFSET).unwrap(),
-            false => fs::remove_file(entry.path()).unwrap(),
+    const RECORD_STRIDE: usize = 256 << 10;
+    let guard_directory = fixture.get_path("state/homestate/guards");
+    fs::remove_file(guard_directory.join("CACHEDIR.TAG")).unwrap();
+    for entry in Vec::from_iter(fs::read_dir(guard_directory).unwrap().map(Result::unwrap)) {
+        let mut bytes = fs::read(fs::read_dir(entry.path()).unwrap().next().unwrap().unwrap().path()).unwrap();
+        fs::remove_dir_all(entry.path()).unwrap();
+        if bytes.len() > 4 * RECORD_STRIDE {
+            bytes.truncate(4 * RECORD_STRIDE);
+            // A record is its length, its checksum, its version and its fields. Version 1 ignores the last field.
+            for record in bytes.chunks_mut(RECORD_STRIDE) {
+                let length = u32::from_le_bytes(record[..4].try_into().unwrap()) as usize;
+                record[8] = 1;
+                let checksum = crc32fast::hash(&record[8..8 + length]);
+                record[4..8].copy_from_slice(&checksum.to_le_bytes());
+            }
+            fs::write(entry.path().with_extension(""), bytes).unwrap();
         }
     }
 }

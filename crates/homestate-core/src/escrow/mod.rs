@@ -46,8 +46,8 @@ pub use self::{
     deferral::get_deferral,
     guard::{GuardState, MAX_GUARDED_COMMITS, MIN_GUARDED_COMMITS},
     holder::{
-        Counters, HOLDER_PREFIX, HolderCounters, discard_unused_counters, get_counters, get_share, merge_counters,
-        record_demand, compute_release, compute_transfer, find_release_for_spend, has_recalls, release_shares,
+        Counters, HOLDER_PREFIX, HolderCounters, compute_release, compute_transfer, discard_unused_counters,
+        find_release_for_spend, get_counters, get_share, has_recalls, merge_counters, record_demand, release_shares,
     },
     ledger::{BUDGET_PREFIX, Funding, Ledger, count_budgets, list_ledgers},
     lost_transfers::GuardedTransfers,

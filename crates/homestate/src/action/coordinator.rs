@@ -4,7 +4,7 @@
 //! part fails, the outputs are dropped and the state is loaded from the store again.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     io,
     sync::{
         Arc, Once,
@@ -14,7 +14,7 @@ use std::{
 
 use homestate_core::{
     Principal,
-    contract::{ActionStatus, Effect, EffectResult, Executor, LocalContext, Outcome, Process, Spend, Submission},
+    contract::{ActionStatus, EffectResult, Executor, LocalContext, Outcome, Process, Spend, Submission},
     escrow, membership,
     view::ItemView,
 };
@@ -24,13 +24,15 @@ use tokio::sync::{Notify, broadcast, watch};
 use super::{
     EffectCapacity, EffectHandler, RollbackGuard, StartedEffect,
     contested::Watches,
+    effect_queue::AcceptedEffect,
     entry::{Entry, LocalTime},
     holder::{Debit, Holder},
     phase::Event,
     progress::advance_entries,
     send_deadlines::SendDeadlines,
+    version_2::migrate_unreleased_markers,
 };
-use crate::{BootTime, Error, Options, Result, Store, StoreTransaction};
+use crate::{Error, Options, Result, Store, StoreTransaction};
 
 /// Exists while the household is known to be deleted.
 const DELETION_DOCUMENT_NAME: &str = "household_deleted";
@@ -71,8 +73,11 @@ pub(super) struct Coordinator {
     /// How often it had been rebuilt when the guard last received the salvaged debits.
     pub guarded_rebuild_count: Option<u64>,
     pub handler: Option<Arc<dyn EffectHandler>>,
-    pub started_effects: Vec<StartedEffect>,
-    /// The effects that have started and not ended, by request id, with the `revision` before their start.
+    /// The effects that have start records, and wait for [`Store::take_next_effect`].
+    pub started_effects: VecDeque<StartedEffect>,
+    /// Those that have only their permits.
+    pub permitted_effects: VecDeque<StartedEffect>,
+    /// The effects that the handler has accepted and not ended, by request id, with the `revision` before that.
     pub running: BTreeMap<String, u64>,
     /// By request id. They stay here until a step has stored them.
     pub results: Vec<(String, EffectResult)>,
@@ -103,16 +108,15 @@ pub(super) struct Step<'a, 'b> {
     pub revision: u64,
     pub results: &'a [(String, EffectResult)],
     handler: Option<&'a dyn EffectHandler>,
-    running_count: usize,
+    running: &'a BTreeMap<String, u64>,
+    queued_effect_count: usize,
     pub output: Output,
 }
 
 #[derive(Default)]
 pub(super) struct Output {
     pub statuses: Vec<ActionStatus>,
-    pub effects: Vec<Effect>,
-    /// The [`StartedEffect::permit_expiry`] of the gated [`Self::effects`], by request id.
-    pub permit_expiries: BTreeMap<String, BootTime>,
+    pub effects: Vec<AcceptedEffect>,
     /// The step has stored every one of [`Step::results`].
     pub has_stored_results: bool,
     /// The step wrote items or left something for a session to send.
@@ -131,7 +135,8 @@ impl ActionRuntime {
             rebuild_count: 0,
             guarded_rebuild_count: None,
             handler: None,
-            started_effects: Vec::new(),
+            started_effects: VecDeque::new(),
+            permitted_effects: VecDeque::new(),
             running: BTreeMap::new(),
             results: Vec::new(),
             // Above that of a loaded entry.
@@ -266,9 +271,10 @@ impl Coordinator {
                 entries.iter_mut().try_for_each(|entry| entry.apply(transaction, Event::Unreplicate))?;
             }
             let is_restored = holder.is_restored;
+            migrate_unreleased_markers(transaction, &mut entries)?;
             store.actions.send_deadlines.restore_deadlines(transaction, &mut entries, is_restored, self.nonce)?;
             for entry in entries.iter_mut().filter(|_| is_restored) {
-                entry.record_restore(transaction)?;
+                entry.record_restore(transaction, holder.original_id)?;
                 if holder.has_cancelled(transaction, &entry.submission)? {
                     entry.apply(transaction, Event::Cancel)?;
                 }
@@ -308,7 +314,8 @@ impl Coordinator {
             self.results.clear();
         }
         if let Err(error) = state.holder.write_guard(store, &*store.actions.guard) {
-            self.results.extend(output.effects.into_iter().map(|effect| (effect.request_id, Outcome::NotRun.into())));
+            let started = output.effects.into_iter().filter(|accepted| accepted.has_start_record);
+            self.results.extend(started.map(|accepted| (accepted.effect.request_id, Outcome::NotRun.into())));
             store.actions.effect_starts.notify_one();
             let Error::Io(error) = error else { return Err(error) };
             let message = format!(
@@ -375,22 +382,23 @@ impl Coordinator {
             revision: self.revision,
             results: &self.results,
             handler: self.handler.as_deref().filter(|_| !store.actions.are_effects_stopped.load(Ordering::SeqCst)),
-            running_count: self.running.len(),
+            running: &self.running,
+            queued_effect_count: self.started_effects.len() + self.permitted_effects.len(),
             output: Output::default(),
         }
     }
 
     fn release_output(&mut self, store: &Store, output: Output) {
-        self.running.extend(output.effects.iter().map(|effect| (effect.request_id.clone(), self.revision)));
+        self.running.extend(output.effects.iter().map(|accepted| (accepted.effect.request_id.clone(), self.revision)));
         if output.needs_session || !output.statuses.is_empty() || !output.effects.is_empty() {
             self.revision += 1;
             store.actions.changes.send_replace(());
         }
         if let Some(handler) = self.handler.as_ref().filter(|_| !output.effects.is_empty()) {
-            for effect in output.effects {
-                let permit_expiry = output.permit_expiries.get(&effect.request_id).copied();
+            for AcceptedEffect { effect, permit_expiry, has_start_record } in output.effects {
                 handler.accept_effect(&effect, permit_expiry);
-                self.started_effects.push(StartedEffect { effect, handler: handler.clone(), permit_expiry });
+                let queue = if has_start_record { &mut self.started_effects } else { &mut self.permitted_effects };
+                queue.push_back(StartedEffect { effect, handler: handler.clone(), permit_expiry });
             }
             store.actions.effect_starts.notify_one();
         }
@@ -439,11 +447,26 @@ impl<'a> Step<'a, '_> {
             || self.handler.is_some_and(|handler| handler.can_handle(&submission.request_id, &submission.kind))
     }
 
+    /// Reports whether this process may ask the gate to commit the action of `entry`, or for its permit.
+    pub fn can_submit(&self, entry: &Entry) -> bool {
+        self.can_execute(&entry.submission) && !entry.is_inherited_by(self.process.holder)
+    }
+
+    /// Counts the effects that the handler has accepted and has not been given yet.
+    pub fn count_queued_effects(&self) -> usize {
+        self.queued_effect_count + self.output.effects.len()
+    }
+
+    pub fn is_effect_accepted(&self, request_id: &str) -> bool {
+        self.running.contains_key(request_id)
+            || self.output.effects.iter().any(|accepted| accepted.effect.request_id == request_id)
+    }
+
     /// Returns the handler's capacity without the slots of the effects that this step has started.
     pub fn get_capacity(&self) -> EffectCapacity {
         let Some(handler) = self.handler else { return Box::new(|_, _| false) };
-        let mut take_slot = handler.get_capacity(self.running_count);
-        for effect in &self.output.effects {
+        let mut take_slot = handler.get_capacity(self.running.len());
+        for AcceptedEffect { effect, .. } in &self.output.effects {
             take_slot(&effect.request_id, &effect.kind);
         }
         take_slot
@@ -491,13 +514,6 @@ impl<'a> Step<'a, '_> {
             }
         }
         Ok(())
-    }
-
-    /// Writes the start record. The effect is released after the guard has counted it.
-    pub fn start_effect(&mut self, entry: &mut Entry) -> Result<()> {
-        entry.apply(self.transaction, Event::Start { nonce: self.process.nonce })?;
-        self.output.effects.push(Effect::new(&entry.submission, self.principal.device));
-        self.holder.record_guarded_change(self.transaction)
     }
 
     pub fn publish_status(&mut self, entry: &Entry) -> Result<ActionStatus> {

@@ -11,6 +11,7 @@ use homestate_core::{
         ActionId, ActionRecord, ActionState, ActionStatus, Submission, get_kind_policy, get_record,
         has_reported_writes, is_same_content,
     },
+    escrow::HolderId,
     sync::SendDeadline,
 };
 use serde::{Deserialize, Serialize};
@@ -24,8 +25,6 @@ const HELD_PREFIX: &str = "action/held/";
 const DECIDED_PREFIX: &str = "action/decided/";
 /// Exists if the caller named no executor. It has the action's content hash, because ids are reused.
 const DEFAULT_EXECUTOR_PREFIX: &str = "action/default-executor/";
-/// See [`super::send_deadlines`].
-pub(super) const UNRELEASED_PREFIX: &str = "action/unreleased/";
 const MAX_SENDERS: usize = 8;
 
 /// A moment on this device, from which an age can be computed in any later boot.
@@ -65,16 +64,18 @@ pub(super) struct Progress {
     /// The nonces of the last processes that sent it, each durable before its request left. `None` once the store was
     /// restored or copied, so that the absence of a start record proves nothing.
     pub senders: Option<Vec<u64>>,
+    /// Only an unsent or a sent action has one.
+    #[serde(deserialize_with = "deserialize_last_field")]
+    pub restriction: Option<SendRestriction>,
 }
 
-/// An earlier release ignores the marker, so it may have sent a cancellation or reused the entry's id.
-#[derive(Serialize, Deserialize)]
-pub(super) struct UnreleasedMarker {
-    /// Of the process that submitted the action.
-    pub nonce: u64,
-    pub submitted_at: LocalTime,
-    /// The actual phase is [`Phase::Sent`], and not [`Phase::Unsent`].
-    pub is_sent: bool,
+/// Why an action may still be refused without the gate, so that no request may commit it yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum SendRestriction {
+    /// It has `on_unavailable: refuse`, and no request has left. See [`super::send_deadlines`].
+    Unreleased,
+    /// It was unsent when the store was copied. The store of `original` may cancel it offline.
+    Inherited { original: HolderId },
 }
 
 /// A caller that keeps its identity across restarts.
@@ -100,12 +101,14 @@ impl Submitter {
 #[derive(Deserialize)]
 struct Content {
     submission: Submission,
-    #[serde(deserialize_with = "deserialize_submitter")]
+    #[serde(deserialize_with = "deserialize_last_field")]
     submitter: Option<Submitter>,
 }
 
-/// The document may end after its submission.
-fn deserialize_submitter<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Option<Submitter>, D::Error> {
+/// The document may end before the field.
+fn deserialize_last_field<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
     Ok(Option::deserialize(deserializer).unwrap_or_default())
 }
 
@@ -127,8 +130,6 @@ pub(super) struct Entry {
     pub awaits_capacity: Option<bool>,
     /// Present if it must not be held unsent, until its release is durable.
     pub send_deadline: Option<SendDeadline>,
-    /// The nonce of its valid [`UnreleasedMarker`]. With one, its stored phase is [`Phase::Cancelling`].
-    pub unreleased_nonce: Option<u64>,
     /// Is alive while a session awaits the answer to a request for the permit.
     pub permit_request: Weak<()>,
     /// Created by the first [`Self::watch_progress`].
@@ -195,6 +196,7 @@ impl Entry {
             not_before_ms: None,
             expiry_ms: 0,
             senders: None,
+            restriction: None,
         };
         transaction.write_document(&progress.build_document_name(id), &progress)?;
         Self::new(id, submission, progress).map(Some)
@@ -213,7 +215,6 @@ impl Entry {
             is_live: false,
             awaits_capacity: None,
             send_deadline: None,
-            unreleased_nonce: None,
             permit_request: Weak::new(),
             progress_changes: OnceLock::new(),
         })
@@ -282,49 +283,51 @@ impl Entry {
         self.save(transaction, progress).map(|()| is_first)
     }
 
-    /// Records that another instance of the store may have sent the action and started its effect.
-    pub fn record_restore(&mut self, transaction: &StoreTransaction<'_>) -> Result<()> {
+    /// Records that another instance of the store may have sent the action and started its effect. `original` is
+    /// [`super::holder::Holder::original_id`].
+    pub fn record_restore(&mut self, transaction: &StoreTransaction<'_>, original: Option<HolderId>) -> Result<()> {
+        let original = original.filter(|_| matches!(self.progress.phase, Phase::Unsent(_)));
+        let restriction =
+            self.progress.restriction.or(original.map(|original| SendRestriction::Inherited { original }));
         let phase = self.progress.phase.clone().apply(Event::Send);
-        self.save(transaction, Progress { phase, senders: None, ..self.progress })
+        self.save(transaction, Progress { phase, senders: None, restriction, ..self.progress })
     }
 
-    fn save(&mut self, transaction: &StoreTransaction<'_>, progress: Progress) -> Result<()> {
+    /// Records that the gate holds the action, so that no store can cancel it offline any more.
+    pub fn record_gate_hold(&mut self, transaction: &StoreTransaction<'_>) -> Result<()> {
+        let restriction = self.progress.restriction.filter(|restriction| *restriction == SendRestriction::Unreleased);
+        let phase = self.progress.phase.clone().apply(Event::Send);
+        self.save(transaction, Progress { phase, restriction, ..self.progress.clone() })
+    }
+
+    pub fn set_restriction(
+        &mut self,
+        transaction: &StoreTransaction<'_>,
+        restriction: Option<SendRestriction>,
+    ) -> Result<()> {
+        self.save(transaction, Progress { restriction, ..self.progress.clone() })
+    }
+
+    /// Reports whether the store of `holder` must leave the action to the store from which it was copied.
+    pub fn is_inherited_by(&self, holder: HolderId) -> bool {
+        matches!(self.progress.restriction, Some(SendRestriction::Inherited { original }) if original != holder)
+    }
+
+    pub fn save(&mut self, transaction: &StoreTransaction<'_>, mut progress: Progress) -> Result<()> {
+        progress.restriction.take_if(|_| !matches!(progress.phase, Phase::Unsent(_) | Phase::Sent(_)));
         if progress.phase.is_held() != self.is_held() {
             transaction.delete_document(&self.progress.build_document_name(self.id))?;
         }
         if progress != self.progress {
+            transaction.write_document(&progress.build_document_name(self.id), &progress)?;
             self.progress = progress;
-            self.write_progress(transaction)?;
             self.progress_changes.get().into_iter().for_each(|changes| changes.send_replace(()));
         }
         Ok(())
     }
 
-    pub fn write_progress(&mut self, transaction: &StoreTransaction<'_>) -> Result<()> {
-        let name = self.progress.build_document_name(self.id);
-        let Some(nonce) = self.unreleased_nonce else { return transaction.write_document(&name, &self.progress) };
-        match &self.progress.phase {
-            Phase::Unsent(cause) | Phase::Sent(cause) => {
-                let is_sent = matches!(self.progress.phase, Phase::Sent(_));
-                let marker = UnreleasedMarker { nonce, submitted_at: self.progress.submitted_at, is_sent };
-                transaction.write_document(&build_document_name(UNRELEASED_PREFIX, self.id), &marker)?;
-                let phase = Phase::Cancelling(cause.clone());
-                transaction.write_document(&name, &Progress { phase, ..self.progress.clone() })
-            }
-            Phase::Cancelling(_) | Phase::Decided { .. } => self.delete_unreleased_marker(transaction),
-        }
-    }
-
-    /// Also stores the actual phase.
-    pub fn delete_unreleased_marker(&mut self, transaction: &StoreTransaction<'_>) -> Result<()> {
-        self.unreleased_nonce = None;
-        transaction.delete_document(&build_document_name(UNRELEASED_PREFIX, self.id))?;
-        self.write_progress(transaction)
-    }
-
     pub fn delete(&self, transaction: &StoreTransaction<'_>) -> Result<()> {
         transaction.delete_document(&build_document_name(DEFAULT_EXECUTOR_PREFIX, self.id))?;
-        transaction.delete_document(&build_document_name(UNRELEASED_PREFIX, self.id))?;
         transaction.delete_document(&self.progress.build_document_name(self.id))?;
         transaction.delete_document(&build_document_name(CONTENT_PREFIX, self.id))
     }

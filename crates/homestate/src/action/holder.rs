@@ -21,7 +21,7 @@ use super::{
     RollbackGuard,
     clock_history::ClockHistory,
     download_count::DownloadCount,
-    guard::{Candidates, GuardLocation, GuardWrite, RelatedGuards, Search},
+    guard::{Candidates, FileIdentity, GuardLocation, GuardWrite, RelatedGuards, Search},
     lost_submissions::LostSubmissions,
     report,
 };
@@ -33,6 +33,8 @@ const REPLACED_DOCUMENT_NAME: &str = "replaced_holder";
 const REPAIRED_DOCUMENT_NAME: &str = "repaired_sequence";
 /// Has the id of a successor that has not synchronized, and the sequence that its guard has reached by then.
 const UNSYNCED_DOCUMENT_NAME: &str = "unsynced_sequence";
+/// Has the [`FileIdentity`] of the store's database at the last load.
+const IDENTITY_DOCUMENT_NAME: &str = "database_identity";
 /// Absent from a store of an earlier release until its next sync.
 const ANNOUNCED_DOCUMENT_NAME: &str = "is_holder_announced";
 /// The monotonic clock is assumed to lose at most one part in this many against the authority's.
@@ -90,6 +92,8 @@ pub(super) struct Holder {
     interrupted_debit: Option<DebitIntent>,
     /// The guard is ahead of the store, or the store is a copy, until a sync merges the guard.
     pub is_restored: bool,
+    /// The holder of the store from which this one was copied, if this is the first load of the copy.
+    pub original_id: Option<HolderId>,
     /// This is the first load after a repair.
     pub is_salvaged: bool,
     /// The transaction in progress must be mirrored in the guard.
@@ -172,7 +176,9 @@ impl Holder {
         })?;
         let related_guards =
             RelatedGuards::load(transaction, document.id, candidates.list_locations(transaction, &location)?)?;
+        let is_same_database = update_database_identity(transaction)?;
         let mut holder = Self {
+            original_id: replaced.as_ref().filter(|_| !is_same_database).map(|replaced| replaced.document.id),
             related_guards,
             lost_submissions: LostSubmissions::load(transaction)?,
             document,
@@ -567,6 +573,18 @@ impl Holder {
         let elapsed_ms = now.get_elapsed_ms(reading.requested_at)?;
         reading.cloud_ms.checked_add_unsigned(elapsed_ms + elapsed_ms / MAX_DRIFT_DIVISOR + CLOCK_MARGIN_MS)
     }
+}
+
+/// Returns whether the database is the file of the last load, which tells a store that has only lost its guard from a copy.
+/// A store of an earlier release has recorded no file, and sends its held actions as that release would.
+fn update_database_identity(transaction: &StoreTransaction<'_>) -> Result<bool> {
+    let Some(directory) = transaction.get_store().get_directory() else { return Ok(false) };
+    let identity = FileIdentity::from_metadata(&directory.join("store.sqlite").metadata()?);
+    let previous: Option<FileIdentity> = transaction.read_document(IDENTITY_DOCUMENT_NAME)?;
+    if previous != Some(identity) {
+        transaction.write_document(IDENTITY_DOCUMENT_NAME, &identity)?;
+    }
+    Ok(previous.is_none_or(|previous| previous.is_same_file(identity)))
 }
 
 /// Reports whether `commits` has a cancellation of `submission`, or another refusal by the device.

@@ -33,6 +33,7 @@ mod clock_history;
 mod contested;
 mod coordinator;
 mod download_count;
+mod effect_queue;
 mod entry;
 mod guard;
 mod handler;
@@ -53,6 +54,7 @@ mod submission;
 mod transfers;
 mod unguarded_debits;
 mod version_1;
+mod version_2;
 mod watch_index;
 
 pub use homestate_core::{

@@ -489,7 +489,7 @@ async fn run_started_effects(guard: RunnerGuard) {
         if is_closing {
             context.store.actions.stop_effects();
         }
-        for started in query_actions(context, Store::take_started_effects).await {
+        while let Some(started) = take_next_effect(context).await {
             context.tasks.spawn(run_effect(context.clone(), started));
         }
         if is_closing || retry_time.is_none_or(|time| time <= Instant::now()) {
@@ -503,6 +503,18 @@ async fn run_started_effects(guard: RunnerGuard) {
             Some(time) => _ = timeout_at(time, notification).await,
             None => _ = notification.await,
         }
+    }
+}
+
+/// See [`Store::take_next_effect`]. Only a new start record needs the blocking pool.
+async fn take_next_effect(context: &Arc<Context>) -> Option<StartedEffect> {
+    let take_started = |store: &Store| {
+        let mut coordinator = store.actions.lock();
+        (coordinator.started_effects.pop_front(), coordinator.permitted_effects.is_empty())
+    };
+    match query_actions(context, take_started).await {
+        (None, false) => context.spawn_blocking(|context| context.store.take_next_effect()).await,
+        (started, _) => started,
     }
 }
 

@@ -4,21 +4,17 @@ use std::sync::Arc;
 
 use homestate_core::{
     DeviceId,
-    contract::{
-        self, ActionId, ActionRecord, ActionStatus, Commit, EffectResult, Policy, Predecessors, PreparedReport, Report,
-    },
+    contract::{self, ActionId, ActionRecord, ActionStatus, Commit, Policy, Predecessors, PreparedReport, Report},
     escrow::{self, BudgetStatus, HolderId},
 };
-use parking_lot::MutexGuard;
 use tokio::sync::{broadcast, watch};
 
 use super::{
-    EffectHandler, StartedEffect,
-    coordinator::{Coordinator, Step},
+    EffectHandler,
+    coordinator::Step,
     entry::Entry,
     lost_cancellations::{read_lost_status, save_cancellation},
-    phase::Event,
-    progress::{advance_actions, advance_entries, cancel_entry, record_late_cancellation},
+    progress::{advance_actions, cancel_entry, record_late_cancellation},
     submission::{find_predecessors, track_submission},
 };
 use crate::{Caller, Error, Result, Store};
@@ -193,57 +189,6 @@ impl Store {
     pub fn replace_effect_handler(&self, handler: Option<Arc<dyn EffectHandler>>) {
         self.actions.lock().handler = handler;
         self.actions.changes.send_replace(());
-    }
-
-    /// Returns the effects that have started since the last call. [`crate::Device`] runs them by itself.
-    pub fn take_started_effects(&self) -> Vec<StartedEffect> {
-        std::mem::take(&mut self.actions.lock().started_effects)
-    }
-
-    /// Records the result of a [`StartedEffect`]. After an error, a later step stores it.
-    pub fn finish_effect(&self, request_id: &str, result: EffectResult) -> Result<()> {
-        let mut coordinator = self.actions.lock();
-        coordinator.results.push((request_id.to_owned(), result));
-        coordinator.running.remove(request_id);
-        self.store_results(coordinator).inspect_err(|_| self.actions.effect_starts.notify_one())
-    }
-
-    /// Withdraws the start record of a [`StartedEffect`] that was not run because its permit has expired. A session then
-    /// renews the permit. If that cannot be stored, the effect ends as `not_run`.
-    pub fn postpone_effect(&self, request_id: &str) -> Result<()> {
-        let mut coordinator = self.actions.lock();
-        let stored = coordinator.run_step(self, |step, entries| {
-            step.output.needs_session = true;
-            let Some(entry) = find_entry(entries, request_id).map(|index| &mut entries[index]) else { return Ok(()) };
-            entry.apply(step.transaction, Event::Unstart)?;
-            let record = entry.get_record(step.transaction)?;
-            let is_cancelled =
-                record.as_ref().and_then(ActionRecord::get_commit).is_some_and(|commit| commit.is_cancel_requested);
-            if is_cancelled { entry.apply(step.transaction, Event::Cancel) } else { Ok(()) }
-        });
-        if stored.is_err() {
-            drop(coordinator);
-            return self.finish_effect(request_id, contract::Outcome::NotRun.into());
-        }
-        coordinator.running.remove(request_id);
-        // A call that waits for the effect synchronizes again.
-        coordinator.outcome_revision = coordinator.revision;
-        Ok(())
-    }
-
-    /// Stores the results that an earlier step failed to store. Returns whether any remains.
-    pub(super) fn retry_results(&self) -> bool {
-        let coordinator = self.actions.lock();
-        !coordinator.results.is_empty() && self.store_results(coordinator).is_err()
-    }
-
-    fn store_results(&self, mut coordinator: MutexGuard<'_, Coordinator>) -> Result<()> {
-        let stored = coordinator.run_step(self, advance_entries);
-        coordinator.outcome_revision = coordinator.revision;
-        drop(coordinator);
-        self.actions.changes.send_replace(());
-        self.run_maintenance_step();
-        stored
     }
 
     /// Reacts to what a peer has delivered: decisions, recalls and writes that contest an action.

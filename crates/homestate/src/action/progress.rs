@@ -145,9 +145,14 @@ fn advance_held_entry(step: &mut Step<'_, '_>, entry: &mut Entry, is_removed: bo
         (Phase::Cancelling(_), _) | (Phase::Decided { .. }, _) => return Ok(false),
         // A copy of this store may have sent it.
         (_, Some(Decision::Held(hold))) => {
-            entry.apply(step.transaction, Event::Send)?;
+            entry.record_gate_hold(step.transaction)?;
             hold.get_visible_cause()
         }
+        _ if entry.is_inherited_by(step.process.holder) => Cause::new(
+            Reason::StoreRestored,
+            "the action was unsent when this store was copied, so only the original store sends it; \
+             if that is gone, cancel the action and submit it with a new request id",
+        ),
         (Phase::Unsent(cause) | Phase::Sent(cause), _)
             if cause.reason == Reason::NoHandler && step.can_execute(&entry.submission) =>
         {
@@ -356,6 +361,11 @@ fn finish_effect(step: &mut Step<'_, '_>, entry: &mut Entry, result: EffectResul
 
 /// Reports whether the entry is a commit whose effect only waits for a permit for this process.
 pub(super) fn awaits_permit(step: &mut Step<'_, '_>, entry: &Entry) -> Result<bool> {
+    Ok(is_effect_startable(step, entry)? && !step.is_effect_accepted(&entry.submission.request_id))
+}
+
+/// Reports whether this process may start the effect of the entry, given a permit.
+pub(super) fn is_effect_startable(step: &mut Step<'_, '_>, entry: &Entry) -> Result<bool> {
     if entry.submission.executor != Executor::Device || entry.progress.phase.get_effect() != Some(EffectPhase::Pending)
     {
         return Ok(false);
@@ -382,8 +392,7 @@ pub(super) fn use_permit(
     match permit {
         Permit::Granted if remaining_ms > 0 && can_start => {
             let expiry = BootTime { uptime_ms: now.uptime_ms + remaining_ms.max(MIN_START_TIMEOUT_MS), ..now };
-            step.output.permit_expiries.insert(submission.request_id.clone(), expiry);
-            step.start_effect(entry)
+            step.queue_effect(entry, Some(expiry))
         }
         Permit::Granted | Permit::Postponed => Ok(()),
         Permit::Denied(cause) => finish_effect(step, entry, Outcome::NotRun.into(), Some(cause)),

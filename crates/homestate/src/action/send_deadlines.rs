@@ -1,8 +1,8 @@
 //! The send deadlines of actions with `on_unavailable: refuse`, outside a session.
 //!
-//! Such an action is saved with a marker document, whose deletion is durable and guarded before a request for it leaves.
-//! So a later process that finds the marker can refuse the action, and a restored or copied store must not submit it first.
-//! An earlier release ignores the marker, so the stored phase is [`Phase::Cancelling`] while the marker exists.
+//! Such an action is saved as [`SendRestriction::Unreleased`], whose removal is durable and guarded before a request for
+//! it leaves. So a later process that finds the restriction can refuse the action, and a restored or copied store must
+//! not submit it first.
 
 use std::{collections::BTreeMap, io, time::Duration};
 
@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use super::{
     coordinator::Step,
-    entry::{Entry, UNRELEASED_PREFIX, UnreleasedMarker, parse_document_id},
+    entry::{Entry, SendRestriction},
     phase::Phase,
     progress::advance_entries,
 };
@@ -30,15 +30,14 @@ impl SendDeadlines {
         let deadline = SendDeadline::new(step.now.boot_time.uptime_ms + timeout.as_millis() as u64);
         deadlines.insert(build_deadline_key(entry), deadline.clone());
         entry.send_deadline = Some(deadline);
-        entry.unreleased_nonce = Some(step.process.nonce);
-        entry.write_progress(step.transaction)
+        entry.set_restriction(step.transaction, Some(SendRestriction::Unreleased))
     }
 
     fn has_pending_deadline(&self) -> bool {
         self.0.lock().values().any(|deadline| deadline.get_pending_uptime_ms().is_some())
     }
 
-    /// Sets the phase and the deadline of each loaded entry that has a valid marker. That of an earlier process is due.
+    /// Sets the deadline of each loaded entry that is unreleased. That of an earlier process is due.
     pub fn restore_deadlines(
         &self,
         transaction: &StoreTransaction<'_>,
@@ -49,34 +48,17 @@ impl SendDeadlines {
         let mut deadlines = self.0.lock();
         // The refusal that followed a withdrawal may have been rolled back.
         deadlines.retain(|_, deadline| !deadline.is_final());
-        for (name, marker) in transaction.list_documents::<UnreleasedMarker>(UNRELEASED_PREFIX)? {
-            let index = parse_document_id(&name).and_then(|id| find_entry_index(entries, id));
-            let entry = index.map(|index| &mut entries[index]);
-            let Some(entry) = entry.filter(|entry| entry.progress.submitted_at == marker.submitted_at) else {
-                continue;
-            };
-            let senders = entry.progress.senders.as_ref();
-            let Phase::Cancelling(cause) = entry.progress.phase.clone() else { continue };
-            if senders.into_iter().flatten().any(|nonce| *nonce != marker.nonce) {
-                continue;
-            }
-            entry.unreleased_nonce = Some(marker.nonce);
-            entry.progress.phase = if marker.is_sent { Phase::Sent(cause) } else { Phase::Unsent(cause) };
-            if senders.is_some() && !is_restored {
-                entry.send_deadline =
-                    Some(deadlines.entry(build_deadline_key(entry)).or_insert_with(|| SendDeadline::new(0)).clone());
-            }
-        }
-        // The deletion of a marker is committed before the guard's write, whose failure keeps the action from leaving.
-        for (key, deadline) in deadlines.iter().filter(|_| !is_restored) {
-            if let Some(entry) = find_entry_index(entries, key.0).map(|index| &mut entries[index])
-                && build_deadline_key(entry) == *key
-                && entry.unreleased_nonce.is_none()
+        for entry in entries.iter_mut().filter(|entry| !is_restored && entry.progress.senders.is_some()) {
+            let key = build_deadline_key(entry);
+            // A release is committed before the guard's write, whose failure keeps the action from leaving.
+            if deadlines.contains_key(&key)
                 && entry.progress.senders.as_deref() == Some(&[process_nonce])
                 && matches!(entry.progress.phase, Phase::Sent(_))
             {
-                (entry.send_deadline, entry.unreleased_nonce) = (Some(deadline.clone()), Some(process_nonce));
-                entry.write_progress(transaction)?;
+                entry.set_restriction(transaction, Some(SendRestriction::Unreleased))?;
+            }
+            if entry.progress.restriction == Some(SendRestriction::Unreleased) {
+                entry.send_deadline = Some(deadlines.entry(key).or_insert_with(|| SendDeadline::new(0)).clone());
             }
         }
         Ok(())
@@ -92,7 +74,7 @@ fn find_entry_index(entries: &[Entry], id: u64) -> Option<usize> {
 }
 
 impl Store {
-    /// Deletes the markers of the released submissions. Those with `deadlines` may be sent only if it succeeds, and
+    /// Removes the restrictions of the released submissions. Those with `deadlines` may be sent only if it succeeds, and
     /// otherwise their deadlines apply again.
     pub(crate) fn record_released_submissions(&self, mut deadlines: Vec<SendDeadline>) -> Result<()> {
         if deadlines.is_empty() {
@@ -110,11 +92,11 @@ impl Store {
             for entry in entries {
                 if let Some(deadline) = entry.send_deadline.take_if(|deadline| deadline.is_released()) {
                     deadlines.push(deadline);
-                    entry.delete_unreleased_marker(step.transaction)?;
+                    entry.set_restriction(step.transaction, None)?;
                     has_release = true;
                 }
             }
-            // A backup that has a marker must be older than the guard.
+            // A backup that has the restriction must be older than the guard.
             if has_release { step.holder.record_revertible_change(step.transaction) } else { Ok(()) }
         });
         deadlines.iter().for_each(if result.is_ok() {

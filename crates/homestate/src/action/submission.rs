@@ -225,7 +225,7 @@ impl Store {
                             effect: EffectPhase::Pending,
                         };
                         let entry = insert_entry(step, entries, submission, false, phase, 0, false)?;
-                        step.start_effect(entry)?;
+                        step.queue_effect(entry, None)?;
                     } else {
                         step.holder.record_guarded_change(step.transaction)?;
                     }
@@ -407,7 +407,7 @@ fn has_free_slot(step: &mut Step<'_, '_>, entries: &[Entry], submission: &Submis
             phase @ Phase::Sent(_) => !phase.is_held_by_gate(),
             _ => awaits_permit(step, entry)?,
         };
-        if goes_first && step.can_execute(&entry.submission) {
+        if goes_first && step.can_submit(entry) {
             take_slot(&entry.submission.request_id, &entry.submission.kind);
         }
     }
@@ -494,6 +494,7 @@ fn insert_entry<'a>(
         submitted_at: step.now,
         not_before_ms: step.holder.document.clock_reading.map(|reading| reading.cloud_ms),
         expiry_ms,
+        restriction: None,
         senders: Some(is_sent_next.then_some(step.process.nonce).into_iter().collect()),
     };
     let id = entries.last().map_or(0, |entry| entry.id + 1);

@@ -59,6 +59,7 @@ impl From<ProgressV1> for Progress {
             not_before_ms: old.not_before_ms,
             expiry_ms: old.expiry_ms,
             senders,
+            restriction: None,
         }
     }
 }

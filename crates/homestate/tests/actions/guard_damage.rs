@@ -19,9 +19,9 @@ use crate::world::*;
 /// The distance between the four records of a guard file.
 const RECORD_STRIDE: usize = 256 << 10;
 /// Covers each record of this test.
-const RECORD_BYTES: usize = 128;
+const RECORD_BYTES: usize = 160;
 
-/// Returns a store with a share of 400 and a guard file in `directory`, its options, and the path of that file.
+/// Returns a store with a share of 400 and a guard file in `directory`, its options, and the directory of that file.
 fn create_store_with_guard_file(directory: &Path) -> (Store, Options, PathBuf) {
     let mut world = World::create_with_shares([0, 0, 400]);
     let holder =
@@ -29,16 +29,22 @@ fn create_store_with_guard_file(directory: &Path) -> (Store, Options, PathBuf) {
     let guard = FileGuard::new(directory);
     guard.store_state(holder, None, &world.devices[WATCH].guard.load_state(holder, None).unwrap().unwrap()).unwrap();
     let options = Options { guard: Arc::new(guard), ..Options::default() };
-    (world.take_backup(WATCH).copy_to_memory(&options).unwrap(), options, directory.join(holder.to_string()))
+    (world.take_backup(WATCH).copy_to_memory(&options).unwrap(), options, directory.join(format!("{holder}.d")))
+}
+
+/// Each write renames the file.
+fn find_guard_file(holder_directory: &Path) -> PathBuf {
+    fs::read_dir(holder_directory).unwrap().next().unwrap().unwrap().path()
 }
 
 #[test]
 fn write_that_is_torn_in_both_copies_keeps_the_share() {
     let directory = tempfile::tempdir().unwrap();
-    let (mut store, options, path) = create_store_with_guard_file(directory.path());
+    let (mut store, options, holder_directory) = create_store_with_guard_file(directory.path());
     for (request_id, expected_share) in [("milk", 300), ("bread", 200), ("tea", 100)] {
-        let previous = fs::read(&path).unwrap();
+        let previous = fs::read(find_guard_file(&holder_directory)).unwrap();
         assert_committed(&store.submit_action(build_purchase(request_id, 100)).unwrap());
+        let path = find_guard_file(&holder_directory);
         let (file, written) = (fs::File::options().write(true).open(&path).unwrap(), fs::read(&path).unwrap());
         let get_header = |bytes: &[u8], offset: usize| bytes.get(offset..offset + 8).map(<[u8]>::to_vec);
         let mut offsets: Vec<_> = (0..4).map(|index| index * RECORD_STRIDE).collect();
@@ -55,7 +61,7 @@ fn write_that_is_torn_in_both_copies_keeps_the_share() {
 #[test]
 fn damaged_guard_never_lets_a_share_be_spent_twice() {
     let directory = tempfile::tempdir().unwrap();
-    let (store, options, path) = create_store_with_guard_file(directory.path());
+    let (store, options, holder_directory) = create_store_with_guard_file(directory.path());
     let take_backup = |store: &Store| {
         store.copy_to_memory(&Options { guard: Arc::new(UnavailableGuard), ..Options::default() }).unwrap()
     };
@@ -64,7 +70,8 @@ fn damaged_guard_never_lets_a_share_be_spent_twice() {
         assert_committed(&store.submit_action(build_purchase(request_id, 100)).unwrap());
         backups.push(take_backup(&store));
     }
-    let intact = fs::read(&path).unwrap();
+    let intact = fs::read(find_guard_file(&holder_directory)).unwrap();
+    let hidden_directory = holder_directory.with_extension("hidden");
 
     let mut lost_count = 0;
     for seed in 0..1000 {
@@ -76,19 +83,22 @@ fn damaged_guard_never_lets_a_share_be_spent_twice() {
         let flip_count = [1, 1, 6, 12, 0][seed as usize % 5];
         (0..flip_count).for_each(|_| bytes[draw_offset(&mut random)] ^= 1 << random.random_range(0..8));
         let length = if flip_count == 0 { draw_offset(&mut random) } else { bytes.len() };
-        let file = fs::File::create(&path).unwrap();
+        let file = fs::File::create(find_guard_file(&holder_directory)).unwrap();
         for offset in (0..4).map(|index| index * RECORD_STRIDE) {
             file.write_all_at(&bytes[offset..bytes.len().min(offset + RECORD_BYTES)], offset as u64).unwrap();
         }
         file.set_len(length as u64).unwrap();
         if seed % 100 == 4 {
-            fs::remove_file(&path).unwrap();
+            fs::rename(&holder_directory, &hidden_directory).unwrap();
         }
 
         let backup_index = random.random_range(0..backups.len());
         let store = backups[backup_index].copy_to_memory(&options).unwrap();
         let (share, problem) =
             (store.get_budget(BUDGET).unwrap().local_share, store.get_guard_status().unwrap().problem);
+        if seed % 100 == 4 {
+            fs::rename(&hidden_directory, &holder_directory).unwrap();
+        }
         let is_current = backup_index == backups.len() - 1;
         match (share, &problem) {
             (200, None) if is_current => {}

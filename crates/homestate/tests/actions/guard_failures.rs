@@ -79,12 +79,12 @@ fn failed_guard_write_names_the_saved_step_and_its_retry_commits_once() {
 }
 
 #[test]
-fn transfer_that_the_guard_lacks_is_not_uploaded() {
+fn spend_that_the_guard_lacks_is_not_uploaded() {
     let mut world = World::create_with_shares([0, 0, 400]);
     let guard = Arc::new(ReadOnlyGuard { inner: world.devices[WATCH].guard.clone(), is_writable: false.into() });
     let options = Options { guard: guard.clone(), ..Options::default() };
     world.devices[WATCH].store = world.take_backup(WATCH).copy_to_memory(&options).unwrap();
-    world.get_store(WATCH).transfer_share(BUDGET, get_device_id(PHONE), 400).unwrap_err();
+    world.get_store(WATCH).submit_action(build_purchase("wine", 400)).unwrap_err();
     // The second store is a later process, which cannot read the guard either.
     for store in [world.get_store(WATCH), &world.take_backup(WATCH)] {
         for mut exchange in [Exchange::for_cloud(), Exchange::for_peer(get_device_id(PHONE))] {
@@ -95,7 +95,7 @@ fn transfer_that_the_guard_lacks_is_not_uploaded() {
     }
     guard.is_writable.store(true, Ordering::SeqCst);
     world.sync_peers(WATCH, PHONE);
-    assert_eq!(world.get_share(PHONE), 400);
+    assert_committed(&world.get_status(PHONE, "wine"));
 
     // A step without a debit does not stop sync.
     guard.is_writable.store(false, Ordering::SeqCst);
@@ -121,7 +121,7 @@ fn debit_whose_guard_was_written_but_not_synced_is_not_uploaded() {
     let world = World::create_with_shares([0, 0, 400]);
     let options = Options { guard: Arc::new(UnsyncedGuard(world.devices[WATCH].guard.clone())), ..Options::default() };
     let store = world.take_backup(WATCH).copy_to_memory(&options).unwrap();
-    store.transfer_share(BUDGET, get_device_id(PHONE), 400).unwrap_err();
+    store.submit_action(build_purchase("wine", 400)).unwrap_err();
     assert!(Exchange::for_cloud().run_step(&store, Vec::new(), usize::MAX).messages.is_empty());
 }
 
@@ -207,8 +207,8 @@ fn debit_of_a_process_that_ended_before_its_guard_write_is_not_uploaded_without_
     let mut world = World::create_with_shares([0, 0, 400]);
     let options = Options { guard: Arc::new(CrashingGuard(world.devices[WATCH].guard.clone())), ..Options::default() };
     world.devices[WATCH].store = world.take_backup(WATCH).copy_to_memory(&options).unwrap();
-    let transfer = || world.get_store(WATCH).transfer_share(BUDGET, get_device_id(PHONE), 400);
-    panic::catch_unwind(AssertUnwindSafe(transfer)).unwrap_err();
+    let spend = || world.get_store(WATCH).submit_action(build_purchase("wine", 400));
+    panic::catch_unwind(AssertUnwindSafe(spend)).unwrap_err();
     let syncs_without_guard = |world: &World| {
         !Exchange::for_cloud().run_step(&world.take_backup(WATCH), Vec::new(), usize::MAX).messages.is_empty()
     };
@@ -225,7 +225,7 @@ fn repair_writes_a_missing_debit_to_the_guard_before_it_sends_anything() {
     let guard = Arc::new(ReadOnlyGuard { inner: world.devices[WATCH].guard.clone(), is_writable: false.into() });
     let options = Options { guard: guard.clone(), ..Options::default() };
     let store = backup.copy_to_memory(&options).unwrap();
-    store.transfer_share(BUDGET, get_device_id(PHONE), 400).unwrap_err();
+    store.submit_action(build_purchase("wine", 400)).unwrap_err();
     let store = store.salvage_to_memory(&options, |_| {}).unwrap();
     assert!(store.is_repairing());
     for is_writable in [false, true] {
@@ -244,7 +244,7 @@ fn repair_writes_a_debit_to_the_guard_although_damage_has_destroyed_its_marker()
     let guard = Arc::new(ReadOnlyGuard { inner: world.devices[WATCH].guard.clone(), is_writable: false.into() });
     let options = Options { guard: guard.clone(), ..Options::default() };
     let store = backup.copy_to_memory(&options).unwrap();
-    store.transfer_share(BUDGET, get_device_id(PHONE), 300).unwrap_err();
+    store.submit_action(build_purchase("wine", 300)).unwrap_err();
     let destroy_marker = |image: &mut Vec<u8>| {
         for end in MARKER_NAME.len()..image.len() {
             image[end] ^= u8::from(image[..end].ends_with(MARKER_NAME));
@@ -257,9 +257,7 @@ fn repair_writes_a_debit_to_the_guard_although_damage_has_destroyed_its_marker()
     }
     world.reopen_device(WATCH, Some(&backup));
     world.sync(WATCH);
-    assert_eq!(world.get_budget().escrowed, 600);
-    world.sync(PHONE);
-    assert_eq!(world.get_share(PHONE), 300);
+    assert_eq!(world.get_budget().spent, 300);
 }
 
 #[test]

@@ -167,7 +167,8 @@ fn guard_that_is_lost_at_every_start_strands_one_share() {
     for _ in 0..2 {
         write_off_share(&mut world, WATCH);
         world.sync(WATCH);
-        assert_eq!((world.get_budget().spent, world.get_share(WATCH)), (220, 200));
+        // A store in memory that loses its guard is a copy, so it sends only its own last purchase.
+        assert_eq!((world.get_budget().spent, world.get_share(WATCH)), (201, 200));
     }
     assert_eq!(world.get_store(WATCH).get_guard_status().unwrap().stranded_shares, []);
 }

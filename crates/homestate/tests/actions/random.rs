@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use homestate::{
     DeviceId, Store,
-    action::{Action, ActionState, ActionStatus, Executor, Outcome},
+    action::{Action, ActionState, ActionStatus, Executor, Outcome, Reason},
     core::{contract::Request, memory_log::MemoryLog},
 };
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -143,6 +143,12 @@ impl Schedule {
         // A restored store ends a forgotten effect at the first ping after its record arrives. A new
         // session here would hide an action that is stuck in the open one.
         if self.restores == Restores::Devices {
+            // A copy never sends what it has inherited, and a restore may have removed that from its original.
+            for TestDevice { store, .. } in &self.world.devices[3..] {
+                let statuses = store.list_actions().unwrap().into_iter();
+                let inherited = statuses.filter(|status| status.reason == Some(Reason::StoreRestored));
+                inherited.for_each(|status| _ = store.cancel_action(&status.request_id).unwrap());
+            }
             // A commit whose entry a restore removed waits for its resubmission, which claims the permit.
             for (index, action) in &self.submissions {
                 let store = self.world.get_store(*index);

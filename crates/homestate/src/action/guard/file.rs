@@ -73,7 +73,7 @@ fn write_state(
     state: GuardState,
 ) -> io::Result<()> {
     file.increment_number()?;
-    let (file, identity) = (&**file, Some(FileIdentity::read(file)?));
+    let (file, identity) = (&**file, Some(FileIdentity::from_metadata(&file.metadata()?)));
     let mut slot = Slot { generation: previous.map_or(1, |slot| slot.generation + 1), directory, state, identity };
     write_slot(file, &slot)?;
     if previous.is_none() {
@@ -100,7 +100,9 @@ impl RollbackGuard for FileGuard {
         use std::os::unix::ffi::OsStrExt;
         let directory = encode_directory(directory)?;
         let result = self.access_file(holder, false, |file, Contents { slot, is_damaged }| match slot {
-            Some(Slot { identity: Some(identity), .. }) if !identity.is_same_file(FileIdentity::read(file)?) => {
+            Some(Slot { identity: Some(identity), .. })
+                if !identity.is_same_file(FileIdentity::from_metadata(&file.metadata()?)) =>
+            {
                 Ok(None)
             }
             Some(slot) if slot.directory != directory => {

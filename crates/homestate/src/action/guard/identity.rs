@@ -1,23 +1,22 @@
-//! Tells a guard file from a copy of it, which may be older than what its holder has spent.
+//! Tells a file from a copy of it.
 
-use std::{fs::File, io, os::unix::fs::MetadataExt, time::SystemTime};
+use std::{fs::Metadata, os::unix::fs::MetadataExt, time::SystemTime};
 
 use serde::{Deserialize, Serialize};
 
 /// What a copy of a file does not preserve. It omits the change time, which `chown` and SELinux labels alter, and the
 /// device number, which a reboot may alter.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct FileIdentity {
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(in crate::action) struct FileIdentity {
     inode: u64,
     /// Since the Unix epoch, or `None` if the platform reports none.
     birth_time_ns: Option<u128>,
 }
 
 impl FileIdentity {
-    pub fn read(file: &File) -> io::Result<Self> {
-        let metadata = file.metadata()?;
+    pub fn from_metadata(metadata: &Metadata) -> Self {
         let birth_time = metadata.created().ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
-        Ok(Self { inode: metadata.ino(), birth_time_ns: birth_time.map(|time| time.as_nanos()).filter(|&ns| ns > 0) })
+        Self { inode: metadata.ino(), birth_time_ns: birth_time.map(|time| time.as_nanos()).filter(|&ns| ns > 0) }
     }
 
     /// On Linux no program can set a birth time, whereas ext4 reuses inode numbers and FAT assigns them at each mount.

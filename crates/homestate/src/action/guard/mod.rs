@@ -25,6 +25,7 @@ use parking_lot::Mutex;
 
 pub use self::{file::FileGuard, status::GuardStatus};
 pub(super) use self::{
+    identity::FileIdentity,
     location::{Candidates, GuardLocation, Search},
     related::RelatedGuards,
 };

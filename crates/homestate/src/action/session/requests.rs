@@ -16,7 +16,7 @@ use crate::{
     action::{
         EffectCapacity,
         coordinator::Step,
-        entry::Entry,
+        entry::{Entry, SendRestriction},
         operations::find_entry,
         phase::{Event, Phase},
         progress::{awaits_permit, set_hold_cause},
@@ -151,7 +151,9 @@ impl ActionSession {
                 self.backlog_window.begin_step(byte_count);
             }
             let busy_ids: BTreeSet<&str> = in_flight.filter_map(|request| request.request_id.as_deref()).collect();
-            let mut free_count = MAX_REQUESTS_IN_FLIGHT.saturating_sub(busy_ids.len());
+            // A crash ends every effect that has a permit, and a permit would expire in a long queue.
+            let queued_count = if is_live { 0 } else { step.count_queued_effects() };
+            let mut free_count = MAX_REQUESTS_IN_FLIGHT.saturating_sub(busy_ids.len() + queued_count);
             for entry in entries.iter_mut().filter(|entry| entry.is_live == is_live) {
                 if free_count == 0 || (!is_live && !self.backlog_window.check_room(byte_count)) {
                     break;
@@ -191,7 +193,7 @@ impl ActionSession {
                     && !must_send;
                 let request_bytes = if is_lookup { 0 } else { entry.encoded_bytes };
                 let (request_id, is_cancellation) = (Some(request_id.to_owned()), entry.progress.phase.is_cancelling());
-                let lacks_handler = !is_cancellation && !step.can_execute(&entry.submission);
+                let lacks_handler = !is_cancellation && !step.can_submit(entry);
                 if let (Phase::Unsent(_), Some(spend)) = (&entry.progress.phase, &entry.submission.spend)
                     && !(lacks_handler || is_held)
                 {
@@ -308,7 +310,7 @@ impl ActionSession {
 
 /// Reports whether the store was copied before the action's release, so that its original may refuse it without the gate.
 fn is_refusable_by_original(step: &mut Step<'_, '_>, entry: &Entry) -> Result<bool> {
-    Ok(entry.unreleased_nonce.is_some()
+    Ok(entry.progress.restriction == Some(SendRestriction::Unreleased)
         && entry.progress.senders.is_none()
         && matches!(entry.progress.phase, Phase::Sent(_))
         && contract::get_record_or_hold(step.transaction, &entry.get_action_id(step.principal.device))?.is_none())
@@ -320,9 +322,7 @@ fn lacks_content_at_gate(entry: &Entry) -> bool {
 }
 
 fn claims_permit(step: &Step<'_, '_>, entry: &Entry) -> bool {
-    entry.submission.executor == Executor::Device
-        && !entry.progress.phase.is_cancelling()
-        && step.can_execute(&entry.submission)
+    entry.submission.executor == Executor::Device && !entry.progress.phase.is_cancelling() && step.can_submit(entry)
 }
 
 fn needs_request(step: &mut Step<'_, '_>, entry: &Entry) -> Result<bool> {
@@ -331,10 +331,10 @@ fn needs_request(step: &mut Step<'_, '_>, entry: &Entry) -> Result<bool> {
         return Ok(entry.is_held() || submission.executor != Executor::None);
     }
     if !entry.is_held() {
-        return Ok(step.can_execute(submission) && awaits_permit(step, entry)?);
+        return Ok(step.can_submit(entry) && awaits_permit(step, entry)?);
     }
-    // Without a handler an action is sent only to be refused.
-    Ok(step.can_execute(submission) || step.now.get_minimum_age_ms(progress.submitted_at) > progress.expiry_ms)
+    // Without a handler, or by a copy that has inherited it, an action is sent only to be refused.
+    Ok(step.can_submit(entry) || step.now.get_minimum_age_ms(progress.submitted_at) > progress.expiry_ms)
 }
 
 fn build_request(step: &Step<'_, '_>, entry: &Entry, is_lookup: bool) -> Request {
@@ -350,7 +350,7 @@ fn build_request(step: &Step<'_, '_>, entry: &Entry, is_lookup: bool) -> Request
         };
     }
     let payload = submission.payload.clone().filter(|_| submission.executor == Executor::Cloud);
-    let attempt = if step.can_execute(submission) {
+    let attempt = if step.can_submit(entry) {
         Attempt {
             age_ms: step.now.estimate_age_ms(progress.submitted_at),
             not_before_ms: progress.not_before_ms,

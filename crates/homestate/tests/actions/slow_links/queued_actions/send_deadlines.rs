@@ -57,26 +57,32 @@ fn copy_does_not_commit_an_action_that_its_original_refuses_after_a_crash() {
     assert!(world.effects.is_empty());
 }
 
-/// Leaves the store as an earlier release sees it. Returns the number of deleted markers.
-fn delete_markers(world: &World, index: usize) -> usize {
-    let result = world.get_store(index).write(|transaction| {
-        let markers = transaction.list_documents::<()>("action/unreleased/")?;
-        markers.iter().try_for_each(|(name, ())| transaction.delete_document(name)).map(|()| markers.len())
+/// Stores the phone's only held action as 0.3.0 did: as cancelling, beside a marker unless `is_cancelled`.
+fn downgrade_unreleased_action(world: &World, is_cancelled: bool) {
+    /// The boot id, the uptime and the wall time.
+    type LocalTime = (homestate::BootTime, i64);
+    /// The phase's variant and cause, the submission's time, `not_before_ms`, `expiry_ms` and the senders.
+    type Progress = (u32, homestate::core::contract::Cause, LocalTime, Option<i64>, i64, Option<Vec<u64>>);
+    let result = world.get_store(PHONE).write(|transaction| {
+        let (name, mut progress) = transaction.list_documents::<Progress>("action/held/")?.pop().unwrap();
+        let marker = (progress.5.as_ref().unwrap()[0], progress.2, progress.0 == 1);
+        progress.0 = 2;
+        transaction.write_document(&name, &progress)?;
+        if is_cancelled { Ok(()) } else { transaction.write_document(&name.replace("held", "unreleased"), &marker) }
     });
-    result.unwrap()
+    result.unwrap();
 }
 
 #[test]
-fn copy_that_ignores_the_marker_does_not_commit_an_action_that_its_original_refuses() {
-    let mut world = submit_behind_load(LINK_LOADS[0]);
-    let original = world.take_backup(PHONE);
-    assert!(delete_markers(&world, PHONE) > 0);
-    let copy_index = world.copy_device(PHONE);
-    world.reopen_device(PHONE, Some(&original));
-    assert_refused(&world.get_status(PHONE, "door"), Reason::Unavailable);
-    world.sync(copy_index);
-    assert_refused(&world.get_status(copy_index, "door"), Reason::Cancelled);
-    assert!(world.effects.is_empty());
+fn upgrade_tells_an_unreleased_action_from_a_cancelled_one() {
+    for (is_cancelled, expected_reason) in [(false, Reason::Unavailable), (true, Reason::Cancelled)] {
+        let mut world = submit_behind_load(LINK_LOADS[0]);
+        downgrade_unreleased_action(&world, is_cancelled);
+        world.restart_device(PHONE);
+        world.sync(PHONE);
+        assert_refused(&world.get_status(PHONE, "door"), expected_reason);
+        assert!(world.effects.is_empty());
+    }
 }
 
 #[test]
@@ -85,7 +91,6 @@ fn released_action_whose_request_is_lost_is_sent_again_after_a_crash() {
     world.connect(PHONE);
     world.get_store(PHONE).submit_action(build_immediate_action("door")).unwrap();
     world.step_device(PHONE, Vec::new());
-    assert_eq!(delete_markers(&world, PHONE), 0);
     world.restart_device(PHONE);
     world.sync(PHONE);
     let status = world.get_status(PHONE, "door");

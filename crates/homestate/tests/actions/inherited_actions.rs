@@ -1,0 +1,83 @@
+//! The actions that were unsent when a store was copied.
+
+use homestate::action::{Action, Executor, Outcome, Reason};
+
+use crate::world::*;
+
+fn build_trip() -> Action {
+    Action { executor: Executor::Device, expires_in_s: Some(3600), ..build_booking("trip", 10) }
+}
+
+/// Returns the index of a copy that has synchronized and resubmitted the action, which the watch holds unsent.
+fn copy_with_unsent_action(world: &mut World) -> usize {
+    assert_held(&world.submit(WATCH, build_trip()), Reason::NeedsGate);
+    let copy_index = world.copy_device(WATCH);
+    world.sync(copy_index);
+    world.restart_device(copy_index);
+    assert_held(&world.submit_and_sync(copy_index, build_trip()), Reason::StoreRestored);
+    copy_index
+}
+
+#[test]
+fn offline_cancellation_on_the_original_is_final() {
+    let mut world = World::create_with_shares([0; 3]);
+    let copy_index = copy_with_unsent_action(&mut world);
+    assert_refused(&world.get_store(WATCH).cancel_action("trip").unwrap(), Reason::Cancelled);
+    world.sync_all();
+    [WATCH, copy_index]
+        .into_iter()
+        .for_each(|index| assert_refused(&world.get_status(index, "trip"), Reason::Cancelled));
+    assert_eq!((world.effects.len(), world.get_budget().spent), (0, 0));
+}
+
+#[test]
+fn original_runs_the_action_once() {
+    let mut world = World::create_with_shares([0; 3]);
+    let copy_index = copy_with_unsent_action(&mut world);
+    world.sync_all();
+    assert_eq!((world.get_status(copy_index, "trip").outcome, world.effects.len()), (Some(Outcome::Succeeded), 1));
+}
+
+#[test]
+fn copy_cancels_the_action_through_the_gate() {
+    let mut world = World::create_with_shares([0; 3]);
+    let copy_index = copy_with_unsent_action(&mut world);
+    assert_held(&world.get_store(copy_index).cancel_action("trip").unwrap(), Reason::Cancelling);
+    for index in [copy_index, WATCH] {
+        world.sync(index);
+        assert_refused(&world.get_status(index, "trip"), Reason::Cancelled);
+    }
+    assert_committed(&world.submit_and_sync(copy_index, Action { request_id: "trip-2".into(), ..build_trip() }));
+}
+
+#[test]
+fn action_expires_on_the_copy() {
+    let mut world = World::create_with_shares([0; 3]);
+    let copy_index = copy_with_unsent_action(&mut world);
+    world.advance_time(3_600_001);
+    world.sync(copy_index);
+    assert_refused(&world.get_status(copy_index, "trip"), Reason::Expired);
+}
+
+#[test]
+fn copy_sends_an_action_that_only_the_gate_could_cancel() {
+    let mut world = World::create_with_shares([0; 3]);
+    world.connect(WATCH);
+    world.get_store(WATCH).submit_action(build_trip()).unwrap();
+    world.disconnect(WATCH);
+    let copy_index = world.copy_device(WATCH);
+    world.sync(copy_index);
+    assert_committed(&world.get_status(copy_index, "trip"));
+}
+
+#[test]
+fn store_whose_guard_returns_sends_its_actions() {
+    let mut world = World::create_with_shares([0; 3]);
+    world.submit(WATCH, build_trip());
+    let guard = std::mem::take(&mut world.devices[WATCH].guard);
+    world.restart_device(WATCH);
+    world.devices[WATCH].guard = guard;
+    world.restart_device(WATCH);
+    world.sync(WATCH);
+    assert_eq!(world.get_status(WATCH, "trip").outcome, Some(Outcome::Succeeded));
+}

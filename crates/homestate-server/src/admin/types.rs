@@ -44,9 +44,11 @@ pub struct ClusterStatus {
 }
 
 impl ClusterStatus {
-    /// Whether nodes answer, and all of them have empty disks.
+    /// Whether nodes answer, and have not formed a cluster.
     pub fn is_unformed(&self) -> bool {
-        self.map_version == Some(0) && self.nodes.iter().any(|node| node.up)
+        self.map_version == Some(0)
+            && self.stalled_shards.contains(&METADATA_SHARD)
+            && self.nodes.iter().any(|node| node.up)
     }
 
     /// As `healthy`, except that a restore may be unfinished, and with every leader on its preferred node.

@@ -2,17 +2,18 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
+use anyhow::{Context, Result, anyhow};
+use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use super::ClusterDirectory;
 use crate::{
     admin::{AdminClient, AdminError, Done, Method},
     bootstrap::get_marker_path,
+    credentials::AUTHORITY_FILE,
 };
 
-const FORMATION_TIMEOUT: Duration = Duration::from_secs(60);
+const FORMATION_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl ClusterDirectory {
@@ -23,33 +24,32 @@ impl ClusterDirectory {
         let mut has_sent = false;
         loop {
             let status = client.get_cluster_status().await?;
-            let is_formed = status.map_version > Some(0);
-            if is_formed && (!has_sent || status.stalled_shards.is_empty()) {
+            let obstacle = if status.is_unformed() {
+                has_sent = true;
+                self.send_bootstrap(&client).await.err().unwrap_or_else(|| anyhow!("the nodes do not reach each other"))
+            } else if status.nodes.iter().all(|node| !node.up) {
+                anyhow!("no node answers; empty nodes answer only a cluster directory with {AUTHORITY_FILE}")
+            } else if has_sent && !status.stalled_shards.is_empty() {
+                anyhow!("{} shards have no leader", status.stalled_shards.len())
+            } else {
                 return self.remove_bootstrap_markers().map(|()| has_sent);
-            }
-            let down_nodes = Vec::from_iter(status.nodes.iter().filter(|node| !node.up).map(|node| node.id));
-            ensure!(
-                Instant::now() < deadline,
-                "no cluster has formed after {FORMATION_TIMEOUT:?}. That needs authority.json in the cluster directory, \
-                 and every initial node; these do not answer: {down_nodes:?}"
-            );
-            if status.is_unformed() {
-                has_sent |= self.send_bootstrap(&client).await?;
+            };
+            if Instant::now() >= deadline {
+                return Err(obstacle.context(format!("no cluster serves after {FORMATION_TIMEOUT:?}")));
             }
             sleep(POLL_INTERVAL).await;
         }
     }
 
-    /// Sends the request to each initial node, once. Returns whether any accepted it.
-    pub(super) async fn send_bootstrap(&self, client: &AdminClient) -> Result<bool> {
+    /// Sends the request to each initial node that is still a member, once.
+    pub(super) async fn send_bootstrap(&self, client: &AdminClient) -> Result<()> {
         let calls = self.manifest.bootstrap.initial_nodes.iter().map(async |node| {
             match client.call_node::<Done>(node.id, Method::POST, "/v1/admin/node/bootstrap", &()).await {
-                Ok(_) => Ok(true),
-                Err(error) if error.is_transient() || matches!(error, AdminError::UnknownNode(_)) => Ok(false),
-                Err(error) => Err(error).with_context(|| format!("node {} refuses to form a cluster", node.id)),
+                Ok(_) | Err(AdminError::UnknownNode(_)) => Ok(()),
+                Err(error) => Err(error).with_context(|| format!("node {} has not accepted the request", node.id)),
             }
         });
-        Ok(try_join_all(calls).await?.contains(&true))
+        join_all(calls).await.into_iter().collect()
     }
 
     /// A node's directory that is copied to a host again must not start a second cluster.

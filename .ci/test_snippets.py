@@ -64,6 +64,7 @@ EXPECTED_OUTPUTS = {
     "docs/cli.md": "trip-17 (book_flight): committed",
     "docs/contracts.md": "trip-19 (book_flight): committed",
     "docs/http-api.md": '"state":"committed"',
+    "docs/tutorial.md": "trip-1 (book_flight): refused",
 }
 
 

@@ -7,7 +7,7 @@ use homestate_core::{
         LogSender, get_seen,
         manifest::{ManifestContext, ManifestReceiver},
     },
-    wire::{Features, Hello, ManifestMessage, Message, Welcome},
+    wire::{Hello, ManifestMessage, Message, Welcome},
 };
 
 use super::{
@@ -73,9 +73,7 @@ impl Evaluator<'_> {
         let generation = self.household.restore.id.generation;
         if has_diverged {
             let (head, mut epochs) = (self.overlay.log.get_head()?.position, self.overlay.log.get_epochs()?);
-            if hello.features.contains(Features::RECENT_EPOCHS) {
-                epochs.retain_recent(hello.knowledge.cursor.position, MAX_DIVERGED_EPOCH_COUNT);
-            }
+            epochs.retain_recent(hello.knowledge.cursor.position, MAX_DIVERGED_EPOCH_COUNT);
             session.unconfirmed_replies.push(Message::Diverged { generation, head, epochs });
             return Ok(());
         }
@@ -103,13 +101,12 @@ impl Evaluator<'_> {
             session.reupload = Some(Box::new(upload));
         }
         let seen = get_seen(&mut self.overlay, &hello.knowledge.unpositioned)?;
-        let (features, head) = (hello.features.negotiate(), self.overlay.get_head_position());
-        session.features = features;
+        let head = self.overlay.get_head_position();
         let partial = self.household.partial_uploads.describe_partial(&mut self.overlay, device)?;
         if partial.is_some() {
             download.log_sender.record_slow_upload();
         }
-        let mut welcome = Welcome { features, generation, head, seen: seen.clone(), partial };
+        let mut welcome = Welcome { generation, head, seen: seen.clone(), partial };
         if self.household.restore.is_held() && !seen.is_empty() {
             queue_reply(Message::Staged(std::mem::take(&mut welcome.seen)));
         }

@@ -60,7 +60,6 @@ pub(super) struct Session {
     pub is_previewed: bool,
     /// For the upload at the front of `inbox`.
     pub copied_versions: CopiedVersions,
-    pub features: homestate_core::wire::Features,
     /// The content hashes of the actions that the device repeats after it has received a newer policy.
     pub policy_refreshes: std::collections::BTreeSet<contract::ContentHash>,
 }
@@ -87,7 +86,6 @@ impl Session {
             postponed_requests: VecDeque::new(),
             is_previewed: false,
             copied_versions: CopiedVersions::default(),
-            features: Default::default(),
             policy_refreshes: Default::default(),
         }
     }
@@ -113,10 +111,10 @@ impl Session {
         }
     }
 
-    /// Returns whether an action with an outdated executor gets the answer of `Features::POLICY_REFRESH`.
+    /// Returns whether an action with an outdated executor is answered once with [`contract::Response::Done`].
+    /// The device repeats it when it has the log, and so the newer policy, through that position.
     pub fn begin_policy_refresh(&mut self, content_hash: contract::ContentHash) -> bool {
-        self.features.contains(homestate_core::wire::Features::POLICY_REFRESH)
-            && !self.policy_refreshes.remove(&content_hash)
+        !self.policy_refreshes.remove(&content_hash)
             && self.policy_refreshes.len() < MAX_POLICY_REFRESHES
             && self.policy_refreshes.insert(content_hash)
     }

@@ -21,9 +21,8 @@ pub enum Request {
         quota_bytes: u64,
     },
     /// A change of the policy or a budget that applies at most once, and never after a change that its sender did not
-    /// know. It needs [`crate::wire::Features::ORDERED_CHANGES`].
+    /// know.
     Change(ChangeId, Box<model::Request>),
-    /// It needs [`crate::wire::Features::COMPARISON`].
     Compare(PageDigest),
 }
 

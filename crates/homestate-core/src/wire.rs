@@ -19,8 +19,6 @@ mod manifest;
 pub mod packing;
 pub mod resumption;
 
-use std::ops::RangeInclusive;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -41,11 +39,12 @@ use crate::{
     restore::{Generation, RestoreId},
 };
 
-/// The versions that this release speaks. The TLS handshake selects the highest common one. A
-/// change that [`Features`] cannot express adds a version, and keeps the previous one for a release.
-pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 2..=2;
+/// The only version that this release speaks. Any change to a message changes it.
+pub const PROTOCOL_VERSION: u16 = 3;
 /// A node that keeps a session waiting sends [`Message::build_keepalive`] this often.
 pub const KEEPALIVE_INTERVAL_MS: u64 = 1_000;
+/// The longest time between two of [`Message::Heartbeat`] on an idle connection.
+pub const HEARTBEAT_INTERVAL_MS: u64 = 2_000;
 
 /// The first six variants can be resumed by bytes. [`crate::wire::resumption`] relies on their order and
 /// on their first fields. A field that may differ in the next session is last.
@@ -66,7 +65,8 @@ pub enum Message {
     Hello(Hello),
     Welcome(Welcome),
     /// Replaces `Welcome` if the sender's log does not contain the cursor of `Hello`. The device
-    /// rewinds and sends `Hello` again.
+    /// rewinds and sends `Hello` again. `epochs` has only the last ones up to that cursor. A device that shares none of them
+    /// rewinds to before the first, and its next `Hello` gets the earlier ones.
     Diverged {
         generation: Generation,
         head: Position,
@@ -120,6 +120,12 @@ pub enum Message {
     Manifest(ManifestMessage),
     /// From a peer, before a `CatchUpEnd` that cannot hold its required writes.
     RequiredPart(RequiredPart),
+    /// From a device: starts or stops [`Self::Heartbeat`] for the session. A session starts without.
+    SetHeartbeats {
+        is_enabled: bool,
+    },
+    /// The household's leader is running. No quorum has confirmed that, and it has no answer.
+    Heartbeat,
 }
 
 /// Writes without a position that become visible with the end of a staged catch-up.
@@ -176,48 +182,8 @@ impl Message {
     }
 }
 
-/// Optional extensions of a protocol version, one bit each. A side uses an extension only if the
-/// other side's `Hello` or `Welcome` lists it, and ignores the bits that it does not know.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Features(pub u64);
-
-impl Features {
-    /// The authority accepts [`Request::Change`].
-    pub const ORDERED_CHANGES: Self = Self(1);
-    /// [`Message::Diverged`] lists only the last epochs up to the device's cursor. A device that shares none of them rewinds
-    /// to before the first, and its next `Hello` gets the earlier ones.
-    pub const RECENT_EPOCHS: Self = Self(2);
-    /// The authority may answer a submission once with [`crate::contract::Response::Done`], if its executor contradicts a
-    /// newer policy. The device repeats it when it has the log through that position.
-    pub const POLICY_REFRESH: Self = Self(4);
-    /// The authority accepts [`Request::Compare`].
-    pub const COMPARISON: Self = Self(8);
-    /// [`CatchUpEnd::required_writes`] includes every write without a position on which they depend.
-    pub const REQUIRED_DEPENDENCIES: Self = Self(16);
-    /// A peer accepts [`Message::RequiredPart`].
-    pub const REQUIRED_PARTS: Self = Self(64);
-    pub const SUPPORTED: Self = Self(
-        Self::REQUIRED_DEPENDENCIES.0
-            | Self::REQUIRED_PARTS.0
-            | Self::COMPARISON.0
-            | Self::POLICY_REFRESH.0
-            | Self::ORDERED_CHANGES.0
-            | Self::RECENT_EPOCHS.0,
-    );
-
-    pub fn contains(self, other: Self) -> bool {
-        self.0 & other.0 == other.0
-    }
-
-    /// Returns the extensions that both sides support.
-    pub fn negotiate(self) -> Self {
-        Self(self.0 & Self::SUPPORTED.0)
-    }
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Hello {
-    pub features: Features,
     pub knowledge: Knowledge,
     pub staged: Option<StagedCatchUp>,
     /// The [`LogChunk::required_writes`] of `staged`. Only a sender that has them can resume it.
@@ -258,8 +224,6 @@ pub struct ReuploadActor {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Welcome {
-    /// The extensions of `Hello` that the sender supports too.
-    pub features: Features,
     /// The generation of the authority. A peer sends 0.
     pub generation: Generation,
     /// For progress only: a deposed leader may send it. `BacklogConfirmed` needs a quorum.
@@ -327,7 +291,7 @@ pub struct CatchUpEnd {
     pub live_positions: Bytes,
     /// The changes to the actor table since the receiver's visible cursor.
     pub actors: Vec<ActorEntry>,
-    /// As [`LogChunk::required_writes`].
+    /// As [`LogChunk::required_writes`], with every write without a position on which they depend.
     pub required_writes: VersionVector,
     /// Those of `required_writes` that the receiver lacks. They depend on `head`.
     pub writes: Option<Batch>,
@@ -358,6 +322,9 @@ pub enum CloseReason {
     HouseholdDeleted,
     #[error("this cluster was replaced by a restore that the device has already seen; connect to the restored cluster")]
     StaleGeneration,
+    /// A device that has something to send need not wait for `retry_after_ms`.
+    #[error("the server is at its connection limit, and has given this device's connection to another")]
+    Evicted { retry_after_ms: u64 },
 }
 
 impl crate::system::SystemValue for Vec<ReuploadActor> {}

@@ -14,6 +14,11 @@ pub enum Error {
     Closed,
     #[error("the endpoints have no protocol version in common; upgrade the older one")]
     ProtocolMismatch,
+    #[error(
+        "this endpoint speaks version {local_version} of the {protocol:?} protocol, and the remote endpoint version \
+         {remote_version}; upgrade the older one"
+    )]
+    VersionMismatch { protocol: crate::Protocol, local_version: u16, remote_version: u16 },
     /// In TLS 1.3 the client gets this from its first read, not from the handshake.
     #[error("the device certificate has expired and must be renewed")]
     CertificateExpired,

@@ -1,15 +1,15 @@
 //! The protocols that share a node's port, and their versions.
 //!
-//! ALPN carries `homestate-NAME/VERSION`. A client offers every version that it speaks, and the
-//! server selects the highest common one, so two releases work together while their ranges overlap.
+//! ALPN carries `homestate-NAME/VERSION`. A release speaks one version of each protocol. A client also offers the earlier
+//! versions, only to name the one that an older server selects.
 
-use std::ops::RangeInclusive;
+use homestate_core::wire::PROTOCOL_VERSION;
 
-use homestate_core::wire::PROTOCOL_VERSIONS;
+use crate::{Error, Result};
 
-const ENROLL_VERSIONS: RangeInclusive<u16> = 2..=2;
-const PROXY_VERSIONS: RangeInclusive<u16> = 2..=2;
-const RAFT_VERSIONS: RangeInclusive<u16> = 2..=3;
+const ENROLL_VERSION: u16 = 3;
+const PROXY_VERSION: u16 = 3;
+const RAFT_VERSION: u16 = 4;
 
 /// Offered after the protocol by a client of [`Priority::Background`], and never selected.
 pub(crate) const BACKGROUND_ALPN: &[u8] = b"homestate-background";
@@ -38,13 +38,13 @@ pub enum Protocol {
 impl Protocol {
     pub(crate) const ALL: [Self; 4] = [Self::Sync, Self::Enroll, Self::Proxy, Self::Raft];
 
-    /// Returns the versions that this release speaks.
-    pub fn get_versions(self) -> RangeInclusive<u16> {
+    /// Returns the version that this release speaks.
+    pub fn get_version(self) -> u16 {
         match self {
-            Self::Sync => PROTOCOL_VERSIONS,
-            Self::Enroll => ENROLL_VERSIONS,
-            Self::Proxy => PROXY_VERSIONS,
-            Self::Raft => RAFT_VERSIONS,
+            Self::Sync => PROTOCOL_VERSION,
+            Self::Enroll => ENROLL_VERSION,
+            Self::Proxy => PROXY_VERSION,
+            Self::Raft => RAFT_VERSION,
         }
     }
 
@@ -57,9 +57,16 @@ impl Protocol {
         }
     }
 
-    /// Returns the ALPN names of `versions`, the highest first.
-    pub(crate) fn list_alpn_names(self, versions: RangeInclusive<u16>) -> Vec<Vec<u8>> {
-        versions.rev().map(|version| format!("{}{version}", self.get_alpn_prefix()).into_bytes()).collect()
+    pub(crate) fn build_alpn_name(self, version: u16) -> Vec<u8> {
+        format!("{}{version}", self.get_alpn_prefix()).into_bytes()
+    }
+
+    /// Fails unless this release speaks `remote_version`.
+    pub(crate) fn check_version(self, remote_version: u16) -> Result<()> {
+        match self.get_version() {
+            local_version if local_version == remote_version => Ok(()),
+            local_version => Err(Error::VersionMismatch { protocol: self, local_version, remote_version }),
+        }
     }
 
     /// Returns the version in `name`, if it is an ALPN name of this protocol.

@@ -177,16 +177,17 @@ async fn highest_common_version_is_selected_and_disjoint_ranges_are_refused() {
         (Protocol::Proxy, &cluster.node),
         (Protocol::Raft, &cluster.node),
     ] {
-        let build_connector = |versions| Ok(Connector::for_node(credentials, protocol)?.with_versions(versions));
-        let latest = *protocol.get_versions().end();
-        let (client, server) = tokio::io::duplex(64 << 10);
-        let connector = build_connector(1..=latest + 1).unwrap();
-        let (connected, accepted) =
-            tokio::try_join!(connector.connect(client), cluster.acceptor.accept(server)).unwrap();
-        assert_eq!((connected.version, accepted.version), (latest, latest));
-        for versions in [1..=1, latest + 1..=latest + 2] {
-            let results = run_handshake(build_connector(versions), &cluster.acceptor).await;
-            assert!(matches!(results, (Err(Error::ProtocolMismatch), Err(Error::ProtocolMismatch))), "{results:?}");
+        let build_connector = |version| Ok(Connector::for_node(credentials, protocol)?.with_version(version));
+        let own_version = protocol.get_version();
+        let results = run_handshake(build_connector(own_version), &cluster.acceptor).await;
+        assert!(matches!(results, (Ok(_), Ok(_))), "{results:?}");
+        for version in (1..own_version).chain([own_version + 1]) {
+            let (client, server) = run_handshake(build_connector(version), &cluster.acceptor).await;
+            assert!(matches!(client, Err(Error::ProtocolMismatch)), "{client:?}");
+            let expected = format!(
+                "version {own_version} of the {protocol:?} protocol, and the remote endpoint version {version}"
+            );
+            assert!(server.unwrap_err().to_string().contains(&expected));
         }
     }
 }

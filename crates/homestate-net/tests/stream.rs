@@ -38,7 +38,7 @@ async fn connect_with_suite(suite: SupportedCipherSuite) -> (Client, TlsStream<D
     let provider = Arc::new(CryptoProvider { cipher_suites: vec![suite], ..default_provider() });
     let builder = ClientConfig::builder_with_provider(provider).with_protocol_versions(&[&rustls::version::TLS13]);
     let mut config = builder.unwrap().with_root_certificates(roots).with_no_client_auth();
-    config.alpn_protocols = vec![format!("homestate-enroll/{}", Protocol::Enroll.get_versions().end()).into_bytes()];
+    config.alpn_protocols = vec![format!("homestate-enroll/{}", Protocol::Enroll.get_version()).into_bytes()];
     config.max_fragment_size = Some(32);
     let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
     let (client, accepted) =
@@ -112,7 +112,7 @@ async fn a_client_takes_tickets_key_updates_and_data_that_arrive_with_the_handsh
     let node = CertificateAuthority::generate().unwrap().issue_node_credentials(1, &[]).unwrap();
     let connector = Connector::for_node(&node, Protocol::Proxy).unwrap().with_resumption();
     let mut config = Arc::unwrap_or_clone(build_https_config(&node).unwrap());
-    config.alpn_protocols = vec![format!("homestate-proxy/{}", Protocol::Proxy.get_versions().end()).into_bytes()];
+    config.alpn_protocols = vec![format!("homestate-proxy/{}", Protocol::Proxy.get_version()).into_bytes()];
     (config.ticketer, config.send_tls13_tickets) = (rustls::crypto::ring::Ticketer::new().unwrap(), 2);
     // The tickets and the first data then follow the server's `Finished` in the same write.
     (config.send_half_rtt_data, config.max_fragment_size) = (true, Some(32));

@@ -117,7 +117,14 @@ async fn serve_connection(node: Arc<Node>, stream: TcpStream, permit: OwnedSemap
     let accepted = match timeout(HANDSHAKE_TIMEOUT, run_handshake(&node, &trust.acceptor, stream)).await {
         Ok(Ok(accepted)) => accepted,
         failure => {
-            tracing::debug!(error = ?failure.map(Result::err), "handshake failed");
+            match failure.map(Result::err) {
+                Ok(Some(error @ homestate_net::Error::VersionMismatch { .. })) => {
+                    // Every device that awaits its upgrade keeps reconnecting.
+                    static FIRST_MISMATCH: std::sync::Once = std::sync::Once::new();
+                    FIRST_MISMATCH.call_once(|| tracing::warn!(%error, "refusing the clients of another release"));
+                }
+                error => tracing::debug!(?error, "handshake failed"),
+            }
             node.metrics.handshake_failures.inc();
             return;
         }

@@ -81,7 +81,7 @@ enum Counterpart {
 pub struct Exchange {
     session: Session,
     counterpart: Counterpart,
-    /// From the peer's `Hello`. An earlier release sends none.
+    /// From the peer's `Hello`.
     peer_holder: Option<core::escrow::HolderId>,
     /// When `Hello` was built.
     started_at: Option<BootTime>,

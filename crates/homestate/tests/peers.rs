@@ -12,7 +12,7 @@ use std::{
 use futures::future::BoxFuture;
 use homestate::{
     BoxedStream, Device, DeviceId, Dialer, DiscoveryOptions, Error, HouseholdId, Options, Principal, Role,
-    action::MemoryGuard, core::wire::PROTOCOL_VERSIONS,
+    action::MemoryGuard, core::wire::PROTOCOL_VERSION,
 };
 use homestate_net::{CertificateAuthority, Credentials, DeviceIdentity};
 use tempfile::TempDir;
@@ -88,19 +88,27 @@ async fn a_listener_refuses_other_households_and_malformed_input_and_keeps_servi
 }
 
 #[tokio::test]
-async fn a_peer_with_a_newer_protocol_version_is_a_clear_refusal_that_changes_nothing() {
+async fn a_peer_with_another_protocol_version_is_a_clear_refusal_that_changes_nothing() {
     let fixture = Fixture::new();
     let phone = fixture.create_device(1, 2);
     phone.put("seat", "aisle").unwrap();
     let expected = phone.list("").unwrap();
-    let mut config = homestate_net::build_https_config(&fixture.issue_credentials(1, 1)).unwrap();
-    Arc::make_mut(&mut config).alpn_protocols = vec![format!("homestate-sync/{}", PROTOCOL_VERSIONS.end() + 1).into()];
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = listener.local_addr().unwrap().to_string();
-    let accept = async { tokio_rustls::TlsAcceptor::from(config).accept(listener.accept().await?.0).await };
-    let error = tokio::join!(phone.sync_peer(&address), accept).0.unwrap_err();
-    assert!(matches!(error, Error::Untrusted { .. }) && error.to_string().contains("upgrade the older one"), "{error}");
-    assert_eq!(phone.list("").unwrap(), expected);
+    for (version, expected_message) in [
+        (
+            PROTOCOL_VERSION - 1,
+            "version 3 of the Sync protocol, and the remote endpoint version 2; upgrade the older one",
+        ),
+        (PROTOCOL_VERSION + 1, "no protocol version in common; upgrade the older one"),
+    ] {
+        let mut config = homestate_net::build_https_config(&fixture.issue_credentials(1, 1)).unwrap();
+        Arc::make_mut(&mut config).alpn_protocols = vec![format!("homestate-sync/{}", version).into()];
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let accept = async { tokio_rustls::TlsAcceptor::from(config).accept(listener.accept().await?.0).await };
+        let error = tokio::join!(phone.sync_peer(&address), accept).0.unwrap_err();
+        assert!(matches!(error, Error::Untrusted { .. }) && error.to_string().contains(expected_message), "{error}");
+        assert_eq!(phone.list("").unwrap(), expected);
+    }
 }
 
 #[tokio::test]

@@ -11,13 +11,13 @@ use super::{
     uploader::MAX_BATCH_RAW_BYTES,
 };
 use crate::{
-    Cursor, DeviceId, Error, Position, Result, Version,
+    Cursor, DeviceId, Position, Result, Version,
     encoding::encode_positions,
     knowledge::VersionVector,
     log::{CatchUpEndCache, LogSource, RequiredBatch},
     record::Record,
     wire::{
-        CatchUpEnd, Features, Hello, LogChunk, Message, StagedCatchUp,
+        CatchUpEnd, Hello, LogChunk, Message, StagedCatchUp,
         resumption::{Extent, PartialMessage},
     },
 };
@@ -56,7 +56,6 @@ pub struct LogSender {
     was_interrupted: bool,
     has_low_bandwidth: bool,
     has_slow_upload: bool,
-    accepts_parts: bool,
     pub(super) max_batch_raw_bytes: usize,
 }
 
@@ -73,7 +72,6 @@ impl LogSender {
             was_interrupted: hello.partial.is_some(),
             has_low_bandwidth: has_low_bandwidth(hello),
             has_slow_upload: false,
-            accepts_parts: hello.features.contains(Features::REQUIRED_PARTS),
             max_batch_raw_bytes: MAX_BATCH_RAW_BYTES,
         };
         if let Some(staged) = hello.staged
@@ -240,17 +238,10 @@ impl LogSender {
                 (self.held, self.staging) = (delivered, None);
                 Ok(Some(Message::CatchUpEnd(CatchUpEnd { writes, ..end })))
             }
-            RequiredBatch::Oversized if self.accepts_parts => {
-                match staging.parts.start_parts(head, end.required_writes) {
-                    None => staging.parts.poll_part(log, head, &self.held, self.max_batch_raw_bytes),
-                    request => Ok(request),
-                }
-            }
-            RequiredBatch::Oversized => {
-                let cause = "this device has too many unsent writes to serve a catch-up to an earlier release; upgrade the \
-                             receiver, or sync this device with the cloud first";
-                Err(Error::Protocol(cause.to_owned()))
-            }
+            RequiredBatch::Oversized => match staging.parts.start_parts(head, end.required_writes) {
+                None => staging.parts.poll_part(log, head, &self.held, self.max_batch_raw_bytes),
+                request => Ok(request),
+            },
         }
     }
 

@@ -27,8 +27,8 @@ use crate::{
     request::{Request, Response},
     restore::{self, Generation},
     wire::{
-        CatchUpEnd, CloseReason, Features, Fragment, FragmentKind, Hello, ManifestMessage, Message, RequiredPart,
-        Welcome, Writes,
+        CatchUpEnd, CloseReason, Fragment, FragmentKind, Hello, ManifestMessage, Message, RequiredPart, Welcome,
+        Writes,
         packing::{is_link_slow, unpack_message},
         resumption::{Part, RemotePartial},
     },
@@ -104,8 +104,7 @@ pub struct Session {
     holder: Option<HolderId>,
     /// Present once the cloud has answered `Hello`.
     cloud_generation: Option<Generation>,
-    /// Present after `Welcome`.
-    features: Option<Features>,
+    is_welcomed: bool,
     upload_state: Option<UploadState>,
     /// Present once a peer has sent its `Hello`.
     log_sender: Option<LogSender>,
@@ -153,7 +152,7 @@ impl Session {
             peer: None,
             holder: None,
             cloud_generation: None,
-            features: None,
+            is_welcomed: false,
             upload_state: None,
             log_sender: None,
             log_receiver: LogReceiver::default(),
@@ -305,11 +304,6 @@ impl Session {
             self.control_messages.retain(|message| *message != PEER_BACKLOG_CONFIRMATION);
             self.queued_requests.push_back(Queued::new(PEER_BACKLOG_CONFIRMATION));
         }
-    }
-
-    /// Reports whether the other side's `Welcome` has listed `feature`.
-    pub fn has_feature(&self, feature: Features) -> bool {
-        self.features.unwrap_or_default().contains(feature)
     }
 
     pub fn get_statistics(&self) -> Statistics {
@@ -472,12 +466,6 @@ impl Session {
             self.next_id += u64::from(request.is_some());
             return Ok(request.map(|request| Message::Request { id: self.next_id, request }));
         }
-        if let Some(Queued { message: Message::Request { request: Request::Change(..), .. }, .. }) =
-            self.queued_requests.front()
-            && self.features.is_none()
-        {
-            return Ok(None);
-        }
         if !self.apply_send_deadline() {
             return Ok(None);
         }
@@ -502,8 +490,7 @@ impl Session {
         };
         // Before `Welcome`, the node may be unable to reach the gate.
         if deadline.get_pending_uptime_ms() > Some(self.now_ms)
-            && (self.features.is_none()
-                || self.count_unconfirmed_bytes(*id) as u64 > self.release_window.get_max_bytes(*id))
+            && (!self.is_welcomed || self.count_unconfirmed_bytes(*id) as u64 > self.release_window.get_max_bytes(*id))
         {
             // Later writes wait for this request, and not for the link.
             self.upload_state.iter_mut().for_each(|upload_state| upload_state.is_upload_exhausted = true);
@@ -533,11 +520,6 @@ impl Session {
 
     fn finalize_request(&self, message: Message) -> Message {
         match message {
-            Message::Request { id, request: Request::Change(_, request) }
-                if !self.has_feature(Features::ORDERED_CHANGES) =>
-            {
-                Message::Request { id, request: Request::Contract(*request) }
-            }
             Message::Request { id, request: Request::Contract(mut request) } => {
                 self.submission_ages.update_request(id, &mut request, self.now_ms);
                 Message::Request { id, request: Request::Contract(request) }
@@ -573,8 +555,8 @@ impl Session {
                 reply.into_iter().for_each(|reply| self.queue_control_message(reply));
                 hello.map_or(Ok(()), |(hello, manifest)| self.receive_hello(replica, &hello, manifest))?;
             }
-            Message::Welcome(Welcome { features, head, seen, partial, .. }) => {
-                self.features = Some(features);
+            Message::Welcome(Welcome { head, seen, partial, .. }) => {
+                self.is_welcomed = true;
                 if !is_peer {
                     self.remote_partial.accept_description(partial);
                     self.is_transfer_slow |= partial.is_some();
@@ -594,7 +576,7 @@ impl Session {
                 if !part_writes.is_empty() {
                     self.confirm_versions(part_writes);
                 }
-                if !end.required_writes.is_empty() && self.has_feature(Features::REQUIRED_DEPENDENCIES) {
+                if !end.required_writes.is_empty() {
                     replica.record_required_closure(&end.required_writes)?;
                 }
                 self.advance_log_sender(end.head.position);
@@ -702,7 +684,6 @@ impl Session {
     fn queue_hello(&mut self, replica_fields: Hello) -> Result<()> {
         let clock_request_count = self.submission_ages.record_hello(self.next_id, self.now_ms, self.round_trip_ms);
         let hello = Hello {
-            features: Features::SUPPORTED,
             partial: self.fragment_receiver.describe_partial(),
             request_count: self.unanswered.values().filter(|message| matches!(message, Message::Request { .. })).count()
                 as u32
@@ -739,7 +720,7 @@ impl Session {
             return Err(build_divergence_error());
         }
         let seen = super::get_seen(replica, &hello.knowledge.unpositioned)?;
-        let welcome = Welcome { features: hello.features.negotiate(), head, seen, ..Welcome::default() };
+        let welcome = Welcome { head, seen, ..Welcome::default() };
         self.control_messages.extend(ManifestContext::abridge_reply(manifest.as_ref(), Message::Welcome(welcome)));
         let is_new = self.peer.map_or(Ok(false), |peer| precedes_enrollment(replica, peer, cursor.position))?;
         let log_sender = self.log_sender.insert(LogSender::new(replica, hello, is_new)?);

@@ -99,10 +99,14 @@ impl Acceptor {
     pub async fn answer_hello<S: AsyncRead + AsyncWrite + Unpin>(&self, hello: ClientHello<S>) -> Result<Accepted<S>> {
         let is_offered = |endpoint: &&Endpoint| hello.offers_protocol(endpoint.protocol);
         let endpoint = self.endpoints.iter().find(is_offered).unwrap_or(&self.endpoints[0]);
+        let preferred_version = hello.find_preferred_version();
         let ClientHello { mut stream, input, sent_bytes, .. } = hello;
         let connection = Connection::Server(UnbufferedServerConnection::new(endpoint.config.clone())?);
         let mut handshake = Handshake::new(connection, input);
-        handshake.run(&mut stream, sent_bytes).await?;
+        let result = handshake.run(&mut stream, sent_bytes).await;
+        // A newer client accepts this release's version only to learn it.
+        preferred_version.map_or(Ok(()), |(protocol, version)| protocol.check_version(version))?;
+        result?;
         let state = &handshake.connection;
         let certificate = get_remote_certificate(state).map(<[u8]>::to_vec);
         // A ticket holds the certificate, but rustls does not verify it again. The next ticket is still unsent,
@@ -145,7 +149,7 @@ fn build_endpoint(credentials: &Credentials, protocol: Protocol, device_rule: Op
             builder.clear_root_hint_subjects().build().map_err(|error| Error::InvalidCredentials(error.to_string()))?
         }
     };
-    let alpn_names = protocol.list_alpn_names(protocol.get_versions());
+    let alpn_names = vec![protocol.build_alpn_name(protocol.get_version())];
     Ok(Endpoint { protocol, config: build_server_config(credentials, verifier, alpn_names)? })
 }
 

@@ -1,6 +1,6 @@
 //! The client side of a handshake.
 
-use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc};
 
 use homestate_core::membership::DeviceRecord;
 use rustls::{
@@ -87,7 +87,8 @@ impl Connector {
             Some((chain, key)) => builder.with_client_auth_cert(chain, key)?,
             None => builder.with_no_client_auth(),
         };
-        config.alpn_protocols = protocol.list_alpn_names(protocol.get_versions());
+        config.alpn_protocols =
+            (1..=protocol.get_version()).rev().map(|version| protocol.build_alpn_name(version)).collect();
         config.max_fragment_size = (protocol == Protocol::Sync).then_some(MAX_DEVICE_RECORD_BYTES);
         (config.resumption, config.enable_secret_extraction) = (Resumption::disabled(), true);
         Ok(Self {
@@ -112,9 +113,9 @@ impl Connector {
         self
     }
 
-    /// Offers `versions` instead of those of this release.
-    pub fn with_versions(mut self, versions: RangeInclusive<u16>) -> Self {
-        Arc::make_mut(&mut self.config).alpn_protocols = self.protocol.list_alpn_names(versions);
+    /// Offers only `version`, as another release does.
+    pub fn with_version(mut self, version: u16) -> Self {
+        Arc::make_mut(&mut self.config).alpn_protocols = vec![self.protocol.build_alpn_name(version)];
         self
     }
 

@@ -57,10 +57,16 @@ impl<S: AsyncRead + AsyncWrite + Unpin> ClientHello<S> {
         Ok(())
     }
 
-    /// Reports whether the client offers a version of `protocol` that this release speaks.
+    /// Reports whether the client offers the version of `protocol` that this release speaks.
     pub(super) fn offers_protocol(&self, protocol: Protocol) -> bool {
         let mut versions = self.alpn_names.iter().filter_map(|name| protocol.parse_version(name));
-        versions.any(|version| protocol.get_versions().contains(&version))
+        versions.any(|version| version == protocol.get_version())
+    }
+
+    /// Returns the protocol that the client prefers, and its version.
+    pub(super) fn find_preferred_version(&self) -> Option<(Protocol, u16)> {
+        let name = self.alpn_names.first()?;
+        Protocol::ALL.into_iter().find_map(|protocol| Some((protocol, protocol.parse_version(name)?)))
     }
 }
 

@@ -109,7 +109,8 @@ fn build_server_config(
 }
 
 fn parse_negotiated_version(state: &CommonState, protocol: Protocol) -> Result<u16> {
-    state.alpn_protocol().and_then(|name| protocol.parse_version(name)).ok_or(Error::ProtocolMismatch)
+    let version = state.alpn_protocol().and_then(|name| protocol.parse_version(name)).ok_or(Error::ProtocolMismatch)?;
+    protocol.check_version(version).map(|()| version)
 }
 
 fn get_remote_certificate(state: &CommonState) -> Option<&[u8]> {

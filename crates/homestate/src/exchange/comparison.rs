@@ -1,12 +1,11 @@
 //! Compares an earlier release's store with the cloud, once. Format version 1 has no checksums, so only that finds its
 //! damage, and a store of version 2 does not show whether it was migrated.
 
+use homestate_core as core;
 use homestate_core::{
-    self as core,
     comparison::{FIRST_AFTER_KEY, PageDigest},
     request::{Request, Response},
     sync::Session,
-    wire::Features,
 };
 
 use crate::{Error, Result, Store, StoreTransaction, store::COMPARISON_DOCUMENT};
@@ -29,11 +28,7 @@ impl Comparison {
 
     /// Sends the next page if that is due. `session` is a synchronized one with the cloud.
     pub fn send_page(&mut self, store: &Store, session: &mut Session) -> Result<()> {
-        if self.is_finished
-            || self.request.is_some()
-            || !session.has_feature(Features::COMPARISON)
-            || store.is_repairing()
-        {
+        if self.is_finished || self.request.is_some() || store.is_repairing() {
             return Ok(());
         }
         let page = store.read(|transaction| {

@@ -139,6 +139,7 @@ pub(super) fn translate_error(address: &str, error: homestate_net::Error) -> Err
         }
         Net::CertificateExpired => Error::CertificateExpired,
         Net::ProtocolMismatch
+        | Net::VersionMismatch { .. }
         | Net::UntrustedCertificate(_)
         | Net::CertificateRejected(_)
         | Net::InvalidCredentials(_) => Error::Untrusted { address, cause },

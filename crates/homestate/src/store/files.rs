@@ -271,10 +271,13 @@ impl Files {
     }
 }
 
-/// Reports whether `first_page` passes its check once it names this release's format.
-fn has_damaged_version(mut first_page: page::Page) -> bool {
-    first_page[USER_VERSION_OFFSET..][..4].copy_from_slice(&FORMAT_VERSION.to_be_bytes());
-    page::check_page(&mut first_page, 1) != Condition::Damaged
+/// Reports whether `first_page` passes its check once it names a format with checksums that this release reads.
+fn has_damaged_version(first_page: page::Page) -> bool {
+    (2..=FORMAT_VERSION).any(|version| {
+        let mut candidate = first_page;
+        candidate[USER_VERSION_OFFSET..][..4].copy_from_slice(&version.to_be_bytes());
+        page::check_page(&mut candidate, 1) != Condition::Damaged
+    })
 }
 
 /// Creates or empties a file that only the user can read, as it will hold a private key.

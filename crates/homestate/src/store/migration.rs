@@ -1,6 +1,7 @@
 //! Brings a store of an earlier format version to the current one.
 //!
-//! All steps run on a copy, so an interrupted migration leaves the old store intact.
+//! Version 1 (release 0.1.0) is converted on a copy, so an interrupted migration leaves the old store intact. Version 2
+//! (0.2.0 and 0.3.0) has the tables of version 3, so it is converted in place.
 
 use homestate_net::{Credentials, Identity};
 use rusqlite::Connection;
@@ -10,7 +11,7 @@ use super::{
     documents,
     state::State,
 };
-use crate::{Error, Result};
+use crate::{Error, Result, Store};
 
 /// Has the last key that was compared with the cloud's items, or `None` if no comparison is due. An earlier release's store lacks it.
 pub(crate) const COMPARISON_DOCUMENT: &str = "migration/compared-key";
@@ -20,6 +21,22 @@ pub(super) fn migrate_store(connection: &Connection) -> Result<()> {
     migrate_version_1(connection)?;
     connection.pragma_update(None, "user_version", FORMAT_VERSION)?;
     Ok(transaction.commit()?)
+}
+
+impl Store {
+    /// A store on a full disk still opens. Its first commit then raises the version.
+    pub(super) fn raise_format_version(&self) {
+        if !self.writer.lock().has_old_format {
+            return;
+        }
+        // A transaction commits only if it has changed a row.
+        let result = self.write_without_maintenance(|transaction| {
+            Ok(transaction.connection.execute("UPDATE state SET id = id", [])?)
+        });
+        if let Err(error) = result {
+            tracing::debug!(%error, "cannot raise the store's format version");
+        }
+    }
 }
 
 fn migrate_version_1(connection: &Connection) -> Result<()> {

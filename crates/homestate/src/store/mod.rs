@@ -225,6 +225,7 @@ impl Store {
             random: options.random.clone(),
             files,
         };
+        store.raise_format_version();
         if !store.is_repairing() {
             store.upgrade_pending_rows();
             store.initialize_revocations();

@@ -23,6 +23,8 @@ pub(super) struct Writer {
     /// Set by SQLite at each commit.
     wal_page_count: Arc<AtomicU32>,
     is_compaction_due: bool,
+    /// The next commit raises the format version, because earlier releases cannot read what it stores.
+    pub has_old_format: bool,
     /// The WAL may hold values that a compaction has erased, or its file is large.
     pub is_release_due: bool,
 }
@@ -37,6 +39,7 @@ impl Writer {
         }))?;
         let (state, last_local_version) = Default::default();
         Ok(Self {
+            has_old_format: database::read_format_version(&connection)? < database::FORMAT_VERSION,
             connection,
             item_cache,
             state,
@@ -111,7 +114,7 @@ impl Writer {
         store.files.iter().try_for_each(|files| files.monitor.sync_loaded_record())?;
         let (initial_state, initial_change_count) = (self.begin_transaction(store)?, self.connection.total_changes());
         self.item_cache.shrink_if_idle(store.get_clock().get_wall_time_ms());
-        let Self { connection, item_cache, state, last_local_version, is_compaction_due, .. } = self;
+        let Self { connection, item_cache, state, last_local_version, is_compaction_due, has_old_format, .. } = self;
         // A read or a token may name the versions of a transaction that fails, so the next write then takes a new actor.
         let initial_version = last_local_version.take();
         let mut transaction =
@@ -121,6 +124,9 @@ impl Writer {
             let has_changed = connection.total_changes() != initial_change_count;
             if has_changed || transaction.is_connection_exposed.get() {
                 *is_compaction_due = transaction.is_compaction_due()?;
+                if *has_old_format {
+                    connection.pragma_update(None, "user_version", database::FORMAT_VERSION)?;
+                }
                 let commit = || database::run_statement(connection, "COMMIT");
                 match &store.files {
                     Some(files) => files
@@ -128,6 +134,7 @@ impl Writer {
                         .run_commit(transaction.state.build_witness(transaction.last_local_version), commit)?,
                     None => commit()?,
                 }
+                *has_old_format = false;
                 transaction.publish_caller_writes();
                 if let Some(files) = store.files.as_ref().filter(|_| transaction.may_change_revocations) {
                     files.update_spare(connection);

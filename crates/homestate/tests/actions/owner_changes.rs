@@ -5,7 +5,6 @@ use homestate::{
     core::{
         EpochId, contract,
         request::{ChangeId, Request, Response},
-        wire::{Features, Message},
     },
 };
 use homestate_authority::Authority;
@@ -62,22 +61,4 @@ fn copy_of_a_forgotten_change_is_void_and_its_outcome_unknown() {
     (1..=64).for_each(|limit| drop(world.send_request(build_limit_request(limit)).unwrap()));
     assert!(matches!(world.send_as_operator(change), Ok(Response::Outdated { may_have_applied: true, .. })));
     assert_eq!(world.get_budget().limit, 64);
-}
-
-#[test]
-fn change_is_sent_without_its_id_to_an_authority_that_lacks_the_extension() {
-    let mut world = World::create_with_shares([0; 3]);
-    world.open_link(LAPTOP);
-    let query = Request::Change(ChangeId { id: 7, previous_id: None }, build_limit_request(5_000).into());
-    world.devices[LAPTOP].link.as_mut().unwrap().exchange.send_request(query);
-    world.step_device(LAPTOP, Vec::new());
-    let mut messages = world.take_cloud_messages(LAPTOP);
-    for message in &mut messages {
-        if let Message::Welcome(welcome) = message {
-            welcome.features = Features(0);
-        }
-    }
-    world.step_device(LAPTOP, messages);
-    world.deliver_messages();
-    assert_eq!(world.get_budget().limit, 5_000);
 }

@@ -6,12 +6,14 @@ use homestate_server::credentials::ClusterSecrets;
 use serde_json::json;
 
 use super::{
-    CREATE_HOUSEHOLD, CREDENTIALS_DIRECTORY, NOTE_COUNT, copy_directory, get_fixture_directory, session, start_node,
+    CREATE_HOUSEHOLD, CREDENTIALS_DIRECTORY, NOTE_COUNT, SHARE_AMOUNT, UNSENT_AMOUNT, copy_directory,
+    get_fixture_directory, start_node,
 };
 use crate::support::*;
 
 fn write_history(laptop: &Device, phone: &Device) {
     laptop.set_up_contracts();
+    laptop.call(&["budget", "split", "weekly", &format!("{}={SHARE_AMOUNT}", laptop.id)]);
     let build_note =
         |index| format!("{}\n", json!({ "key": format!("note/{index:03}"), "value": format!("ü{index}") }));
     phone.run_with_input(&["import", "-"], (0..NOTE_COUNT).map(build_note).collect::<String>()).expect_json(0);
@@ -70,18 +72,13 @@ fn write_fixtures() {
     fs::copy(cluster.get_config_path(1), output_directory.join("node.toml")).unwrap();
 
     laptop.call(&["put", "unsynced", "from the laptop"]);
+    let spend = json!({ "budget": "weekly", "amount": UNSENT_AMOUNT });
+    let groceries = json!({ "request_id": "groceries", "kind": "buy_groceries", "spend": spend });
+    laptop.submit_action(&groceries, &["--offline"]).expect_json(0);
     let mut action = laptop.plan_booking("held");
     action.as_object_mut().unwrap().remove("executor");
     laptop.submit_action(&action, &["--offline"]).expect_json(3);
     copy_directory(&laptop.directory, &output_directory.join("test-only-device"));
     fs::copy(laptop.directory.join("store.lock"), output_directory.join("test-only-device/store.lock")).unwrap();
     copy_directory(&fixture.get_path("state/homestate/guards"), &output_directory.join("guards"));
-
-    restart_node(&mut fixture);
-    phone.call(&["put", "remote", "from the phone"]);
-    phone.call(&["sync"]);
-    let recordings = fixture.runtime.block_on(session::record_session(&fixture, &laptop));
-    for (name, recording) in session::FILE_NAMES.into_iter().zip(recordings) {
-        fs::write(output_directory.join(name), recording).unwrap();
-    }
 }

@@ -20,11 +20,14 @@ use serde_json::json;
 use crate::support::*;
 
 const RELEASE: &str = "0.1.0";
-const RELEASES: [&str; 2] = [RELEASE, version_2::RELEASE];
+const RELEASES: [&str; 2] = [RELEASE, "0.2.0"];
 const CREDENTIALS_DIRECTORY: &str = "test-only-credentials";
 /// Returns the existing household, because of the external id.
 const CREATE_HOUSEHOLD: [&str; 6] = ["household", "create", "--name", "test-only", "--external-id", "customer-1"];
 const NOTE_COUNT: usize = 200;
+/// From release 0.3.0 on, the stored device has a share, and has spent a part of it offline.
+const SHARE_AMOUNT: u64 = 4_000;
+const UNSENT_AMOUNT: u64 = 1_200;
 
 fn get_fixture_directory(release: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(release)
@@ -285,19 +288,24 @@ fn rollback_guard_lists_the_local_commit() {
 }
 
 #[test]
-fn version_1_session_is_refused_and_its_write_is_uploaded_after_the_upgrade() {
-    let fixture = start_stored_node();
-    let laptop = copy_stored_device(&fixture);
-    let credentials = session::issue_credentials(&fixture, &laptop);
-    let frames = session::read_frames(&get_fixture_directory(RELEASE).join(session::FILE_NAMES[0]));
-    let error = fixture.runtime.block_on(session::replay_frames(&fixture, &credentials, 1, &frames)).unwrap_err();
-    assert!(matches!(error, homestate_net::Error::ProtocolMismatch), "{error}");
-    assert!(error.to_string().contains("upgrade"), "{error}");
-    let reader = join_new_device(&fixture);
-    assert_eq!(reader.call(&["get", "unsynced"])["versions"], json!([]));
+fn device_of_an_earlier_release_is_refused_and_uploads_after_its_upgrade() {
+    for (release, protocol_version) in RELEASES.into_iter().zip([1, 2, 2]) {
+        let fixture = start_release_node(release);
+        let laptop = copy_release_device(&fixture, release);
+        let credentials = session::issue_credentials(&fixture, &laptop);
+        let result = fixture.runtime.block_on(session::connect_with_version(&fixture, &credentials, protocol_version));
+        assert!(matches!(result, Err(homestate_net::Error::ProtocolMismatch)), "{result:?}");
+        let log_path = fixture.cluster.get_directory().get_node_directory(1).join("node.log");
+        let expected = format!("version 3 of the Sync protocol, and the remote endpoint version {protocol_version}");
+        wait_until("the node names both versions", || fs::read_to_string(&log_path).unwrap().contains(&expected));
+        let reader = join_new_device(&fixture);
+        assert_eq!(reader.call(&["get", "unsynced"])["versions"], json!([]));
 
-    let address = fixture.cluster.get_directory().get_nodes()[0].device_address.clone();
-    fixture.runtime.block_on(session::sync_device(&laptop.directory, address));
-    reader.call(&["sync"]);
-    assert_eq!(reader.get_values("unsynced"), ["from the laptop"]);
+        let address = fixture.cluster.get_directory().get_nodes()[0].device_address.clone();
+        fixture.runtime.block_on(session::sync_device(&laptop.directory, address));
+        reader.call(&["sync"]);
+        assert_eq!(reader.get_values("unsynced"), ["from the laptop"]);
+        let header = fs::read(laptop.directory.join("store.sqlite")).unwrap();
+        assert_eq!(header[60..64], homestate::FORMAT_VERSION.to_be_bytes(), "SQLite's user_version");
+    }
 }

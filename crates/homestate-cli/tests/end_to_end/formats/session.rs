@@ -1,24 +1,17 @@
-//! Records and reads the frames of a sync session, without TLS.
+//! Connects a stored device to a node whose address it does not know.
 
-use std::{fs, io, path::Path, sync::Arc, time::SystemTime};
+use std::{io, path::Path, sync::Arc, time::SystemTime};
 
-use bytes::{Buf, Bytes};
 use futures::future::BoxFuture;
 use homestate::{
     BootTime, BoxedStream, Clock, Dialer, Options, TcpDialer,
     action::{MemoryGuard, RollbackGuard},
 };
-use homestate_core::{
-    escrow::{GuardState, HolderId},
-    limits::MAX_MESSAGE_BYTES,
-};
-use homestate_net::{Acceptor, Connector, Credentials, DeviceIdentity, Framed, Protocol, TlsStream, connect_tcp};
+use homestate_core::escrow::{GuardState, HolderId};
+use homestate_net::{Connector, Credentials, DeviceIdentity, Protocol, connect_tcp};
 use homestate_server::credentials::ClusterSecrets;
-use tokio::net::{TcpListener, TcpStream};
 
 use crate::support::{Device, Fixture, TIMEOUT};
-
-pub const FILE_NAMES: [&str; 2] = ["device-to-cloud.frames", "cloud-to-device.frames"];
 
 /// Connects to one address instead of those in the store.
 struct FixedDialer(String);
@@ -85,54 +78,12 @@ pub fn issue_credentials(fixture: &Fixture, device: &Device) -> Credentials {
     load_secrets(fixture).authority.issue_device_credentials(&identity, now_s).unwrap()
 }
 
-async fn connect_to_node(
-    fixture: &Fixture,
-    connector: Connector,
-) -> homestate_net::Result<Framed<TlsStream<TcpStream>>> {
-    let stream = connect_tcp(&fixture.cluster.get_directory().get_nodes()[0].device_address).await?;
-    Ok(Framed::new(connector.connect(stream).await?.stream, MAX_MESSAGE_BYTES))
-}
-
-/// Syncs `device` through a proxy, and returns the frames of each direction in the order of [`FILE_NAMES`].
-pub async fn record_session(fixture: &Fixture, device: &Device) -> [Vec<u8>; 2] {
-    let credentials = issue_credentials(fixture, device);
-    let acceptor = Acceptor::for_node(&load_secrets(fixture).authority.issue_node_credentials(1, &[]).unwrap());
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let run_proxy = async {
-        let accepted = acceptor.unwrap().accept(listener.accept().await.unwrap().0).await.unwrap();
-        let upstream = connect_to_node(fixture, Connector::for_node(&credentials, Protocol::Sync).unwrap()).await;
-        let mut ends = [Framed::new(accepted.stream, MAX_MESSAGE_BYTES), upstream.unwrap()];
-        let mut recordings = [Vec::new(), Vec::new()];
-        loop {
-            let [device_end, node_end] = &mut ends;
-            let (index, frame) = tokio::select! {
-                frame = device_end.receive_frame() => (0, frame),
-                frame = node_end.receive_frame() => (1, frame),
-            };
-            let Ok(frame) = frame else { return recordings };
-            recordings[index].extend([&(frame.len() as u32).to_le_bytes(), &frame[..]].concat());
-            ends[1 - index].queue_frame(&frame).unwrap();
-            let _ = ends[1 - index].flush().await;
-        }
-    };
-    tokio::join!(run_proxy, sync_device(&device.directory, listener.local_addr().unwrap().to_string())).0
-}
-
-pub fn read_frames(path: &Path) -> Vec<Bytes> {
-    let mut bytes = Bytes::from(fs::read(path).unwrap());
-    std::iter::from_fn(|| bytes.try_get_u32_le().ok().map(|length| bytes.split_to(length as usize))).collect()
-}
-
-/// Sends `frames` in a session of protocol `version`, and returns the node's first answer.
-pub async fn replay_frames(
+/// Runs the handshake of a device whose release speaks `version` of the sync protocol.
+pub async fn connect_with_version(
     fixture: &Fixture,
     credentials: &Credentials,
     version: u16,
-    frames: &[Bytes],
-) -> homestate_net::Result<Bytes> {
-    let connector = Connector::for_node(credentials, Protocol::Sync)?.with_versions(version..=version);
-    let mut framed = connect_to_node(fixture, connector).await?;
-    frames.iter().try_for_each(|frame| framed.queue_frame(frame))?;
-    framed.flush().await?;
-    framed.receive_frame().await
+) -> homestate_net::Result<()> {
+    let stream = connect_tcp(&fixture.cluster.get_directory().get_nodes()[0].device_address).await?;
+    Connector::for_node(credentials, Protocol::Sync)?.with_version(version).connect(stream).await.map(drop)
 }

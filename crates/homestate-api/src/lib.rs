@@ -7,8 +7,8 @@
 mod error;
 #[cfg(feature = "http")]
 pub mod http;
+pub mod input;
 mod item;
-mod json;
 mod local;
 mod operations;
 mod table;
@@ -21,9 +21,9 @@ pub use homestate_core::{
 
 pub use self::{
     error::{Error, ErrorCode, Result},
+    input::parse_json,
     item::*,
-    json::parse_json,
-    local::{DefaultHandler, LocalBackend},
+    local::{DefaultHandler, HandlerLock, LocalBackend},
     operations::*,
     table::*,
 };

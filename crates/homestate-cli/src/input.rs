@@ -1,14 +1,19 @@
 //! Reads the files that commands take. `-` is standard input.
 
 use std::{
+    any::TypeId,
     fs,
-    io::{self, BufRead, BufReader, Read, Write},
-    path::Path,
+    io::{self, BufReader, Read, Write},
+    path::{Path, PathBuf},
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail};
-use encoding_rs::DecoderResult;
+use anyhow::{Context, Result};
+use clap::{
+    Arg, Command,
+    builder::{PathBufValueParser, TypedValueParser},
+};
+use homestate_api::input;
 use serde::de::DeserializeOwned;
 use tempfile::SpooledTempFile;
 
@@ -24,8 +29,9 @@ pub fn describe_path(path: &Path) -> String {
     if path == "-" { "standard input".to_owned() } else { path.display().to_string() }
 }
 
-fn open_input(path: &Path) -> io::Result<Box<dyn Read>> {
-    Ok(if path == "-" { Box::new(io::stdin()) } else { Box::new(fs::File::open(path)?) })
+fn open_input(path: &Path) -> io::Result<BufReader<Box<dyn Read>>> {
+    let input: Box<dyn Read> = if path == "-" { Box::new(io::stdin()) } else { Box::new(fs::File::open(path)?) };
+    Ok(BufReader::with_capacity(CHUNK_BYTES, input))
 }
 
 fn describe_read_failure(path: &Path) -> String {
@@ -40,32 +46,24 @@ pub fn read_bytes(path: &Path) -> Result<Vec<u8>> {
     Ok(bytes)
 }
 
-/// Reads UTF-8, or UTF-16 that starts with a byte-order mark, and writes it to `output` as UTF-8.
+/// Writes the text at `path` to `output` as UTF-8.
 pub fn copy_text(path: &Path, output: &mut impl Write) -> Result<()> {
-    let mut input =
-        BufReader::with_capacity(CHUNK_BYTES, open_input(path).with_context(|| describe_read_failure(path))?);
-    let (mut decoder, mut text, mut line_number) = (encoding_rs::UTF_8.new_decoder(), vec![0; CHUNK_BYTES], 1);
-    loop {
-        let bytes = input.fill_buf().with_context(|| describe_read_failure(path))?;
-        let is_last = bytes.is_empty();
-        let (result, read_bytes, text_bytes) = decoder.decode_to_utf8_without_replacement(bytes, &mut text, is_last);
-        input.consume(read_bytes);
-        line_number += text[..text_bytes].iter().filter(|byte| **byte == b'\n').count();
-        if let DecoderResult::Malformed(..) = result {
-            let encoding = decoder.encoding().name();
-            bail!("{}: line {line_number} is not valid {encoding}; save the file as UTF-8", describe_path(path));
-        }
-        output.write_all(&text[..text_bytes]).with_context(|| format!("cannot spool {}", describe_path(path)))?;
-        if is_last {
-            return Ok(());
-        }
-    }
+    open_input(path).and_then(|input| input::copy_text(input, output)).with_context(|| describe_read_failure(path))
 }
 
 pub fn read_text(path: &Path) -> Result<String> {
-    let mut bytes = Vec::new();
-    copy_text(path, &mut bytes)?;
-    Ok(String::from_utf8(bytes)?)
+    open_input(path).and_then(input::decode_text).with_context(|| describe_read_failure(path))
+}
+
+/// Makes each path argument of `command` and of its subcommands go through [`input::expand_path`].
+pub fn expand_path_arguments(command: Command) -> Command {
+    let expand = |argument: Arg| match argument.get_value_parser().type_id() == TypeId::of::<PathBuf>() {
+        true => {
+            argument.value_parser(PathBufValueParser::new().try_map(|path| input::expand_path(&path, Path::new("."))))
+        }
+        false => argument,
+    };
+    command.mut_args(expand).mut_subcommands(expand_path_arguments)
 }
 
 pub fn read_json<T: DeserializeOwned>(path: &Path, description: &str) -> Result<T> {

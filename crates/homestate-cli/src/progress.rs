@@ -1,9 +1,11 @@
 //! One progress line on standard error, shown only on a terminal and only for a slow command.
 
 use std::{
-    io::{IsTerminal, stderr},
+    io::{IsTerminal, Write, stderr},
     time::{Duration, Instant},
 };
+
+use crate::logging::LogWriter;
 
 pub const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -24,7 +26,7 @@ impl ProgressLine {
 
     pub fn update(&mut self, text: &str) {
         if self.updated_at.elapsed() >= UPDATE_INTERVAL && self.is_enabled() {
-            eprint!("\r\x1b[K{text}");
+            let _ = LogWriter.write(format!("\r\x1b[K{text}").as_bytes());
             (self.updated_at, self.is_visible) = (Instant::now(), true);
         }
     }
@@ -33,7 +35,7 @@ impl ProgressLine {
 impl Drop for ProgressLine {
     fn drop(&mut self) {
         if self.is_visible {
-            eprint!("\r\x1b[K");
+            let _ = LogWriter.write(b"\r\x1b[K");
         }
     }
 }

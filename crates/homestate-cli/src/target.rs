@@ -21,6 +21,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     daemon::{DaemonClient, Endpoint, reserve_files},
     exec::EffectCommand,
+    signals::ExitDeferral,
 };
 
 /// How long a command waits for another short command to release the store.
@@ -104,22 +105,23 @@ impl Target {
 
     /// Calls `operation` while `command` is the handler of the effects that match `filter`. The
     /// command runs in this process, with its environment, even if a daemon holds the store.
-    /// It returns once every effect that it has taken is finished.
+    /// It returns once every effect that it has taken is finished. A stop signal waits for that too.
     pub async fn call_with_handler<O: Operation>(
         &self,
         operation: O,
         command: Option<EffectCommand>,
         filter: StreamEffects,
     ) -> Result<O::Response> {
-        let (client, command) = match (self, command) {
-            (Self::Daemon(client), Some(command)) => (client, command),
-            (Self::Local(backend), Some(command)) => {
+        let Some(command) = command else { return Ok(self.call(operation).await?) };
+        let deferral = ExitDeferral::begin()?;
+        let client = match self {
+            Self::Daemon(client) => client,
+            Self::Local(backend) => {
                 command.register(backend, filter);
-                let response = self.call(operation).await;
+                let response = deferral.run_until_stopped(self.call(operation)).await;
                 backend.stop_effects(Duration::ZERO).await;
-                return Ok(response?);
+                return Ok(deferral.end(response).await?);
             }
-            (_, None) => return Ok(self.call(operation).await?),
         };
         let filter = command.limit_filter(filter);
         let stream_id = format!("{:032x}", rand::random::<u128>());
@@ -127,7 +129,7 @@ impl Target {
             client.stream_effects(&StreamEffects { stream_id: Some(stream_id.clone()), ..filter }).await?;
         let stream_end = CancellationToken::new();
         let call = async {
-            let response = client.call(operation).await;
+            let response = deferral.run_until_stopped(client.call(operation)).await;
             // An effect may be on its way, so the daemon ends the stream.
             if client.build_handler_client().call(CloseEffectStream { stream_id }).await.is_ok() {
                 stream_end.run_until_cancelled(client.wait_for_failed_probe()).await;
@@ -153,7 +155,8 @@ impl Target {
             stream_end.cancel();
             running.join_all().await;
         };
-        Ok(tokio::join!(call, run_effects).0?)
+        let (response, ()) = tokio::join!(call, run_effects);
+        Ok(deferral.end(response).await?)
     }
 
     /// Submits an action while `command` is the handler of its effect. A connected daemon sends a held action as soon as

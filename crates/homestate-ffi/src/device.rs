@@ -1,13 +1,13 @@
 //! The device object.
 
-use std::{sync::Arc, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
 use homestate::{Options, PageRequest, action::FileGuard};
-use homestate_api::{Availability, Backend, LocalBackend, find_operation, parse_json};
+use homestate_api::{Availability, Backend, LocalBackend, find_operation, input::expand_path, parse_json};
 use homestate_core::{
     contract::{ActionId, Outcome, Report},
     escrow::BudgetDefinition,
@@ -42,11 +42,17 @@ impl Drop for Device {
     }
 }
 
-fn build_options(guard_directory: Option<String>) -> Options {
-    match guard_directory {
-        Some(directory) => Options { guard: Arc::new(FileGuard::new(directory)), ..Options::default() },
+fn expand_directory(directory: &str) -> Result<PathBuf> {
+    expand_path(directory.as_ref(), ".".as_ref()).map_err(|error| HomestateError::InvalidInput(error.to_string()))
+}
+
+fn build_options(guard_directory: Option<String>) -> Result<Options> {
+    Ok(match guard_directory {
+        Some(directory) => {
+            Options { guard: Arc::new(FileGuard::new(expand_directory(&directory)?)), ..Options::default() }
+        }
         None => Options::default(),
-    }
+    })
 }
 
 impl Device {
@@ -83,8 +89,13 @@ impl Device {
     /// excluded from backups; by default it is under `XDG_STATE_HOME`.
     #[uniffi::constructor(default(guard_directory = None))]
     pub fn join(directory: String, name: String, invite: String, guard_directory: Option<String>) -> Result<Self> {
-        let (process, options) = (Process::get_current()?, build_options(guard_directory));
-        let device = process.runtime.block_on(homestate::Device::join(directory, &name, &invite, options))?;
+        let (process, options) = (Process::get_current()?, build_options(guard_directory)?);
+        let device = process.runtime.block_on(homestate::Device::join(
+            expand_directory(&directory)?,
+            &name,
+            &invite,
+            options,
+        ))?;
         Ok(Self::from_device(process, device))
     }
 
@@ -94,7 +105,8 @@ impl Device {
     pub fn new(directory: String, guard_directory: Option<String>, accept_loss: bool) -> Result<Self> {
         let process = Process::get_current()?;
         let _context = process.runtime.enter();
-        let device = homestate::Device::open(directory, Options { accept_loss, ..build_options(guard_directory) })?;
+        let options = Options { accept_loss, ..build_options(guard_directory)? };
+        let device = homestate::Device::open(expand_directory(&directory)?, options)?;
         Ok(Self::from_device(process, device))
     }
 

@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use homestate_api::input::expand_path;
 use homestate_consensus::NodeInfo;
 use homestate_storage::StorageOptions;
 use serde::{Deserialize, Serialize};
@@ -19,7 +20,7 @@ pub const CONFIG_FORMAT_VERSION: u32 = 1;
 pub const NODE_PLACEHOLDER: &str = "{node}";
 pub const PORTS_PER_NODE: u16 = 10;
 
-/// Relative paths are resolved against the directory of the file.
+/// Relative paths are resolved against the directory of the file, and `~` is the home directory.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
@@ -180,11 +181,18 @@ impl Config {
         config.validate().with_context(|| format!("{} is invalid", path.display()))?;
         let path = std::path::absolute(path)?;
         let base = path.parent().unwrap_or(&path);
-        let paths = [&mut config.data_directory, &mut config.credentials_directory];
-        let webhooks = config.webhooks.values_mut();
-        let webhook_paths = webhooks.flat_map(|webhook| webhook.ca_file.iter_mut().chain([&mut webhook.secret_file]));
-        for path in paths.into_iter().chain(&mut config.test_controls_file).chain(webhook_paths) {
-            *path = base.join(&*path);
+        let mut paths = vec![
+            ("data_directory", &mut config.data_directory),
+            ("credentials_directory", &mut config.credentials_directory),
+        ];
+        paths.extend(config.test_controls_file.as_mut().map(|path| ("test_controls_file", path)));
+        for webhook in config.webhooks.values_mut() {
+            paths.push(("secret_file", &mut webhook.secret_file));
+            paths.extend(webhook.ca_file.as_mut().map(|path| ("ca_file", path)));
+        }
+        for (name, value) in paths {
+            *value = base
+                .join(expand_path(value, base).with_context(|| format!("{name} in {} is invalid", path.display()))?);
         }
         Ok(config)
     }

@@ -187,7 +187,7 @@ impl NodeSecrets {
 }
 
 pub(crate) fn read_token(path: &Path) -> Result<String> {
-    let token = files::read_text(path)?.trim().to_owned();
+    let token = homestate_api::input::read_token_file(path)?;
     ensure!(token.len() >= MIN_TOKEN_BYTES, "the token in {} is shorter than {MIN_TOKEN_BYTES} bytes", path.display());
     Ok(token)
 }

@@ -20,7 +20,7 @@ pub fn write_private_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()>
 }
 
 pub fn read_text(path: &Path) -> Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+    Ok(homestate_api::input::read_text_file(path)?)
 }
 
 pub fn read_toml<T: serde::de::DeserializeOwned>(path: &Path) -> Result<T> {

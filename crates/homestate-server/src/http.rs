@@ -4,9 +4,10 @@ use std::sync::{Arc, OnceLock};
 
 use axum::{
     Extension, Json, Router,
+    body::{HttpBody, to_bytes},
     extract::{DefaultBodyLimit, FromRequest, Request, State},
-    http::Method,
-    middleware::{Next, from_fn, from_fn_with_state},
+    http::{Method, header::CONTENT_LENGTH},
+    middleware::{Next, from_fn, from_fn_with_state, map_response_with_state},
     response::Response,
     routing::{get, post},
 };
@@ -52,7 +53,7 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for JsonBody<T> {
 
     async fn from_request(request: Request, state: &S) -> NodeResult<Self> {
         let body = Bytes::from_request(request, state).await.map_err(NodeError::from_invalid_input)?;
-        serde_json::from_slice(&body)
+        homestate_api::parse_json(&body)
             .map(Self)
             .map_err(|error| NodeError::from_invalid_input(format!("invalid body: {error}")))
     }
@@ -76,6 +77,8 @@ fn build_routes(node: &Arc<Node>) -> Router<Arc<Node>> {
         .merge(protect(admin_routes, Api::Admin).route_layer(from_fn(log_operation)))
         .merge(protect(service_api::build_router(), Api::Service))
         .fallback(async || NodeError::from(Error::NotFound("the path".to_owned())))
+        .layer(map_response_with_state(node.clone(), redact_directories))
+        .layer(from_fn(homestate_api::http::require_utf8_target))
         .layer(from_fn(homestate_api::http::announce_close))
 }
 
@@ -126,6 +129,23 @@ async fn log_operation(request: Request, next: Next) -> Response {
     let response = next.run(request).await;
     tracing::info!(%method, path = uri.path(), status = response.status().as_u16(), "admin operation");
     response
+}
+
+/// Replaces this node's directories in an error's body with the names of their settings.
+async fn redact_directories(State(node): State<Arc<Node>>, response: Response) -> Response {
+    if !response.status().is_server_error() || response.body().size_hint().exact().is_none() {
+        return response;
+    }
+    let (mut parts, body) = response.into_parts();
+    let mut text = String::from_utf8_lossy(&to_bytes(body, usize::MAX).await.unwrap_or_default()).into_owned();
+    let config = &node.config;
+    for (path, name) in
+        [(&config.credentials_directory, "<credentials_directory>"), (&config.data_directory, "<data_directory>")]
+    {
+        text = text.replace(path.to_string_lossy().trim_end_matches('/'), name);
+    }
+    parts.headers.remove(CONTENT_LENGTH);
+    Response::from_parts(parts, text.into())
 }
 
 /// Fails on a node that a load balancer should avoid.

@@ -14,8 +14,10 @@ use axum::{
     body::{Body, to_bytes},
     extract::Request as HttpRequest,
     http::{self, HeaderMap, StatusCode, header},
+    middleware::Next,
     response::{IntoResponse, Response as HttpResponse},
 };
+use percent_encoding::percent_decode_str;
 use subtle::ConstantTimeEq;
 
 pub use self::{
@@ -29,6 +31,8 @@ use crate::{Access, Availability, Backend, Error, ErrorCode, Response, Result, f
 
 /// A full transaction, with room for JSON escapes and read tokens.
 pub const MAX_BODY_BYTES: usize = 64 << 20;
+/// Makes nginx pass each event of a stream on at once.
+pub const NO_BUFFERING_HEADER: [(&str, &str); 1] = [("x-accel-buffering", "no")];
 pub const CHANGE_STREAM_PATH: &str = "changes/stream";
 
 impl IntoResponse for Error {
@@ -52,6 +56,15 @@ impl IntoResponse for Error {
 pub fn get_bearer_token(headers: &HeaderMap) -> Option<&[u8]> {
     let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     scheme.eq_ignore_ascii_case("bearer").then(|| token.trim().as_bytes())
+}
+
+/// Middleware. A decoder would replace the invalid bytes of a path or a query, and so name another key.
+pub async fn require_utf8_target(request: HttpRequest, next: Next) -> Result<HttpResponse> {
+    let target = request.uri().path_and_query().map_or("", |target| target.as_str());
+    if percent_decode_str(target).decode_utf8().is_err() {
+        return Err(Error::invalid_input("the path or the query is not percent-encoded UTF-8; a literal % is %25"));
+    }
+    Ok(next.run(request).await)
 }
 
 fn reject_method(name: &str, method: &http::Method, allowed: &'static str) -> HttpResponse {

@@ -18,7 +18,7 @@ use serde::Serialize;
 use tokio::time::timeout;
 
 use super::{
-    MemoryReservation, PAGE_BYTES, SMALL_BODY_BYTES,
+    MemoryReservation, NO_BUFFERING_HEADER, PAGE_BYTES, SMALL_BODY_BYTES,
     deferred::{encode_json, insert_values},
 };
 use crate::{Backend, Changes, Error, Operation, Result};
@@ -57,7 +57,8 @@ pub(super) async fn stream_changes(
         Some((page.unwrap_or_else(|_| Some(build_chunks(KEEPALIVE_COMMENT.into())))?, pages))
     });
     let body = Body::from_stream(first_events.chain(later_events.flatten()).flat_map(split_chunk));
-    Ok(([(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-cache")], body).into_response())
+    let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-cache")];
+    Ok((headers, NO_BUFFERING_HEADER, body).into_response())
 }
 
 fn build_chunks(text: Vec<u8>) -> Chunks {

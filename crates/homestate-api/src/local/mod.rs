@@ -2,6 +2,7 @@
 
 mod callers;
 mod effects;
+mod handler_lock;
 
 use std::{io::BufRead, sync::Arc, time::Duration};
 
@@ -10,8 +11,8 @@ use homestate::{Caller, Device, StoreTransaction};
 use tokio::task::block_in_place;
 use tokio_stream::wrappers::WatchStream;
 
-pub use self::effects::DefaultHandler;
 use self::{callers::Callers, effects::EffectRouter};
+pub use self::{effects::DefaultHandler, handler_lock::HandlerLock};
 use crate::{Backend, Error, ErrorCode, Imported, Operation, PendingEffect, Request, Response, Result, StreamEffects};
 
 const PERMIT_TIMEOUT: Duration = Duration::from_secs(3);

@@ -8,8 +8,8 @@ use tokio::task::block_in_place;
 
 use super::{read::build_page_error, sync::OPTIONAL_SYNC_TIMEOUT};
 use crate::{
-    Action, ActionState, ActionStatus, LocalBackend, Outcome, Report, Result, convert_timeout, local::ExecuteOnDevice,
-    resolve_limit,
+    Action, ActionState, ActionStatus, Error, ErrorCode, HandlerLock, LocalBackend, Outcome, Report, Result,
+    convert_timeout, local::ExecuteOnDevice, resolve_limit,
 };
 
 pub const DEFAULT_ACTION_TIMEOUT_S: f64 = 15.0;
@@ -149,6 +149,14 @@ pub struct ReportOutcome {
 impl ExecuteOnDevice for ReportOutcome {
     async fn execute(self, backend: &LocalBackend) -> Result<ActionStatus> {
         let (Self { request_id, report }, caller) = (self, Some(backend.get_action_caller()));
+        // Such a report frees the idempotency key, so the effect could happen twice.
+        if matches!(report.outcome, Outcome::Failed | Outcome::NotRun)
+            && backend.get_device().get_directory().is_some_and(|path| HandlerLock::is_held(path, &request_id))
+        {
+            let message =
+                format!("{request_id:?} has a pending effect: its handler is running; report after it has ended");
+            return Err(Error::new(ErrorCode::Conflict, message));
+        }
         Ok(match backend.require_cloud() {
             Ok(device) => device.sync_and_report_outcome(caller, &request_id, report, OPTIONAL_SYNC_TIMEOUT).await?,
             Err(_) => block_in_place(|| backend.get_device().report_outcome_as(caller, &request_id, report))?,

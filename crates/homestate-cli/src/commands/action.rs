@@ -80,7 +80,7 @@ pub async fn run_command(command: ActionCommand, directory: &DirectoryArgs, is_j
     let status = match command {
         ActionCommand::Submit { file, offline, timeout, exec } => {
             let action: Action = read_json(&file, "action")?;
-            let (target, command) = (open_target()?, exec.build_command());
+            let (target, command) = (open_target()?, exec.build_command(directory.get_path()));
             if command.is_some() && lacks_executor(&target, &action).await? {
                 eprintln!("warning: --exec does not run, because the action has no \"executor\": \"device\"");
             }

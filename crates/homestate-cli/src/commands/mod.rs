@@ -16,7 +16,7 @@ use anyhow::Result;
 use clap::{CommandFactory, Subcommand};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::{Cli, demo, output::Output};
+use crate::{Cli, demo, exec, output::Output};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -34,6 +34,8 @@ pub enum Command {
     Server(server::Args),
     /// Print a shell completion script
     Completions { shell: clap_complete::Shell },
+    #[command(hide = true)]
+    SuperviseHandler(exec::SupervisorArgs),
 }
 
 /// Runs outside any runtime, so that each command builds the one it needs.
@@ -44,6 +46,7 @@ pub fn run_command(command: Command, is_json: bool) -> Result<Output> {
         Command::Cluster(command) => cluster::run_command(command),
         Command::Household(command) => household::run_command(command),
         Command::Server(args) => server::run_command(args),
+        Command::SuperviseHandler(args) => Ok(exec::run_supervisor(args).map(|()| Output::default())?),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "homestate", &mut script);
@@ -64,7 +67,9 @@ fn run_on_runtime(command: impl Future<Output = Result<Output>>) -> Result<Outpu
     let result = runtime.block_on(async {
         // With a handler, a write past the file size limit is an error and does not kill the process.
         let _file_size_signal = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
-        command.await
+        let result = command.await;
+        exec::wait_for_supervisors().await;
+        result
     });
     // A read of standard input cannot be cancelled, so the runtime's threads are not awaited.
     runtime.shutdown_background();

@@ -10,6 +10,7 @@ use homestate_api::Operation;
 use serde::Serialize;
 
 use crate::{
+    logging::print_line,
     output::Output,
     target::{DirectoryArgs, Target},
 };
@@ -73,7 +74,7 @@ pub async fn print_pages<P: Page, O: Operation<Response = P>>(
     }
     let mut summary = Output::default();
     if let Err(error) = result {
-        eprintln!("error: {error}");
+        print_line(format_args!("error: {error}"));
         summary.exit_code = 1;
     }
     Ok(summary)

@@ -26,6 +26,9 @@ pub fn run_command(args: Args) -> Result<Output> {
     // The Raft log, the household files and a backup directory hold every household's data unencrypted.
     // SAFETY: `umask` has no memory effects.
     unsafe { libc::umask(0o077) };
+    // Log rotation sends SIGHUP, and a node has no file to open again.
+    // SAFETY: `signal` has no memory effects.
+    unsafe { libc::signal(libc::SIGHUP, libc::SIG_IGN) };
     homestate_server::run_server(config)?;
     Ok(Output::default())
 }

@@ -24,6 +24,7 @@ use crate::{
     daemon::reserve_files,
     exec::ExecArgs,
     input::{parse_seconds, read_json, read_text},
+    logging::print_line,
     output::{Output, escape_controls},
     progress::{ProgressLine, UPDATE_INTERVAL},
     target::{DirectoryArgs, Target},
@@ -127,7 +128,7 @@ pub async fn run_sync(arguments: SyncArgs, directory: &DirectoryArgs) -> Result<
         accept_loss: arguments.accept_loss,
     };
     let report = tokio::select! {
-        report = target.sync_backlog(request, arguments.exec.build_command()) => report?,
+        report = target.sync_backlog(request, arguments.exec.build_command(directory.get_path())) => report?,
         never = show_sync_progress(target) => match never {},
     };
     let text = format!(
@@ -138,11 +139,11 @@ pub async fn run_sync(arguments: SyncArgs, directory: &DirectoryArgs) -> Result<
     if let Some(lost) = &report.lost {
         let has_lost_writes = lost.may_include_user_data();
         let severity = if has_lost_writes { "error" } else { "warning" };
-        eprintln!("{severity}: the store was damaged, and its repair lost {lost}");
+        print_line(format_args!("{severity}: the store was damaged, and its repair lost {lost}"));
         output.exit_code = has_lost_writes.into();
     }
     if let Some(error) = &report.error {
-        eprintln!("error: {error}");
+        print_line(format_args!("error: {error}"));
         output.exit_code = 1;
     }
     Ok(output)
@@ -202,7 +203,7 @@ pub async fn run_verify(target: &Target) -> Result<Output> {
     let verification = target.call(Verify {}).await?;
     let mut output = Output::new(&verification, verification.to_string());
     if !verification.is_intact() {
-        eprintln!("error: the store is damaged; run `homestate sync` to repair it");
+        print_line("error: the store is damaged; run `homestate sync` to repair it");
         output.exit_code = 1;
     }
     Ok(output)

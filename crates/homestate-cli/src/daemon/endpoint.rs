@@ -103,11 +103,9 @@ pub fn get_token_path(directory: &Path) -> PathBuf {
 
 pub fn load_or_create_token(directory: &Path) -> Result<String> {
     let path = get_token_path(directory);
-    match fs::read_to_string(&path) {
-        Ok(token) if !token.trim().is_empty() => Ok(token.trim().to_owned()),
-        Err(error) if error.kind() != ErrorKind::NotFound => {
-            Err(error).context(format!("cannot read {}", path.display()))
-        }
+    match homestate_api::input::read_token_file(&path) {
+        Ok(token) if !token.is_empty() => Ok(token),
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
         _ => {
             let token = format!("{:032x}{:032x}", rand::random::<u128>(), rand::random::<u128>());
             write_locked_file(&path, &token)?;

@@ -21,8 +21,8 @@ use homestate::{Clock, SystemClock};
 use homestate_api::{
     Availability, Error, ErrorCode, LocalBackend, Result,
     http::{
-        CHANGE_STREAM_PATH, MemoryBudget, announce_close, build_openapi_document, limit_memory, serve_operation,
-        verify_bearer_token,
+        CHANGE_STREAM_PATH, MemoryBudget, NO_BUFFERING_HEADER, announce_close, build_openapi_document, limit_memory,
+        require_utf8_target, serve_operation, verify_bearer_token,
     },
 };
 
@@ -54,6 +54,7 @@ pub fn build_router(backend: LocalBackend, token: String) -> Router {
             verify_same_origin(request.headers())?;
             Ok(next.run(request).await)
         }))
+        .layer(middleware::from_fn(require_utf8_target))
         .layer(middleware::from_fn(announce_close))
         .with_state(backend)
 }
@@ -96,7 +97,7 @@ async fn stream_effects(State(backend): State<LocalBackend>, request: Request) -
     let events = backend.subscribe_effects(filter).map(|effect| {
         Ok::<_, Infallible>(Event::default().event("effect").json_data(effect).expect("an effect has only string keys"))
     });
-    Ok((headers, Sse::new(events).keep_alive(KeepAlive::default())).into_response())
+    Ok((headers, NO_BUFFERING_HEADER, Sse::new(events).keep_alive(KeepAlive::default())).into_response())
 }
 
 fn verify_same_origin(headers: &HeaderMap) -> Result<()> {

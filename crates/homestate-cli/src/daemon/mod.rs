@@ -21,11 +21,7 @@ use futures::FutureExt;
 use homestate_api::{LocalBackend, record_sync_time};
 use homestate_core::membership::sync_time::SYNC_TIME_RESOLUTION_MS;
 use serde_json::json;
-use tokio::{
-    net::TcpListener,
-    signal::unix::{SignalKind, signal},
-    time::Instant,
-};
+use tokio::{net::TcpListener, time::Instant};
 
 pub use self::{
     client::DaemonClient,
@@ -34,6 +30,7 @@ pub use self::{
 use crate::{
     exec::{ExecArgs, get_max_connections},
     output::Output,
+    signals::listen_for_stop_signal,
     target::{LOCK_RETRY_INTERVAL, LOCK_TIMEOUT, Target},
 };
 
@@ -72,17 +69,6 @@ fn parse_address(text: &str) -> Result<SocketAddr> {
     addresses.min_by_key(SocketAddr::is_ipv6).context("the host has no address")
 }
 
-/// Installs the handlers of SIGINT and SIGTERM now. The future completes at the first signal.
-pub fn listen_for_shutdown() -> Result<impl Future<Output = ()>> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    Ok(async move {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
-    })
-}
-
 async fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
     TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
 }
@@ -103,7 +89,7 @@ async fn open_backend(directory: &Path) -> Result<LocalBackend> {
 
 pub async fn run_daemon(arguments: ServeArgs, directory: &Path, is_json: bool) -> Result<Output> {
     ensure!(arguments.http.ip().is_loopback(), "--http {} is not a loopback address", arguments.http);
-    let shutdown_signal = listen_for_shutdown()?;
+    let shutdown_signal = listen_for_stop_signal()?;
     let backend = open_backend(directory).await?.with_cloud_disabled(arguments.offline);
     let device = backend.get_device().clone();
     let http_listener = bind_listener(arguments.http).await?;
@@ -122,17 +108,19 @@ pub async fn run_daemon(arguments: ServeArgs, directory: &Path, is_json: bool) -
         listen_address: peer_listener.as_ref().map(|listener| listener.get_address()),
         token: endpoint::load_or_create_token(directory)?,
     };
-    if let Some(command) = arguments.exec.build_command() {
+    if let Some(command) = arguments.exec.build_command(directory) {
         command.register(&backend, Default::default());
     }
     if !arguments.offline {
         device.start_background_sync();
     }
     let publication = endpoint.publish(directory)?;
-    describe_endpoint(&endpoint, directory).print(is_json)?;
+    // Standard output may be the log too.
+    let description = describe_endpoint(&endpoint, directory);
+    std::thread::spawn(move || description.print(is_json));
     // The default limit of 1,024 is too low for a hub, and a lower one still works.
     let _ = homestate_server::raise_descriptor_limit();
-    let max_connections = get_max_connections(arguments.exec.build_command().is_some());
+    let max_connections = get_max_connections(arguments.exec.build_command(directory).is_some());
     let run_until_stopped = async {
         tokio::select! {
             () = record_sync_times(&backend) => {}

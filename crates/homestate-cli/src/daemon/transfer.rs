@@ -1,7 +1,7 @@
 //! The daemon's `import` and `export`, in bounded memory. A slow client of either holds no lock that others need.
 
 use std::{
-    io::{self, BufReader, BufWriter, Read, Seek, Write},
+    io::{self, BufRead, BufReader, BufWriter, Read, Seek, Write},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -14,7 +14,7 @@ use axum::{
 };
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use homestate_api::{Error, ErrorCode, Imported, Result};
+use homestate_api::{Error, ErrorCode, Imported, Result, input::copy_text};
 use tempfile::SpooledTempFile;
 use tokio::{sync::mpsc, task::block_in_place, time::timeout};
 use tokio_stream::wrappers::ReceiverStream;
@@ -41,7 +41,8 @@ fn reject_parameters(uri: &Uri) -> Result<()> {
 /// The whole body is spooled first, because an import is one transaction.
 pub async fn import_lines(CallerBackend(backend): CallerBackend, uri: Uri, body: Body) -> Result<Json<Imported>> {
     reject_parameters(&uri)?;
-    let mut spool = create_spool(backend.get_device().get_directory().unwrap_or(Path::new(".")));
+    let directory = backend.get_device().get_directory().unwrap_or(Path::new("."));
+    let mut spool = create_spool(directory);
     let build_spool_error = |error| Error::new(ErrorCode::Internal, format!("cannot spool the import: {error}"));
     let build_timeout_error = |_| Error::invalid_input(format!("the body was idle for {IMPORT_IDLE_TIMEOUT:?}"));
     let (mut chunks, mut total_bytes) = (body.into_data_stream(), 0);
@@ -54,7 +55,17 @@ pub async fn import_lines(CallerBackend(backend): CallerBackend, uri: Uri, body:
         block_in_place(|| spool.write_all(&chunk)).map_err(build_spool_error)?;
     }
     spool.rewind().map_err(build_spool_error)?;
-    backend.import_lines(BufReader::with_capacity(CHUNK_BYTES, spool)).map(Json)
+    let mut lines = BufReader::with_capacity(CHUNK_BYTES, spool);
+    if let [0xfe, 0xff, ..] | [0xff, 0xfe, ..] = lines.fill_buf().map_err(build_spool_error)? {
+        let mut decoded = create_spool(directory);
+        block_in_place(|| copy_text(lines, &mut decoded)).map_err(|error| match error.kind() {
+            io::ErrorKind::InvalidData => Error::invalid_input(error),
+            _ => build_spool_error(error),
+        })?;
+        decoded.rewind().map_err(build_spool_error)?;
+        lines = BufReader::with_capacity(CHUNK_BYTES, decoded);
+    }
+    backend.import_lines(lines).map(Json)
 }
 
 /// Passes the lines to the client. Once that is slow, it spools the rest, so that the export releases its snapshot.

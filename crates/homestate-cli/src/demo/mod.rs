@@ -14,15 +14,15 @@ use homestate_server::launcher::{ClusterDirectory, ClusterOptions, LocalCluster}
 use serde_json::json;
 
 use self::runner::Runner;
-use crate::{daemon::listen_for_shutdown, output::Output};
+use crate::{output::Output, signals::listen_for_stop_signal};
 
 pub async fn run_demo(is_json: bool) -> Result<Output> {
-    let shutdown_signal = listen_for_shutdown()?;
+    let shutdown_signal = listen_for_stop_signal()?;
     let directory = tempfile::Builder::new().prefix("homestate-demo-").tempdir()?;
     let runner = Runner { program: env::current_exe()?, directory: directory.path().to_owned(), is_quiet: is_json };
     tokio::select! {
         result = run_scenarios(&runner) => result,
-        () = shutdown_signal => bail!("the demo was interrupted"),
+        _ = shutdown_signal => bail!("the demo was interrupted"),
     }
 }
 

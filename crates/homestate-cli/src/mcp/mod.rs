@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use clap::Args;
-use homestate_api::{Action, CancelAction, Empty, Get, GetActionStatus, ListBudgets, ShowBudget, ShowPolicy};
+use homestate_api::{Action, CancelAction, Empty, GetActionStatus, ListBudgets, ShowBudget, ShowPolicy};
 use rmcp::{
     RoleServer, ServerHandler, ServiceExt,
     model::{CallToolResult, ContentBlock, Implementation, ServerCapabilities, ServerConfig},
@@ -30,8 +30,8 @@ use tokio::sync::Mutex;
 use self::{
     delivery::Delivery,
     queue::{Preempted, QueuedCall},
-    rights::{WriteRights, parse_allowed_prefix},
-    session::Session,
+    rights::{UnreadItem, WriteRights, parse_allowed_prefix},
+    session::{Session, WriteMode},
     transport::{Parameters, StdioTransport},
 };
 use crate::{
@@ -49,7 +49,8 @@ pub struct McpArgs {
     /// Never connect; an action that needs the gate is held
     #[arg(long)]
     offline: bool,
-    /// Let the model write under this prefix with the device's rights, not only a member's; may be repeated
+    /// Let the model replace and delete the policy's required_reads under this prefix, and write there with the
+    /// device's rights, not only a member's; may be repeated
     #[arg(long = "allow-write", value_name = "PREFIX", value_parser = parse_allowed_prefix)]
     allowed_prefixes: Vec<String>,
     #[command(flatten)]
@@ -81,6 +82,18 @@ struct RememberParameters {
     #[serde(deserialize_with = "homestate_api::deserialize_value")]
     #[schemars(with = "String", required)]
     value: Option<String>,
+    /// Replace the stored value although you have not recalled it.
+    #[serde(default)]
+    overwrite: bool,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+struct ForgetParameters {
+    key: String,
+    /// Delete the stored value although you have not recalled it.
+    #[serde(default)]
+    overwrite: bool,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -111,7 +124,11 @@ struct Server {
 pub async fn run_server(arguments: McpArgs, directory: DirectoryArgs) -> Result<Output> {
     drop(Target::open(&directory)?);
     let rights = WriteRights::new(arguments.allowed_prefixes);
-    let session = Arc::new(Mutex::new(Session::new(rights, arguments.exec.build_command(), arguments.offline)));
+    let session = Arc::new(Mutex::new(Session::new(
+        rights,
+        arguments.exec.build_command(directory.get_path()),
+        arguments.offline,
+    )));
     let transport = StdioTransport::start(session.lock().await.queue.clone());
     let result = Server { directory, session: session.clone() }.serve(transport).await?.waiting().await;
     // The SDK waits only 5 s for a running call. The lock is kept until the exit, so that no other call starts.
@@ -166,7 +183,12 @@ fn build_tool_result(result: Result<String>) -> CallToolResult {
     match result {
         Ok(text) => CallToolResult::success(vec![ContentBlock::text(text)]),
         Err(error) => {
-            CallToolResult::error(vec![ContentBlock::text(json!({ "error": format!("{error:#}") }).to_string())])
+            let mut document = json!({ "error": format!("{error:#}") });
+            if let Some(unread) = error.downcast_ref::<UnreadItem>() {
+                document["code"] = json!(homestate_api::ErrorCode::Conflict);
+                document["item"] = pages::summarize_item(&unread.item);
+            }
+            CallToolResult::error(vec![ContentBlock::text(document.to_string())])
         }
     }
 }
@@ -185,21 +207,24 @@ impl Server {
         .await
     }
 
-    /// Save a value. It works offline. A concurrent write by another device is kept too, as a conflict.
+    /// Save a value. It works offline. A concurrent write by another device is kept too, as a conflict. Recall a key
+    /// before you replace its value.
     #[tool]
     async fn remember(&self, call: Parameters<RememberParameters>) -> CallToolResult {
         self.run_tool(call, async |session, target, input| {
             anyhow::ensure!(input.value.is_some(), "value is null; call forget to delete a key");
-            session.write_item(target, input.key, input.value, false).await
+            session.write_item(target, input.key, input.value, WriteMode::from_overwrite(input.overwrite)).await
         })
         .await
     }
 
-    /// Delete a key.
+    /// Delete a key that you have recalled.
     #[tool]
-    async fn forget(&self, call: Parameters<Get>) -> CallToolResult {
-        self.run_tool(call, async |session, target, input| session.write_item(target, input.key, None, false).await)
-            .await
+    async fn forget(&self, call: Parameters<ForgetParameters>) -> CallToolResult {
+        self.run_tool(call, async |session, target, input| {
+            session.write_item(target, input.key, None, WriteMode::from_overwrite(input.overwrite)).await
+        })
+        .await
     }
 
     /// List the items that have concurrent versions.
@@ -217,7 +242,7 @@ impl Server {
     async fn resolve_conflict(&self, call: Parameters<ResolveParameters>) -> CallToolResult {
         self.run_tool(call, async |session, target, input| {
             anyhow::ensure!(input.value.is_some() != input.delete, "pass exactly one of value and delete");
-            session.write_item(target, input.key, input.value, true).await
+            session.write_item(target, input.key, input.value, WriteMode::Resolve).await
         })
         .await
     }

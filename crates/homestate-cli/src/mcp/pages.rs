@@ -163,6 +163,11 @@ impl PagedRead {
     }
 }
 
+/// Returns `item` as `recall` shows it, or only its first part if it exceeds a page.
+pub fn summarize_item(item: &Item) -> Value {
+    split_item(item.clone()).swap_remove(0).document
+}
+
 fn split_item(Item { key, conflict, versions, token }: Item) -> Vec<Entry> {
     let build_entry = |document: Value| Entry { byte_count: document.to_string().len() + 1, document, token: None };
     let mut entries = vec![build_entry(json!({ "key": key, "conflict": conflict, "versions": versions }))];

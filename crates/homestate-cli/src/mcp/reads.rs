@@ -86,13 +86,24 @@ impl ReadLog {
         self.item_tokens.get(key).cloned()
     }
 
-    /// Returns the declared read of `key`. Without an item token, that is an unfinished one.
-    pub fn get_key_token(&self, key: &str) -> Option<ReadToken> {
-        self.declared.get(&(key.to_owned(), false)).cloned()
+    /// Returns the read that a write of `key` supersedes. It may be unfinished.
+    pub fn find_token(&self, key: &str) -> Option<ReadToken> {
+        let get_declared = || self.declared.get(&(key.to_owned(), false)).cloned();
+        self.get_item_token(key).or_else(get_declared).or_else(|| self.get_prefix_token(key))
+    }
+
+    /// Reports whether the model has seen the versions of `key`, or that it is absent.
+    pub fn has_seen(&self, key: &str) -> bool {
+        self.item_tokens.contains_key(key) || self.is_declared(key)
+    }
+
+    /// Reports whether an unfinished action of the model writes `key`.
+    pub fn is_write_expected(&self, key: &str) -> bool {
+        self.expected_writes.values().flatten().any(|expected| expected == key)
     }
 
     /// Returns the read of the longest prefix of `key`. If the model has no item token, it saw `key` absent.
-    pub fn get_prefix_token(&self, key: &str) -> Option<ReadToken> {
+    fn get_prefix_token(&self, key: &str) -> Option<ReadToken> {
         let covering = self.declared.iter().rfind(|((name, is_prefix), _)| *is_prefix && key.starts_with(name));
         covering.map(|(_, token)| token.clone())
     }

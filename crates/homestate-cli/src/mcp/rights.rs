@@ -1,7 +1,10 @@
 //! What the model may write: what a member may, plus the prefixes of `--allow-write`, and never a grant.
+//!
+//! Outside those prefixes it may only add to the keys that the policy requires an action to read. Otherwise it could
+//! remove a rule, and then act against it.
 
 use anyhow::{Result, bail, ensure};
-use homestate_api::{GetStatus, ListDevices, Policy};
+use homestate_api::{GetStatus, Item, ListDevices, Policy};
 use homestate_core::{
     Principal, Role,
     contract::GRANT_PREFIX,
@@ -15,6 +18,14 @@ pub fn parse_allowed_prefix(prefix: &str) -> Result<String> {
     ensure!(!prefix.starts_with(GRANT_PREFIX), "the MCP server never writes a grant");
     validate_allowed_prefix(prefix)?;
     Ok(prefix.to_owned())
+}
+
+/// Refuses a write that would supersede a value which the model has not seen.
+#[derive(Debug, thiserror::Error)]
+#[error("{:?} has a value that you have not recalled, so nothing was changed; {remedy}", item.key)]
+pub struct UnreadItem {
+    pub item: Item,
+    pub remedy: &'static str,
 }
 
 pub struct WriteRights {
@@ -37,6 +48,13 @@ impl WriteRights {
         Ok(())
     }
 
+    /// Reports whether the model may only add `key`.
+    pub fn is_protected(&self, policy: &Policy, key: &str) -> bool {
+        let covers_key = |name: &String| key == name || (name.ends_with('/') && key.starts_with(name));
+        policy.kinds.values().flat_map(|kind| &kind.required_reads).any(covers_key)
+            && !self.allowed_prefixes.iter().any(|prefix| key.starts_with(prefix))
+    }
+
     /// Returns the rights that the cloud checks for a write of `keys`.
     pub fn build_delegation(&self, keys: &[&str]) -> Delegation {
         let is_used = |prefix: &&String| keys.iter().any(|key| key.starts_with(*prefix));
@@ -55,4 +73,16 @@ impl WriteRights {
         self.principal = info.map(|info| build_principal(info.member));
         Ok(self.principal.clone().unwrap_or_else(|| build_principal(String::new())))
     }
+}
+
+/// Fails unless a write of `value` adds the protected `item`, or repeats its only value.
+pub fn require_addition(item: &Item, value: Option<&[u8]>) -> Result<()> {
+    let is_kept = |version: &homestate_api::ItemVersion| version.value.as_deref().map(str::as_bytes) == value;
+    ensure!(
+        value.is_some() && !item.conflict && item.versions.iter().all(is_kept),
+        "{:?} is under the policy's required_reads, where you may add keys, but not replace or delete them; ask the \
+         user to change it, or to start this server with --allow-write",
+        item.key
+    );
+    Ok(())
 }

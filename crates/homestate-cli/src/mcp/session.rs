@@ -22,7 +22,7 @@ use super::{
     pages::{PageRecord, PagedRead},
     queue::{CallQueue, Preempted},
     reads::ReadLog,
-    rights::WriteRights,
+    rights::{UnreadItem, WriteRights, require_addition},
 };
 use crate::{
     exec::EffectCommand,
@@ -51,6 +51,23 @@ pub struct Session {
     is_offline: bool,
 }
 
+/// What a write may supersede.
+#[derive(Clone, Copy, PartialEq)]
+pub enum WriteMode {
+    /// The version that the model has seen.
+    Replace,
+    /// That, or the current one if the model has not read the key.
+    Overwrite,
+    /// The versions of a conflict that the model has seen.
+    Resolve,
+}
+
+impl WriteMode {
+    pub fn from_overwrite(overwrite: bool) -> Self {
+        if overwrite { Self::Overwrite } else { Self::Replace }
+    }
+}
+
 /// What the server adds to an action of the model.
 #[derive(Clone)]
 struct Attachment {
@@ -59,6 +76,8 @@ struct Attachment {
     reads: Vec<ReadToken>,
     /// Replaces [`Executor::Default`].
     default_executor: Executor,
+    /// The server's own reads of the written keys that it has checked. The writes supersede only what those saw.
+    checked_reads: Vec<ReadToken>,
     /// The submission ended with an error, so the store may lack the action.
     is_unconfirmed: bool,
 }
@@ -163,28 +182,40 @@ impl Session {
         document
     }
 
-    /// Writes `value`, or deletes if it is `None`. Only a resolution supersedes a whole conflict.
+    /// Writes `value`, or deletes if it is `None`.
     pub async fn write_item(
         &mut self,
         target: &Target,
         key: String,
         value: Option<String>,
-        is_resolution: bool,
+        mode: WriteMode,
     ) -> Result<Value> {
-        self.rights.check_write(target, &target.call(ShowPolicy {}).await?, &key, value.is_none()).await?;
+        let policy = target.call(ShowPolicy {}).await?;
+        self.rights.check_write(target, &policy, &key, value.is_none()).await?;
         self.reads.absorb_action_writes(target).await?;
         let replaces = self.reads.get_item_token(&key);
-        if is_resolution {
+        if mode == WriteMode::Resolve {
             ensure!(replaces.is_some(), "recall {key:?} or call list_conflicts first, to see every version");
         } else {
             let is_flagged = replaces.as_ref().is_some_and(|token| token.read.is_flagged);
             ensure!(!is_flagged, "{key:?} is in conflict; call resolve_conflict");
         }
-        let replaces =
-            replaces.or_else(|| self.reads.get_key_token(&key)).or_else(|| self.reads.get_prefix_token(&key));
+        let mut replaces = self.reads.find_token(&key);
         let is_covered = replaces.as_ref().is_none_or(|token| token.read.coverage == Coverage::AllItems);
         ensure!(is_covered, "an unfinished recall covers {key:?}; recall the key, or the remaining pages");
-        let write = ItemWrite { key: key.clone(), deleted: value.is_none(), value, replaces, ..ItemWrite::default() };
+        let (is_protected, overwrite) = (self.rights.is_protected(&policy, &key), mode == WriteMode::Overwrite);
+        if is_protected || (replaces.is_none() && !overwrite) {
+            let item = target.call(Get { key: key.clone() }).await?;
+            if is_protected {
+                require_addition(&item, value.as_deref().map(str::as_bytes))?;
+            } else if !item.versions.is_empty() {
+                bail!(UnreadItem { item, remedy: "recall it first, or repeat the call with overwrite: true" });
+            }
+            // A version that arrives after this check is kept as a conflict.
+            replaces = Some(item.token);
+        }
+        let write =
+            ItemWrite { key: key.clone(), deleted: value.is_none(), value, value_base64: None, replaces, overwrite };
         let allowed_prefixes = self.rights.build_delegation(&[&key]).allowed_prefixes.to_vec();
         let version = target.call(DelegatedWrite { write, allowed_prefixes }).await?.version;
         self.reads.absorb_own_writes(target, &[(key.clone(), version)]).await;
@@ -211,7 +242,8 @@ impl Session {
         let request_id = action.request_id.clone();
         let written_keys: Vec<String> = action.writes.iter().map(|write| write.key.clone()).collect();
         let session = (!written_keys.is_empty()).then(|| self.name.clone());
-        let session_reads = written_keys.iter().filter_map(|key| self.reads.get_item_token(key)).collect();
+        let mut session_reads: Vec<_> = written_keys.iter().filter_map(|key| self.reads.get_item_token(key)).collect();
+        session_reads.extend(attachment.checked_reads.iter().cloned());
         let request = SubmitAction { action, offline: self.is_offline, timeout_s: None, session, session_reads };
         let result = target.submit_action(request, self.effect_command.clone()).await;
         let error_code = result.as_ref().err().and_then(|error| Some(error.downcast_ref::<Error>()?.code));
@@ -260,12 +292,10 @@ impl Session {
         self.remove_unsaved_attachment(target, &action.request_id).await?;
         let earlier = self.attachments.get(&action.request_id).cloned();
         // A retry gets its decision whatever the policy says now. Its attached reads declare the model's rights.
-        if earlier.as_ref().is_none_or(|earlier| earlier.action_hash != action_hash) {
-            for write in &action.writes {
-                self.rights.check_write(target, &policy, &write.key, write.value.is_none()).await?;
-            }
-        }
+        let is_retry = earlier.as_ref().is_some_and(|earlier| earlier.action_hash == action_hash);
         self.reads.absorb_action_writes(target).await?;
+        let checked_reads =
+            if is_retry { Vec::new() } else { self.check_action_writes(target, &policy, &action).await? };
         let attachment = match earlier {
             Some(earlier) => earlier,
             None => {
@@ -277,6 +307,7 @@ impl Session {
                     action_hash,
                     reads: self.list_attached_reads(target, &action).await?,
                     default_executor,
+                    checked_reads,
                     is_unconfirmed: false,
                 }
             }
@@ -286,6 +317,40 @@ impl Session {
         }
         action.reads.extend(attachment.reads.iter().cloned());
         Ok((action, attachment))
+    }
+
+    /// Applies the rules of `remember` and `forget`, and returns the reads that this took.
+    async fn check_action_writes(
+        &mut self,
+        target: &Target,
+        policy: &Policy,
+        action: &Action,
+    ) -> Result<Vec<ReadToken>> {
+        let mut checked_reads = Vec::new();
+        if action.writes.is_empty() {
+            return Ok(checked_reads);
+        }
+        // After a restart of the server, a retry finds its own writes. The store saves no second action under its id.
+        let is_saved = match target.call(GetActionStatus { request_id: action.request_id.clone() }).await {
+            Ok(status) => status.device == target.call(GetStatus {}).await?.device,
+            Err(_) => false,
+        };
+        for write in &action.writes {
+            let (key, is_protected) = (&write.key, self.rights.is_protected(policy, &write.key));
+            self.rights.check_write(target, policy, key, write.value.is_none()).await?;
+            let is_expected = self.reads.is_write_expected(key);
+            if is_saved || (!is_protected && (is_expected || self.reads.has_seen(key))) {
+                continue;
+            }
+            let item = target.call(Get { key: key.clone() }).await?;
+            if is_protected {
+                require_addition(&item, write.value.as_deref().filter(|_| !is_expected))?;
+            } else if !item.versions.is_empty() {
+                bail!(UnreadItem { item, remedy: "recall it, and submit the action again" });
+            }
+            checked_reads.push(item.token);
+        }
+        Ok(checked_reads)
     }
 
     /// An action that a failed submission has not saved gets the current reads.
@@ -327,8 +392,8 @@ impl Session {
             ),
             (_, Some(Reason::Conflict)) => (
                 self.reads.find_covering_reads(keys),
-                "An item that you read has concurrent versions. Ask the user which is right, call resolve_conflict, \
-                 make each call in recall, and submit with a new request_id.",
+                "An item that you read has concurrent versions. Ask the user which is right, call resolve_conflict \
+                 or, if that is refused, let the user resolve it, make each call in recall, and submit with a new request_id.",
             ),
             (_, Some(Reason::MissingRead)) => (
                 keys.iter().map(build_required_read).collect(),

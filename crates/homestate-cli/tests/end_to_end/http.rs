@@ -47,7 +47,12 @@ impl HttpClient {
         Self { base_url: self.base_url.clone(), headers: others.chain([(name, value.to_owned())]).collect() }
     }
 
-    pub fn send_request(&self, method: &str, path: &str, body: String) -> ureq::http::Response<ureq::Body> {
+    pub fn send_request(
+        &self,
+        method: &str,
+        path: &str,
+        body: impl ureq::AsSendBody,
+    ) -> ureq::http::Response<ureq::Body> {
         let request = ureq::http::Request::builder().method(method).uri(format!("{}/{path}", self.base_url));
         let request = self.headers.iter().fold(request, |request, (name, value)| request.header(*name, value));
         AGENT.run(request.body(body).unwrap()).unwrap()
@@ -68,7 +73,7 @@ impl HttpClient {
 
     pub fn open_stream(&self, path: &str) -> EventStream {
         let response = self.send_request("GET", path, String::new());
-        assert_eq!(response.status(), 200);
+        assert_eq!((response.status().as_u16(), response.headers()["x-accel-buffering"].as_bytes()), (200, &b"no"[..]));
         EventStream(Box::new(BufReader::new(response.into_body().into_reader())))
     }
 }
@@ -151,6 +156,9 @@ pub fn check_errors(client: &HttpClient) {
     }
     let lowercase = client.with_header("authorization", &client.headers[0].1.replace("Bearer", "bearer"));
     assert_eq!(lowercase.fetch("GET", "get?key=a", Value::Null).0, 200);
+    for path in ["get?key=caf%E9", "get?key=off/50%de", "list?prefix=%FF", "changes/stream?prefix=%C3", "g%E9t?key=a"] {
+        assert_eq!(get_status(client, "GET", path, Value::Null), 400, "{path}");
+    }
     assert_eq!(get_status(client, "GET", "absent", Value::Null), 404);
     assert_eq!(get_status(client, "GET", "action/status?request_id=absent", Value::Null), 404);
 }

@@ -1,6 +1,7 @@
 //! `homestate mcp`, through the client of the official Rust SDK.
 
 mod delegation;
+mod overwrites;
 mod own_writes;
 mod raw;
 mod renewal;
@@ -89,7 +90,7 @@ fn conflict_blocks_actions_until_the_model_resolves_it() {
     laptop.call(&["put", "rule/seat", "window"]);
     sync_devices(&[&phone, &laptop]);
     let _daemon = laptop.start_daemon(&[]);
-    let agent = Agent::connect(&laptop);
+    let agent = Agent::connect_with(&laptop, &["--allow-write=rule/"]);
     let resolution = json!({ "key": "rule/seat", "value": "aisle" });
     assert!(agent.call_tool("resolve_conflict", resolution.clone())["error"].is_string());
     assert_eq!(agent.call_tool("recall", json!({ "prefix": "rule/" }))["items"][0]["conflict"], true);

@@ -68,6 +68,8 @@ fun main(arguments: Array<String>) {
     check(laptop.getItem("seat").conflict)
     laptop.setBudget("weekly", 1000UL, "EUR", "week")
     check(laptop.verify().intact)
+    check("\"phone\"" in laptop.call("device/list", "{}"))
+    check(runCatching { laptop.call("absent", "{}") }.exceptionOrNull() is HomestateException.NotFound)
 
     listOf(laptop, phone).forEach { device -> device.use { it.shutDown() } }
     println("The Kotlin test passed.")

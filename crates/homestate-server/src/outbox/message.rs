@@ -12,7 +12,7 @@ use homestate_core::{
 use http_body_util::Full;
 use hyper::{
     Request, Uri,
-    header::{AUTHORIZATION, CONTENT_TYPE, HOST},
+    header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, HOST, USER_AGENT},
 };
 use percent_encoding::percent_decode_str;
 use ring::{digest, hmac};
@@ -47,7 +47,7 @@ pub(super) struct Secrets(Vec<hmac::Key>);
 
 impl Secrets {
     pub fn load(path: &Path) -> Result<Self> {
-        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let text = crate::files::read_text(path)?;
         Self::parse(&text).with_context(|| format!("{} is invalid", path.display()))
     }
 
@@ -92,6 +92,8 @@ pub(super) fn build_request(
     let mut request = Request::post(format!("{}{query}", url.path()))
         .header(HOST, url.port().map_or_else(|| host.to_owned(), |port| format!("{host}:{port}")))
         .header(CONTENT_TYPE, "application/json")
+        .header(USER_AGENT, concat!("homestate/", env!("CARGO_PKG_VERSION")))
+        .header(ACCEPT, "application/json, */*;q=0.1")
         .header("accept-encoding", "identity")
         .header("idempotency-key", key)
         .header("webhook-id", &id)

@@ -32,6 +32,7 @@ use super::{
 use crate::archive::LeaseExpiry;
 
 const MAX_RESPONSE_BYTES: usize = 64 << 10;
+const MAX_RESPONSE_HEADERS: usize = 4096;
 const MAX_CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a target that answered 410 gets no request, unless the operator pauses and resumes the outbox.
 const GONE_SUSPENSION: Duration = Duration::from_secs(3600);
@@ -135,7 +136,7 @@ impl Target {
             let stream = self.connector.clone().call(self.url.clone()).await.map_err(anyhow::Error::from_boxed)?;
             let send_state = Arc::<Mutex<SendState>>::default();
             let (mut sender, connection) =
-                http1::handshake(DeadlineStream { stream, state: send_state.clone() }).await?;
+                build_client().handshake(DeadlineStream { stream, state: send_state.clone() }).await?;
             let task = AbortOnDropHandle::new(tokio::spawn(connection));
             sender.ready().await?;
             Ok(Connection { sender, send_state, _task: task })
@@ -212,15 +213,27 @@ impl Target {
     }
 }
 
+/// A header that does not affect the outcome must not make it `unknown`.
+fn build_client() -> http1::Builder {
+    let mut builder = http1::Builder::new();
+    builder
+        .max_headers(MAX_RESPONSE_HEADERS)
+        .allow_obsolete_multiline_headers_in_responses(true)
+        .allow_spaces_after_header_name_in_responses(true)
+        .ignore_invalid_headers_in_responses(true);
+    builder
+}
+
 fn build_connector(config: &WebhookConfig) -> Result<HttpsConnector<HttpConnector>> {
     let mut roots = rustls::RootCertStore::empty();
     match &config.ca_file {
         None => roots.extend(webpki_roots::TLS_SERVER_ROOTS.iter().cloned()),
         Some(path) => {
             let describe = || format!("cannot read certificates from {}", path.display());
-            for certificate in CertificateDer::pem_file_iter(path).with_context(describe)? {
+            for certificate in CertificateDer::pem_slice_iter(crate::files::read_text(path)?.as_bytes()) {
                 roots.add(certificate.with_context(describe)?)?;
             }
+            ensure!(!roots.is_empty(), "{} has no PEM certificate", path.display());
         }
     }
     #[expect(deprecated, reason = "ring is the only provider that builds without cmake")]

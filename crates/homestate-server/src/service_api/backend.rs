@@ -142,10 +142,8 @@ impl HouseholdBackend {
             _ => self.submit_contract_request(contract::Request::GetStatus { request_id }).await,
         }
     }
-}
 
-impl Backend for HouseholdBackend {
-    async fn execute(&self, request: Request) -> Result<Response> {
+    async fn execute_request(&self, request: Request) -> Result<Response> {
         if let Request::ShowBudget(_)
         | Request::ListBudgets(_)
         | Request::GetActionStatus(_)
@@ -181,16 +179,35 @@ impl Backend for HouseholdBackend {
             request => self.read_view(|view| execute_read(view, request)).await?,
         })
     }
+}
+
+/// Logs an error that names a file or a backup location, and removes those from its message.
+fn redact_paths(mut error: Error) -> Error {
+    let is_path = |word: &str| word.starts_with('/') || word.contains("://");
+    let is_node_error = matches!(error.code, ErrorCode::Internal | ErrorCode::Unavailable | ErrorCode::Conflict);
+    if is_node_error && error.item.is_none() && error.message.split(' ').any(is_path) {
+        tracing::warn!("a request of the service API failed: {error}");
+        let words = error.message.split(' ').map(|word| if word.contains('/') { "<path>" } else { word });
+        error.message = words.collect::<Vec<_>>().join(" ");
+    }
+    error
+}
+
+impl Backend for HouseholdBackend {
+    async fn execute(&self, request: Request) -> Result<Response> {
+        self.execute_request(request).await.map_err(redact_paths)
+    }
 
     async fn execute_deferred(&self, request: Request) -> Result<(Response, DeferredValues)> {
-        match request {
+        let result = match request {
             Request::Get(get) => self.read_items(false, |log| get_item(log, &get).map(Response::Get)).await,
             Request::List(list) => self.read_items(true, |log| list_items(log, &list).map(Response::List)).await,
             Request::Changes(changes) => {
                 self.read_items(true, |log| list_changes(log, &changes).map(Response::Changes)).await
             }
             request => Ok((self.execute(request).await?, DeferredValues::new())),
-        }
+        };
+        result.map_err(redact_paths)
     }
 
     async fn subscribe(&self) -> Result<BoxStream<'static, ()>> {

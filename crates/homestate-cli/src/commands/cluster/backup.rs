@@ -29,7 +29,8 @@ pub fn resolve_location(location: &str) -> std::io::Result<String> {
     if location.contains("://") {
         return Ok(location.to_owned());
     }
-    Ok(std::path::absolute(location)?.to_string_lossy().into_owned())
+    let directory = homestate_api::input::expand_path(location.as_ref(), ".".as_ref())?;
+    Ok(std::path::absolute(directory)?.to_string_lossy().into_owned())
 }
 
 #[derive(clap::Args)]

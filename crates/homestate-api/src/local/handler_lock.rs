@@ -1,0 +1,47 @@
+//! Shows that an effect's handler is running, even if the process that started it has ended.
+
+use std::{
+    fs::{File, TryLockError},
+    io,
+    os::fd::{AsRawFd, RawFd},
+    path::{Path, PathBuf},
+};
+
+use sha2::{Digest, Sha256};
+
+/// A lock on an empty file in the store's directory. It lasts until the file is removed, or every process has closed
+/// the descriptor.
+pub struct HandlerLock {
+    path: PathBuf,
+    file: File,
+}
+
+fn build_path(store_directory: &Path, request_id: &str) -> PathBuf {
+    let digest = Sha256::digest(request_id);
+    store_directory
+        .join(format!("handler-{:032x}.lock", u128::from_be_bytes(std::array::from_fn(|index| digest[index]))))
+}
+
+impl HandlerLock {
+    pub fn acquire(store_directory: &Path, request_id: &str) -> io::Result<Self> {
+        let path = build_path(store_directory, request_id);
+        let file = File::create(&path)?;
+        file.lock_shared()?;
+        Ok(Self { path, file })
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    pub(crate) fn is_held(store_directory: &Path, request_id: &str) -> bool {
+        let file = File::open(build_path(store_directory, request_id));
+        file.is_ok_and(|file| matches!(file.try_lock(), Err(TryLockError::WouldBlock)))
+    }
+}
+
+impl AsRawFd for HandlerLock {
+    fn as_raw_fd(&self) -> RawFd {
+        self.file.as_raw_fd()
+    }
+}

@@ -151,6 +151,7 @@ fn format_status(status: &ActionStatus) -> String {
         status.charged.map(|amount| format!(", charged {amount}")),
         status.overcharged.then(|| ", more than declared".to_owned()),
         status.contested.then(|| ", contested".to_owned()),
+        status.contested_cause.map(|cause| format!(" ({cause})")),
         status.detail.as_deref().map(|detail| format!("\n  {}", escape_controls(detail))),
         (!status.changed_keys.is_empty()).then(|| format!("\n  keys: {}", status.changed_keys.join(", "))),
     ];

@@ -109,7 +109,7 @@ fn write_under_a_recalled_prefix_does_not_overwrite_an_unseen_insert() {
     let fixture = Fixture::start();
     let [phone, laptop] = fixture.join_owners(["phone", "laptop"]);
     laptop.set_up_contracts();
-    let agent = Agent::connect(&laptop);
+    let agent = Agent::connect_with(&laptop, &["--allow-write=rule/"]);
     agent.call_tool("recall", json!({ "prefix": "rule/" }));
     phone.call(&["put", "rule/red-eye", "never"]);
     sync_devices(&[&phone, &laptop]);
@@ -145,8 +145,8 @@ fn writes_have_a_members_rights_and_never_create_a_grant() {
     }
     laptop.call(&["put", "grant/travel", "yes"]);
     let agent = Agent::connect(&laptop);
-    assert!(agent.call_tool("forget", json!({ "key": "rule/seat/side" }))["error"].is_string());
-    assert!(agent.call_tool("forget", json!({ "key": "grant/travel" }))["error"].is_null());
+    assert!(agent.call_tool("forget", json!({ "key": "rule/seat/side", "overwrite": true }))["error"].is_string());
+    assert!(agent.call_tool("forget", json!({ "key": "grant/travel", "overwrite": true }))["error"].is_null());
 }
 
 #[test]
@@ -216,7 +216,7 @@ fn each_session_supersedes_only_what_it_recalled() {
         let [planner, editor] = [(); 2].map(|()| Agent::connect(&laptop));
         laptop.call(&["put", key, "old"]);
         planner.call_tool("recall", json!({ "key": key }));
-        editor.call_tool("remember", json!({ "key": key, "value": "unseen" }));
+        editor.call_tool("remember", json!({ "key": key, "value": "unseen", "overwrite": true }));
         editor.call_tool("recall", json!({ "key": key }));
         for value in ["draft", "planned"] {
             assert_eq!(planner.call_tool("remember", json!({ "key": key, "value": value }))["conflict"], true);
@@ -265,7 +265,6 @@ fn a_held_action_supersedes_only_the_held_writes_of_its_own_session() {
     let fixture = Fixture::start();
     let [laptop] = fixture.join_owners(["laptop"]);
     for (key, has_daemon) in [("direct", false), ("served", true)] {
-        laptop.call(&["put", key, "old"]);
         let daemon = has_daemon.then(|| laptop.start_daemon(&["--offline"]));
         let agents = [(); 2].map(|()| Agent::connect_with(&laptop, &["--offline"]));
         for (index, value) in [(0, "reserved"), (1, "bought"), (0, "booked")] {

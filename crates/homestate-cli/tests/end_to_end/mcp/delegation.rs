@@ -25,6 +25,9 @@ fn set_up_outdated_policy(fixture: &Fixture) -> [Device; 2] {
 
 fn submit_write(agent: &Agent, kind: &str, key: &str) -> Value {
     let writes = json!([{ "key": key, "value": "new" }]);
+    if key.starts_with("rule/") {
+        agent.call_tool("recall", json!({ "key": key }));
+    }
     agent.call_tool("submit_action", json!({ "request_id": key, "kind": kind, "writes": writes, "executor": "none" }))
 }
 
@@ -32,10 +35,10 @@ fn submit_write(agent: &Agent, kind: &str, key: &str) -> Value {
 fn the_gate_refuses_a_write_that_only_its_policy_forbids_the_model() {
     let fixture = Fixture::start();
     let [_, laptop] = set_up_outdated_policy(&fixture);
-    let agent = Agent::connect_with(&laptop, &["--offline", "--allow-write", "rule/allowed/"]);
+    let connect = || Agent::connect_with(&laptop, &["--offline", "--allow-write", "rule/allowed/"]);
     let cases =
         [("rule/action", 4), ("consent", 4), ("rule/allowed/consent", 4), ("rule/allowed/seat", 0), ("note", 0)];
-    cases.iter().for_each(|(key, _)| assert_eq!(submit_write(&agent, "gated", key)["state"], "held"));
+    cases.iter().for_each(|(key, _)| assert_eq!(submit_write(&connect(), "gated", key)["state"], "held"));
     sync_devices(&[&laptop]);
     for (key, exit_code) in cases {
         let status = laptop.run(&["action", "status", key]).expect_json(exit_code);
@@ -51,9 +54,12 @@ fn the_cloud_flags_a_saved_write_that_only_its_policy_forbids_the_model() {
     let [phone, laptop] = set_up_outdated_policy(&fixture);
     let agent = Agent::connect_with(&laptop, &["--offline", "--allow-write", "rule/allowed/"]);
     for key in ["rule/put", "consent", "rule/allowed/consent", "rule/allowed/seat", "note"] {
-        assert_eq!(agent.call_tool("remember", json!({ "key": key, "value": "new" }))["conflict"], false);
+        assert_eq!(
+            agent.call_tool("remember", json!({ "key": key, "value": "new", "overwrite": true }))["conflict"],
+            false
+        );
     }
-    agent.call_tool("forget", json!({ "key": "rule/delete" }));
+    agent.call_tool("forget", json!({ "key": "rule/delete", "overwrite": true }));
     assert_eq!(submit_write(&agent, "local", "rule/action")["state"], "committed");
     laptop.call(&["put", "rule/owner", "new"]);
     laptop.call(&["compact"]);
@@ -69,7 +75,8 @@ fn an_owners_delete_between_two_forbidden_writes_stays_in_the_conflict() {
     let fixture = Fixture::start();
     let [phone, laptop] = set_up_outdated_policy(&fixture);
     let remember = |value| {
-        Agent::connect_with(&laptop, &["--offline"]).call_tool("remember", json!({ "key": "rule/put", "value": value }))
+        Agent::connect_with(&laptop, &["--offline"])
+            .call_tool("remember", json!({ "key": "rule/put", "value": value, "overwrite": true }))
     };
     remember("first");
     laptop.call(&["delete", "rule/put"]);
@@ -93,7 +100,7 @@ fn merged_transactions_keep_each_writes_rights_and_the_value_that_the_model_repl
             laptop.call(&["put", "note", &text.repeat(20_000)]);
         }
         laptop.call(&["put", "rule/unsent", "owner"]);
-        agent.call_tool("forget", json!({ "key": "rule/unsent" }));
+        agent.call_tool("forget", json!({ "key": "rule/unsent", "overwrite": true }));
         for key in ["rule/owner", "grant/travel", "note"] {
             laptop.call(&["put", key, "new"]);
         }

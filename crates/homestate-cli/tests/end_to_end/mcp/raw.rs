@@ -255,7 +255,7 @@ fn a_recall_that_is_delivered_after_an_own_write_keeps_that_write() {
         laptop.call(&["put", key, &"x".repeat(47_000)]);
         agent.send_call(2, "recall", arguments);
         agent.output.fill_buf().unwrap();
-        agent.send_call(3, "remember", &json!({ "key": key, "value": "second" }).to_string());
+        agent.send_call(3, "remember", &json!({ "key": key, "value": "second", "overwrite": true }).to_string());
         wait_until("the write is stored", || laptop.get_values(key).iter().any(|value| value == "second"));
         assert_eq!([(); 2].map(|()| agent.read_message()["id"].take()), [2, 3]);
         agent.call_tool("remember", &json!({ "key": key, "value": "third" }).to_string());

@@ -125,7 +125,10 @@ fn remember_is_no_read_of_the_versions_that_it_keeps() {
     [&phone, &tablet, &laptop].iter().for_each(|device| _ = device.call(&["sync"]));
     let agent = Agent::connect(&laptop);
     for value in ["milk", "bread"] {
-        assert_eq!(agent.call_tool("remember", json!({ "key": "cart", "value": value }))["conflict"], true);
+        assert_eq!(
+            agent.call_tool("remember", json!({ "key": "cart", "value": value, "overwrite": true }))["conflict"],
+            true
+        );
         assert_eq!(laptop.get_values("cart").len(), 3);
         let action = json!({ "request_id": value, "kind": "book", "writes": [{ "key": "cart", "value": "done" }] });
         assert_eq!(agent.call_tool("submit_action", action)["reason"], "stale_read");

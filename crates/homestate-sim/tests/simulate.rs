@@ -40,6 +40,8 @@ fn fixed_seeds_violate_no_promise_and_reach_the_rare_paths() {
         "cloud.repeated_restore",
         "cloud.wrong_clock",
         "device.copy",
+        "device.copy_with_held_action",
+        "device.guard_restore",
         "device.damage",
         "device.late_enrollment",
         "device.lost_action",

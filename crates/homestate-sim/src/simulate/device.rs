@@ -2,16 +2,16 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use homestate::{
     BootTime, Clock, DeviceId, Options, Principal, ReadToken, SeededRandom, Store,
-    action::{Action, ActionState, Effect, EffectResult, MemoryGuard, RollbackGuard, UnavailableGuard},
+    action::{Action, ActionState, Effect, EffectResult, Reason, RollbackGuard, UnavailableGuard},
 };
 use homestate_check::history::{self, ActionId, DeviceIndex, Operation, ReadId, Replica};
 use homestate_core::{Position, restore, view::ItemView as _};
 use parking_lot::Mutex;
 
-use super::{history::History, repair_restarts::RepairRestarts, surviving_writes::DamageRecord};
+use super::{guard::SimulatedGuard, history::History, repair_restarts::RepairRestarts, surviving_writes::DamageRecord};
 use crate::fleet::household::{convert_state, convert_version};
 
 #[derive(Debug, Default)]
@@ -52,6 +52,7 @@ pub struct RecordedRead {
 
 struct Backup {
     store: Store,
+    guard: Arc<SimulatedGuard>,
     held: BTreeMap<ActionId, String>,
     has_synchronized: bool,
     time_ns: u64,
@@ -60,7 +61,7 @@ struct Backup {
 pub struct SimulatedDevice {
     pub store: Store,
     pub clock: Arc<SimulatedClock>,
-    guard: Arc<MemoryGuard>,
+    guard: Arc<SimulatedGuard>,
     backup: Option<Backup>,
     /// Changes when the store is restored.
     pub history_index: DeviceIndex,
@@ -113,7 +114,7 @@ fn register_handler(store: Store) -> Store {
 impl SimulatedDevice {
     pub fn create(principal: Principal, history_index: DeviceIndex, wall_ms: i64, seed: u64) -> Result<Self> {
         let (clock, guard) =
-            (Arc::new(SimulatedClock(Mutex::new((wall_ms, BootTime::default())))), Arc::new(MemoryGuard::default()));
+            (Arc::new(SimulatedClock(Mutex::new((wall_ms, BootTime::default())))), Arc::new(SimulatedGuard::default()));
         let store = Store::create_in_memory(principal, &build_options(&clock, guard.clone(), seed))?;
         Ok(Self::from_store(store, clock, guard, history_index))
     }
@@ -121,7 +122,7 @@ impl SimulatedDevice {
     fn from_store(
         store: Store,
         clock: Arc<SimulatedClock>,
-        guard: Arc<MemoryGuard>,
+        guard: Arc<SimulatedGuard>,
         history_index: DeviceIndex,
     ) -> Self {
         Self {
@@ -154,7 +155,7 @@ impl SimulatedDevice {
     pub fn copy_without_guard(&mut self, history_index: DeviceIndex, seed: u64, history: &mut History) -> Result<Self> {
         let (wall_ms, boot_time) = *self.clock.0.lock();
         let clock = Arc::new(SimulatedClock(Mutex::new((wall_ms, BootTime { boot_id: seed.into(), ..boot_time }))));
-        let guard = Arc::new(MemoryGuard::default());
+        let guard = Arc::new(SimulatedGuard::default());
         let store = self.store.copy_to_memory(&build_options(&clock, guard.clone(), seed))?;
         // The copy carries the original's writes over its own links.
         let links = (self.has_cloud_link, self.has_peer_link);
@@ -206,6 +207,7 @@ impl SimulatedDevice {
         let store = self.store.copy_to_memory(&build_options(&self.clock, Arc::new(UnavailableGuard), seed))?;
         self.backup = Some(Backup {
             store,
+            guard: Arc::new(self.guard.copy_files()),
             held: self.held.clone(),
             has_synchronized: self.has_synchronized,
             time_ns: history.read_clock_ns(),
@@ -221,13 +223,18 @@ impl SimulatedDevice {
         self.backup.is_some()
     }
 
+    /// Replaces the guard with the copy in the backup, ahead of [`Self::restore_backup`].
+    pub fn restore_guard(&mut self) {
+        self.guard = self.backup.as_ref().expect("checked by the caller").guard.clone();
+    }
+
     /// Replaces the store with its backup, and keeps the guard. Its connections must be closed.
     pub fn restore_backup(&mut self, history_index: DeviceIndex, seed: u64, history: &mut History) -> Result<()> {
         // The restored store carries the retired one's writes and actions over its own links.
         self.set_links(true, true, history);
         history.record(Operation::DeviceRetired { device: self.history_index });
         self.retired_indexes.push(self.history_index);
-        let Backup { store, held, has_synchronized, time_ns } = self.backup.take().expect("checked by the caller");
+        let Backup { store, held, has_synchronized, time_ns, .. } = self.backup.take().expect("checked by the caller");
         history
             .record_since(time_ns, Operation::DeviceBackup { device: self.history_index, restored_as: history_index });
         if held.keys().any(|action| self.held.contains_key(action)) {
@@ -255,6 +262,16 @@ impl SimulatedDevice {
     pub fn record_decisions(&mut self, history: &mut History) -> Result<()> {
         for (action, request_id) in self.held.clone().into_iter().filter(|_| self.damage_ns.is_none()) {
             let status = self.store.get_action_status(&request_id)?;
+            // As the status asks: the original store is gone.
+            if status.reason == Some(Reason::StoreRestored)
+                && status.detail.as_ref().is_some_and(|detail| detail.contains("original store"))
+            {
+                ensure!(self.guard.is_copy(), "a store with its own guard has inherited {status:?}");
+                history.count_event("device.inherited_action");
+                history.outcomes.record_cancellation(action);
+                self.store.cancel_action(&request_id)?;
+                self.revision += 1;
+            }
             if status.state != ActionState::Held {
                 self.held.remove(&action);
                 history.outcomes.check_decision(&status)?;

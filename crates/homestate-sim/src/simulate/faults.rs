@@ -134,16 +134,24 @@ impl Household {
         self.history.count_event("device.restore");
         self.close_connections(|connection| connection.involves_device(index));
         let history_index = self.take_history_index();
+        if self.kinds.contains(Kind::GuardRestore)
+            && !self.kinds.contains(Kind::CloudRestore)
+            && history_index.is_multiple_of(2)
+        {
+            self.history.count_event("device.guard_restore");
+            self.devices[index].restore_guard();
+        }
         self.devices[index].restore_backup(history_index, self.random.random(), &mut self.history)
     }
 
-    /// An action that the original has never sent is its own to refuse, so it is copied with none held.
     fn copy_store(&mut self, index: usize) -> Result<()> {
-        if self.devices[index].held.is_empty()
-            && !self.devices[index].has_copy
+        if !self.devices[index].has_copy
             && !self.history.outcomes.removed_devices.contains(&self.devices[index].get_id())
         {
             self.history.count_event("device.copy");
+            if !self.devices[index].held.is_empty() {
+                self.history.count_event("device.copy_with_held_action");
+            }
             let history_index = self.take_history_index();
             let copy =
                 self.devices[index].copy_without_guard(history_index, self.random.random(), &mut self.history)?;

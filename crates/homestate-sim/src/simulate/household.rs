@@ -157,7 +157,7 @@ impl Household {
 
     /// An effect succeeds, fails without happening, or is interrupted by a crash before or after it happens.
     fn run_effects(&mut self, index: usize) -> Result<()> {
-        for started in self.devices[index].store.take_started_effects() {
+        while let Some(started) = self.devices[index].store.take_next_effect() {
             let outcomes = [Some(Outcome::Succeeded); 7].into_iter().chain([Some(Outcome::Failed), None]);
             let outcome = choose(&mut self.random, &outcomes.collect::<Vec<_>>());
             if outcome == Some(Outcome::Succeeded) || outcome.is_none() && self.random.random() {

@@ -14,6 +14,9 @@ pub enum Kind {
     Removal,
     /// Stores are replaced by their backups.
     DeviceRestore,
+    /// Every second such backup has a copy of the guard, which replaces it. It needs `device-restore`, and has no effect
+    /// with `cloud-restore`, whose hold would await the lost guard's holder.
+    GuardRestore,
     /// A store is copied without its guard, and both keep working.
     DeviceCopy,
     /// Parts of a store are overwritten or cut off, with its unsent writes and held actions.
@@ -91,7 +94,13 @@ impl Kinds {
         ];
         let mut kinds: BTreeSet<_> =
             shares.into_iter().filter(|(_, share)| random.random_bool(*share)).map(|(kind, _)| kind).collect();
-        kinds.extend(random.clone().random_bool(0.25).then_some(Summaries));
+        let mut random = random.clone();
+        kinds.extend(
+            [(Summaries, 0.25), (GuardRestore, 0.5)]
+                .into_iter()
+                .filter(|(_, share)| random.random_bool(*share))
+                .map(|(kind, _)| kind),
+        );
         Self(kinds)
     }
 

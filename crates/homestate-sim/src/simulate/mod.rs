@@ -11,6 +11,7 @@ mod damage;
 mod destroyed_actions;
 mod device;
 mod faults;
+mod guard;
 mod history;
 mod holds;
 mod host;

@@ -295,7 +295,8 @@ impl OutcomeChecker {
     /// Adds what was unknown at the submission. Without its version the checker identifies a write by its value, which
     /// the authority may copy.
     pub fn complete_submission(&self, action: &mut history::Action) {
-        action.expects_refusal |= self.actions[&action.id].is_refused_for_deletion;
+        action.expects_refusal |=
+            self.actions[&action.id].is_refused_for_deletion || self.actions[&action.id].is_cancelled;
         // No status has shown such a delete, so a delete that a read returns is another one.
         for write in action.writes.iter_mut().filter(|write| write.value.is_none()) {
             write.version = Some(Version { actor: 0, sequence: action.id });

@@ -264,6 +264,12 @@ impl EffectHandler for EffectRouter {
         self.state.lock().has_open_subscriber(request_id, kind, true)
     }
 
+    fn is_dedicated_to(&self, request_id: &str) -> bool {
+        let names_action =
+            |subscriber: &Subscriber| subscriber.filter.request.request_id.as_deref() == Some(request_id);
+        self.state.lock().subscribers.iter().any(|subscriber| names_action(subscriber) && !subscriber.is_closed())
+    }
+
     fn get_capacity(&self, _running_count: usize) -> EffectCapacity {
         let state = self.state.lock();
         let open =

@@ -60,19 +60,32 @@ fn held_action_waits_for_a_handler_and_can_be_cancelled() {
 }
 
 #[test]
-fn handler_of_an_action_that_names_no_executor_gets_a_warning() {
-    let fixture = Fixture::start();
-    let [laptop] = fixture.join_owners(["laptop"]);
-    for (request_id, executor, has_warning) in
-        [("a", None, true), ("b", Some("none"), false), ("c", Some("device"), false)]
-    {
-        let mut action = json!({ "request_id": request_id, "kind": "note" });
-        executor.into_iter().for_each(|executor| action["executor"] = executor.into());
-        let result = laptop.submit_action(&action, &["--exec", RECORDING_HANDLER]);
-        result.expect_json(0);
-        assert_eq!(result.stderr.contains("--exec does not run"), has_warning, "{}", result.stderr);
+fn handler_of_an_action_that_names_no_executor_is_an_error() {
+    for has_daemon in [false, true] {
+        let fixture = Fixture::start();
+        let [laptop, phone] = fixture.join_owners(["laptop", "phone"]);
+        let _daemon = has_daemon.then(|| laptop.start_daemon(&[]));
+        let submit = |action: &Value| laptop.submit_action(action, &["--exec", RECORDING_HANDLER]);
+        for (request_id, executor) in [("silent", "none"), ("corrected", "device")] {
+            let mut action = json!({ "request_id": request_id, "kind": "note" });
+            submit(&action).expect_error("names an executor");
+            laptop
+                .submit_action(&action, &["--offline", "--exec", RECORDING_HANDLER])
+                .expect_error("names an executor");
+            laptop.run(&["action", "status", request_id]).expect_error(request_id);
+            action["executor"] = executor.into();
+            submit(&action).expect_json(0);
+        }
+        let retried = json!({ "request_id": "retried", "kind": "note" });
+        laptop.submit_action(&retried, &[]).expect_json(0);
+        submit(&retried).expect_json(0);
+
+        let policy_path = fixture.get_path("executor-policy.json");
+        std::fs::write(&policy_path, r#"{"kinds": {"note": {"executor": "device"}}}"#).unwrap();
+        phone.call(&["policy", "set", policy_path.to_str().unwrap()]);
+        submit(&json!({ "request_id": "by-policy", "kind": "note" })).expect_json(0);
+        assert_eq!(fixture.read_effects(), ["corrected", "by-policy"]);
     }
-    assert_eq!(fixture.read_effects(), ["c"]);
 }
 
 #[test]

@@ -14,7 +14,10 @@ use std::{
 
 use homestate_core::{
     Principal,
-    contract::{ActionStatus, EffectResult, Executor, LocalContext, Outcome, Process, Spend, Submission},
+    contract::{
+        Action, ActionStatus, EffectResult, Executor, LocalContext, Outcome, Process, Spend, Submission,
+        get_kind_policy,
+    },
     escrow, membership,
     view::ItemView,
 };
@@ -450,6 +453,13 @@ impl<'a> Step<'a, '_> {
     /// Reports whether this process may ask the gate to commit the action of `entry`, or for its permit.
     pub fn can_submit(&self, entry: &Entry) -> bool {
         self.can_execute(&entry.submission) && !entry.is_inherited_by(self.process.holder)
+    }
+
+    /// Reports whether a handler waits for the effect of `action`, for which neither it nor the policy names an executor.
+    pub fn lacks_executor(&mut self, action: &Action) -> Result<bool> {
+        Ok(action.executor == Executor::Default
+            && self.handler.is_some_and(|handler| handler.is_dedicated_to(&action.request_id))
+            && get_kind_policy(self.transaction, &action.kind)?.is_none_or(|policy| policy.executor.is_none()))
     }
 
     /// Counts the effects that the handler has accepted and has not been given yet.

@@ -30,6 +30,12 @@ pub trait EffectHandler: Send + Sync {
         true
     }
 
+    /// Reports whether the handler was registered for this one action. Its submission is then an error unless the action
+    /// or the policy names an executor, because the default `none` would charge it and run nothing.
+    fn is_dedicated_to(&self, _request_id: &str) -> bool {
+        false
+    }
+
     /// Returns which further effects could start at once, while `running_count` run. Any other action waits without a
     /// permit, because a permit would expire in a queue. It does not limit local commits, and must not call the device.
     fn get_capacity(&self, _running_count: usize) -> EffectCapacity {

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, panic::AssertUnwindSafe, sync::Arc, time::Durat
 use futures::FutureExt;
 use homestate_core::{
     self as core, DeviceId,
-    contract::{self, Action, ActionState, ActionStatus, OnUnavailable, Outcome, Policy, Reason, Report},
+    contract::{self, Action, ActionState, ActionStatus, Executor, OnUnavailable, Outcome, Policy, Reason, Report},
     escrow::{BudgetDefinition, PeriodLength},
     request::{ChangeId, Request, Response},
 };
@@ -210,12 +210,21 @@ impl Device {
         let may_be_unavailable = preview.state == ActionState::Held && action.on_unavailable == OnUnavailable::Refuse;
         let (mut connection, mut prepared) = (None, None);
         let deadline = Instant::now() + time_limit.min(CONNECT_TIMEOUT);
-        if is_refusal_premature || may_be_unavailable {
+        // The cloud's policy may name the executor.
+        let checked = action.clone();
+        let check_executor =
+            move |store: &Store| store.actions.lock().run_query(store, |step, _| step.lacks_executor(&checked));
+        let lacks_executor =
+            action.executor == Executor::Default && query_actions(&self.context, check_executor).await?;
+        if is_refusal_premature || may_be_unavailable || lacks_executor {
             let (device, caller, unprepared) = (self.clone(), caller.clone(), action.clone());
             prepared = Some(run_blocking(move || device.prepare_action_writes(caller, &unprepared)).await?);
             connection = Some(self.hold_connection());
             let mut states = self.watch_sync_state();
             let _ = timeout_at(deadline, states.wait_for(|state| state.is_connected())).await;
+        }
+        if lacks_executor {
+            let _ = self.sync_without_effects(deadline.saturating_duration_since(Instant::now())).await;
         }
         let mut status = self.save_when_sendable(caller, &action, prepared, deadline, get_remaining_time).await?;
         if status.state == ActionState::Held && status.reason != Some(Reason::NoHandler) {

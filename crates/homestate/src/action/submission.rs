@@ -151,6 +151,13 @@ impl Store {
                 }
                 Evaluation::New(submission, decision) => (*submission, decision),
             };
+            if !matches!(decision, LocalDecision::Refuse(_)) && step.lacks_executor(action)? {
+                return Err(Error::from_invalid_input(format!(
+                    "action {:?} has an effect handler, but neither it nor the policy of kind {:?} names an executor; \
+                     add \"executor\": \"device\" to run the handler, or \"executor\": \"none\" to run nothing",
+                    action.request_id, action.kind
+                )));
+            }
             if let Some(PreparedWrites { mut writes, cursor, predecessors }) = prepared {
                 predecessors.supersede_versions(step.transaction, step.principal.device, &mut writes)?;
                 if !step.transaction.contains_cursor(cursor)? {

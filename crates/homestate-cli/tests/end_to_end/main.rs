@@ -26,6 +26,7 @@ mod latency;
 mod life_cycle;
 mod mcp;
 mod migration;
+mod node_environment;
 mod overwrites;
 #[cfg(target_os = "linux")]
 mod power_loss;

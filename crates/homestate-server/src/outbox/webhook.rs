@@ -253,6 +253,9 @@ fn build_tcp_connector<R>(resolver: R, timeout: Duration) -> HttpConnector<R> {
     connector
 }
 
+#[cfg(test)]
+mod header_tests;
+
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use std::{future::Ready, io, net::SocketAddr, task::Poll};

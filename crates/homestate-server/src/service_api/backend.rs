@@ -259,3 +259,21 @@ fn explain_action(view: &mut dyn ItemView, action: &Action) -> Result<ActionStat
     };
     Ok(ActionStatus::for_submission(&submission, DeviceId::CLOUD, state).with_cause(cause))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_error_names_no_file_or_location_and_keeps_a_key() {
+        let storage_error = NodeError::from_storage("cannot access /var/lib/homestate/1.log: Input/output error");
+        let replacement =
+            NodeError::Conflict("a restore has replaced this cluster from s3://backups/a; stop it".into());
+        for error in [storage_error, replacement] {
+            let message = redact_paths(error.into()).message;
+            assert!(message.contains(" <path> ") && !message.replace("Input/output", "").contains('/'), "{message}");
+        }
+        let input_error = Error::invalid_input("the transaction writes key \"a /b\" twice");
+        assert_eq!(redact_paths(input_error.clone()), input_error);
+    }
+}

@@ -13,7 +13,7 @@ use homestate_server::{
 };
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::output::Output;
+use crate::{logging::print_line, output::Output, signals::listen_for_stop_signal};
 
 const DEFAULT_NODE_COUNT: u16 = 3;
 const SUSPENSION_CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -40,7 +40,7 @@ pub struct Args {
 }
 
 pub async fn run_cluster(args: Args) -> Result<Output> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let stop_signal = listen_for_stop_signal()?;
     let mut child_exit = signal(SignalKind::child())?;
     let _lock = lock_directory(&args)?;
     let process_list_path = args.dir.join("cluster.json");
@@ -54,13 +54,19 @@ pub async fn run_cluster(args: Args) -> Result<Output> {
         let processes = cluster.list_processes();
         processes.save(&process_list_path)?;
         for node in &processes.nodes {
-            eprintln!("node {}: devices {}, HTTP {}, pid {}", node.id, node.address, node.http_address, node.pid);
+            print_line(format_args!(
+                "node {}: devices {}, HTTP {}, pid {}",
+                node.id, node.address, node.http_address, node.pid
+            ));
         }
-        eprintln!("The cluster in {} is ready. Stop it with Ctrl-C.", args.dir.display());
+        print_line(format_args!("The cluster in {} is ready. Stop it with Ctrl-C.", args.dir.display()));
         loop {
             let wait_start = SystemTime::now();
             let _ = tokio::time::timeout(SUSPENSION_CHECK_INTERVAL, child_exit.recv()).await;
-            cluster.reap_exited()?.iter().for_each(|(node, status)| eprintln!("node {node} exited ({status})"));
+            cluster
+                .reap_exited()?
+                .iter()
+                .for_each(|(node, status)| print_line(format_args!("node {node} exited ({status})")));
             if wait_start.elapsed().is_ok_and(|elapsed| elapsed > MIN_SUSPENSION) {
                 // The nodes first elect their leaders again.
                 tokio::time::sleep(SUSPENSION_CHECK_INTERVAL).await;
@@ -70,8 +76,7 @@ pub async fn run_cluster(args: Args) -> Result<Output> {
     };
     let result: Result<()> = tokio::select! {
         result = supervise => result,
-        _ = interrupt.recv() => Ok(()),
-        _ = terminate.recv() => Ok(()),
+        _ = stop_signal => Ok(()),
     };
     let _ = fs::remove_file(&process_list_path);
     cluster.shut_down().await?;
@@ -85,7 +90,7 @@ async fn confirm_downtime(client: &AdminClient) {
     if step_ms.is_some_and(|step_ms| (1..=MAX_DOWNTIME_MS).contains(&step_ms))
         && let Err(error) = super::maintenance::confirm_clock(client).await
     {
-        eprintln!("cannot confirm the clock: {error:#}");
+        print_line(format_args!("cannot confirm the clock: {error:#}"));
     }
 }
 
@@ -101,7 +106,10 @@ fn open_or_create_directory(args: &Args) -> Result<ClusterDirectory> {
     if ClusterDirectory::exists(&args.dir) {
         let directory = ClusterDirectory::open(&args.dir)?;
         if args.nodes.is_some_and(|count| usize::from(count) != directory.get_nodes().len()) {
-            eprintln!("resuming the existing {} nodes; `cluster add-node` adds one", directory.get_nodes().len());
+            print_line(format_args!(
+                "resuming the existing {} nodes; `cluster add-node` adds one",
+                directory.get_nodes().len()
+            ));
         }
         return Ok(directory);
     }

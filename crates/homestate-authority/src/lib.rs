@@ -14,6 +14,7 @@
 
 mod archive;
 mod changes;
+mod contested;
 mod continuation;
 pub mod dispatcher;
 mod download;
@@ -371,6 +372,7 @@ impl Authority {
         if has_device_input {
             evaluator.mark_contested_actions()?;
         }
+        evaluator.clean_up_watches()?;
         sessions.iter_mut().for_each(|session| session.close_if_removed(evaluator.household));
         // A removal or an override in this round deactivates stores.
         evaluator.update_activations(&mut sessions, self.store_idle_timeout_ms)?;

@@ -11,7 +11,6 @@ use homestate_core::{
     request::{Context, Request, Response},
     restore::{self, ArchiveProgress},
     sync::check_sequences,
-    token::SelectorSet,
     view::ItemView,
     wire::{CloseReason, Message, Writes, packing::unpack_message},
 };
@@ -113,28 +112,6 @@ impl<'a> Evaluator<'a> {
 
     pub fn handle_event(&mut self, principal: &Principal, event: contract::Event) -> Result<()> {
         self.run_step(principal, |context| contract::handle_event(context, event))
-    }
-
-    /// Marks the cloud service's actions that the round's writes contest.
-    pub fn mark_contested_actions(&mut self) -> Result<()> {
-        let (overlay, watches) = (&mut self.overlay, &mut self.household.watches);
-        let now_ms = overlay.now_ms;
-        if overlay.get_write_count() == 0 || !watches.refresh(overlay, now_ms)? {
-            return Ok(());
-        }
-        let (user_keys, mut oldest_read) = (SelectorSet { prefixes: vec![""], ..Default::default() }, u64::MAX);
-        overlay.visit_headers(&user_keys, |header| {
-            if header.device != DeviceId::CLOUD {
-                oldest_read = oldest_read.min(header.read_position);
-            }
-        });
-        if oldest_read == u64::MAX {
-            return Ok(());
-        }
-        let request_ids = watches.take_contested(overlay, oldest_read, now_ms, |overlay, selectors, visit| {
-            overlay.visit_headers(selectors, visit)
-        })?;
-        if request_ids.is_empty() { Ok(()) } else { self.contest_actions(request_ids) }
     }
 
     fn evaluate_message(&mut self, session: &mut Session, message: Message) -> Result<()> {

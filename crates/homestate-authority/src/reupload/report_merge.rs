@@ -114,7 +114,12 @@ impl ReportMerge {
         if let Some(batch) = build_placeholders(incomplete_actors.iter(), overlay.now_ms) {
             overlay.append_batch(batch);
         }
-        let now_ms = overlay.now_ms;
+        let former_knowledge = reupload.load_former_knowledge(overlay)?;
+        let was_positioned = |version: Version| {
+            actors.get(&version.actor).is_some_and(|actor| version.sequence <= actor.positioned_sequence)
+                && !former_knowledge.as_ref().is_some_and(|former| former.is_downloaded_later(version))
+        };
+        let watches = ReuploadWatches::load(overlay, fork, start_position, was_positioned)?;
         let rechecks = [
             Recheck::start_for_missing_values(overlay, reupload, restore)?,
             Recheck::start_for_lost_markers(overlay, reupload, restore)?,
@@ -123,7 +128,7 @@ impl ReportMerge {
         ];
         Ok(Self {
             actors,
-            former_knowledge: reupload.load_former_knowledge(overlay)?,
+            former_knowledge,
             fork,
             start_position,
             lost_purge_horizon: system::decode_item(&uploaded_purge, Position::max)?,
@@ -131,7 +136,7 @@ impl ReportMerge {
             scanned_position: 0,
             end_position,
             descendant_sequences: FxHashMap::default(),
-            watches: ReuploadWatches::load(overlay, fork, start_position, now_ms)?,
+            watches,
             rechecks: rechecks.into_iter().flatten().collect(),
             returned_puts: ReturnedPuts::default(),
             obsolete_siblings: None,

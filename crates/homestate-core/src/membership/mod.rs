@@ -12,6 +12,7 @@
 pub mod directory;
 pub(crate) mod records;
 pub mod sync_time;
+pub mod synced_position;
 mod unlisted;
 
 use serde::{Deserialize, Serialize};

@@ -23,7 +23,7 @@ struct Range {
     start_position: Position,
     end_position: Position,
     end_epoch: u64,
-    /// The end of the log that the uploader shared with this one.
+    /// See [`Reuploads::find_earliest_fork`].
     fork: Position,
 }
 
@@ -39,22 +39,34 @@ impl Reuploads {
 
     /// Omits the ranges of lost logs, which a later reupload brings back.
     pub fn load(view: &mut dyn ItemView) -> Result<Self> {
-        let mut ranges = BTreeSet::new();
+        Ok(Self::load_with_lost_ranges(view)?.0)
+    }
+
+    fn load_with_lost_ranges(view: &mut dyn ItemView) -> Result<(Self, Vec<Range>)> {
+        let (mut ranges, mut lost_ranges) = (BTreeSet::new(), Vec::new());
         // A decoding error would repeat in each round of a reupload, and block the household.
         let item = view.get_item(REUPLOADS_KEY)?;
         for range in
             item.iter_values().filter_map(|value| system::decode_value::<Self>(value).ok()).flat_map(|stored| stored.0)
         {
-            if view.contains_cursor(Cursor { epoch: EpochId(range.end_epoch), position: range.end_position })? {
-                ranges.insert(range);
+            match view.contains_cursor(Cursor { epoch: EpochId(range.end_epoch), position: range.end_position })? {
+                true => _ = ranges.insert(range),
+                false => lost_ranges.push(range),
             }
         }
-        Ok(Self(ranges))
+        Ok((Self(ranges), lost_ranges))
+    }
+
+    /// Returns the end of the log that the authors of the last appended upload shared with this one. The uploader's log
+    /// agreed with it through `fork`, and may itself have had reuploads.
+    pub fn find_earliest_fork(view: &mut dyn ItemView, fork: Position) -> Result<Position> {
+        Ok(Self::load_with_lost_ranges(view)?.1.iter().map(|range| range.fork).fold(fork, Position::min))
     }
 
     /// Records that the writes after `start_position` are from a store whose log agreed with this one through `fork`.
     pub fn record_range(transaction: &mut dyn Transaction, start_position: Position, fork: Position) -> Result<()> {
         let (mut reuploads, end) = (Self::load(transaction)?, transaction.get_knowledge()?.cursor);
+        let fork = Self::find_earliest_fork(transaction, fork)?;
         reuploads.0.insert(Range { start_position, end_position: end.position, end_epoch: end.epoch.0, fork });
         while reuploads.0.len() > MAX_RANGES {
             reuploads.0.pop_first();

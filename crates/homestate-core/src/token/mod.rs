@@ -3,7 +3,6 @@
 mod lost_log;
 mod point;
 mod read_set;
-mod seen_commits;
 mod selector_map;
 mod text;
 mod unseen_changes;
@@ -17,7 +16,6 @@ pub use self::{
     lost_log::{LostLog, translate_lost_cursor},
     point::{JournalRange, Origin, ReadPoint},
     read_set::{ReadSet, has_seen},
-    seen_commits::{LostCommit, LostCommits, SeenCommits},
 };
 use crate::{
     Error, Position, Result, Version,

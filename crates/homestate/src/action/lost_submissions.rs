@@ -2,7 +2,10 @@
 //!
 //! Their reads restore the watches of their commits. They also show that this holder, and no earlier one, had their payloads.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cell::LazyCell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use homestate_core::{
     Cursor, Position,
@@ -16,7 +19,7 @@ use super::{
     RollbackGuard,
     coordinator::Step,
     entry::{Entry, LocalTime},
-    watch_index::{Watch, list_watches},
+    watch_index::{Watch, WatchKind, list_watches},
 };
 use crate::{BootTime, Result, StoreTransaction};
 
@@ -43,7 +46,7 @@ impl LoggedSubmission {
         now.estimate_age_ms(self.submitted_at) > self.expiry_ms.saturating_add(WATCH_DURATION_MS)
     }
 
-    /// Returns `None` unless `record` is an uncontested and recent commit of it, at a position of this log.
+    /// Returns `None` unless `record` is an uncontested commit of it, at a position of this log.
     fn build_watch(&self, step: &mut Step<'_, '_>, record: &ActionRecord) -> Result<Option<Watch>> {
         if self.reads.groups.is_empty()
             || record.get_commit().is_none_or(|commit| commit.contest.is_contested())
@@ -57,12 +60,12 @@ impl LoggedSubmission {
             request_id: self.request_id.clone(),
             reads: self.reads.clone(),
             position: record.position,
-            is_gated: record.decided_at_ms.is_some(),
+            kind: WatchKind::for_record(record),
             committed_at: cloud_times_ms.map_or(self.submitted_at, |(now_ms, decided_at_ms)| {
                 subtract_age(step.now, now_ms.saturating_sub(decided_at_ms).try_into().unwrap_or(0))
             }),
         };
-        Ok(Some(watch).filter(|watch| !watch.is_expired(step.now)))
+        Ok(Some(watch))
     }
 }
 
@@ -136,15 +139,15 @@ fn list_watched_ids(transaction: &StoreTransaction<'_>) -> Result<BTreeSet<Strin
 /// Watches the lost submissions that have committed, and drops those that have ended. Returns whether it added a watch.
 pub(super) fn recover_watches(step: &mut Step<'_, '_>, entries: &[Entry]) -> Result<bool> {
     let state = &mut step.holder.lost_submissions;
-    if !std::mem::take(&mut state.is_check_due) || state.submissions.is_empty() || step.transaction.is_reuploading() {
+    if !std::mem::take(&mut state.is_check_due) || step.transaction.is_reuploading() {
         return Ok(false);
     }
-    let tracked_ids = BTreeSet::from_iter(entries.iter().map(|entry| &entry.submission.request_id));
+    let tracked_ids = LazyCell::new(|| BTreeSet::from_iter(entries.iter().map(|entry| &*entry.submission.request_id)));
     let mut watches = Vec::new();
     for (request_id, lost) in std::mem::take(&mut state.submissions) {
         let record = contract::get_record(step.transaction, &ActionId::new(&request_id, step.principal.device))?;
         let is_needed = match record {
-            _ if tracked_ids.contains(&request_id) || lost.is_expired(step.now) => false,
+            _ if tracked_ids.contains(&*request_id) || lost.is_expired(step.now) => false,
             Some(record) if contract::is_same_content(&record.content_hash, &lost.content_hash) => {
                 watches.extend(lost.build_watch(step, &record)?);
                 record.get_commit().is_some_and(Commit::is_unclaimed)
@@ -157,11 +160,13 @@ pub(super) fn recover_watches(step: &mut Step<'_, '_>, entries: &[Entry]) -> Res
             step.transaction.delete_document(&lost.build_document_name())?;
         }
     }
-    if watches.is_empty() {
-        return Ok(false);
+    if !watches.is_empty() {
+        let watched_ids = list_watched_ids(step.transaction)?;
+        watches.retain(|watch| !watched_ids.contains(&watch.request_id));
     }
-    let watched_ids = list_watched_ids(step.transaction)?;
-    watches.retain(|watch| !watched_ids.contains(&watch.request_id));
     let has_new_watch = !watches.is_empty();
-    step.watches.add_lost_watches(step.transaction, watches).map(|()| has_new_watch)
+    step.watches.add_lost_watches(step.transaction, watches)?;
+    let lost = &step.holder.lost_submissions.submissions;
+    let has_reads = |request_id: &str| tracked_ids.contains(request_id) || lost.contains_key(request_id);
+    Ok(step.watches.watch_without_reads(step.transaction, has_reads, step.now)? || has_new_watch)
 }

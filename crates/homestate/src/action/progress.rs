@@ -8,7 +8,7 @@ use homestate_core::{
         Transition,
     },
     escrow,
-    membership::sync_time::answer_sync_request,
+    membership::{sync_time::answer_sync_request, synced_position},
     restore,
     view::ItemView,
 };
@@ -65,21 +65,24 @@ pub(super) fn advance_actions(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>)
     for holder in [None, Some(step.process.holder)] {
         step.output.needs_session |= answer_sync_request(step.transaction, (step.principal.device, holder))?;
     }
+    step.output.needs_session |=
+        !step.transaction.is_reuploading() && synced_position::answer_request(step.transaction, step.principal.device)?;
     step.transaction.end_local_transaction()?;
+    step.watches.record_possible_loss(step.transaction, step.holder)?;
     // The recovered watches have positions of this log, so a rewind is applied first.
     mark_contested_actions(step, entries)?;
     if recover_watches(step, entries)? { mark_contested_actions(step, entries) } else { Ok(()) }
 }
 
 pub(super) fn mark_contested_actions(step: &mut Step<'_, '_>, entries: &[Entry]) -> Result<()> {
-    for request_id in step.watches.take_contested(step.transaction, step.now)? {
+    for (request_id, cause) in step.watches.take_contested(step.transaction, step.now)? {
         let id = ActionId::new(&request_id, step.principal.device);
         let record = match find_entry(entries, &request_id) {
             Some(index) => entries[index].get_record(step.transaction)?,
             None => contract::get_record(step.transaction, &id)?,
         };
         if let Some(record) = record.filter(|record| record.get_commit().is_some()) {
-            let record = contract::apply_transition(step.transaction, &id, record, Transition::Contest)?;
+            let record = contract::apply_transition(step.transaction, &id, record, Transition::MarkContested(cause))?;
             step.transaction.end_local_transaction()?;
             step.output.statuses.push(record.get_status(&id));
         }

@@ -1,10 +1,6 @@
 //! Converts the unfinished actions of a version 1 store.
 
-use homestate_core::{
-    Position,
-    contract::{ActionRecordV1, Cause},
-    token::ReadSet,
-};
+use homestate_core::contract::{ActionRecordV1, Cause};
 use rusqlite::{Connection, OptionalExtension};
 use serde::Deserialize;
 
@@ -81,9 +77,8 @@ pub(crate) fn migrate_actions(
     let mut statement = connection.prepare("SELECT id, watch FROM watched_actions")?;
     let mut rows = statement.query([])?;
     while let Some(row) = rows.next()? {
-        let (request_id, reads, position, is_gated, committed_at): (String, ReadSet, Position, bool, LocalTime) =
-            postcard::from_bytes(&row.get::<_, Vec<u8>>(1)?)?;
-        Watch { request_id, reads, position, is_gated, committed_at }.write_documents(row.get(0)?, &write_document)?;
+        let watch: Watch = postcard::from_bytes(&row.get::<_, Vec<u8>>(1)?)?;
+        watch.write_documents(row.get(0)?, &write_document)?;
     }
     drop(rows);
     Ok(connection.execute_batch("DROP TABLE actions; DROP TABLE watched_actions")?)

@@ -1,16 +1,18 @@
 //! The watched commits of a device, stored as local documents and indexed by what they read.
 //!
 //! A watch is one document, and one index document for each key or prefix that it read. Within a selector the index is
-//! in commit order, so a lookup reads only the commits that a write's author had not seen. Memory holds a filter of
-//! fixed size, which spares most writes the lookup.
+//! in commit order, so a lookup reads only the commits that a write's author had not seen, and those whose order a
+//! restore has lost. Memory holds a filter of fixed size, which spares most writes the lookup.
 
 use std::collections::BTreeSet;
 
 use homestate_core::{
     Position,
-    contract::{ActionId, WATCH_DURATION_MS, get_record_position},
+    contract::{ACTION_PREFIX, ActionId, ActionRecord, get_record_position},
     limits::MAX_KEY_BYTES,
+    system,
     token::{Read, ReadSet, Selector},
+    view::ItemView,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -18,12 +20,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::entry::{LocalTime, build_document_name, parse_document_id};
 use crate::{Result, StoreTransaction};
 
-const WATCH_PREFIX: &str = "action/watch/";
+pub(super) const WATCH_PREFIX: &str = "action/watch/";
 /// Followed by the selector, the commit order and the watch's id.
 const INDEX_PREFIX: &str = "action/watched/";
 const FILTER_WORD_COUNT: usize = 512;
-/// Bounds the work of one step. It exceeds the one watch that a commit adds.
-const MAX_EXPIRED_PER_CALL: usize = 16;
 /// A filter is rebuilt once this many index documents, and as many as it was built from, have been deleted.
 const MIN_FILTER_DELETIONS: usize = 1024;
 
@@ -31,32 +31,81 @@ const MIN_FILTER_DELETIONS: usize = 1024;
 pub(super) struct Watch {
     pub request_id: String,
     pub reads: ReadSet,
-    /// The log prefix against which the reads were checked.
+    /// No write through it can contest the commit.
     pub position: Position,
-    pub is_gated: bool,
+    pub kind: WatchKind,
     pub committed_at: LocalTime,
 }
 
-/// The value of an index document.
-#[derive(Serialize, Deserialize)]
-pub(super) enum Commit {
-    /// Holds [`Watch::position`].
-    Gated(Position),
-    /// Holds the request id.
-    Local(String),
+/// Stored by index. Releases before 0.4.0 stored the first two, as a boolean.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum WatchKind {
+    /// As `Local`, but a peer that ran 0.2.0 may have received the commit without an acknowledgement.
+    LocalBeforeUpgrade,
+    /// The commit directly follows [`Watch::position`].
+    Gated,
+    /// The commit has the position of its record.
+    Local,
+    /// The gate committed in a log that a restore has lost, and [`Watch::position`] is the fork.
+    Moved,
+    /// The store has lost the reads, so every key is watched. The gate may still hold the action.
+    WithoutReads,
 }
 
-impl Commit {
-    /// Returns a position from which on others see the commit. For a local commit it is that of its record.
-    pub fn find_position(&self, transaction: &mut StoreTransaction<'_>) -> Result<Position> {
+impl WatchKind {
+    pub fn for_record(record: &ActionRecord) -> Self {
+        if record.decided_at_ms.is_some() { Self::Gated } else { Self::Local }
+    }
+
+    pub fn is_local(self) -> bool {
+        matches!(self, Self::Local | Self::LocalBeforeUpgrade)
+    }
+}
+
+/// The value of an index document. Each variant has a section of the index.
+#[derive(Serialize, Deserialize)]
+enum IndexEntry {
+    /// Holds [`Watch::position`], by which the section is ordered.
+    Gated(Position),
+    /// Holds the request id. The section is ordered by the id of the watch.
+    Local(String),
+    Unordered,
+}
+
+impl IndexEntry {
+    const SECTIONS: [char; 3] = ['g', 'l', 'u'];
+
+    fn get_section(&self) -> char {
+        match self {
+            Self::Gated(_) => 'g',
+            Self::Local(_) => 'l',
+            Self::Unordered => 'u',
+        }
+    }
+
+    /// Returns a position from which on others see the commit and the earlier ones of its section.
+    fn find_position(&self, transaction: &mut StoreTransaction<'_>) -> Result<Position> {
         Ok(match self {
             Self::Gated(position) => position + 1,
             Self::Local(request_id) => {
                 let id = ActionId::new(request_id, transaction.get_store().get_principal().device);
                 get_record_position(transaction, &id)?.unwrap_or(Position::MAX)
             }
+            Self::Unordered => Position::MAX,
         })
     }
+}
+
+/// Returns the position of the oldest live version of the record of `id` that is a commit, or else [`Position::MAX`].
+pub(super) fn find_commit_position(transaction: &mut StoreTransaction<'_>, id: &ActionId) -> Result<Position> {
+    let mut position = Position::MAX;
+    for live in transaction.get_item(&id.build_key(ACTION_PREFIX))?.versions {
+        let record = live.value.as_deref().map(system::decode_value::<ActionRecord>).transpose()?;
+        if record.is_some_and(|record| record.get_commit().is_some()) {
+            position = live.position.map_or(position, |found| found.min(position));
+        }
+    }
+    Ok(position)
 }
 
 /// Identifies a key or a prefix. A collision only adds candidates to a lookup.
@@ -86,9 +135,8 @@ impl SelectorId {
         (self.0 as usize % (1 << Self::LENGTH_BITS)).checked_sub(1)
     }
 
-    /// Gated and local commits are ordered separately: by position and by id.
-    fn build_name_prefix(self, is_gated: bool) -> String {
-        format!("{INDEX_PREFIX}{:016x}/{}/", self.0, if is_gated { 'g' } else { 'l' })
+    fn build_name_prefix(self, section: char) -> String {
+        format!("{INDEX_PREFIX}{:016x}/{section}/", self.0)
     }
 
     fn parse_name(name: &str) -> Option<Self> {
@@ -97,31 +145,40 @@ impl SelectorId {
 }
 
 impl Watch {
-    pub fn is_expired(&self, now: LocalTime) -> bool {
-        is_expired(self.committed_at, now)
+    pub fn build_action_id(&self, transaction: &StoreTransaction<'_>) -> ActionId {
+        ActionId::new(&self.request_id, transaction.get_store().get_principal().device)
     }
 
-    pub fn get_commit(&self) -> Commit {
-        if self.is_gated { Commit::Gated(self.position) } else { Commit::Local(self.request_id.clone()) }
+    /// Returns a position from which on others see the commit, or [`Position::MAX`] if it has none.
+    pub fn find_commit_position(&self, transaction: &mut StoreTransaction<'_>) -> Result<Position> {
+        match self.build_index_entry() {
+            IndexEntry::Unordered => find_commit_position(transaction, &self.build_action_id(transaction)),
+            entry => entry.find_position(transaction),
+        }
+    }
+
+    fn build_index_entry(&self) -> IndexEntry {
+        match self.kind {
+            WatchKind::Gated => IndexEntry::Gated(self.position),
+            WatchKind::Local | WatchKind::LocalBeforeUpgrade => IndexEntry::Local(self.request_id.clone()),
+            WatchKind::Moved | WatchKind::WithoutReads => IndexEntry::Unordered,
+        }
     }
 
     /// Calls `write_document` with the name and the bytes of each document of the watch `id`.
     pub fn write_documents(&self, id: u64, write_document: impl Fn(&str, &[u8]) -> Result<()>) -> Result<()> {
-        let commit = postcard::to_stdvec(&self.get_commit())?;
-        self.iter_index_names(id).try_for_each(|name| write_document(&name, &commit))?;
+        let entry = postcard::to_stdvec(&self.build_index_entry())?;
+        self.iter_index_names(id).try_for_each(|name| write_document(&name, &entry))?;
         write_document(&build_document_name(WATCH_PREFIX, id), &postcard::to_stdvec(self)?)
     }
 
     fn iter_index_names(&self, id: u64) -> impl Iterator<Item = String> {
-        let order = if self.is_gated { self.position } else { 0 };
-        self.reads.iter().map(move |read| {
-            format!("{}{order:016x}/{id:016x}", SelectorId::for_read(read).build_name_prefix(self.is_gated))
-        })
+        let order = if self.kind == WatchKind::Gated { self.position } else { 0 };
+        let section = self.build_index_entry().get_section();
+        self.reads
+            .iter()
+            .map(move |read| format!("{}{order:016x}/{id:016x}", SelectorId::for_read(read).build_name_prefix(section)))
     }
-}
-
-fn is_expired(committed_at: LocalTime, now: LocalTime) -> bool {
-    now.estimate_age_ms(committed_at) > WATCH_DURATION_MS
 }
 
 /// A Bloom filter of the watched selectors.
@@ -182,6 +239,16 @@ impl WatchIndex {
         self.oldest.is_none()
     }
 
+    /// Returns the id and the commit time of the oldest watch.
+    pub fn get_oldest(&self) -> Option<(u64, LocalTime)> {
+        self.oldest
+    }
+
+    /// Counts the watches that were added after the watch `id`.
+    pub fn count_later_watches(&self, id: u64) -> u64 {
+        self.next_id - id - 1
+    }
+
     pub fn load_filter(&mut self, transaction: &StoreTransaction<'_>) -> Result<&SelectorFilter> {
         let filter = self.filter.take().map_or_else(|| SelectorFilter::load(transaction), Ok)?;
         Ok(self.filter.insert(filter))
@@ -213,24 +280,14 @@ impl WatchIndex {
     /// Call it after adding the watch of an older commit. [`visit_unseen_watches`] needs local ones in the log's order.
     pub fn sort_local_watches(&mut self, transaction: &mut StoreTransaction<'_>) -> Result<()> {
         let mut watches = Vec::new();
-        for (id, watch) in list_watches(transaction)?.into_iter().filter(|(_, watch)| !watch.is_gated) {
-            watches.push((watch.get_commit().find_position(transaction)?, id, watch));
+        for (id, watch) in list_watches(transaction)?.into_iter().filter(|(_, watch)| watch.kind.is_local()) {
+            watches.push((watch.find_commit_position(transaction)?, id, watch));
         }
         watches.sort_by_key(|&(position, id, _)| (position, id));
         let sorted_count = 1 + watches.windows(2).take_while(|pair| pair[0].1 < pair[1].1).count();
         for (_, id, watch) in watches.iter().skip(sorted_count) {
             self.remove_watch(transaction, *id, watch)?;
             self.insert_watch(transaction, watch)?;
-        }
-        Ok(())
-    }
-
-    /// Removes some of the expired watches.
-    pub fn remove_expired(&mut self, transaction: &StoreTransaction<'_>, now: LocalTime) -> Result<()> {
-        for _ in 0..MAX_EXPIRED_PER_CALL {
-            let Some((id, _)) = self.oldest.filter(|&(_, committed_at)| is_expired(committed_at, now)) else { break };
-            let Some(watch) = read_watch(transaction, id)? else { break };
-            self.remove_watch(transaction, id, &watch)?;
         }
         Ok(())
     }
@@ -245,14 +302,18 @@ pub(super) fn has_watches(transaction: &StoreTransaction<'_>) -> Result<bool> {
     Ok(transaction.find_first_document::<()>(WATCH_PREFIX)?.is_some())
 }
 
-/// Reports whether the commit `request_id`, whose first read is `read`, is watched.
-pub(super) fn has_watch(transaction: &mut StoreTransaction<'_>, request_id: &str, read: &Read) -> Result<bool> {
-    let mut is_found = false;
+/// Returns the watch of the commit `request_id` that has `read`, with its id.
+pub(super) fn find_watch(
+    transaction: &mut StoreTransaction<'_>,
+    request_id: &str,
+    read: &Read,
+) -> Result<Option<(u64, Watch)>> {
+    let mut found = None;
     visit_unseen_watches(transaction, SelectorId::for_read(read), 0, Position::MAX, |transaction, id| {
-        is_found = read_watch(transaction, id)?.is_some_and(|watch| watch.request_id == request_id);
-        Ok(!is_found)
+        found = read_watch(transaction, id)?.filter(|watch| watch.request_id == request_id).map(|watch| (id, watch));
+        Ok(found.is_none())
     })?;
-    Ok(is_found)
+    Ok(found)
 }
 
 pub(super) fn list_watches(transaction: &StoreTransaction<'_>) -> Result<Vec<(u64, Watch)>> {
@@ -260,14 +321,12 @@ pub(super) fn list_watches(transaction: &StoreTransaction<'_>) -> Result<Vec<(u6
     Ok(documents.into_iter().filter_map(|(name, watch)| Some((parse_document_id(&name)?, watch))).collect())
 }
 
-pub(super) fn set_watch_position(
-    transaction: &StoreTransaction<'_>,
-    id: u64,
-    watch: Watch,
-    position: Position,
-) -> Result<()> {
+/// Gives the watch `id` the `fork` of a restore that has lost its position.
+pub(super) fn move_watch(transaction: &StoreTransaction<'_>, id: u64, watch: Watch, fork: Position) -> Result<()> {
     watch.iter_index_names(id).try_for_each(|name| transaction.delete_document(&name))?;
-    Watch { position, ..watch }.write_documents(id, |name, bytes| transaction.write_document_bytes(name, bytes))
+    let kind = if watch.kind == WatchKind::Gated { WatchKind::Moved } else { watch.kind };
+    let moved = Watch { position: watch.position.min(fork), kind, ..watch };
+    moved.write_documents(id, |name, bytes| transaction.write_document_bytes(name, bytes))
 }
 
 fn find_oldest_watch(transaction: &StoreTransaction<'_>) -> Result<Option<(u64, LocalTime)>> {
@@ -284,12 +343,12 @@ pub(super) fn visit_unseen_watches(
     write_position: Position,
     mut visit: impl FnMut(&StoreTransaction<'_>, u64) -> Result<bool>,
 ) -> Result<()> {
-    for is_gated in [true, false] {
-        let prefix = selector.build_name_prefix(is_gated);
+    for section in IndexEntry::SECTIONS {
+        let prefix = selector.build_name_prefix(section);
         let mut end = format!("{prefix}{write_position:016x}");
-        while let Some((name, commit)) = transaction.find_last_document::<Commit>(&prefix, Some(&end))? {
+        while let Some((name, entry)) = transaction.find_last_document::<IndexEntry>(&prefix, Some(&end))? {
             // Whoever has seen a commit has seen the earlier ones.
-            if commit.find_position(transaction)? <= read_position {
+            if entry.find_position(transaction)? <= read_position {
                 break;
             }
             if !parse_document_id(&name).map_or(Ok(true), |id| visit(transaction, id))? {

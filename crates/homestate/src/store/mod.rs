@@ -45,7 +45,6 @@ mod replica;
 mod required_parts;
 mod revocations;
 mod rewind;
-mod seen_commits;
 mod spill;
 mod state;
 mod status;

@@ -282,13 +282,8 @@ impl Replica for StoreTransaction<'_> {
 
     fn rewind(&mut self, fork: Position) -> core::Result<()> {
         self.discard_staged()?;
-        let was_reuploading = std::mem::replace(&mut self.state.is_reuploading, true);
-        Ok(self.run_mutation(|this| {
-            // The pending writes of an unfinished reupload have read positions of an earlier log.
-            let commits = if was_reuploading { None } else { this.describe_lost_commits(fork)? };
-            this.unposition_writes(fork)?;
-            commits.map_or(Ok(()), |(commits, ranges)| this.note_lost_commits(commits, ranges))
-        })?)
+        self.state.is_reuploading = true;
+        Ok(self.run_mutation(|this| this.unposition_writes(fork))?)
     }
 
     fn get_reupload_actors(&mut self) -> core::Result<Option<Vec<core::wire::ReuploadActor>>> {

@@ -3,8 +3,7 @@
 use std::{collections::BTreeMap, ops::ControlFlow};
 
 use homestate_core::{
-    Cursor, DeviceId, Position, Version,
-    contract::{ACTION_PREFIX, ActionId},
+    Cursor, Position, Version,
     encoding::{decode_positions, encode_positions},
     knowledge::VersionVector,
     log::{ActorEntry, LogSource},
@@ -14,6 +13,7 @@ use homestate_core::{
 use roaring::RoaringTreemap;
 use rusqlite::Connection;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use super::{
     StoreTransaction, documents, history,
@@ -26,28 +26,12 @@ use crate::Result;
 const LOST_POSITIONS_DOCUMENT: &str = "lost_positions";
 /// Holds the fork of the rewinds that [`StoreTransaction::take_rewind`] has yet to return, and the writes after it.
 const REWIND_DOCUMENT: &str = "action/rewind";
-/// Holds [`Rewind::record_positions`] for as long.
-const RECORD_POSITIONS_DOCUMENT: &str = "action/lost-record-positions";
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Rewind {
     pub fork: Position,
     /// The writes that have lost their positions.
     pub versions: VersionVector,
-    /// By request id, the first lost position of the record of each of this device's actions.
-    pub record_positions: BTreeMap<String, Position>,
-}
-
-/// Adds the write of `key` at `position` to [`Rewind::record_positions`] of `device`.
-pub(super) fn add_record_position(
-    positions: &mut BTreeMap<String, Position>,
-    device: DeviceId,
-    key: &str,
-    position: Position,
-) {
-    if let Some(id) = ActionId::parse_key(key).filter(|id| id.device == device && key.starts_with(ACTION_PREFIX)) {
-        positions.entry(id.request_id).or_insert(position);
-    }
 }
 
 impl StoreTransaction<'_> {
@@ -61,7 +45,6 @@ impl StoreTransaction<'_> {
         self.end_local_transaction()?;
         let lost_log = self.describe_lost_log(fork)?;
         let fork = self.find_rewind_position(fork)?;
-        self.save_record_positions(fork)?;
         let live_positions = self.get_live_positions()?;
         let id_offset = pending::get_first_id(self.connection)? - head as i64 - 1;
         let (mut first_sequences, mut read_positions) = (FxHashMap::default(), FxHashMap::default());
@@ -142,17 +125,6 @@ impl StoreTransaction<'_> {
         Ok(Some(lost_log))
     }
 
-    fn save_record_positions(&mut self, fork: Position) -> Result<()> {
-        let mut positions: BTreeMap<String, Position> =
-            self.read_document(RECORD_POSITIONS_DOCUMENT)?.unwrap_or_default();
-        let (device, is_record) =
-            (self.get_store().get_principal().device, |key: &[u8]| key.starts_with(ACTION_PREFIX.as_bytes()));
-        self.scan_headers(fork, &self.state.unpositioned, is_record, |header, position| {
-            position.into_iter().for_each(|position| add_record_position(&mut positions, device, header.key, position));
-        })?;
-        self.write_document(RECORD_POSITIONS_DOCUMENT, &positions)
-    }
-
     /// Reports whether the store was rewound, and has yet to download the restored log.
     pub(crate) fn is_reuploading(&self) -> bool {
         self.state.is_reuploading
@@ -160,17 +132,13 @@ impl StoreTransaction<'_> {
 
     /// Returns each rewind once.
     pub(crate) fn take_rewind(&self) -> Result<Option<Rewind>> {
-        let Some((fork, versions)) = self.read_document(REWIND_DOCUMENT)? else { return Ok(None) };
-        let record_positions = self.read_document(RECORD_POSITIONS_DOCUMENT)?.unwrap_or_default();
-        self.delete_document(REWIND_DOCUMENT)?;
-        self.delete_document(RECORD_POSITIONS_DOCUMENT)?;
-        Ok(Some(Rewind { fork, versions, record_positions }))
+        let rewind = self.read_document(REWIND_DOCUMENT)?;
+        if rewind.is_some() { self.delete_document(REWIND_DOCUMENT).map(|()| rewind) } else { Ok(None) }
     }
 
     /// Sets what [`Self::take_rewind`] returns next.
     pub(super) fn save_rewind(&self, rewind: &Rewind) -> Result<()> {
-        self.write_document(REWIND_DOCUMENT, &(rewind.fork, &rewind.versions))?;
-        self.write_document(RECORD_POSITIONS_DOCUMENT, &rewind.record_positions)
+        self.write_document(REWIND_DOCUMENT, rewind)
     }
 
     /// Returns `fork`, or the position before a delete that a rewound put conflicts with and seems to have read.

@@ -1,12 +1,11 @@
 //! A device and the authority agree on which commits are contested.
 
+mod retention;
+
 use homestate::{
     Exchange,
     action::{Action, ActionWrite},
-    core::{
-        contract::{MAX_WATCHED_ACTIONS, Request},
-        view::ItemView,
-    },
+    core::contract::{ContestedCause, Request},
 };
 
 use crate::world::*;
@@ -37,8 +36,12 @@ fn concurrent_edit_contests_even_if_a_later_edit_supersedes_it() {
         }
         world.restart_device(LAPTOP);
         world.sync(LAPTOP);
-        for request_id in ["trip", "service"] {
-            assert_eq!(world.get_status(LAPTOP, request_id).contested, is_concurrent, "{request_id} {is_compacted}");
+        // The authority has compared the edit that the download omits.
+        let device_cause = if is_compacted { ContestedCause::Unverifiable } else { ContestedCause::Write };
+        for (request_id, cause) in [("trip", device_cause), ("service", ContestedCause::Write)] {
+            let status = world.get_status(LAPTOP, request_id);
+            let expected = (is_concurrent, is_concurrent.then_some(cause));
+            assert_eq!((status.contested, status.contested_cause), expected, "{request_id} {is_compacted}");
         }
     }
 }
@@ -75,41 +78,6 @@ fn repeated_delete_contests_the_read_of_an_absent_key_only_after_a_concurrent_pu
 }
 
 #[test]
-fn device_action_is_watched_for_a_week_however_many_follow_it() {
-    for kind in ["book", "timer"] {
-        let mut world = World::create();
-        let submit = |world: &mut World, request_id: &str, prefix: &str| {
-            assert_committed(&world.submit_and_sync(LAPTOP, build_reading_action(world, request_id, kind, prefix)));
-        };
-        submit(&mut world, "expired", "rule/");
-        world.advance_time(4 * DAY_MS);
-        submit(&mut world, "seen", "rule/");
-        world.sync(PHONE);
-        submit(&mut world, "trip", "rule/");
-        let reads = vec![world.get_store(LAPTOP).get("rule/flights").unwrap().token];
-        assert_committed(&world.submit_and_sync(LAPTOP, Action { reads, ..Action::new("key", kind) }));
-        (0..MAX_WATCHED_ACTIONS + 2).for_each(|index| submit(&mut world, &index.to_string(), "rule/other/"));
-        world.restart_device(LAPTOP);
-        let get_flags = |world: &mut World, index| {
-            world.get_store(index).put("rule/flights", "no red-eye").unwrap();
-            [index, LAPTOP].into_iter().for_each(|index| world.sync(index));
-            ["expired", "seen", "trip", "key", "0"].map(|request_id| world.get_status(LAPTOP, request_id).contested)
-        };
-        assert_eq!(get_flags(&mut world, PHONE), [false, false, true, true, false], "{kind}");
-        world.advance_time(4 * DAY_MS);
-        assert_eq!(get_flags(&mut world, WATCH), [false, true, true, true, false], "{kind}");
-
-        let count_documents = |world: &World| {
-            world.get_store(LAPTOP).read(|transaction| transaction.count_documents("action/watch")).unwrap()
-        };
-        assert_eq!(count_documents(&world), 2 * (MAX_WATCHED_ACTIONS as u64 + 2));
-        world.advance_time(4 * DAY_MS);
-        (0..100).for_each(|index| submit(&mut world, &format!("later{index}"), "timer/"));
-        assert_eq!(count_documents(&world), 2 * 100, "the expired watches are deleted");
-    }
-}
-
-#[test]
 fn omitted_edit_contests_although_the_process_ended_before_it_checked_the_download() {
     for (is_concurrent, is_checked) in [(true, false), (false, false), (false, true)] {
         let mut world = World::create();
@@ -135,33 +103,6 @@ fn omitted_edit_contests_although_the_process_ended_before_it_checked_the_downlo
         world.sync(LAPTOP);
         assert_eq!(world.get_status(LAPTOP, "trip").contested, is_concurrent, "{is_checked}");
     }
-}
-
-#[test]
-fn service_action_is_watched_for_a_week_however_many_follow_it() {
-    let mut world = World::create();
-    let submit = |world: &mut World, request_id: &str, prefix: &str| {
-        world.send_request(Request::SubmitAction(build_reading_action(world, request_id, "book", prefix))).unwrap();
-    };
-    submit(&mut world, "expired", "rule/");
-    world.advance_time(4 * DAY_MS);
-    submit(&mut world, "seen", "rule/");
-    world.sync(PHONE);
-    submit(&mut world, "trip", "rule/");
-    (0..2 * MAX_WATCHED_ACTIONS).for_each(|index| submit(&mut world, &index.to_string(), "timer/"));
-    let get_flags = |world: &mut World, index| {
-        world.get_store(index).put("rule/flights", "no red-eye").unwrap();
-        [index, LAPTOP].into_iter().for_each(|index| world.sync(index));
-        ["expired", "seen", "trip", "0"].map(|request_id| world.get_status(LAPTOP, request_id).contested)
-    };
-    assert_eq!(get_flags(&mut world, PHONE), [false, false, true, false]);
-
-    world.advance_time(4 * DAY_MS);
-    let count_items = |world: &mut World| world.log.list_items("\0watch", None, usize::MAX).unwrap().len();
-    let item_count = count_items(&mut world);
-    submit(&mut world, "last", "timer/");
-    assert_eq!(count_items(&mut world), item_count, "the expired watch makes room");
-    assert_eq!(get_flags(&mut world, WATCH), [false, true, true, false]);
 }
 
 #[test]

@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     Result, StoreTransaction,
-    action::watch_index::{has_watches, list_watches},
+    action::watch_index::{WatchKind, has_watches, list_watches},
 };
 
 /// Followed by `SCOPE/ACTOR/SEQUENCE/`, and by a suffix that keeps another store from superseding it.
@@ -123,7 +123,10 @@ impl Acknowledger {
             let (device, head) = (transaction.get_store().get_principal().device, transaction.get_knowledge()?.cursor);
             for (_, watch) in list_watches(transaction)? {
                 let id = ActionId::new(&watch.request_id, device);
-                if watch.is_gated && watch.position >= head.position && !is_reply_inherited(transaction, &id)? {
+                if watch.kind == WatchKind::Gated
+                    && watch.position >= head.position
+                    && !is_reply_inherited(transaction, &id)?
+                {
                     system::delete_value(transaction, &id.build_key(REPLY_PREFIX))?;
                     transaction.end_local_transaction()?;
                 }

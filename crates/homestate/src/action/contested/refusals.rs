@@ -1,10 +1,10 @@
 //! Keeps the reads of the actions that the gate has refused after a cloud restore. A late report may replace such a
-//! refusal by the commit that the restore has lost. A lost commit that follows no refusal waits here for its record too.
+//! refusal by the commit that the restore has lost.
 
 use homestate_core::{
     Cursor, Position,
-    contract::{ActionId, ContentHash, Submission, get_record, is_same_content},
-    restore::get_restore_position,
+    contract::{ActionId, ContentHash, Submission, WATCH_DURATION_MS, get_record, is_same_content},
+    restore::{self, RESTORE_KEY, get_restore_position},
     token::translate_lost_cursor,
     view::ItemView,
 };
@@ -12,7 +12,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Result, StoreTransaction,
-    action::{entry::LocalTime, watch_index::Watch},
+    action::{
+        entry::LocalTime,
+        watch_index::{Watch, WatchKind},
+    },
 };
 
 /// Followed by the request id.
@@ -63,7 +66,7 @@ impl Refusals {
         submission: &Submission,
         watch: Watch,
     ) -> Result<()> {
-        if watch.is_gated {
+        if watch.kind == WatchKind::Gated {
             let (content_hash, submission_cursor) = (submission.content_hash, submission.cursor);
             let refusal = Refusal { watch, content_hash, submission_cursor, fork: None };
             transaction.write_document(&refusal.build_document_name(), &refusal)?;
@@ -73,13 +76,9 @@ impl Refusals {
         Ok(())
     }
 
-    /// Returns the watch of each refusal that a commit has replaced, at its fork, with the commit's position in the lost
-    /// log. Drops the refusals that have expired or that follow no restore.
-    pub fn take_committed(
-        &mut self,
-        transaction: &mut StoreTransaction<'_>,
-        now: LocalTime,
-    ) -> Result<Vec<(Watch, Position)>> {
+    /// Returns the watch of each refusal that a commit has replaced, at its fork. Drops the refusals that have
+    /// expired or that follow no restore.
+    pub fn take_committed(&mut self, transaction: &mut StoreTransaction<'_>, now: LocalTime) -> Result<Vec<Watch>> {
         let mut committed = Vec::new();
         if self.refusals.is_empty() {
             return Ok(committed);
@@ -88,12 +87,16 @@ impl Refusals {
         if self.checked_cursor.replace(cursor) == Some(cursor) {
             return Ok(committed);
         }
+        let has_missing_report = restore::has_missing_report(&transaction.get_item(RESTORE_KEY)?)?;
         for mut refusal in std::mem::take(&mut self.refusals) {
             refusal.update_fork(transaction)?;
             let record = get_record(transaction, &ActionId::new(&refusal.watch.request_id, device))?
                 .filter(|record| record.get_commit().is_some());
             let may_be_replaced = refusal.fork.is_some() || cursor.position < refusal.watch.position;
-            if record.is_none() && may_be_replaced && !refusal.watch.is_expired(now) {
+            if record.is_none()
+                && may_be_replaced
+                && (now.estimate_age_ms(refusal.watch.committed_at) <= WATCH_DURATION_MS || has_missing_report)
+            {
                 self.refusals.push(refusal);
                 continue;
             }
@@ -110,7 +113,7 @@ impl Refusals {
                         *knowledge = translated;
                     }
                 }
-                committed.push((Watch { position: fork, ..watch }, record.position + 1));
+                committed.push(Watch { position: fork, kind: WatchKind::Moved, ..watch });
             }
         }
         Ok(committed)

@@ -107,9 +107,6 @@ impl StoreTransaction<'_> {
                 self.add_lost_copies(&log, &mut lost)?;
             }
             let (is_forked, has_lost_reads) = (log.is_forked(&salvage, fork), lost.has_lost_reads);
-            if is_forked {
-                self.note_salvaged_reads(&log, fork)?;
-            }
             // Each reupload ends the store's sessions, so these writes and the value carriers cause at most one per restore.
             let restore_id = get_restore_id(self)?;
             let is_first = is_forked && self.read_document(former_log::REUPLOAD_DOCUMENT)? != Some(restore_id);

@@ -40,7 +40,7 @@ use crate::{
     store::{
         index::{self, IndexEntry, IndexRow, KeyRange, RowFilter},
         pending,
-        rewind::{Rewind, add_record_position},
+        rewind::Rewind,
         state::State,
     },
 };
@@ -539,14 +539,7 @@ impl StoreTransaction<'_> {
         if let Some(earlier) = self.take_rewind()? {
             return Ok(Rewind { fork: earlier.fork.min(fork), ..earlier });
         }
-        let (device, mut record_positions) = (self.store.get_principal().device, BTreeMap::new());
-        former_log::visit_writes(self.connection, |position, header, _| {
-            if position > fork {
-                add_record_position(&mut record_positions, device, header.key, position);
-            }
-            Ok(())
-        })?;
-        Ok(Rewind { fork, versions: log.positioned.clone(), record_positions })
+        Ok(Rewind { fork, versions: log.positioned.clone() })
     }
 
     /// Rewinds the store to `fork`, and adds `lost` to what it uploads again.

@@ -29,7 +29,6 @@ mod replay;
 mod reported_rules;
 mod salvage;
 mod salvaged_items;
-mod salvaged_reads;
 mod skipped_writes;
 pub(super) mod spare;
 mod split_transactions;

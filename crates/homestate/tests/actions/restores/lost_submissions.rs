@@ -1,6 +1,9 @@
 //! What a restored store recovers from the submissions that its guard has logged.
 
-use homestate::action::{Action, Executor, Outcome, Reason};
+use homestate::{
+    action::{Action, Executor, Outcome, Reason},
+    core::contract::ContestedCause,
+};
 
 use crate::world::*;
 
@@ -42,13 +45,45 @@ fn restored_store_watches_a_commit_that_is_not_resubmitted() {
                 world.advance_time(age_days * DAY_MS);
             }
             [PHONE, LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
-            assert_eq!(world.get_status(PHONE, "trip").contested, age_days < 4, "{case:?}");
+            // The guard's log has the reads for a week after the last possible commit.
+            let cause =
+                if kind == "timer" && age_days > 7 { ContestedCause::Unverifiable } else { ContestedCause::Write };
+            assert_eq!(world.get_status(PHONE, "trip").contested_cause, Some(cause), "{case:?}");
         }
     }
 }
 
 #[test]
-fn restored_store_watches_a_forgotten_action_for_7_days_from_its_later_commit() {
+fn commit_whose_reads_are_lost_with_the_guard_is_unverifiable_after_any_concurrent_write() {
+    for (kind, is_held) in [("book", false), ("book", true), ("timer", false)] {
+        for (is_concurrent, is_resubmitted) in [(true, false), (false, false), (true, true)] {
+            let mut world = World::create();
+            assert_committed(&world.submit_and_sync(LAPTOP, build_reading_action(&world, "kept", kind)));
+            let backup = world.take_backup(LAPTOP);
+            let fresh_from = Vec::from_iter(is_held.then(|| get_device_id(WATCH)));
+            let action = Action { fresh_from, ..build_reading_action(&world, "trip", kind) };
+            world.submit_and_sync(LAPTOP, action.clone());
+            assert_committed(&world.submit_and_sync(LAPTOP, Action::new("without reads", kind)));
+            world.devices[LAPTOP].guard = Default::default();
+            world.reopen_device(LAPTOP, Some(&backup));
+            [LAPTOP, WATCH, LAPTOP].into_iter().for_each(|index| world.sync(index));
+            if is_resubmitted {
+                assert_committed(&world.submit(LAPTOP, action));
+            }
+            if !is_concurrent {
+                world.sync(PHONE);
+            }
+            world.get_store(PHONE).put("note", "unrelated").unwrap();
+            [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+            let causes = ["kept", "trip", "without reads"].map(|id| world.get_status(LAPTOP, id).contested_cause);
+            let expected = (is_concurrent && !is_resubmitted).then_some(ContestedCause::Unverifiable);
+            assert_eq!(causes, [None, expected, None], "{kind}, {is_held}, {is_concurrent}, {is_resubmitted}");
+        }
+    }
+}
+
+#[test]
+fn restored_store_watches_a_forgotten_action_that_commits_later() {
     let mut world = World::create();
     let backup = world.take_backup(LAPTOP);
     let action = Action { fresh_from: vec![get_device_id(WATCH)], ..build_reading_action(&world, "trip", "book") };

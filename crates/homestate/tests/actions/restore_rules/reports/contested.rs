@@ -1,8 +1,17 @@
-//! A restore that loses a commit changes neither when nor whether it is contested.
+//! After a restore that loses a commit, no concurrent write is missed and none is called proven. A write that the commit's
+//! log had compared, or whose author has seen the commit in the restored log, sets no flag.
 
 mod lost_positions;
 
+use homestate::core::contract::ContestedCause;
+
 use super::*;
+
+const UNVERIFIABLE: Option<ContestedCause> = Some(ContestedCause::Unverifiable);
+
+fn select_cause(is_concurrent: bool) -> Option<ContestedCause> {
+    UNVERIFIABLE.filter(|_| is_concurrent)
+}
 
 /// The laptop and the cloud service each commit an action that has read the phone's rule. None of it is archived.
 fn commit_actions() -> ArchivedWorld {
@@ -35,14 +44,14 @@ fn submit_actions(world: &mut ArchivedWorld) {
     world.sync(LAPTOP);
 }
 
-fn list_contested_flags(world: &mut ArchivedWorld) -> [bool; 2] {
+fn list_causes(world: &mut ArchivedWorld) -> [Option<ContestedCause>; 2] {
     world.restart_device(LAPTOP);
     (0..2).for_each(|_| world.sync_all());
-    ["trip", "service"].map(|request_id| world.get_status(LAPTOP, request_id).contested)
+    ["trip", "service"].map(|request_id| world.get_status(LAPTOP, request_id).contested_cause)
 }
 
 #[test]
-fn write_from_before_the_restore_contests_only_if_its_author_had_not_seen_the_commit() {
+fn unsent_write_from_before_the_restore_is_unverifiable() {
     for (is_concurrent, first) in [(true, PHONE), (true, LAPTOP), (false, PHONE), (false, LAPTOP)] {
         let mut world = commit_actions();
         if !is_concurrent {
@@ -51,7 +60,7 @@ fn write_from_before_the_restore_contests_only_if_its_author_had_not_seen_the_co
         world.get_store(PHONE).put("rule/seat", "window").unwrap();
         world.restore();
         world.sync(first);
-        assert_eq!(list_contested_flags(&mut world), [is_concurrent; 2], "store {first} reports first");
+        assert_eq!(list_causes(&mut world), [UNVERIFIABLE; 2], "store {first} reports first");
     }
 }
 
@@ -60,7 +69,7 @@ fn write_that_the_action_read_does_not_contest_at_its_new_position() {
     let mut world = commit_actions();
     world.restore();
     (0..100).for_each(|index| world.put_from_cloud(&format!("note/{index}"), "text"));
-    assert_eq!(list_contested_flags(&mut world), [false; 2]);
+    assert_eq!(list_causes(&mut world), [None; 2]);
 }
 
 #[test]
@@ -69,7 +78,7 @@ fn write_after_the_report_of_a_commit_does_not_contest() {
     world.restore();
     world.sync_all();
     world.get_store(PHONE).put("rule/seat", "window").unwrap();
-    assert_eq!(list_contested_flags(&mut world), [false; 2]);
+    assert_eq!(list_causes(&mut world), [None; 2]);
 }
 
 #[test]
@@ -84,19 +93,19 @@ fn write_whose_author_read_the_restored_log_before_the_report_of_a_commit_contes
         }
         world.get_store(PHONE).get("rule/seat").unwrap();
         world.get_store(PHONE).put("rule/seat", "window").unwrap();
-        assert_eq!(list_contested_flags(&mut world), [is_concurrent; 2]);
+        assert_eq!(list_causes(&mut world), [select_cause(is_concurrent); 2]);
     }
 }
 
 #[test]
-fn write_whose_author_saw_the_commit_in_the_lost_log_does_not_contest_in_a_longer_one() {
+fn write_whose_author_saw_the_commit_in_the_lost_log_is_unverifiable_in_a_longer_one() {
     let mut world = commit_actions();
     world.sync(PHONE);
     world.get_store(PHONE).put("rule/seat", "window").unwrap();
     world.restore();
     (0..100).for_each(|index| world.put_from_cloud(&format!("note/{index}"), "text"));
     world.sync(LAPTOP);
-    assert_eq!(list_contested_flags(&mut world), [false; 2]);
+    assert_eq!(list_causes(&mut world), [UNVERIFIABLE; 2]);
 }
 
 #[test]
@@ -115,7 +124,7 @@ fn write_after_a_sync_that_was_cut_before_its_report_contests() {
     world.get_store(PHONE).put("rule/seat", "window").unwrap();
     world.sync(LAPTOP);
     assert_eq!(world.list_awaited(), [PHONE]);
-    assert_eq!(list_contested_flags(&mut world), [true; 2]);
+    assert_eq!(list_causes(&mut world), [UNVERIFIABLE; 2]);
 }
 
 #[test]
@@ -127,7 +136,7 @@ fn write_whose_author_read_the_lost_log_until_just_before_the_commit_contests_in
         world.get_store(PHONE).put("rule/seat", "window").unwrap();
         world.restore();
         world.sync(first);
-        assert_eq!(list_contested_flags(&mut world), [true; 2], "store {first} reports first");
+        assert_eq!(list_causes(&mut world), [UNVERIFIABLE; 2], "store {first} reports first");
     }
 }
 
@@ -139,7 +148,7 @@ fn write_whose_author_saw_the_commit_in_the_restored_log_does_not_contest_before
     world.sync(PHONE);
     world.get_store(PHONE).put("rule/seat", "window").unwrap();
     world.sync(PHONE);
-    assert_eq!(list_contested_flags(&mut world), [false; 2]);
+    assert_eq!(list_causes(&mut world), [None; 2]);
 }
 
 #[test]
@@ -161,7 +170,7 @@ fn late_report_contests_the_commits_that_followed_an_override() {
         world.sync(LAPTOP);
         submit_actions(&mut world);
         world.activate(PHONE);
-        assert_eq!(list_contested_flags(&mut world), [true; 2], "was_confirmed is {was_confirmed}");
+        assert_eq!(list_causes(&mut world), [UNVERIFIABLE; 2], "was_confirmed is {was_confirmed}");
     }
 }
 
@@ -191,12 +200,12 @@ fn commit_that_its_store_knows_only_from_the_reply_is_contested_as_any_other() {
         }
         world.get_store(PHONE).put("rule/seat", "window").unwrap();
         (0..2).for_each(|_| world.sync_all());
-        assert_eq!(world.get_status(LAPTOP, "trip").contested, is_concurrent);
+        assert_eq!(world.get_status(LAPTOP, "trip").contested_cause, select_cause(is_concurrent));
     }
 }
 
 #[test]
-fn local_commit_is_compared_with_its_position_in_the_log_that_the_author_read() {
+fn local_commit_of_the_lost_log_is_unverifiable() {
     for (is_concurrent, restored_write_count) in [(true, 0), (false, 0), (true, 100), (false, 100)] {
         let mut world = prepare_logs();
         world.sync(PHONE);
@@ -209,7 +218,7 @@ fn local_commit_is_compared_with_its_position_in_the_log_that_the_author_read() 
         world.restore();
         (0..restored_write_count).for_each(|index| world.put_from_cloud(&format!("note/{index}"), "text"));
         (0..2).for_each(|_| world.sync_all());
-        assert_eq!(world.get_status(LAPTOP, "alarm").contested, is_concurrent, "{restored_write_count} writes");
+        assert_eq!(world.get_status(LAPTOP, "alarm").contested_cause, UNVERIFIABLE, "{restored_write_count} writes");
     }
 }
 
@@ -238,7 +247,11 @@ fn watch_that_has_left_the_ring_is_compared_with_its_position_in_the_restored_lo
             submit_other_actions(&mut world);
         }
         world.get_store(PHONE).put("rule/seat", "window").unwrap();
-        assert_eq!(list_contested_flags(&mut world), [is_concurrent; 2], "leaves_in_lost_log is {leaves_in_lost_log}");
+        assert_eq!(
+            list_causes(&mut world),
+            [select_cause(is_concurrent); 2],
+            "leaves_in_lost_log is {leaves_in_lost_log}"
+        );
     }
 }
 
@@ -252,7 +265,7 @@ fn write_after_the_report_of_a_commit_does_not_contest_after_a_second_restore() 
     world.sync(PHONE);
     world.get_store(PHONE).put("rule/meal", "vegan").unwrap();
     world.restore_snapshot(backup);
-    assert_eq!(list_contested_flags(&mut world), [false; 2]);
+    assert_eq!(list_causes(&mut world), [None; 2]);
 }
 
 #[test]
@@ -278,12 +291,12 @@ fn write_whose_author_read_the_log_until_the_late_upload_of_a_commit_contests() 
         }
         world.get_store(PHONE).put("rule/seat", "window").unwrap();
         (0..2).for_each(|_| world.sync_all());
-        assert_eq!(world.get_status(LAPTOP, "trip").contested, is_concurrent);
+        assert_eq!(world.get_status(LAPTOP, "trip").contested_cause, select_cause(is_concurrent));
     }
 }
 
 #[test]
-fn write_whose_report_a_second_restore_loses_contests_only_if_its_author_had_not_seen_the_commit() {
+fn write_whose_report_a_second_restore_loses_is_unverifiable() {
     for is_concurrent in [true, false] {
         let mut world = ArchivedWorld::create();
         world.put_from_cloud("note/lost", "text");
@@ -300,12 +313,12 @@ fn write_whose_report_a_second_restore_loses_contests_only_if_its_author_had_not
         world.sync(PHONE);
         world.restore_snapshot(backup);
         world.sync(PHONE);
-        assert_eq!(list_contested_flags(&mut world), [is_concurrent; 2]);
+        assert_eq!(list_causes(&mut world), [UNVERIFIABLE; 2]);
     }
 }
 
 #[test]
-fn write_whose_author_saw_the_commit_in_a_log_that_the_submitter_never_had_does_not_contest() {
+fn write_whose_author_saw_the_commit_in_a_log_that_the_submitter_never_had_is_unverifiable() {
     let mut world = commit_actions();
     world.sync(PHONE);
     world.restore();
@@ -315,8 +328,7 @@ fn write_whose_author_saw_the_commit_in_a_log_that_the_submitter_never_had_does_
     world.get_store(PHONE).put("rule/seat", "window").unwrap();
     world.restore_snapshot(backup);
     world.sync(PHONE);
-    let [is_device_action_contested, _] = list_contested_flags(&mut world);
-    assert!(!is_device_action_contested);
+    assert_eq!(list_causes(&mut world), [UNVERIFIABLE; 2]);
 }
 
 #[test]
@@ -351,7 +363,7 @@ fn commit_that_replaces_a_refusal_is_contested_as_any_other() {
         world.activate(LAPTOP);
         let status = world.get_status(LAPTOP, "trip");
         assert_committed(&status);
-        assert_eq!(status.contested, write_time != "after the report", "a write {write_time}");
+        assert_eq!(status.contested_cause, select_cause(write_time != "after the report"), "a write {write_time}");
     }
 }
 
@@ -372,18 +384,18 @@ fn reuploaded_write_of_a_copy_contests_unlike_those_of_the_store_and_its_actions
         let action = Action { writes, fresh_from: vec![get_device_id(PHONE)], ..Action::new("hotel", "book") };
         assert_held(&world.submit_and_sync(LAPTOP, action), Reason::FreshFrom);
         world.sync(PHONE);
-        if !is_concurrent {
-            world.sync(copy);
+        if is_concurrent {
+            world.get_store(copy).put("rule/seat", "window").unwrap();
         }
-        world.get_store(copy).put("rule/seat", "window").unwrap();
+        world.get_store(LAPTOP).put("rule/luggage", "none").unwrap();
         world.restore();
         [PHONE, copy, LAPTOP, copy, LAPTOP].into_iter().for_each(|index| world.activate(index));
-        assert_eq!(world.get_status(LAPTOP, "trip").contested, is_concurrent);
+        assert_eq!(world.get_status(LAPTOP, "trip").contested_cause, select_cause(is_concurrent));
     }
 }
 
 #[test]
-fn write_that_is_reported_after_two_restores_contests_only_if_its_author_had_not_seen_the_commit() {
+fn write_that_is_reported_after_two_restores_is_unverifiable() {
     for (is_concurrent, is_report_archived) in [(true, false), (true, true), (false, true), (false, false)] {
         let mut world = prepare_logs();
         world.sync(PHONE);
@@ -400,13 +412,13 @@ fn write_that_is_reported_after_two_restores_contests_only_if_its_author_had_not
         world.put_from_cloud("note/lost", "text");
         world.sync(LAPTOP);
         world.restore();
-        let flags = list_contested_flags(&mut world);
-        assert_eq!(flags, [is_concurrent; 2], "is_report_archived is {is_report_archived}");
+        let causes = list_causes(&mut world);
+        assert_eq!(causes, [UNVERIFIABLE; 2], "is_report_archived is {is_report_archived}");
     }
 }
 
 /// Runs each order of the reports, with each store repaired, in a restored log that is shorter or longer than the lost one.
-fn assert_flags_after_repair(is_concurrent: bool) {
+fn assert_causes_after_repair(is_concurrent: bool) {
     for bits in 0..16 {
         let (order, repaired) = ([[PHONE, LAPTOP], [LAPTOP, PHONE]][bits & 1], [LAPTOP, PHONE][bits >> 1 & 1]);
         let (is_delete, is_restored_log_longer) = (bits & 4 > 0, bits & 8 > 0);
@@ -426,22 +438,22 @@ fn assert_flags_after_repair(is_concurrent: bool) {
         }
         order.into_iter().for_each(|index| send_report(&mut world, index, index == repaired));
         let case = format!("order {order:?}, repaired {repaired}, delete {is_delete}, longer {is_restored_log_longer}");
-        assert_eq!(list_contested_flags(&mut world), [is_concurrent; 2], "{case}");
+        assert_eq!(list_causes(&mut world), [UNVERIFIABLE; 2], "{case}");
     }
 }
 
 #[test]
 fn concurrent_write_contests_although_a_store_is_repaired() {
-    assert_flags_after_repair(true);
+    assert_causes_after_repair(true);
 }
 
 #[test]
-fn write_whose_author_saw_the_commit_does_not_contest_although_a_store_is_repaired() {
-    assert_flags_after_repair(false);
+fn write_whose_author_saw_the_commit_is_not_called_concurrent_although_a_store_is_repaired() {
+    assert_causes_after_repair(false);
 }
 
 #[test]
-fn repaired_submitter_follows_a_commit_that_another_store_has_reported() {
+fn repaired_submitter_watches_a_commit_that_another_store_has_reported() {
     for is_concurrent in [true, false] {
         let mut world = ArchivedWorld::new(World::create());
         archive_photo(&mut world);
@@ -454,7 +466,7 @@ fn repaired_submitter_follows_a_commit_that_another_store_has_reported() {
         world.get_store(PHONE).put("rule/seat", "window").unwrap();
         world.restore();
         [WATCH, PHONE, LAPTOP].into_iter().for_each(|index| send_report(&mut world, index, index == LAPTOP));
-        assert_eq!(list_contested_flags(&mut world), [is_concurrent; 2]);
+        assert_eq!(list_causes(&mut world), [UNVERIFIABLE; 2]);
     }
 }
 
@@ -469,5 +481,5 @@ fn deleted_put_that_a_repair_does_not_download_contests_the_read_of_an_absent_ke
     world.get_store(PHONE).delete("rule").unwrap();
     world.sync(PHONE);
     send_report(&mut world, LAPTOP, true);
-    assert!(world.get_status(LAPTOP, "trip").contested);
+    assert_eq!(world.get_status(LAPTOP, "trip").contested_cause, UNVERIFIABLE);
 }

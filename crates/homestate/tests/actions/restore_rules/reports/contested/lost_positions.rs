@@ -7,7 +7,7 @@ fn extend_log(world: &mut ArchivedWorld, write_count: usize) {
 }
 
 #[test]
-fn write_between_two_restores_contests_only_if_its_author_had_not_seen_the_commit() {
+fn write_between_two_restores_is_unverifiable() {
     let mut failed_cases = Vec::new();
     for bits in 0..32 {
         let [is_concurrent, is_first_log_longer, has_one_fork, is_phone_first, does_laptop_report] =
@@ -35,8 +35,8 @@ fn write_between_two_restores_contests_only_if_its_author_had_not_seen_the_commi
         world.get_store(PHONE).put("rule/meal", "vegan").unwrap();
         world.restore_snapshot(backup);
         world.sync(if is_phone_first { PHONE } else { LAPTOP });
-        let flags = list_contested_flags(&mut world);
-        failed_cases.extend((flags != [is_concurrent; 2]).then(|| format!("{bits:05b}: {flags:?}")));
+        let causes = list_causes(&mut world);
+        failed_cases.extend((causes != [UNVERIFIABLE; 2]).then(|| format!("{bits:05b}: {causes:?}")));
     }
     assert!(failed_cases.is_empty(), "{failed_cases:?}");
 }
@@ -54,12 +54,12 @@ fn write_whose_author_read_an_earlier_lost_log_contests_the_commits_of_a_later_o
         submit_actions(&mut world);
         world.restore_snapshot(backup);
         world.sync(first);
-        assert_eq!(list_contested_flags(&mut world), [true; 2], "store {first} reports first");
+        assert_eq!(list_causes(&mut world), [UNVERIFIABLE; 2], "store {first} reports first");
     }
 }
 
 #[test]
-fn write_that_follows_a_destroyed_one_contests_only_if_its_author_had_not_seen_the_commit() {
+fn write_that_follows_a_destroyed_one_is_unverifiable() {
     let mut failed_cases = Vec::new();
     for bits in 0..128 {
         let [
@@ -109,9 +109,9 @@ fn write_that_follows_a_destroyed_one_contests_only_if_its_author_had_not_seen_t
             world.sync(LAPTOP);
         }
         repair_store(&mut world, PHONE);
-        let flags = list_contested_flags(&mut world);
+        let causes = list_causes(&mut world);
         assert_eq!(world.get_store(PHONE).get_losses().unwrap().write_count, 1);
-        failed_cases.extend((flags != [is_concurrent; 2]).then(|| format!("{bits:07b}: {flags:?}")));
+        failed_cases.extend((causes != [UNVERIFIABLE; 2]).then(|| format!("{bits:07b}: {causes:?}")));
     }
     assert!(failed_cases.is_empty(), "{failed_cases:?}");
 }
@@ -135,6 +135,53 @@ fn commit_that_its_submitter_first_receives_from_a_report_is_contested_as_any_ot
         [LAPTOP, WATCH, LAPTOP, PHONE, LAPTOP, LAPTOP].into_iter().for_each(|index| world.sync(index));
         let status = world.get_status(LAPTOP, "trip");
         assert_committed(&status);
-        assert_eq!(status.contested, is_concurrent);
+        assert_eq!(status.contested_cause, UNVERIFIABLE);
     }
+}
+
+#[test]
+fn commit_that_the_restore_keeps_is_compared_exactly() {
+    for (is_concurrent, is_confirmed) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut world = commit_actions();
+        world.advance_archive();
+        if is_concurrent {
+            world.get_store(PHONE).put("rule/seat", "window").unwrap();
+        }
+        extend_log(&mut world, 1);
+        if is_confirmed || !is_concurrent {
+            world.sync(PHONE);
+        }
+        world.get_store(PHONE).put("rule/meal", "vegan").unwrap();
+        world.restore();
+        let expected = is_concurrent.then_some(ContestedCause::Write);
+        assert_eq!(list_causes(&mut world), [expected; 2], "is_confirmed is {is_confirmed}");
+    }
+}
+
+#[test]
+fn read_position_of_an_earlier_lost_log_hides_no_write_that_two_reuploads_have_moved() {
+    let mut world = ArchivedWorld::new(World::create());
+    extend_log(&mut world, 200);
+    world.sync(PHONE);
+    world.get_store(PHONE).put("rule/seat", "window").unwrap();
+    overrides::restore_and_override(&mut world);
+    world.sync(LAPTOP);
+    submit_actions(&mut world);
+    let backup = world.log.clone();
+    [PHONE, WATCH].into_iter().for_each(|index| world.activate(index));
+    world.restore_snapshot(backup);
+    world.sync(WATCH);
+    assert_eq!(list_causes(&mut world), [UNVERIFIABLE; 2]);
+}
+
+#[test]
+fn lost_log_descriptions_of_release_0_3_0_are_deleted() {
+    let mut world = ArchivedWorld::create();
+    world.restore();
+    world.sync_all();
+    let key = format!("\0seen-commits/{}", get_device_id(PHONE));
+    world.get_store(PHONE).write(|transaction| Ok(core::system::write_value(transaction, &key, &true)?)).unwrap();
+    world.change_leader();
+    world.sync_all();
+    assert!(world.log.get_item(&key).unwrap().is_absent());
 }

@@ -1,0 +1,134 @@
+//! Marks the cloud service's actions as contested. The marks that do not fit a round [continue](super::continuation).
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use homestate_core::{
+    DeviceId, Error, Position, Result,
+    contract::{self, ContestedCause, ContestedWatches},
+    encoding::{decode_positions, encode_positions},
+    system,
+    token::SelectorSet,
+    view::ItemView,
+};
+use roaring::RoaringTreemap;
+use serde::{Deserialize, Serialize};
+
+use super::{overlay::Overlay, round::Evaluator};
+
+const UNMARKED_KEY: &str = "\0contested";
+/// Release 0.3.0 described the commits of lost logs in these items.
+const SEEN_COMMITS_PREFIX: &str = "\0seen-commits/";
+/// Even a full round marks this many actions. The record of one has about 20 KiB at most.
+const MIN_CONTESTED_PER_ROUND: usize = 64;
+
+/// The positions of their watches by cause, from [`encode_positions`], so an action takes a few bytes whatever its request id.
+#[derive(Default, Serialize, Deserialize)]
+struct UnmarkedActions(BTreeMap<ContestedCause, Bytes>);
+
+impl system::SystemValue for UnmarkedActions {
+    const FORMAT_VERSION: u8 = 2;
+
+    fn decode_older(_version: u8, document: &[u8]) -> Result<Self> {
+        Ok(Self([(ContestedCause::Unverifiable, postcard::from_bytes(document)?)].into()))
+    }
+}
+
+pub(super) fn has_unmarked_actions(overlay: &mut Overlay<'_>) -> Result<bool> {
+    Ok(!overlay.get_item(UNMARKED_KEY)?.is_absent())
+}
+
+impl Evaluator<'_> {
+    /// Marks the cloud service's actions that the round's writes contest.
+    pub fn mark_contested_actions(&mut self) -> Result<()> {
+        let (overlay, watches) = (&mut self.overlay, &mut self.household.watches);
+        let now_ms = overlay.now_ms;
+        if overlay.get_write_count() == 0 || !watches.refresh(overlay, now_ms)? {
+            return Ok(());
+        }
+        let (user_keys, mut oldest_read) = (SelectorSet { prefixes: vec![""], ..Default::default() }, u64::MAX);
+        overlay.visit_headers(&user_keys, |header| {
+            if header.device != DeviceId::CLOUD {
+                oldest_read = oldest_read.min(header.read_position);
+            }
+        });
+        if oldest_read == u64::MAX {
+            return Ok(());
+        }
+        let contested = watches.take_contested(overlay, oldest_read, now_ms, |overlay, selectors, visit| {
+            overlay.visit_headers(selectors, visit)
+        })?;
+        if contested.is_empty() { Ok(()) } else { self.contest_actions(contested) }
+    }
+
+    /// Runs only in a round that writes anyway.
+    pub fn clean_up_watches(&mut self) -> Result<()> {
+        let (watches, now_ms) = (&mut self.household.watches, self.overlay.now_ms);
+        if self.overlay.get_write_count() == 0 || !self.overlay.has_capacity() || !watches.is_cleanup_due(now_ms) {
+            return Ok(());
+        }
+        let was_restored = self.household.restore.id != Default::default();
+        self.overlay.run_transaction(DeviceId::CLOUD, |overlay| {
+            if was_restored {
+                let items = overlay.list_items(SEEN_COMMITS_PREFIX, None, usize::MAX)?;
+                items.iter().try_for_each(|item| system::delete_value(overlay, &item.key))?;
+            }
+            watches.clean_up(overlay, now_ms)
+        })
+    }
+
+    /// Marks the service's actions of `watches` and those that earlier rounds left, and stores those that do not fit.
+    pub fn contest_actions(&mut self, watches: ContestedWatches) -> Result<()> {
+        let stored: UnmarkedActions =
+            system::read_value(&mut self.overlay, UNMARKED_KEY, |first, _| first)?.unwrap_or_default();
+        let (mut positions, mut request_ids) = (BTreeMap::<_, RoaringTreemap>::new(), BTreeMap::new());
+        for (cause, encoded) in stored.0 {
+            positions.insert(cause, decode_positions(&encoded)?);
+        }
+        for (position, (request_id, cause)) in watches {
+            positions.entry(cause).or_default().insert(position);
+            request_ids.insert(position, request_id);
+        }
+        self.overlay.run_transaction(DeviceId::CLOUD, |overlay| {
+            let mut marked_count = 0;
+            for (&cause, positions) in &mut positions {
+                while (marked_count < MIN_CONTESTED_PER_ROUND || overlay.has_capacity())
+                    && let Some(position) = positions.min()
+                {
+                    if !request_ids.contains_key(&position) {
+                        read_request_ids(overlay, positions, &mut request_ids)?;
+                    }
+                    positions.remove(position);
+                    if let Some(request_id) = request_ids.remove(&position) {
+                        contract::contest_action(overlay, &request_id, cause)?;
+                    }
+                    marked_count += 1;
+                }
+            }
+            Ok(())
+        })?;
+        positions.retain(|_, positions| !positions.is_empty());
+        let unmarked = positions.iter().map(|(cause, positions)| (*cause, encode_positions(positions)));
+        let value = (!positions.is_empty()).then(|| system::encode_value(&UnmarkedActions(unmarked.collect())));
+        self.overlay.replace_authority_only_item(UNMARKED_KEY, value.transpose()?)
+    }
+}
+
+/// Adds to `request_ids` those of the watches at `positions` in the committed record that has the first of them.
+fn read_request_ids(
+    overlay: &mut Overlay<'_>,
+    positions: &RoaringTreemap,
+    request_ids: &mut BTreeMap<Position, String>,
+) -> Result<()> {
+    let records = overlay.log.read_records(positions.min().unwrap_or_default().saturating_sub(1), 1)?;
+    records.iter().try_for_each(|record| {
+        record.visit_selected_writes::<Error>(
+            |position, _| positions.contains(position),
+            |position, _, value| {
+                // A decoding error would repeat in each round, and block the household.
+                request_ids.extend(contract::decode_watched_id(value).ok().map(|request_id| (position, request_id)));
+                Ok(())
+            },
+        )
+    })
+}

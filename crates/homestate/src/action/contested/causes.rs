@@ -1,0 +1,147 @@
+//! Decides whether the received writes contest one watched commit, and whether that is proven.
+
+use std::collections::BTreeSet;
+
+use homestate_core::{
+    DeviceId, Position,
+    contract::{ContestedCause, get_record, have_stores_coexisted},
+    knowledge::VersionVector,
+    restore::Reuploads,
+    view::ItemView,
+};
+
+use super::{
+    acknowledgements::{Acknowledgements, is_reply_inherited},
+    changes::Change,
+    lost_logs::read_checked_versions,
+};
+use crate::{
+    Result, StoreTransaction,
+    action::watch_index::{Watch, WatchKind},
+};
+
+/// What the comparisons of one list of changes share.
+pub(super) struct Comparison<'a> {
+    changed_keys: BTreeSet<&'a [u8]>,
+    reuploads: Reuploads,
+    /// See [`read_checked_versions`].
+    checked_versions: VersionVector,
+    /// Loaded for the first commit that the device decided.
+    acknowledgements: Option<Acknowledgements>,
+}
+
+/// A watched commit, as this log has it.
+struct Commit<'a> {
+    watch: &'a Watch,
+    /// Others see it from here on.
+    position: Position,
+    /// A reupload has brought it, so the log's order does not show who had seen it.
+    is_moved: bool,
+}
+
+impl<'a> Comparison<'a> {
+    pub fn load(transaction: &mut StoreTransaction<'_>, changes: &'a [Change]) -> Result<Self> {
+        Ok(Self {
+            changed_keys: changes.iter().map(|change| change.key.as_bytes()).collect(),
+            reuploads: Reuploads::load(transaction)?,
+            checked_versions: read_checked_versions(transaction)?,
+            acknowledgements: None,
+        })
+    }
+
+    /// `changes` are other stores' writes, and among those of [`Self::load`].
+    pub fn find_cause(
+        &mut self,
+        transaction: &mut StoreTransaction<'_>,
+        watch: &Watch,
+        changes: impl Iterator<Item = &'a Change>,
+    ) -> Result<Option<ContestedCause>> {
+        let (id, mut position) = (watch.build_action_id(transaction), watch.find_commit_position(transaction)?);
+        let (mut decision_position, mut acknowledgements) = (watch.position, None);
+        let includes_copies = match watch.kind {
+            WatchKind::Gated | WatchKind::Moved => {
+                !is_reply_inherited(transaction, &id)? || have_stores_coexisted(transaction, id.device, watch.position)?
+            }
+            WatchKind::Local | WatchKind::LocalBeforeUpgrade => {
+                let known = self.acknowledgements.take().filter(|known| known.start_position <= watch.position);
+                let scan = || Acknowledgements::scan_writes(transaction, watch.position, &self.changed_keys);
+                let known = acknowledgements.insert(known.map_or_else(scan, Ok)?);
+                position = known.find_commit_position(&watch.request_id).into_iter().fold(position, Position::min);
+                // A store that was copied after the commit has it without a position. No older store was.
+                let copy_position = if known.is_inherited(&watch.request_id) { watch.position } else { Position::MAX };
+                have_stores_coexisted(transaction, id.device, copy_position)?
+            }
+            WatchKind::WithoutReads => {
+                let record = get_record(transaction, &id)?.filter(|record| record.get_commit().is_some());
+                let Some(record) = record else { return Ok(None) };
+                if self.reuploads.find_fork(position).is_none() {
+                    decision_position = decision_position.max(record.position);
+                }
+                // The store that has the reads may be one of them.
+                false
+            }
+        };
+        let (commit, mut cause) = (self.locate_commit(watch, position), None);
+        for change in changes.filter(|change| change.get_sort_position() > decision_position) {
+            let found =
+                self.compare_change(&commit, id.device, change).filter(|_| includes_copies || !change.is_from_copy);
+            let is_acknowledged = match &acknowledgements {
+                Some(known) if found > cause => {
+                    known.covers_write(transaction, &watch.request_id, &change.header, change.position)?
+                }
+                _ => false,
+            };
+            cause = if is_acknowledged { cause } else { cause.max(found) };
+        }
+        self.acknowledgements = acknowledgements.or(self.acknowledgements.take());
+        Ok(cause)
+    }
+
+    /// As [`Self::find_cause`], for the writes that this store had saved when the gate's decision arrived.
+    pub fn find_own_cause(
+        &self,
+        transaction: &mut StoreTransaction<'_>,
+        watch: &Watch,
+        own_changes: &[Change],
+    ) -> Result<Option<ContestedCause>> {
+        let (commit, mut cause) = (self.locate_commit(watch, watch.find_commit_position(transaction)?), None);
+        for change in own_changes.iter().filter(|change| change.get_sort_position() > watch.position) {
+            // No change has the device `CLOUD`, so none is exempt as the submitter's.
+            let found = self.compare_change(&commit, DeviceId::CLOUD, change);
+            if found > cause
+                && !transaction.is_requested_write(change.header.version, change.header.device, change.position)?
+            {
+                cause = found;
+            }
+        }
+        Ok(cause)
+    }
+
+    fn locate_commit<'w>(&self, watch: &'w Watch, position: Position) -> Commit<'w> {
+        Commit {
+            watch,
+            position,
+            is_moved: watch.kind == WatchKind::Moved || self.reuploads.find_fork(position).is_some(),
+        }
+    }
+
+    fn compare_change(&self, commit: &Commit<'_>, submitter: DeviceId, change: &Change) -> Option<ContestedCause> {
+        let Commit { watch, position, is_moved } = *commit;
+        if (is_moved || change.fork.is_some()) && self.checked_versions.contains(change.header.version) {
+            return None;
+        }
+        // The `read_position` is then of a log in which the commit had another position, or none.
+        let is_incomparable = change.fork.is_some_and(|fork| fork < position);
+        if !change.contests(submitter, watch, if is_incomparable { Position::MAX } else { position }) {
+            return change.may_hide_contest(submitter, watch).then_some(ContestedCause::Unverifiable);
+        }
+        let is_proven = match watch.kind {
+            _ if is_moved || is_incomparable => false,
+            WatchKind::Gated | WatchKind::Local => true,
+            // An author that had seen the commit would have uploaded it first.
+            WatchKind::LocalBeforeUpgrade => change.get_sort_position() < position,
+            WatchKind::Moved | WatchKind::WithoutReads => false,
+        };
+        Some(if is_proven { ContestedCause::Write } else { ContestedCause::Unverifiable })
+    }
+}

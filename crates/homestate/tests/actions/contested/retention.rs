@@ -1,0 +1,161 @@
+//! A commit is watched for a week, and until every device has received it.
+
+use homestate::core::{
+    contract::MAX_WATCHED_ACTIONS,
+    membership::{self, synced_position::MAX_WAITING_WATCHES},
+    view::ItemView,
+};
+
+use super::*;
+
+const WRITE: Option<ContestedCause> = Some(ContestedCause::Write);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Submitter {
+    Gated,
+    Local,
+    Service,
+}
+
+impl Submitter {
+    const ALL: [Self; 3] = [Self::Gated, Self::Local, Self::Service];
+
+    fn commit(self, world: &mut World, request_id: &str, prefix: &str) {
+        let action =
+            build_reading_action(world, request_id, if self == Self::Local { "timer" } else { "book" }, prefix);
+        match self {
+            Self::Service => drop(world.send_request(Request::SubmitAction(action)).unwrap()),
+            _ => assert_committed(&world.submit_and_sync(LAPTOP, action)),
+        }
+    }
+
+    /// Commits `count` actions that read no rule.
+    fn commit_others(self, world: &mut World, count: usize) {
+        world.connect(LAPTOP);
+        for index in 0..count {
+            let action = build_reading_action(world, &format!("{}/{index}", world.now_ms), "book", "other/");
+            match self {
+                Self::Service => drop(world.send_request(Request::SubmitAction(action)).unwrap()),
+                Self::Gated => assert_committed(&world.submit(LAPTOP, action)),
+                Self::Local => assert_committed(&world.submit(LAPTOP, Action { kind: "timer".into(), ..action })),
+            }
+        }
+        world.sync(LAPTOP);
+    }
+
+    /// Counts the watches that have left the service's ring, or those of the laptop.
+    fn count_watches(self, world: &mut World) -> usize {
+        if self == Self::Service {
+            return world.log.list_items("\0watch-overflow/", None, usize::MAX).unwrap().len();
+        }
+        world.get_store(LAPTOP).read(|transaction| transaction.count_documents("action/watch/")).unwrap() as usize
+    }
+}
+
+/// Each of `devices` writes and synchronizes once a day.
+fn pass_days(world: &mut World, day_count: usize, devices: &[usize]) {
+    for _ in 0..day_count {
+        world.advance_time(DAY_MS);
+        for &index in devices {
+            world.get_store(index).put(&format!("note/{index}"), "text").unwrap();
+            world.sync(index);
+        }
+    }
+}
+
+fn list_causes<const N: usize>(world: &mut World, request_ids: [&str; N]) -> [Option<ContestedCause>; N] {
+    world.sync(LAPTOP);
+    request_ids.map(|request_id| world.get_status(LAPTOP, request_id).contested_cause)
+}
+
+#[test]
+fn rule_of_a_device_that_was_offline_for_over_a_week_contests_however_many_commits_follow() {
+    for submitter in Submitter::ALL {
+        for (day_count, later_count) in [(8, 0), (100, 0), (40, MAX_WATCHED_ACTIONS + 2)] {
+            let mut world = World::create();
+            submitter.commit(&mut world, "seen", "rule/");
+            world.sync(PHONE);
+            world.get_store(PHONE).put("rule/flights", "no red-eye").unwrap();
+            submitter.commit(&mut world, "trip", "rule/");
+            submitter.commit(&mut world, "unrelated", "timer/");
+            submitter.commit_others(&mut world, later_count);
+            pass_days(&mut world, day_count, &[LAPTOP, WATCH]);
+            world.restart_device(LAPTOP);
+            world.change_leader();
+            let request_ids = ["seen", "trip", "unrelated"];
+            assert_eq!(list_causes(&mut world, request_ids), [None; 3], "{submitter:?} {day_count}");
+            world.sync(PHONE);
+            assert_eq!(list_causes(&mut world, request_ids), [None, WRITE, None], "{submitter:?} {day_count}");
+        }
+    }
+}
+
+#[test]
+fn submitter_that_was_offline_for_over_a_week_checks_its_download_before_it_ends_a_watch() {
+    let mut world = World::create();
+    world.get_store(PHONE).put("rule/flights", "no red-eye").unwrap();
+    Submitter::Gated.commit(&mut world, "Gated", "rule/");
+    Submitter::Service.commit(&mut world, "Service", "rule/");
+    pass_days(&mut world, 20, &[PHONE, WATCH]);
+    assert_eq!(list_causes(&mut world, ["Gated", "Service"]), [WRITE; 2]);
+}
+
+#[test]
+fn watches_end_without_a_flag_once_every_device_has_synchronized_or_is_removed() {
+    for (submitter, is_removed) in
+        Submitter::ALL.into_iter().flat_map(|submitter| [(submitter, false), (submitter, true)])
+    {
+        let mut world = World::create();
+        submitter.commit(&mut world, "trip", "rule/");
+        submitter.commit_others(&mut world, if submitter == Submitter::Service { MAX_WATCHED_ACTIONS + 9 } else { 9 });
+        pass_days(&mut world, 12, &[LAPTOP, PHONE]);
+        assert_eq!(submitter.count_watches(&mut world), 10, "{submitter:?}");
+        match is_removed {
+            true => world.change_membership(membership::Request::RemoveDevice { device: get_device_id(WATCH) }),
+            false => world.sync(WATCH),
+        }
+        pass_days(&mut world, 2, &[LAPTOP]);
+        assert_eq!(
+            (submitter.count_watches(&mut world), list_causes(&mut world, ["trip"])),
+            (0, [None]),
+            "{submitter:?}"
+        );
+    }
+}
+
+#[test]
+fn commit_is_watched_for_a_week_although_every_device_has_received_it() {
+    for submitter in Submitter::ALL {
+        let mut world = World::create();
+        submitter.commit(&mut world, "trip", "rule/");
+        pass_days(&mut world, 6, &[LAPTOP, PHONE, WATCH]);
+        let new_device = world.enroll_device();
+        world.get_store(new_device).put("rule/flights", "no red-eye").unwrap();
+        world.sync(new_device);
+        assert_eq!(list_causes(&mut world, ["trip"]), [WRITE], "{submitter:?}");
+    }
+}
+
+#[test]
+fn month_old_watch_that_too_many_follow_ends_as_unverifiable() {
+    for (submitter, later_count) in
+        [(Submitter::Local, MAX_WAITING_WATCHES), (Submitter::Service, MAX_WAITING_WATCHES + MAX_WATCHED_ACTIONS - 1)]
+    {
+        let mut world = World::create();
+        ["evicted", "kept"].into_iter().for_each(|request_id| submitter.commit(&mut world, request_id, "rule/"));
+        submitter.commit_others(&mut world, later_count);
+        pass_days(&mut world, 29, &[LAPTOP, PHONE]);
+        assert_eq!(list_causes(&mut world, ["evicted", "kept"]), [None; 2], "{submitter:?}");
+        pass_days(&mut world, 2, &[LAPTOP, PHONE]);
+        let expected = [Some(ContestedCause::Unverifiable), None];
+        assert_eq!(list_causes(&mut world, ["evicted", "kept"]), expected, "{submitter:?}");
+    }
+}
+
+#[test]
+fn household_without_watches_records_no_positions() {
+    let mut world = World::create();
+    assert_committed(&world.submit_and_sync(LAPTOP, Action::new("without reads", "book")));
+    pass_days(&mut world, 10, &[LAPTOP, PHONE, WATCH]);
+    assert_eq!(world.log.list_items("\0synced", None, 1).unwrap(), []);
+}

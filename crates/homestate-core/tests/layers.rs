@@ -52,7 +52,7 @@ const LAYERS: &[(&str, u8, &[&str])] = &[
 ];
 
 /// Imports of a higher layer that remain to be removed.
-const ALLOWED_IMPORTS: &[(&str, &str)] = &[("escrow", "contract"), ("model", "escrow")];
+const ALLOWED_IMPORTS: &[(&str, &str)] = &[];
 
 fn find_layer(module: &str) -> Option<(&'static str, u8)> {
     LAYERS.iter().find(|(_, _, modules)| modules.contains(&module)).map(|(name, level, _)| (*name, *level))

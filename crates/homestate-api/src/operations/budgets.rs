@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use homestate_core::{
     DeviceId,
-    escrow::{BudgetDefinition, PeriodLength},
+    escrow::{BudgetChange, PeriodLength},
 };
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -50,15 +50,18 @@ pub struct SetBudget {
     /// The cap on the sum of the devices' offline shares. Without it, a budget keeps its cap, and a new one has 0.
     #[serde(default)]
     pub escrow: Option<u64>,
+    /// Accepts that a longer period counts the amounts for which a release before 0.4.0 stored no day.
+    #[serde(default)]
+    pub count_undated: bool,
 }
 
 impl ExecuteOnDevice for SetBudget {
     async fn execute(self, backend: &LocalBackend) -> Result<BudgetStatus> {
-        let (Self { name, limit, currency, period, escrow }, device) = (self, backend.require_cloud()?);
-        match escrow {
-            Some(escrow) => device.set_budget(&name, BudgetDefinition { limit, currency, period, escrow }).await?,
-            None => device.set_budget_limit(&name, limit, &currency, period).await?,
-        }
+        let Self { name, limit, currency, period, escrow, count_undated } = self;
+        backend
+            .require_cloud()?
+            .change_budget(&name, BudgetChange { limit, currency, period, escrow, count_undated })
+            .await?;
         ShowBudget { name }.execute(backend).await
     }
 }
@@ -97,11 +100,17 @@ impl ExecuteOnDevice for RevokeShare {
 pub struct WriteOffShare {
     pub name: String,
     pub device: DeviceId,
+    /// Accepts that a transfer which no donor has reported may be charged twice.
+    #[serde(default)]
+    pub force: bool,
 }
 
 impl ExecuteOnDevice for WriteOffShare {
     async fn execute(self, backend: &LocalBackend) -> Result<BudgetStatus> {
-        backend.require_cloud()?.write_off_share(&self.name, self.device).await?;
+        match self.force {
+            true => backend.require_cloud()?.force_write_off(&self.name, self.device).await?,
+            false => backend.require_cloud()?.write_off_share(&self.name, self.device).await?,
+        }
         ShowBudget { name: self.name }.execute(backend).await
     }
 }

@@ -31,6 +31,9 @@ pub enum BudgetCommand {
         /// The most that devices may hold for offline spending, in minor units [default: unchanged, or 0 for a new budget]
         #[arg(long)]
         escrow: Option<u64>,
+        /// Let a longer period count the amounts for which a release before 0.4.0 stored no day
+        #[arg(long)]
+        count_undated: bool,
     },
     /// Set target shares in place of the automatic split (online, owner only)
     #[command(after_help = "Example:\n  homestate budget split weekly watch=5000 phone=2000")]
@@ -46,7 +49,13 @@ pub enum BudgetCommand {
     /// Ask a device to release its share (online, owner only)
     Revoke { name: String, device: String },
     /// Count the share of a lost device or a lost guard as spent, so that later periods do not reserve it (online, owner only)
-    WriteOff { name: String, device: String },
+    WriteOff {
+        name: String,
+        device: String,
+        /// Write it off although another device has used a transfer that no donor has reported, which may then be charged twice
+        #[arg(long)]
+        force: bool,
+    },
     /// Give part of this device's share to another device, offline too
     Transfer {
         name: String,
@@ -64,8 +73,8 @@ pub enum BudgetCommand {
 
 pub async fn run_command(command: BudgetCommand, target: &Target) -> Result<Output> {
     let status = match command {
-        BudgetCommand::Set { name, limit, currency, period, escrow } => {
-            target.call(SetBudget { name, limit, currency, period, escrow }).await?
+        BudgetCommand::Set { name, limit, currency, period, escrow, count_undated } => {
+            target.call(SetBudget { name, limit, currency, period, escrow, count_undated }).await?
         }
         BudgetCommand::Split { name, shares: named_shares, automatic: _ } => {
             let mut shares = BTreeMap::new();
@@ -78,8 +87,8 @@ pub async fn run_command(command: BudgetCommand, target: &Target) -> Result<Outp
         BudgetCommand::Revoke { name, device } => {
             target.call(RevokeShare { name, device: target.resolve_device(&device).await? }).await?
         }
-        BudgetCommand::WriteOff { name, device } => {
-            target.call(WriteOffShare { name, device: target.resolve_device(&device).await? }).await?
+        BudgetCommand::WriteOff { name, device, force } => {
+            target.call(WriteOffShare { name, device: target.resolve_device(&device).await?, force }).await?
         }
         BudgetCommand::Transfer { name, device, amount, transfer_id } => {
             target

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     DeviceId, Error, Position, Result,
-    escrow::{self, Debit},
+    escrow::{self, ChargeId, Debit},
     item::LiveVersion,
     model::{
         idempotency::{build_idempotency_key, find_duplicate, take_idempotency_key},
@@ -194,7 +194,7 @@ fn check_action(
         return Ok(CheckResult::Hold(Cause::new(Reason::QueueFull, "the outbox is full"), Condition::OutboxRoom));
     }
     let Some(spend) = &submission.spend else { return Ok(CheckResult::Commit(None)) };
-    Ok(match escrow::debit_budget(context, id, spend)? {
+    Ok(match escrow::debit_budget(context, spend, || ChargeId::for_action(id))? {
         Debit::Charged(funding) => CheckResult::Commit(Some(Charge::new(spend.clone(), funding))),
         Debit::Recalling { timeout_ms } => {
             let detail = format!("connected devices are releasing their shares of budget {:?}", spend.budget);

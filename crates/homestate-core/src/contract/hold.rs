@@ -7,69 +7,18 @@ use std::collections::{BTreeMap, btree_map::Entry};
 
 use serde::{Deserialize, Serialize};
 
-use super::{
-    ActionId, Cause, ContentHash, Decision, Submission, get_record_or_hold, outbox, suspension::find_suspension,
-    sync_wait::SyncWaits,
-};
+use super::{ActionId, Cause, Decision, Submission, outbox, suspension::find_suspension, sync_wait::SyncWaits};
+pub(super) use crate::model::hold_index::{Condition, IndexEntry};
+pub use crate::model::hold_index::{HoldIndex, MAX_HELD_ACTIONS};
 use crate::{
-    DeviceId, Principal, Result, escrow,
-    model::{action::compute_hash, record::select_records},
+    Principal, Result, escrow,
+    model::{hold_index::INDEX_KEY, record::select_records},
     request::Context,
     system,
     view::ItemView,
 };
 
-const INDEX_KEY: &str = "\0holds";
 const CONTENT_PREFIX: &str = "\0held/";
-/// Of each household. A device keeps its further actions until there is room.
-pub const MAX_HELD_ACTIONS: usize = 256;
-
-/// What a held action waits for. Stored by index: append only.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Condition {
-    /// A change in the result of [`find_suspension`], so that the record always names the current cause.
-    Suspension {
-        cause_hash: ContentHash,
-    },
-    /// A change in the number of `fresh_from` devices that have not synchronized.
-    Devices {
-        awaited_count: usize,
-    },
-    /// A release of escrowed money, until the recall ends.
-    Recall {
-        deadline_ms: i64,
-    },
-    OutboxRoom,
-    /// Only its expiry, unless a request of the submitter comes first.
-    Submitter,
-}
-
-impl Condition {
-    pub fn for_suspension(cause: &Cause) -> Result<Self> {
-        Ok(Self::Suspension { cause_hash: compute_hash(cause)? })
-    }
-
-    /// Reports whether the ledger keeps the action's amount free although it has no reservation.
-    fn holds_amount(self) -> bool {
-        matches!(self, Self::Devices { .. } | Self::OutboxRoom)
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct IndexEntry {
-    pub condition: Condition,
-    pub expires_at_ms: i64,
-}
-
-impl IndexEntry {
-    fn get_deadline_ms(&self) -> Option<i64> {
-        match self.condition {
-            Condition::Suspension { .. } => None,
-            Condition::Recall { deadline_ms } => Some(deadline_ms.min(self.expires_at_ms)),
-            Condition::Devices { .. } | Condition::OutboxRoom | Condition::Submitter => Some(self.expires_at_ms),
-        }
-    }
-}
 
 /// What the gate needs to decide an action without its submitter.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -80,71 +29,7 @@ pub(super) struct Content {
 
 impl system::SystemValue for Content {}
 
-/// In order of arrival.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct HoldIndex(Vec<(ActionId, IndexEntry)>);
-
-impl system::SystemValue for HoldIndex {}
-
 impl HoldIndex {
-    pub fn load(view: &mut dyn ItemView) -> Result<Self> {
-        Ok(system::read_value(view, INDEX_KEY, Self::merge)?.unwrap_or_default())
-    }
-
-    fn merge(mut self, mut other: Self) -> Self {
-        other.0.retain(|(id, _)| self.get_entry(id).is_none());
-        self.0.append(&mut other.0);
-        self
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    pub fn iter_ids(&self) -> impl Iterator<Item = &ActionId> {
-        self.0.iter().map(|(id, _)| id)
-    }
-
-    pub(super) fn get_entry(&self, id: &ActionId) -> Option<IndexEntry> {
-        self.0.iter().find(|(known, _)| known == id).map(|(_, entry)| *entry)
-    }
-
-    /// Returns the expired actions that wait for their submitter, which include the unclaimed commits.
-    pub(super) fn list_abandoned_actions(&self, now_ms: i64) -> Vec<ActionId> {
-        let is_abandoned =
-            |entry: &IndexEntry| entry.condition == Condition::Submitter && now_ms >= entry.expires_at_ms;
-        self.0.iter().filter(|(_, entry)| is_abandoned(entry)).map(|(id, _)| id.clone()).collect()
-    }
-
-    /// Returns the amounts that the actions which wait for devices or for the outbox will debit from `budget`, each with
-    /// its submitter.
-    pub fn list_held_amounts(
-        &self,
-        view: &mut dyn ItemView,
-        budget: &str,
-        now_ms: i64,
-    ) -> Result<Vec<(DeviceId, u64)>> {
-        let mut amounts = Vec::new();
-        for (id, entry) in self.0.iter().filter(|(_, entry)| now_ms < entry.expires_at_ms) {
-            if entry.condition.holds_amount()
-                && let Some(Decision::Held(hold)) = get_record_or_hold(view, id)?.map(|record| record.decision)
-            {
-                amounts
-                    .extend(hold.spend.filter(|spend| spend.budget == budget).map(|spend| (id.device, spend.amount)));
-            }
-        }
-        Ok(amounts)
-    }
-
-    pub(super) fn has_room_for(&self, id: &ActionId) -> bool {
-        self.0.len() < MAX_HELD_ACTIONS || self.get_entry(id).is_some()
-    }
-
-    /// Returns when an entry is next due even if the log does not change.
-    pub fn get_deadline_ms(&self) -> Option<i64> {
-        self.0.iter().filter_map(|(_, entry)| entry.get_deadline_ms()).min()
-    }
-
     /// Returns the actions whose condition may have ended, each with whether its deadline has passed.
     pub fn list_due_actions(&self, context: &mut Context<'_>) -> Result<Vec<(ActionId, bool)>> {
         let (waits, is_outbox_full) = (SyncWaits::load(context.transaction)?, outbox::is_full(context.transaction)?);

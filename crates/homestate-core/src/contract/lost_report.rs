@@ -1,23 +1,18 @@
 //! Reports on [lost commits](crate::model::lost). They have an item of their own, because a peer may still deliver the record.
 
 use super::{
-    ActionId, ActionRecord, ActionStatus, Charge, Commit, Decision, Outcome, PreparedReport, get_record,
+    ActionId, ActionRecord, ActionStatus, Commit, Decision, Outcome, PreparedReport, get_record,
     lost_spend::{LOST_SPEND_PREFIX, get_lost_charge},
     outcome::{apply_credit, credit_action},
     write_record,
 };
 use crate::{
     DeviceId, Principal, Result,
-    model::lost_report::{LOST_REPORT_PREFIX, find_reports, is_submitter_removed},
+    model::lost_report::{LOST_REPORT_PREFIX, find_reports, is_submitter_removed, list_reported_ids},
     request::Context,
     restore, system,
     view::{ItemView, Transaction},
 };
-
-fn list_reported_ids(view: &mut dyn ItemView) -> Result<Vec<ActionId>> {
-    let items = view.list_items(LOST_REPORT_PREFIX, None, usize::MAX)?;
-    Ok(items.iter().filter_map(|item| ActionId::parse_prefixed_key(LOST_REPORT_PREFIX, &item.key)).collect())
-}
 
 /// Returns a record that has only the charge of the lost commit `id`, and what the reports on it have stated.
 fn read_reports(view: &mut dyn ItemView, id: &ActionId) -> Result<ActionRecord> {
@@ -98,15 +93,4 @@ fn settle_reports(context: &mut Context<'_>, id: &ActionId) -> Result<()> {
         system::write_value(context.transaction, &id.build_key(LOST_REPORT_PREFIX), &record)?;
     }
     Ok(())
-}
-
-/// Returns the charges of the reported commits that have no record.
-pub(crate) fn list_lost_charges(view: &mut dyn ItemView) -> Result<Vec<Charge>> {
-    let mut charges = Vec::new();
-    for id in list_reported_ids(view)? {
-        if get_record(view, &id)?.is_none() {
-            charges.extend(read_reports(view, &id)?.get_commit_mut().and_then(|commit| commit.charge.take()));
-        }
-    }
-    Ok(charges)
 }

@@ -6,10 +6,11 @@ use std::collections::{HashMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use super::{ActionId, ActionRecord, Charge, Fingerprint, Spend, find_charges, find_records, has_lost_fingerprint};
+use super::{ActionId, ActionRecord, Charge, Fingerprint, Spend, find_records, has_lost_fingerprint};
 use crate::{
     DeviceId, Result,
-    escrow::{Funding, GuardState, HolderCounters, HolderId},
+    escrow::{ChargeFact, Funding, GuardState, HolderCounters, HolderId},
+    model::charge::list_charges,
     model::{action::compute_hash, lost::list_possible_commits, summary::hash_request_id},
     system,
     view::{ItemView, Transaction},
@@ -106,11 +107,11 @@ impl GuardedSpends {
             let spent =
                 later_spends.map(|spend| spend.spent.saturating_sub(spend.amount)).fold(counters.spent, u64::min);
             // Damage can lose the counters and keep a record.
-            let is_in_gap = |charge: &Charge| {
+            let is_in_gap = |charge: &ChargeFact| {
                 charge.spend.budget == *budget
                     && matches!(charge.funding, Funding::Share { holder: spender, spent } if spender == holder && spent > start)
             };
-            if !find_charges(view, is_in_gap)?.is_empty() {
+            if list_charges(view)?.iter().any(is_in_gap) {
                 return Ok(());
             }
             gaps.extend((spent > start).then(|| GuardedSpend { budget_hash, amount: spent - start, spent }));

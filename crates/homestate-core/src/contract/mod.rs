@@ -45,7 +45,6 @@ mod untrusted;
 mod watch;
 mod write_basis;
 
-pub(crate) use self::lost_report::list_lost_charges;
 pub use self::{
     checks::find_refusal,
     copies::{
@@ -78,6 +77,7 @@ use self::{
     gate::GateInput,
     sync_wait::{Subject, SyncWaits, select_devices, update_sync_waits},
 };
+pub(crate) use crate::model::find_records;
 pub use crate::model::{
     ACTION_PREFIX, Action, ActionId, ActionRecord, ActionRecordV1, ActionState, ActionStatus, ActionWrite, Attempt,
     Cause, Charge, Commit, Consistency, ContentHash, ContestState, ContestedCause, Decision, Dispatch, Effect,
@@ -88,7 +88,6 @@ pub use crate::model::{
     get_record, get_record_or_hold, get_record_position, has_lost_fingerprint, is_same_content, list_actions,
     list_policies, list_unrefused_actions, record_lost_commits, resolve_action, write_record,
 };
-pub(crate) use crate::model::{find_charges, find_records, find_repeated_charges, validate_name};
 use crate::{
     DeviceId, Error, Result, Role, Version,
     escrow::{self, HolderId},
@@ -175,11 +174,11 @@ fn answer_request(context: &mut Context<'_>, request: Request) -> Result<Respons
         Request::GetOutbox => return get_outbox(context.transaction).map(Response::Outbox),
         Request::Settle { holder, wait_ids } => settle_holder(context, holder, &wait_ids),
         Request::SetPolicy(policy) => set_policy(context, policy),
-        Request::SetBudget { name, definition } => escrow::set_budget(context, &name, definition),
-        Request::SetBudgetLimit { name, definition } => escrow::set_budget_limit(context, &name, definition),
+        Request::SetBudget { name, definition } => escrow::set_budget(context, &name, definition.into()),
+        Request::ChangeBudget { name, change } => escrow::set_budget(context, &name, change),
         Request::SplitBudget { name, targets } => escrow::split_budget(context, &name, &targets),
         Request::RevokeShare { name, device } => escrow::revoke_share(context, &name, device),
-        Request::WriteOffShare { name, device } => begin_write_off(context, &name, device),
+        Request::WriteOffShare { name, device, is_forced } => begin_write_off(context, &name, device, is_forced),
         Request::ApplyDirective(directive) => escrow::apply_directive(context, directive),
         Request::FinishEffect { id, result } => outbox::finish_effect(context, &id, result),
         Request::SkipEffect { id } => {
@@ -207,7 +206,7 @@ fn check_request_permission(context: &Context<'_>, request: &Request) -> Result<
         }
         Request::SetPolicy(_) => (is_owner, "only an owner may set the policy"),
         Request::SetBudget { .. }
-        | Request::SetBudgetLimit { .. }
+        | Request::ChangeBudget { .. }
         | Request::SplitBudget { .. }
         | Request::RevokeShare { .. }
         | Request::WriteOffShare { .. } => (is_owner, "only an owner may change a budget"),
@@ -245,8 +244,8 @@ fn settle_holder(context: &mut Context<'_>, holder: HolderId, wait_ids: &[i64]) 
 }
 
 /// A lost holder may have transferred its share, which only the recipient can tell.
-fn begin_write_off(context: &mut Context<'_>, name: &str, device: DeviceId) -> Result<()> {
-    let holders = escrow::find_lost_holders(context, name, device)?;
+fn begin_write_off(context: &mut Context<'_>, name: &str, device: DeviceId, is_forced: bool) -> Result<()> {
+    let holders = escrow::prepare_write_off(context, name, device, is_forced)?;
     let other_devices = select_devices(&list_devices(context.transaction)?, |record| record.device != device);
     update_sync_waits(context, |context, waits| {
         for holder in holders {

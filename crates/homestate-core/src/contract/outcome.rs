@@ -204,13 +204,23 @@ pub(super) fn credit_action(context: &mut Context<'_>, id: &ActionId) -> Result<
     {
         super::hold::set_index_entry(context, id, None)?;
     }
-    if escrow::note_recorded_spend(context.transaction, id.device, &record)? {
+    if note_recorded_spend(context.transaction, id, &record)? {
         escrow::reconcile_ledgers(context, None)?;
     }
     match apply_credit(context, &record)? {
         Some(credit) => apply_transition(context.transaction, id, record, credit).map(drop),
         None => Ok(()),
     }
+}
+
+/// Tells the ledger of an escrow spend in `record` that its holder's counters lack. Returns whether there was one.
+pub(super) fn note_recorded_spend(
+    transaction: &mut dyn Transaction,
+    id: &ActionId,
+    record: &ActionRecord,
+) -> Result<bool> {
+    let Some(charge) = record.get_commit().and_then(|commit| commit.charge.as_ref()) else { return Ok(false) };
+    escrow::note_recorded_spend(transaction, id.device, &charge.spend, charge.funding)
 }
 
 /// Calls `step` for each of `items`, until the transaction is full and these calls have made [`MIN_STEP_WRITES`] writes.
@@ -257,13 +267,16 @@ fn credit_summarized_actions(context: &mut Context<'_>) -> Result<bool> {
 /// Credits what is due to the ledger, and returns the transition that notes it in `record`.
 pub(super) fn apply_credit(context: &mut Context<'_>, record: &ActionRecord) -> Result<Option<Transition>> {
     let Some(commit) = record.get_commit() else { return Ok(None) };
-    let (Some(due), Some(charge)) = (commit.find_due_credit(), &commit.charge) else { return Ok(None) };
+    let (Some(due), Some(charge), Some(funding)) = (commit.find_due_credit(), &commit.charge, record.find_funding())
+    else {
+        return Ok(None);
+    };
     if crate::restore::get_awaited_devices(context.transaction)?.is_some()
         || escrow::defer_if_time_lags(context, escrow::Deferral::Charges)?
     {
         return Ok(None);
     }
     let credit = i128::from(due) - i128::from(charge.credited);
-    let funding = escrow::credit_budget(context, charge, record.decided_at_ms, credit)?;
+    let funding = escrow::credit_budget(context, &charge.spend, funding, credit)?;
     Ok(Some(Transition::Credit(due, funding)))
 }

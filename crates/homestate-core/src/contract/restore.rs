@@ -9,7 +9,7 @@ use super::{
     Reason, Submission, get_record,
     hold::index_orphaned_holds,
     outbox,
-    outcome::{apply_while_room, credit_actions, record_outcome},
+    outcome::{apply_while_room, credit_actions, note_recorded_spend, record_outcome},
     sync_wait::{Subject, refuse_waiting_action, update_sync_waits},
     write_record,
 };
@@ -62,7 +62,7 @@ pub(super) fn merge_reports(context: &mut Context<'_>, ends_effects: bool) -> Re
     apply_reported_writes(context)?;
     index_orphaned_holds(context)?;
     for (id, record) in find_records(context.transaction, |_, commit| commit.class == Consistency::Escrow)? {
-        escrow::note_recorded_spend(context.transaction, id.device, &record)?;
+        note_recorded_spend(context.transaction, &id, &record)?;
     }
     escrow::rebuild_ledgers(context)?;
     if credit_actions(context)? && !has_due_effects {

@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     DeviceId, Result,
-    escrow::{self, Account, HolderId, Ledger},
+    escrow::{self, HolderId, Ledger},
     membership::{DeviceRecord, list_devices, list_removed_devices},
     request::Context,
     restore, system,
@@ -335,7 +335,8 @@ pub(super) fn select_devices(records: &[DeviceRecord], filter: impl Fn(&DeviceRe
 /// Reports whether a write-off of `holder` waits for devices, or is charged to a ledger's period.
 pub fn has_revertible_write_off(view: &mut dyn ItemView, holder: HolderId) -> Result<bool> {
     let is_match = |wait: &SyncWait| matches!(wait.subject, Subject::WriteOff { holder: lost, .. } if lost == holder);
-    let is_charged = |ledger: &Ledger| ledger.get_account(holder).is_some_and(Account::has_charged_write_off);
+    let is_charged =
+        |ledger: &Ledger| ledger.get_account(holder).is_some_and(|account| ledger.get_charged_write_off(account) > 0);
     Ok(SyncWaits::load(view)?.open.iter().any(is_match) || escrow::list_ledgers(view)?.iter().any(is_charged))
 }
 

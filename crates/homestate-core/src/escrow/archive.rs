@@ -24,7 +24,7 @@ impl PendingGrant {
 /// Makes the archived grants spendable, and stamps the others with `position`, at which the ledger is written.
 pub(super) fn advance_grants(ledger: &mut Ledger, position: Position, archived_position: Position) {
     // A late report may bring a lost grant whose money has been granted again. It waits for the recall.
-    let unspent = ledger.definition.limit.saturating_sub(ledger.charged);
+    let unspent = ledger.definition.limit.saturating_sub(ledger.get_spent());
     let is_covered = ledger.get_outstanding() <= unspent.min(ledger.definition.escrow);
     for pending in ledger.accounts.iter_mut().map(|account| &mut account.pending_grant) {
         if position <= archived_position && is_covered {

@@ -8,7 +8,7 @@ use super::{
     HolderCounters, HolderId, get_counters,
     holder::{HolderRecord, build_key},
 };
-use crate::{Result, contract::Fingerprint, system, view::ItemView};
+use crate::{Result, model::Fingerprint, system, view::ItemView};
 
 /// Each takes 12 bytes of every guard write.
 pub const MAX_GUARDED_COMMITS: usize = 10_000;

@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Funding, Period, history::Histories, holders::Holders, ledger::get_ledger, list_ledgers, validate_amount};
+use super::{
+    Account, Funding, Period, find_account, history::Histories, holders::Holders, ledger::get_ledger, list_ledgers,
+    validate_amount,
+};
 use crate::{
     DeviceId, Error, Result,
-    contract::{Charge, Process, Spend, find_charges, find_repeated_charges},
     id::HolderId,
     item::Item,
+    model::{Process, Spend, charge::list_charges, find_repeated_charges},
     system,
     view::{ItemView, Transaction},
 };
@@ -101,21 +104,21 @@ impl HolderRecord {
         self
     }
 
-    /// Merges the versions of the `item` of `holder`. If it has several, it reads every action record for the overdraft.
+    /// Merges the versions of the `item` of `holder`. If it has several, it reads every charge for the overdraft.
     pub fn decode_with_overdraft(view: &mut dyn ItemView, holder: HolderId, item: &Item) -> Result<Option<Self>> {
         let Some(mut record) = system::decode_item(item, Self::merge)? else { return Ok(None) };
         if item.iter_values().nth(1).is_some() {
-            let find_range = |charge: &Charge| match charge.funding {
-                Funding::Share { holder: spender, spent } if spender == holder => {
-                    Some(spent.saturating_sub(charge.spend.amount)..spent)
-                }
-                _ => None,
-            };
-            let mut charges = find_charges(view, |charge| find_range(charge).is_some())?;
-            charges.extend(find_repeated_charges(view)?);
+            let mut spends =
+                Vec::from_iter(list_charges(view)?.into_iter().map(|charge| (charge.spend, charge.funding)));
+            spends.extend(find_repeated_charges(view)?.into_iter().map(|charge| (charge.spend, charge.funding)));
             for (budget, histories) in &mut record.histories {
-                let spends = charges.iter().filter(|charge| charge.spend.budget == *budget);
-                histories.add_overlap(spends.filter_map(find_range).collect());
+                let find_range = |(spend, funding): &(Spend, Funding)| match *funding {
+                    Funding::Share { holder: spender, spent } if spender == holder && spend.budget == *budget => {
+                        Some(spent.saturating_sub(spend.amount)..spent)
+                    }
+                    _ => None,
+                };
+                histories.add_overlap(spends.iter().filter_map(find_range).collect());
             }
         }
         Ok(Some(record))
@@ -196,7 +199,7 @@ pub(crate) fn spend_share(
 ) -> Result<Funding> {
     let proven_period = get_ledger(transaction, &spend.budget)?.zip(latest_cloud_ms).and_then(|(ledger, time_ms)| {
         // The spend follows its grant, so it cannot precede the period that this replica knows.
-        Period::find_containing(time_ms.max(ledger.period.start_ms), ledger.definition.period, &ledger.time_zone).ok()
+        Period::find_containing(time_ms.max(ledger.day_end_ms - 1), ledger.definition.period, &ledger.time_zone).ok()
     });
     release_shares(transaction, holder)?;
     update_record(transaction, holder, |record| {
@@ -226,17 +229,19 @@ pub fn record_demand(transaction: &mut dyn Transaction, holder: HolderId, spend:
 
 /// Returns the amounts that the authority asks `holder` to release.
 fn find_recalls(view: &mut dyn ItemView, holder: HolderId) -> Result<Vec<Spend>> {
-    let mut ledgers = list_ledgers(view)?;
-    ledgers.retain(|ledger| {
-        ledger.get_account(holder).is_some_and(|account| account.recall_to.is_some() || account.has_charged_write_off())
-    });
-    if ledgers.is_empty() {
+    let mut accounts = Vec::new();
+    for ledger in list_ledgers(view)? {
+        let account = find_account(view, &ledger, holder)?;
+        let is_recalled = |account: &Account| account.recall_to.is_some() || account.get_written_off() > 0;
+        accounts.extend(account.filter(is_recalled).map(|account| (ledger, account)));
+    }
+    if accounts.is_empty() {
         return Ok(Vec::new());
     }
     let holders = Holders::load_counters(view)?;
     let mut recalls = Vec::new();
-    for ledger in ledgers {
-        let amount = holders.get_recalled_share(view, &ledger, holder)?;
+    for (ledger, account) in accounts {
+        let amount = holders.get_recalled_share(view, &ledger, &account)?;
         recalls.extend((amount > 0).then_some(Spend { budget: ledger.name, amount }));
     }
     Ok(recalls)

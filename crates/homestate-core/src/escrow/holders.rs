@@ -101,36 +101,41 @@ impl Holders {
         self.iter_donors(recipient, budget).any(|(donor, _)| self.pending_holders.contains(&donor))
     }
 
-    /// Returns what the holder was granted or received, minus all that left it. A debt is negative.
-    pub fn get_balance(&self, account: &Account, budget: &str) -> i128 {
-        let own = self.get(account.holder, budget).into_iter();
-        let debits = own.flat_map(|own| own.transferred.values().chain([&own.spent, &own.released]));
-        let debited: i128 = debits.map(|&amount| i128::from(amount)).sum();
-        account.get_net_grant() + self.get_received(account.holder, budget) - debited
+    /// Returns what the holder was granted or received.
+    pub fn get_inflow(&self, account: &Account, budget: &str) -> u64 {
+        clamp_amount(i128::from(account.granted) + self.get_received(account.holder, budget))
     }
 
-    /// Returns the part of the share of `holder` that the authority has recalled. After a write-off in this period it is
-    /// all that the holder ever had left, because only its release proves that it will not spend that.
-    pub fn get_recalled_share(&self, view: &mut dyn ItemView, ledger: &Ledger, holder: HolderId) -> Result<u64> {
-        let Some(account) = ledger.get_account(holder) else { return Ok(0) };
-        let balance = self.get_balance(account, &ledger.name);
-        if account.has_charged_write_off() {
-            return Ok(clamp_amount(balance + i128::from(account.written_off)));
-        }
-        let threshold = get_recall_threshold(view, ledger, self, account)?;
-        Ok(threshold.map_or(0, |threshold| clamp_amount(balance).saturating_sub(threshold)))
+    /// Returns what the holder has spent, released or transferred.
+    pub fn get_outflow(&self, account: &Account, budget: &str) -> u64 {
+        let own = self.get(account.holder, budget).into_iter();
+        let debits = own.flat_map(|own| own.transferred.values().chain([&own.spent, &own.released]));
+        debits.fold(account.forfeited, |sum, amount| sum.saturating_add(*amount))
+    }
+
+    /// Returns the holder's inflow, minus all that left it or was written off. A debt is negative.
+    pub fn get_balance(&self, account: &Account, budget: &str) -> i128 {
+        let used = self.get_outflow(account, budget).max(account.write_off_mark);
+        i128::from(self.get_inflow(account, budget)) - i128::from(used)
+    }
+
+    /// Returns what `account` must release: what was written off, because only a release proves that the holder will not
+    /// spend that, and the part of its share that the authority has recalled.
+    pub fn get_recalled_share(&self, view: &mut dyn ItemView, ledger: &Ledger, account: &Account) -> Result<u64> {
+        let written_off = account.write_off_mark.saturating_sub(self.get_outflow(account, &ledger.name));
+        let threshold = get_recall_threshold(view, ledger, self, account)?.unwrap_or(u64::MAX);
+        Ok(written_off.saturating_add(clamp_amount(self.get_balance(account, &ledger.name)).saturating_sub(threshold)))
     }
 
     /// Returns what `holder` may spend. Money from a share that was written off is reserved in no
     /// later period, so it counts only after the authority has seen the transfer. It excludes [`Self::get_recalled_share`].
     pub fn get_usable_share(&self, view: &mut dyn ItemView, ledger: &Ledger, holder: HolderId) -> Result<u64> {
-        let Some(account) = ledger.get_account(holder).filter(|account| !account.has_charged_write_off()) else {
-            return Ok(0);
-        };
+        let Some(account) = ledger.get_account(holder) else { return Ok(0) };
         let mut balance = self.get_balance(account, &ledger.name) - i128::from(account.pending_grant.amount);
         for (donor, transferred) in self.iter_donors(holder, &ledger.name) {
-            if let Some(donor) = find_account(view, ledger, donor)?.filter(|donor| donor.written_off > 0) {
-                balance -= i128::from(clamp_amount(-self.get_balance(&donor, &ledger.name)).min(transferred));
+            if let Some(donor) = find_account(view, ledger, donor)? {
+                let explained = self.get_outflow(&donor, &ledger.name).min(donor.write_off_mark);
+                balance -= i128::from(explained.saturating_sub(donor.explained_write_off).min(transferred));
             }
         }
         Ok(clamp_amount(balance).min(get_recall_threshold(view, ledger, self, account)?.unwrap_or(u64::MAX)))

@@ -2,10 +2,10 @@
 //!
 //! | Key | Writer | Value |
 //! |---|---|---|
-//! | `\0budget/<name>` | authority | [`Ledger`]: the period's charges and each holder's cumulative grant |
+//! | `\0budget/<name>` | authority | [`Ledger`]: the settings, each holder's cumulative grant, and the cached [`Totals`] |
+//! | `\0facts/<name>\x01<holder id>` | authority | the days of the holder's spends, write-offs and overdrafts |
 //! | `\0holder/<holder id>` | that holder | [`HolderCounters`]: cumulative spends, releases and transfers, and its spends per history |
 //! | `\0closed/<name>\x01<holder id>` | authority | the [`Account`] of a former holder that had money and has none left |
-//! | `\0past-spends/<name>` | authority | the ended periods to which recent escrow spends were charged |
 //! | `\0received/<name>` | authority | the transfers that their recipients keep above their targets |
 //! | `\0recorded-spends` | authority | the `spent` counters that only action records show |
 //! | `\0deferral` | authority | what awaits the end of a time that may be behind |
@@ -13,57 +13,67 @@
 //!
 //! A holder's share is what it was granted or received, minus what it spent, released or
 //! transferred. Every term only grows, so a replayed or reordered message changes nothing. The
-//! authority grants or debits only if afterwards `charged + outstanding <= limit`, and grants only
+//! authority grants or debits only if afterwards `spent + outstanding <= limit`, and grants only
 //! if afterwards `outstanding <= escrow`. Money returns only with the holder's release.
+//!
+//! `spent` is a function of the holders' facts and of the actions' [charges](ChargeFact). The ledger
+//! only caches it. No merge trusts that cache: the authority computes it again.
 
 mod account;
+mod accounting;
 mod archive;
 mod authority;
-mod budget;
+mod calendar;
+mod configuration;
 mod deferral;
-mod forks;
+mod facts;
 mod guard;
 mod history;
 mod holder;
 mod holders;
 mod ledger;
 mod lost_transfers;
-mod missing_charges;
-mod past;
-mod past_adjustments;
-mod past_spends;
+mod migration;
 mod received;
 mod recorded_spends;
 mod split;
 mod status;
-mod version_1;
+mod totals;
+mod write_off;
 
+use self::facts::HolderFacts;
 pub use self::{
     account::{Account, find_account},
     archive::{find_pending_grant, has_pending_grant},
-    authority::{Directive, RECALL_TIMEOUT_MS, get_deadline_ms, has_reservation, rebuild_ledgers, reconcile_ledgers},
-    budget::{BudgetDefinition, MAX_AMOUNT, Period, PeriodLength},
+    authority::{RECALL_TIMEOUT_MS, get_deadline_ms, has_reservation, rebuild_ledgers, reconcile_ledgers},
+    calendar::{Day, Period},
     deferral::get_deferral,
     guard::{GuardState, MAX_GUARDED_COMMITS, MIN_GUARDED_COMMITS},
     holder::{
         Counters, HOLDER_PREFIX, HolderCounters, compute_release, compute_transfer, discard_unused_counters,
         find_release_for_spend, get_counters, get_share, has_recalls, merge_counters, record_demand, release_shares,
     },
-    ledger::{BUDGET_PREFIX, Funding, Ledger, count_budgets, list_ledgers},
+    ledger::{BUDGET_PREFIX, Ledger, count_budgets, list_ledgers},
     lost_transfers::GuardedTransfers,
     status::{BudgetStatus, ShareStatus, get_budget_status, list_budget_statuses, list_stranded_shares},
+    totals::Totals,
 };
 pub(crate) use self::{
-    authority::{
-        Debit, apply_directive, credit_budget, debit_budget, find_lost_holders, revoke_share, set_budget,
-        set_budget_limit, split_budget, write_off_share,
-    },
-    budget::{validate_amount, validate_budget_name},
+    authority::{Debit, apply_directive, credit_budget, debit_budget},
+    configuration::{revoke_share, set_budget, split_budget},
     deferral::{Deferral, defer_if_time_lags, delete_deferral},
     holder::spend_share,
     recorded_spends::note_recorded_spend,
+    write_off::{prepare_write_off, write_off_share},
 };
-pub use crate::id::HolderId;
+use crate::model::budget::{validate_amount, validate_budget_name};
+pub use crate::{
+    id::HolderId,
+    model::{
+        budget::{BudgetChange, BudgetDefinition, Directive, MAX_AMOUNT, PeriodLength},
+        charge::{ChargeFact, ChargeId, Funding},
+    },
+};
 
 /// Reports whether `key` holds a ledger or a holder's counters.
 pub fn is_escrow_key(key: &str) -> bool {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{Funding, HolderId, get_counters};
 use crate::{
     DeviceId, Result,
-    contract::{ActionRecord, Charge},
+    model::Spend,
     system::{self, is_reupload_running},
     view::{ItemView, Transaction},
 };
@@ -33,14 +33,14 @@ impl RecordedSpends {
     }
 }
 
-/// Notes the escrow spend in the `record` of `device` if its holder's counters lack it. Returns whether a ledger changes.
+/// Notes the escrow `spend` of `device` if its holder's counters lack it. Returns whether a ledger changes.
 pub(crate) fn note_recorded_spend(
     transaction: &mut dyn Transaction,
     device: DeviceId,
-    record: &ActionRecord,
+    spend: &Spend,
+    funding: Funding,
 ) -> Result<bool> {
-    let charge = record.get_commit().and_then(|commit| commit.charge.as_ref());
-    let Some(&Charge { funding: Funding::Share { holder, spent }, ref spend, .. }) = charge else { return Ok(false) };
+    let Funding::Share { holder, spent } = funding else { return Ok(false) };
     let counted = get_counters(transaction, holder)?.0.get(&spend.budget).map_or(0, |counters| counters.spent);
     // A reupload has only the last counters, after the records.
     if spent <= counted || is_reupload_running(transaction)? {

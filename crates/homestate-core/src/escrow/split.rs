@@ -35,7 +35,7 @@ impl Ledger {
 
     /// Returns the part of the limit that is neither charged nor reserved for a gated spend.
     fn get_unspent(&self) -> u64 {
-        self.definition.limit.saturating_sub(self.charged).saturating_sub(self.get_reserved())
+        self.definition.limit.saturating_sub(self.get_spent()).saturating_sub(self.get_reserved())
     }
 
     /// Returns what the shares may total.
@@ -103,9 +103,8 @@ pub(super) fn rebalance_shares(ledger: &mut Ledger, inputs: &SplitInputs<'_>, tr
         let tolerance = if is_tolerant { kept / RECALL_TOLERANCE_DIVISOR } else { 0 };
         let recall_to = (account.share > kept + tolerance).then_some(kept);
         account.recall_to = recall_to.into_iter().chain((shortfall > 0).then_some(account.share - shortfall)).min();
-        // The session of a written-off holder may be a delayed one.
-        let grant =
-            if account.has_charged_write_off() { 0 } else { target.saturating_sub(account.share).min(grantable) };
+        // A written-off holder must release first. Its spends would otherwise explain the write-off.
+        let grant = if account.get_written_off() > 0 { 0 } else { target.saturating_sub(account.share).min(grantable) };
         // A debt has been charged or is in another share. It is covered only with a grant, which shows that the limit allows it.
         let debt = if grant > 0 { clamp_amount(-inputs.holders.get_balance(account, &ledger.name)) } else { 0 };
         if let Some(granted) = account.granted.checked_add(grant.saturating_add(debt)) {

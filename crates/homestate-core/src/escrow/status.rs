@@ -4,14 +4,14 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    HolderId, Ledger, PeriodLength,
+    HolderId, PeriodLength,
     account::reopen_accounts,
     authority::list_enrolled_devices,
-    holders::Holders,
-    ledger::{build_unknown_budget_error, get_ledger},
+    holders::{Holders, clamp_amount},
+    ledger::{Ledger, StoredLedger, build_unknown_budget_error, get_stored_ledger, list_stored_ledgers},
     list_ledgers,
 };
-use crate::{DeviceId, Result, contract::Spend, view::ItemView};
+use crate::{DeviceId, Result, model::Spend, view::ItemView};
 
 /// Amounts are in minor units. `spent + escrowed + available = limit + exposure`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -57,24 +57,23 @@ pub struct ShareStatus {
 /// `local_holder` is the holder whose share is `local_share`, if this replica may spend.
 pub fn get_budget_status(view: &mut dyn ItemView, name: &str, local_holder: Option<HolderId>) -> Result<BudgetStatus> {
     super::validate_budget_name(name)?;
-    let ledger = get_ledger(view, name)?.ok_or_else(|| build_unknown_budget_error(name))?;
+    let stored = get_stored_ledger(view, name)?.ok_or_else(|| build_unknown_budget_error(name))?;
     let holders = Holders::load(view)?;
-    build_status(view, ledger, &holders, local_holder)
+    build_status(view, stored, &holders, local_holder)
 }
 
 pub fn list_budget_statuses(view: &mut dyn ItemView, local_holder: Option<HolderId>) -> Result<Vec<BudgetStatus>> {
-    let holders = Holders::load(view)?;
-    list_ledgers(view)?.into_iter().map(|ledger| build_status(view, ledger, &holders, local_holder)).collect()
+    let (holders, ledgers) = (Holders::load(view)?, list_stored_ledgers(view)?);
+    ledgers.into_iter().map(|stored| build_status(view, stored, &holders, local_holder)).collect()
 }
 
 /// Returns, by budget, what the holders of `device` other than `local_holder` have.
 pub fn list_stranded_shares(view: &mut dyn ItemView, device: DeviceId, local_holder: HolderId) -> Result<Vec<Spend>> {
-    let holders = Holders::load(view)?;
-    let get_stranded = |mut ledger: Ledger| {
-        ledger.absorb_counters(&holders);
+    let holders = Holders::load_counters(view)?;
+    let get_stranded = |ledger: Ledger| {
         let others =
             ledger.accounts.iter().filter(|account| account.device == device && account.holder != local_holder);
-        let amount = others.fold(0, |sum: u64, account| sum.saturating_add(account.share));
+        let amount = clamp_amount(others.map(|account| holders.get_balance(account, &ledger.name).max(0)).sum());
         (amount > 0).then_some(Spend { budget: ledger.name, amount })
     };
     Ok(list_ledgers(view)?.into_iter().filter_map(get_stranded).collect())
@@ -82,14 +81,20 @@ pub fn list_stranded_shares(view: &mut dyn ItemView, device: DeviceId, local_hol
 
 fn build_status(
     view: &mut dyn ItemView,
-    mut ledger: Ledger,
+    StoredLedger { mut ledger, migration }: StoredLedger,
     holders: &Holders,
     local_holder: Option<HolderId>,
 ) -> Result<BudgetStatus> {
     let local_share = local_holder.map_or(Ok(0), |holder| holders.get_usable_share(view, &ledger, holder))?;
     let enrolled = list_enrolled_devices(view)?;
-    reopen_accounts(view, &mut ledger, holders, false)?;
-    ledger.absorb_counters(holders);
+    let merge = migration.filter(|migration| migration.is_concurrent);
+    reopen_accounts(view, &mut ledger, holders, merge.is_some())?;
+    if let Some(migration) = merge {
+        ledger.recompute_totals(view, &migration)?;
+    }
+    ledger.absorb_counters(view, holders)?;
+    let period = ledger.totals.get_day().find_period(ledger.definition.period, &ledger.time_zone)?;
+    let overdrafts = ledger.accounts.iter().flat_map(|account| [account.charged_overdraft, account.covered_overdraft]);
     let get_target = |device| {
         let target = ledger.targets.as_ref().map(|targets| targets.get(&device).copied().unwrap_or(0));
         if ledger.revoked.contains(&device) { Some(0) } else { target }
@@ -104,16 +109,16 @@ fn build_status(
     });
     Ok(BudgetStatus {
         limit: ledger.definition.limit,
-        spent: ledger.charged,
+        spent: ledger.get_spent(),
         escrowed: ledger.get_outstanding(),
         available: ledger.get_available(),
         local_share,
-        exposure: ledger.charged.saturating_add(ledger.get_outstanding()).saturating_sub(ledger.definition.limit),
-        overdraft: ledger.accounts.iter().fold(0, |sum, account| sum.saturating_add(account.overdraft)),
+        exposure: ledger.get_spent().saturating_add(ledger.get_outstanding()).saturating_sub(ledger.definition.limit),
+        overdraft: overdrafts.fold(0, u64::saturating_add),
         escrow_cap: ledger.definition.escrow,
         period: ledger.definition.period,
-        period_start_ms: ledger.counted_from_ms,
-        period_end_ms: ledger.period.end_ms,
+        period_start_ms: period.start_ms,
+        period_end_ms: period.end_ms,
         is_split_automatic: ledger.targets.is_none(),
         shares: shares.collect(),
         currency: ledger.definition.currency,

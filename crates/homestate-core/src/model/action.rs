@@ -10,9 +10,9 @@ use super::{ActionWrite, JsonText};
 use crate::{
     Cursor, DeviceId, Error, Result,
     delegation::Delegation,
-    escrow::{validate_amount, validate_budget_name},
     item::PreparedWrite,
     limits::{self, MAX_NAME_BYTES, validate_count, validate_size},
+    model::budget::{validate_amount, validate_budget_name},
     token::{ReadSet, ReadToken},
 };
 

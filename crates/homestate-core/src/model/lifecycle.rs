@@ -25,8 +25,11 @@ use super::{
 };
 use crate::{
     Error, Result, Version,
-    escrow::{Funding, MAX_AMOUNT, validate_amount},
     limits::validate_count,
+    model::{
+        budget::{MAX_AMOUNT, validate_amount},
+        charge::Funding,
+    },
 };
 
 const MAX_REFUNDS_PER_ACTION: usize = 100;
@@ -109,7 +112,7 @@ pub enum Transition {
         refund_id: String,
         amount: u64,
     },
-    /// The ledger now reflects this value of [`Charge::credited`], in the period of this [`Charge::funding`].
+    /// The ledger now reflects this value of [`Charge::credited`], on the day of this [`Charge::funding`].
     Credit(i64, Funding),
     Contest,
     MarkContested(ContestedCause),
@@ -290,12 +293,9 @@ impl Commit {
         if let (Some(charge), Some(other)) = (&mut self.charge, other.charge) {
             charge.reported = charge.reported.max(other.reported);
             charge.refunds.extend(other.refunds);
+            charge.funding = charge.funding.merge(other.funding);
             if (other.credit_count, other.credited) > (charge.credit_count, charge.credited) {
                 (charge.credit_count, charge.credited) = (other.credit_count, other.credited);
-                // The first credit fixes the period of a spend of 0.
-                if charge.spend.amount == 0 {
-                    charge.funding = other.funding;
-                }
             }
         }
     }

@@ -16,6 +16,11 @@ pub(crate) fn has_lost_reports(view: &mut dyn ItemView) -> Result<bool> {
     Ok(view.may_have_items(LOST_REPORT_PREFIX)? && !view.list_items(LOST_REPORT_PREFIX, None, 1)?.is_empty())
 }
 
+pub(crate) fn list_reported_ids(view: &mut dyn ItemView) -> Result<Vec<ActionId>> {
+    let items = view.list_items(LOST_REPORT_PREFIX, None, usize::MAX)?;
+    Ok(items.iter().filter_map(|item| ActionId::parse_prefixed_key(LOST_REPORT_PREFIX, &item.key)).collect())
+}
+
 pub(crate) fn is_submitter_removed(view: &mut dyn ItemView, id: &ActionId) -> Result<bool> {
     Ok(membership::get_device(view, id.device)?.is_some_and(|device| device.is_removed()))
 }

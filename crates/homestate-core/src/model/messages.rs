@@ -8,8 +8,8 @@ use super::{
 };
 use crate::{
     DeviceId, Position,
-    escrow::{BudgetDefinition, Directive},
     id::HolderId,
+    model::budget::{BudgetChange, BudgetDefinition, Directive},
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -56,10 +56,10 @@ pub enum Request {
         name: String,
         definition: BudgetDefinition,
     },
-    /// As [`Self::SetBudget`], but an existing budget keeps its escrow cap, as far as the new limit allows.
-    SetBudgetLimit {
+    /// As [`Self::SetBudget`], with options.
+    ChangeBudget {
         name: String,
-        definition: BudgetDefinition,
+        change: BudgetChange,
     },
     /// Replaces the target shares. An empty list returns to the automatic split.
     SplitBudget {
@@ -75,6 +75,8 @@ pub enum Request {
     WriteOffShare {
         name: String,
         device: DeviceId,
+        /// Accepts that a transfer which no donor has reported may be charged twice.
+        is_forced: bool,
     },
 
     /// Operator only, like the rest.
@@ -131,7 +133,7 @@ impl Request {
             self,
             Self::SetPolicy(_)
                 | Self::SetBudget { .. }
-                | Self::SetBudgetLimit { .. }
+                | Self::ChangeBudget { .. }
                 | Self::SplitBudget { .. }
                 | Self::RevokeShare { .. }
                 | Self::WriteOffShare { .. }

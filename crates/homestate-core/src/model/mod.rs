@@ -2,9 +2,12 @@
 //! storage keys. Nothing here decides an action. [`crate::contract`] does, and exports these types.
 
 pub(crate) mod action;
+pub(crate) mod budget;
+pub(crate) mod charge;
 pub(crate) mod content_hash;
 pub(crate) mod contest;
 pub(crate) mod effect;
+pub(crate) mod hold_index;
 pub(crate) mod idempotency;
 pub(crate) mod json;
 pub(crate) mod lifecycle;
@@ -21,7 +24,7 @@ pub(crate) mod write;
 
 pub(crate) use self::{
     action::validate_name,
-    record::{find_charges, find_records, find_repeated_charges},
+    record::{find_records, find_repeated_charges},
 };
 pub use self::{
     action::{Action, Consistency, ContentHash, Executor, MAX_RESULT_BYTES, OnUnavailable, Spend, Submission},

@@ -9,9 +9,10 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 use super::{Consistency, Executor, action::validate_name, version_1::PolicyV1};
 use crate::{
     Error, Principal, Result, Role, Version,
-    escrow::validate_budget_name,
     item::{LiveVersion, PreparedWrite},
-    limits, system,
+    limits,
+    model::budget::validate_budget_name,
+    system,
     view::{ItemView, Transaction},
 };
 

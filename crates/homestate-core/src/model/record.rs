@@ -16,9 +16,7 @@ use super::{
     ActionRecordV1, ActionState, ActionStatus, Cause, Charge, Commit, ContentHash, Decision, Hold, Outcome, Reason,
     Spend, Transition, is_same_content,
     lost_report::{add_lost_reports, has_lost_reports},
-    summary::{
-        ActionHash, find_summarized_commits, find_summarized_records, has_summaries, hash_request_id, merge_summary,
-    },
+    summary::{find_summarized_records, has_summaries, hash_request_id, merge_summary},
 };
 use crate::{
     Cursor, DeviceId, Error, Position, Result, Version,
@@ -377,28 +375,7 @@ pub(crate) fn end_orphaned_effect(
     Ok((id, record))
 }
 
-/// Returns every charge that `filter` accepts, summarized ones included. It reads all records: only for restores.
-pub(crate) fn find_charges(view: &mut dyn ItemView, filter: impl Fn(&Charge) -> bool) -> Result<Vec<Charge>> {
-    Ok(ActionRecord::find_dated_charges(view, filter)?.into_iter().map(|(charge, _)| charge).collect())
-}
-
-impl ActionRecord {
-    /// As [`find_charges`], with the `decided_at_ms` of each record.
-    pub(crate) fn find_dated_charges(
-        view: &mut dyn ItemView,
-        filter: impl Fn(&Charge) -> bool,
-    ) -> Result<Vec<(Charge, Option<i64>)>> {
-        let is_match = |commit: &Commit| commit.charge.as_ref().is_some_and(&filter);
-        let mut records = find_summarized_commits(view, is_match)?;
-        let stored = find_records(view, |_, commit| is_match(commit))?;
-        records.extend(stored.into_iter().map(|(id, record)| (ActionHash::new(&id), record)));
-        let take_charge =
-            |mut record: ActionRecord| Some((record.get_commit_mut()?.charge.take()?, record.decided_at_ms));
-        Ok(records.into_values().filter_map(take_charge).collect())
-    }
-}
-
-/// Returns the charges that [`find_charges`] omits, because a rolled back store has committed their action again.
+/// Returns the charges that [`super::charge::list_charges`] omits, because a rolled back store has committed their action again.
 pub(crate) fn find_repeated_charges(view: &mut dyn ItemView) -> Result<Vec<Charge>> {
     let (mut charges, mut after_key) = (Vec::new(), None);
     let identify_commit = |record: &ActionRecord| {

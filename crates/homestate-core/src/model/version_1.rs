@@ -9,7 +9,7 @@ use super::{
     KindPolicy, Outcome, Policy, Process, Report, Spend, Writers, action::compute_hash, content_hash::refine_hash,
     is_same_content,
 };
-use crate::{Position, Result, Role, Version, escrow::Funding};
+use crate::{Position, Result, Role, Version, model::charge::Funding};
 
 /// Hashes the fields that version 1 had, as it encoded them. A later field is appended only if it is set, so that an
 /// action that is retried across an upgrade is its own duplicate.

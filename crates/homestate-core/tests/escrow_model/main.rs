@@ -3,6 +3,9 @@
 //!
 //! `HOMESTATE_MODEL_DEPTH` raises the length of the traces that are checked exhaustively.
 
+mod history;
+mod merges;
+mod migration;
 mod replica;
 mod world;
 
@@ -154,7 +157,7 @@ impl Model for EscrowModel {
             Property::<Self>::always("charges and shares fit in the limit", |model, (world, _)| {
                 // A restored cloud that merges two ledgers may count more than exists, which is safe.
                 let ledger = world.get_ledger();
-                model.bug.is_some() || world.has_restored || ledger.charged + ledger.get_outstanding() <= LIMIT
+                model.bug.is_some() || world.has_restored || ledger.get_spent() + ledger.get_outstanding() <= LIMIT
             }),
             Property::<Self>::always("a gated effect runs at most once", |_, (world, _)| {
                 world.gated_effect_counts.iter().all(|&count| count <= 1)

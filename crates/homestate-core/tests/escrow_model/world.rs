@@ -23,10 +23,10 @@ use crate::replica::Replica;
 
 pub const LIMIT: u64 = 4;
 const GATED_AMOUNT: u64 = 2;
-const BUDGET: &str = "daily";
+pub const BUDGET: &str = "daily";
 const RULE_KEY: &str = "rule";
-const DAY_MS: i64 = 24 * 3600 * 1000;
-const DEVICES: [DeviceId; 2] = [DeviceId(1), DeviceId(2)];
+pub const DAY_MS: i64 = 24 * 3600 * 1000;
+pub const DEVICES: [DeviceId; 2] = [DeviceId(1), DeviceId(2)];
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Store {
@@ -59,7 +59,7 @@ pub struct World {
     pub has_committed_stale_read: bool,
 }
 
-fn build_principal(index: usize) -> Principal {
+pub fn build_principal(index: usize) -> Principal {
     Principal { device: DEVICES[index], member: "gisela".to_owned(), role: Role::Owner }
 }
 
@@ -67,46 +67,48 @@ fn build_spend(amount: u64) -> Option<Spend> {
     Some(Spend { budget: BUDGET.to_owned(), amount })
 }
 
-fn get_holder(index: usize) -> HolderId {
+pub fn get_holder(index: usize) -> HolderId {
     HolderId(DEVICES[index].0)
+}
+
+/// Returns the log of a household with two devices and one budget.
+pub fn create_cloud(definition: BudgetDefinition) -> Result<Replica> {
+    let mut world = World::default();
+    Arc::make_mut(&mut world.cloud).actor = ActorId(10);
+    let kind = KindPolicy { consistency: Consistency::Escrow, ..KindPolicy::default() };
+    let setup = vec![
+        Request::SetPolicy(Policy {
+            kinds: [("buy".to_owned(), kind), ("*".to_owned(), KindPolicy::default())].into(),
+            ..Policy::default()
+        }),
+        Request::SetBudget { name: BUDGET.into(), definition },
+    ];
+    let creation =
+        membership::Request::CreateHousehold { name: "home".into(), external_id: None, time_zone: "UTC".into(), setup };
+    let enrollments = DEVICES.into_iter().flat_map(|device| {
+        let secret_hash = [device.0 as u8; 32];
+        [
+            membership::Request::CreateInvite {
+                secret_hash,
+                member: "gisela".into(),
+                role: Role::Owner,
+                lifetime_ms: 1,
+            },
+            membership::Request::Enroll { secret_hash, device, name: "phone".into(), key_hash: secret_hash },
+        ]
+    });
+    for request in [creation].into_iter().chain(enrollments) {
+        world.run_authority(None, |context| enrollment::handle_request(context, request))?;
+    }
+    Ok(Arc::unwrap_or_clone(world.cloud))
 }
 
 impl World {
     /// Starts with shares of 2 and 1, and 1 at the gate.
     pub fn create() -> Result<Self> {
-        let mut world = Self::default();
-        Arc::make_mut(&mut world.cloud).actor = ActorId(10);
-        let kind = KindPolicy { consistency: Consistency::Escrow, ..KindPolicy::default() };
         let definition =
             BudgetDefinition { limit: LIMIT, currency: "EUR".into(), period: PeriodLength::Day, escrow: 3 };
-        let setup = vec![
-            Request::SetPolicy(Policy {
-                kinds: [("buy".to_owned(), kind), ("*".to_owned(), KindPolicy::default())].into(),
-                ..Policy::default()
-            }),
-            Request::SetBudget { name: BUDGET.into(), definition },
-        ];
-        let creation = membership::Request::CreateHousehold {
-            name: "home".into(),
-            external_id: None,
-            time_zone: "UTC".into(),
-            setup,
-        };
-        let enrollments = DEVICES.into_iter().flat_map(|device| {
-            let secret_hash = [device.0 as u8; 32];
-            [
-                membership::Request::CreateInvite {
-                    secret_hash,
-                    member: "gisela".into(),
-                    role: Role::Owner,
-                    lifetime_ms: 1,
-                },
-                membership::Request::Enroll { secret_hash, device, name: "phone".into(), key_hash: secret_hash },
-            ]
-        });
-        for request in [creation].into_iter().chain(enrollments) {
-            world.run_authority(None, |context| enrollment::handle_request(context, request))?;
-        }
+        let mut world = Self { cloud: create_cloud(definition)?.into(), ..Self::default() };
         world.split_budget([2, 1])?;
         for (index, device) in DEVICES.into_iter().enumerate() {
             Arc::make_mut(&mut world.devices[index]).store.replica.actor = ActorId(device.0);

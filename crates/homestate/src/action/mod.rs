@@ -62,7 +62,7 @@ pub use homestate_core::{
         Action, ActionId, ActionState, ActionStatus, ActionWrite, Consistency, Effect, EffectResult, Executor,
         JsonText, KindPolicy, OnUnavailable, Outcome, Policy, Reason, Report, Spend, Writers,
     },
-    escrow::{BudgetDefinition, BudgetStatus, GuardState, HolderId, PeriodLength, ShareStatus},
+    escrow::{BudgetChange, BudgetDefinition, BudgetStatus, GuardState, HolderId, PeriodLength, ShareStatus},
 };
 
 pub(crate) use self::{

@@ -6,7 +6,7 @@ use futures::FutureExt;
 use homestate_core::{
     self as core, DeviceId,
     contract::{self, Action, ActionState, ActionStatus, Executor, OnUnavailable, Outcome, Policy, Reason, Report},
-    escrow::{BudgetDefinition, PeriodLength},
+    escrow::{BudgetChange, BudgetDefinition, PeriodLength},
     request::{ChangeId, Request, Response},
 };
 use tokio::time::{Instant, MissedTickBehavior, timeout, timeout_at};
@@ -378,9 +378,14 @@ impl Device {
 
     /// As [`Self::set_budget`], but it keeps the escrow cap, as far as `limit` allows. A new budget has none.
     pub async fn set_budget_limit(&self, name: &str, limit: u64, currency: &str, period: PeriodLength) -> Result<()> {
-        let definition = BudgetDefinition { limit, currency: currency.to_owned(), period, escrow: 0 };
-        definition.validate()?;
-        self.send_owner_request(contract::Request::SetBudgetLimit { name: name.to_owned(), definition }).await
+        let currency = currency.to_owned();
+        self.change_budget(name, BudgetChange { limit, currency, period, escrow: None, count_undated: false }).await
+    }
+
+    /// As [`Self::set_budget`], with the options of `change`.
+    pub async fn change_budget(&self, name: &str, change: BudgetChange) -> Result<()> {
+        change.build_definition(0).validate()?;
+        self.send_owner_request(contract::Request::ChangeBudget { name: name.to_owned(), change }).await
     }
 
     /// Sets the target shares, and 0 for each device not listed. An empty list selects the automatic split.
@@ -393,9 +398,17 @@ impl Device {
         self.send_owner_request(contract::Request::RevokeShare { name: name.to_owned(), device }).await
     }
 
-    /// Charges the share of a lost device to the current period, once every other device has synchronized.
+    /// Charges the share of a lost device to the current period, once every other device has synchronized. It fails while
+    /// a holder has used a transfer that no donor has reported, which the write-off could charge again.
     pub async fn write_off_share(&self, name: &str, device: DeviceId) -> Result<()> {
-        self.send_owner_request(contract::Request::WriteOffShare { name: name.to_owned(), device }).await
+        self.send_owner_request(contract::Request::WriteOffShare { name: name.to_owned(), device, is_forced: false })
+            .await
+    }
+
+    /// As [`Self::write_off_share`], but it accepts that such a transfer may be charged twice.
+    pub async fn force_write_off(&self, name: &str, device: DeviceId) -> Result<()> {
+        self.send_owner_request(contract::Request::WriteOffShare { name: name.to_owned(), device, is_forced: true })
+            .await
     }
 
     /// Applies `request` directly after the household's last change, so that a copy which arrives later is void.

@@ -52,7 +52,13 @@ fn write_off_is_charged_to_the_period_of_the_true_time() {
     for has_new_leader in [false, true] {
         let mut world = World::create_with_shares([0, 0, 600]);
         begin_downtime(&mut world);
-        world.send_request(Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(WATCH) }).unwrap();
+        world
+            .send_request(Request::WriteOffShare {
+                name: BUDGET.into(),
+                device: get_device_id(WATCH),
+                is_forced: false,
+            })
+            .unwrap();
         (0..2).for_each(|_| [LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index)));
 
         correct_time(&mut world, has_new_leader);

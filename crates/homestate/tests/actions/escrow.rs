@@ -194,7 +194,9 @@ fn lost_share_stays_reserved_until_a_write_off_and_a_sync_of_every_other_device(
     world.sync_peers(WATCH, PHONE);
     world.change_membership(membership::Request::RemoveDevice { device: get_device_id(WATCH) });
     world.advance_time(21 * DAY_MS);
-    world.send_request(Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(WATCH) }).unwrap();
+    world
+        .send_request(Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(WATCH), is_forced: false })
+        .unwrap();
     world.sync(LAPTOP);
     assert_eq!(get_totals(&mut world), (0, 400, 600));
 
@@ -209,7 +211,9 @@ fn lost_share_stays_reserved_until_a_write_off_and_a_sync_of_every_other_device(
 fn written_off_holder_that_returns_is_not_charged_twice() {
     let mut world = World::create_with_shares([0, 0, 400]);
     world.submit(WATCH, build_purchase("milk", 100));
-    world.send_request(Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(WATCH) }).unwrap();
+    world
+        .send_request(Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(WATCH), is_forced: false })
+        .unwrap();
     world.sync_all();
     assert_eq!((get_totals(&mut world), world.get_share(WATCH)), ((100, 400, 500), 400));
 }
@@ -302,7 +306,7 @@ fn returning_holder_is_charged_only_its_spends_in_the_period_of_its_write_off() 
     let mut world = World::create_with_shares([0, 0, 500]);
     assert_committed(&world.submit(WATCH, build_purchase("milk", 100)));
     let (name, device) = (BUDGET.into(), get_device_id(WATCH));
-    world.send_request(homestate::core::contract::Request::WriteOffShare { name, device }).unwrap();
+    world.send_request(homestate::core::contract::Request::WriteOffShare { name, device, is_forced: false }).unwrap();
     [LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
     assert_eq!(world.get_budget().spent, 500);
     world.sync(WATCH);
@@ -315,7 +319,13 @@ fn write_off_is_reverted_only_within_the_escrow_cap() {
     for phone_share in [600, 450] {
         let mut world = World::create_with_shares([0, 0, 600]);
         world.set_budget(10_000, 600);
-        world.send_request(Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(WATCH) }).unwrap();
+        world
+            .send_request(Request::WriteOffShare {
+                name: BUDGET.into(),
+                device: get_device_id(WATCH),
+                is_forced: false,
+            })
+            .unwrap();
         [LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
         world.split_budget([0, phone_share, 0]);
         world.sync(PHONE);

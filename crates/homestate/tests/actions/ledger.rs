@@ -5,7 +5,7 @@ mod late_settlements;
 use std::sync::Arc;
 
 use homestate::{
-    action::{Action, BudgetDefinition, MemoryGuard, PeriodLength, Reason, RollbackGuard},
+    action::{Action, BudgetChange, BudgetDefinition, MemoryGuard, PeriodLength, Reason, RollbackGuard},
     core::{
         contract::Request,
         escrow::{self, HOLDER_PREFIX, Period},
@@ -17,7 +17,9 @@ use homestate::{
 use crate::world::*;
 
 fn write_off_share(world: &mut World, index: usize) {
-    world.send_request(Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(index) }).unwrap();
+    world
+        .send_request(Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(index), is_forced: false })
+        .unwrap();
     (0..2).for_each(|_| [LAPTOP, PHONE].into_iter().for_each(|other| world.sync(other)));
 }
 
@@ -143,8 +145,9 @@ fn change_of_the_period_length_never_resets_spent() {
 fn new_limit_keeps_the_escrow_cap_as_far_as_it_fits() {
     let mut world = World::create_with_shares([0, 0, 400]);
     for (limit, escrow_cap) in [(2000, 600), (500, 500)] {
-        let definition = BudgetDefinition { limit, currency: "EUR".into(), period: PeriodLength::Week, escrow: 0 };
-        world.send_request(Request::SetBudgetLimit { name: BUDGET.into(), definition }).unwrap();
+        let (currency, period) = ("EUR".into(), PeriodLength::Week);
+        let change = BudgetChange { limit, currency, period, escrow: None, count_undated: false };
+        world.send_request(Request::ChangeBudget { name: BUDGET.into(), change }).unwrap();
         world.sync(WATCH);
         assert_eq!((world.get_budget().escrow_cap, world.get_share(WATCH)), (escrow_cap, 400));
     }
@@ -252,7 +255,7 @@ fn expiry_does_not_depend_on_a_boot_id() {
 fn share_of_a_connected_device_cannot_be_written_off() {
     let mut world = World::create_with_shares([0, 0, 200]);
     world.connect(WATCH);
-    let request = Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(WATCH) };
+    let request = Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(WATCH), is_forced: false };
     assert!(world.send_request(request).unwrap_err().to_string().contains("is connected"));
 }
 

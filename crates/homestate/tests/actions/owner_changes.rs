@@ -1,7 +1,7 @@
 //! Late and repeated copies of an owner's changes to the policy and the budgets.
 
 use homestate::{
-    action::{BudgetDefinition, PeriodLength},
+    action::{BudgetChange, BudgetDefinition, PeriodLength},
     core::{
         EpochId, contract,
         request::{ChangeId, Request, Response},
@@ -13,7 +13,7 @@ use crate::world::*;
 
 fn build_limit_request(limit: u64) -> contract::Request {
     let definition = BudgetDefinition { limit, currency: "EUR".into(), period: PeriodLength::Week, escrow: 0 };
-    contract::Request::SetBudgetLimit { name: BUDGET.into(), definition }
+    contract::Request::ChangeBudget { name: BUDGET.into(), change: BudgetChange { escrow: None, ..definition.into() } }
 }
 
 /// Returns `request` as its sender builds it after asking for the last change.
@@ -33,7 +33,7 @@ fn copy_of_a_change_is_void_after_a_later_change_and_a_failover() {
         build_limit_request(500_000),
         contract::Request::SplitBudget { name: name.clone(), targets: Vec::new() },
         contract::Request::RevokeShare { name: name.clone(), device },
-        contract::Request::WriteOffShare { name, device },
+        contract::Request::WriteOffShare { name, device, is_forced: false },
     ];
     for (request, was_applied) in requests.iter().flat_map(|request| [(request, false), (request, true)]) {
         let mut world = World::create_with_shares([0, 0, 100]);

@@ -270,7 +270,7 @@ fn record_of_format_version_1_is_summarized_with_its_refunds() {
     let (action, device) = (build_booking("old", 100), get_device_id(LAPTOP));
     let hash = world.get_store(LAPTOP).read(|view| Ok(action.prepare(view, device)?.content_hash)).unwrap();
     // A gated commit with no executor, of whose 100 the refund "bag" has returned 40. Each `0u8` is `None`.
-    let charge = ((BUDGET, 100u64), Funding::Gate { period_start_ms: 0 }, 0u8, [("bag", 40u64)].to_vec(), 40u64);
+    let charge = ((BUDGET, 100u64), Funding::Gate { time_ms: 0 }, 0u8, [("bag", 40u64)].to_vec(), 40u64);
     let commit = (Consistency::Gated, Executor::None, 0u8, 0u8, Some(charge), [0u8; 4], false);
     let value = postcard::to_stdvec(&(1u8, hash, "book", 7u64, Some(5i64), (1u8, commit))).unwrap();
     let key = ActionId::new("old", device).build_key(ACTION_PREFIX);

@@ -5,7 +5,7 @@ use homestate::{
     core::{
         DeviceId,
         contract::{self, ActionId},
-        escrow::{BUDGET_PREFIX, Period, list_ledgers},
+        escrow::{BUDGET_PREFIX, Period},
         item::{CausalContext, PreparedWrite},
         request::Response,
         view::{ItemView, Transaction},
@@ -92,88 +92,4 @@ fn longer_period_counts_the_gated_spends_of_earlier_days() {
     world.sync(LAPTOP);
     let periods = [PeriodLength::Day, PeriodLength::Week, PeriodLength::Month, PeriodLength::Week];
     assert_eq!(periods.map(|period| set_period(&mut world, period)), [0, 600, 600, 600]);
-}
-
-fn set_period(world: &mut World, period: PeriodLength) -> u64 {
-    let definition = BudgetDefinition { limit: 1000, currency: "EUR".into(), period, escrow: 100 };
-    world.send_request(contract::Request::SetBudget { name: BUDGET.into(), definition }).unwrap();
-    world.get_budget().spent
-}
-
-/// Replaces the ledger by one in the layout of 0.1.0, and deletes what that release did not store.
-fn downgrade_ledger(world: &mut World) {
-    let ledger = list_ledgers(&mut world.log).unwrap().remove(0);
-    let accounts = ledger.accounts.iter().map(|account| {
-        let share = (account.granted, account.written_off, account.share, account.recall_to);
-        let demand = (account.offline_demand, account.recent_demand);
-        (account.holder, account.device, share, account.spent, account.spent_before_period, account.overdraft, demand)
-    });
-    let terms = (BUDGET, &ledger.definition, &ledger.time_zone, world.now_ms, &ledger.targets, &ledger.revoked);
-    let charges = (ledger.charged, 0u8, Vec::from_iter(accounts), 0u8);
-    let value = postcard::to_stdvec(&(1u8, terms, ledger.period, charges, world.now_ms)).unwrap();
-    for (prefix, value) in [("\0past-spends/", None), (BUDGET_PREFIX, Some(value.into()))] {
-        let key = format!("{prefix}{BUDGET}");
-        let basis = CausalContext { supersedes: world.log.get_item(&key).unwrap().get_version_ids(), read_position: 0 };
-        let write = PreparedWrite { key, value, basis };
-        world.get_store(LAPTOP).write(|transaction| Ok(Transaction::write(transaction, write)?)).unwrap();
-    }
-    world.sync(LAPTOP);
-}
-
-#[test]
-fn longer_period_counts_the_escrow_spends_of_earlier_days() {
-    // The record's timestamp dates a spend, or else the gate's last decision, or else the holder's counters.
-    for (clock_error_ms, has_decisions, expected_spent) in
-        [(0, false, [30, 31]), (-400 * DAY_MS, true, [30, 31]), (400 * DAY_MS, false, [31, 31])]
-    {
-        let mut world = World::create();
-        world.devices[WATCH].clock.0.lock().0 = world.now_ms + clock_error_ms;
-        set_period(&mut world, PeriodLength::Day);
-        world.split_budget([0, 0, 100]);
-        // On a Monday, and from the next Monday to Thursday.
-        for (amount, day_count) in [(1, 7), (2, 1), (4, 1), (8, 1), (16, 0)] {
-            if has_decisions {
-                assert_committed(&world.submit_and_sync(LAPTOP, Action::new(format!("note {amount}"), "note")));
-            }
-            world.sync(WATCH);
-            assert_committed(&world.submit_and_sync(WATCH, build_purchase(&amount.to_string(), amount)));
-            world.advance_time(day_count * DAY_MS);
-        }
-        downgrade_ledger(&mut world);
-        let periods = [PeriodLength::Week, PeriodLength::Month];
-        assert_eq!(periods.map(|period| set_period(&mut world, period)), expected_spent, "{clock_error_ms}");
-        let refund = contract::Request::Refund { request_id: "4".into(), refund_id: "all".into(), amount: 4 };
-        world.send_request(refund).unwrap();
-        assert_eq!(world.get_budget().spent, expected_spent[1] - 4);
-        assert_eq!(periods.map(|period| set_period(&mut world, period)), expected_spent.map(|spent| spent - 4));
-    }
-}
-
-#[test]
-fn slow_clock_hides_no_escrow_spend_from_a_longer_period() {
-    // The clock's lag in hours at each spend, and whether a reboot keeps the monotonic clock from dating it.
-    for (lags_h, reboots, expected_spent) in [
-        ([13; 5], false, 30),
-        ([48; 5], false, 30),
-        ([9600; 5], false, 30),
-        ([0, 48, 48, 48, 0], false, 30),
-        ([0, 9600, 0, 0, 0], false, 30),
-        ([48; 5], true, 31),
-    ] {
-        let mut world = World::create();
-        set_period(&mut world, PeriodLength::Day);
-        world.split_budget([0, 0, 100]);
-        // On a Monday, and from the next Monday to Thursday.
-        for ((amount, day_count), lag_h) in [(1, 7), (2, 1), (4, 1), (8, 1), (16, 0)].into_iter().zip(lags_h) {
-            world.sync(WATCH);
-            if reboots {
-                world.reboot_device(WATCH);
-            }
-            world.devices[WATCH].clock.0.lock().0 = world.now_ms - lag_h * DAY_MS / 24;
-            assert_committed(&world.submit_and_sync(WATCH, build_purchase(&amount.to_string(), amount)));
-            world.advance_time(day_count * DAY_MS);
-        }
-        downgrade_ledger(&mut world);
-        assert_eq!(set_period(&mut world, PeriodLength::Week), expected_spent, "{lags_h:?}");
-    }
 }

@@ -7,7 +7,7 @@ use super::Summary;
 use crate::{
     Error, Result,
     batch::{ValueColumn, varint},
-    escrow::Funding,
+    model::charge::Funding,
     model::content_hash::SHORT_HASH_BYTES,
 };
 
@@ -61,7 +61,7 @@ fn move_fields(summary: &mut Summary, column: &mut impl Column) -> Option<()> {
             let Some(charge) = &mut commit.charge else { return Some(()) };
             column.move_unsigned(&mut charge.spend.amount)?;
             match &mut charge.funding {
-                Funding::Gate { period_start_ms } => column.move_signed(period_start_ms),
+                Funding::Gate { time_ms } => column.move_signed(time_ms),
                 Funding::Share { spent, .. } => column.move_unsigned(spent),
             }
         }

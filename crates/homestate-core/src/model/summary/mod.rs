@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// An action without the text of its request id.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct ActionHash {
     pub request_hash: [u8; 8],
     pub device: DeviceId,

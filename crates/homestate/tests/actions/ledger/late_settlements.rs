@@ -41,7 +41,9 @@ fn refund_of_an_escrow_spend_reaches_the_past_period_that_it_was_charged_to() {
 fn write_off_ends_when_its_holder_returns_although_the_escrow_cap_has_no_room() {
     let mut world = World::create_with_shares([0, 0, 600]);
     assert_committed(&world.submit(WATCH, build_purchase("milk", 100)));
-    world.send_request(Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(WATCH) }).unwrap();
+    world
+        .send_request(Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(WATCH), is_forced: false })
+        .unwrap();
     world.set_budget(2000, 600);
     world.split_budget([0, 550, 0]);
     (0..2).for_each(|_| [LAPTOP, PHONE].into_iter().for_each(|other| world.sync(other)));
@@ -118,32 +120,24 @@ fn connected_device_gets_its_share_back_when_its_held_spend_is_cancelled() {
 }
 
 #[test]
-fn spent_is_the_sum_of_the_overlapping_periods_after_any_changes_of_the_period() {
+fn spent_is_the_sum_of_the_charges_in_the_period_after_any_changes_of_the_period() {
     for seed in 0..30 {
         let (mut world, random) = (World::create_with_shares([0; 3]), SeededRandom::new(seed));
-        let mut length = PeriodLength::Week;
-        let find_period = |time_ms, length| Period::find_containing(time_ms, length, "Europe/Berlin").unwrap();
-        // Each charge has the end of the ledger's period, once that has ended.
-        let (mut period, mut charges) = (find_period(world.now_ms, length), Vec::<(Option<i64>, u64)>::new());
+        let mut charges = Vec::new();
         world.split_budget([0, 0, 100]);
         for step in 0..25 {
             world.advance_time((random.generate_u64() % 4) as i64 * DAY_MS);
-            if world.now_ms >= period.end_ms {
-                charges.iter_mut().for_each(|(end_ms, _)| _ = end_ms.get_or_insert(period.end_ms));
-                let next = find_period(world.now_ms, length);
-                period = Period { start_ms: next.start_ms.max(period.end_ms), ..next };
-            }
             let (request_id, amount) = (step.to_string(), 1 + random.generate_u64() % 30);
             let build_action = [build_booking, build_purchase][(random.generate_u64() % 2) as usize];
             world.sync(WATCH);
             assert_committed(&world.submit_and_sync(WATCH, build_action(&request_id, amount)));
-            charges.push((None, amount));
-            length = [PeriodLength::Day, PeriodLength::Week, PeriodLength::Month][(random.generate_u64() % 3) as usize];
+            charges.push((world.now_ms, amount));
+            let length =
+                [PeriodLength::Day, PeriodLength::Week, PeriodLength::Month][(random.generate_u64() % 3) as usize];
             let definition = BudgetDefinition { limit: 1000, currency: "EUR".into(), period: length, escrow: 600 };
             world.send_request(Request::SetBudget { name: BUDGET.into(), definition }).unwrap();
-            let calendar = find_period(world.now_ms, length);
-            period.end_ms = calendar.end_ms;
-            let counted = charges.iter().filter(|(end_ms, _)| end_ms.is_none_or(|end_ms| end_ms > calendar.start_ms));
+            let period = Period::find_containing(world.now_ms, length, "Europe/Berlin").unwrap();
+            let counted = charges.iter().filter(|(time_ms, _)| *time_ms >= period.start_ms);
             assert_eq!(world.get_budget().spent, counted.map(|(_, amount)| amount).sum::<u64>(), "{seed} {step}");
         }
     }
@@ -152,7 +146,9 @@ fn spent_is_the_sum_of_the_overlapping_periods_after_any_changes_of_the_period()
 #[test]
 fn holder_that_knows_of_its_charged_write_off_spends_nothing_before_its_release() {
     let mut world = World::create_with_shares([0, 300, 300]);
-    world.send_request(Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(WATCH) }).unwrap();
+    world
+        .send_request(Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(WATCH), is_forced: false })
+        .unwrap();
     (0..2).for_each(|_| [LAPTOP, PHONE].into_iter().for_each(|other| world.sync(other)));
     world.split_budget([0, 500, 100]);
     world.sync(PHONE);
@@ -176,7 +172,13 @@ fn holder_that_knows_of_its_charged_write_off_spends_nothing_before_its_release(
 fn holder_that_returns_after_write_offs_in_two_periods_frees_only_the_current_one() {
     let mut world = World::create_with_shares([0, 200, 300]);
     let write_off_share = |world: &mut World| {
-        world.send_request(Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(WATCH) }).unwrap();
+        world
+            .send_request(Request::WriteOffShare {
+                name: BUDGET.into(),
+                device: get_device_id(WATCH),
+                is_forced: false,
+            })
+            .unwrap();
         (0..2).for_each(|_| [LAPTOP, PHONE].into_iter().for_each(|other| world.sync(other)));
     };
     write_off_share(&mut world);
@@ -232,7 +234,13 @@ fn write_off_omits_a_spent_transfer_that_a_restore_of_its_recipient_lost() {
         }
         world.reopen_device(PHONE, Some(&backup));
         world.sync(PHONE);
-        world.send_request(Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(WATCH) }).unwrap();
+        world
+            .send_request(Request::WriteOffShare {
+                name: BUDGET.into(),
+                device: get_device_id(WATCH),
+                is_forced: false,
+            })
+            .unwrap();
         [LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
         assert_eq!(world.get_budget().spent, amount.min(200) + 200);
         (0..2).for_each(|_| world.sync_all());
@@ -288,7 +296,13 @@ fn delayed_settlement_of_a_lost_holder_does_not_undo_its_write_off() {
         // A paused node has the first messages of a session, which the watch then repeats elsewhere.
         let delayed = Exchange::for_cloud().run_step(world.get_store(WATCH), Vec::new(), usize::MAX).messages;
         world.sync(WATCH);
-        world.send_request(Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(WATCH) }).unwrap();
+        world
+            .send_request(Request::WriteOffShare {
+                name: BUDGET.into(),
+                device: get_device_id(WATCH),
+                is_forced: false,
+            })
+            .unwrap();
         [LAPTOP, PHONE].into_iter().filter(|_| is_complete).for_each(|index| world.sync(index));
         world.authority.open_session(u64::MAX, world.get_store(WATCH).get_principal().clone());
         delayed.into_iter().for_each(|message| world.authority.receive(u64::MAX, message));
@@ -314,7 +328,13 @@ fn delayed_session_with_many_or_large_requests_does_not_undo_a_write_off() {
             world.submit(WATCH, Action { writes, ..Action::new(request_id, "send") });
         }
         let delayed = Exchange::for_cloud().run_step(world.get_store(WATCH), Vec::new(), usize::MAX).messages;
-        world.send_request(Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(WATCH) }).unwrap();
+        world
+            .send_request(Request::WriteOffShare {
+                name: BUDGET.into(),
+                device: get_device_id(WATCH),
+                is_forced: false,
+            })
+            .unwrap();
         [LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
         assert_committed(&world.submit_and_sync(LAPTOP, build_booking("hotel", 500)));
         world.authority.open_session(u64::MAX, world.get_store(WATCH).get_principal().clone());
@@ -334,7 +354,9 @@ fn session_that_exceeds_the_bound_of_postponed_requests_is_closed_and_undoes_no_
     let mut world = World::create_with_shares([0, 0, 400]);
     let delayed = Exchange::for_cloud().run_step(world.get_store(WATCH), Vec::new(), usize::MAX).messages;
     let settlement = delayed.iter().rfind(|message| matches!(message, Message::Request { .. })).unwrap().clone();
-    world.send_request(Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(WATCH) }).unwrap();
+    world
+        .send_request(Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(WATCH), is_forced: false })
+        .unwrap();
     [LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
     world.authority.open_session(u64::MAX, world.get_store(WATCH).get_principal().clone());
     delayed.into_iter().chain(vec![settlement; 5000]).for_each(|message| world.authority.receive(u64::MAX, message));

@@ -234,10 +234,15 @@ fn write_off_of_an_earlier_day_stays_charged_after_a_report() {
     set_period(&mut world, PeriodLength::Month);
     world.activate(PHONE);
     assert_committed(&world.submit_and_sync(PHONE, build_booking("lost", 400)));
-    overrides::restore_and_override(&mut world);
-    assert_committed(&world.submit_and_sync(LAPTOP, build_booking("second", 10)));
+    world.restore();
+    world.start_call(OVERRIDE);
+    world.advance_archive();
+    world.send_request(contract::Request::SubmitAction(build_booking("second", 10))).unwrap();
     world.activate(PHONE);
     assert_eq!(world.get_budget().spent, 710);
+    // The laptop returns, and releases all that was written off.
+    (0..2).for_each(|_| world.activate(LAPTOP));
+    assert_eq!(world.get_budget().spent, 410);
 }
 
 #[test]
@@ -265,7 +270,8 @@ fn reported_month_does_not_add_the_previous_week_to_the_current_one() {
 }
 
 fn write_off_share(world: &mut ArchivedWorld) {
-    let request = contract::Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(LAPTOP) };
+    let request =
+        contract::Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(LAPTOP), is_forced: false };
     world.send_request(request).unwrap();
     world.activate(PHONE);
     assert_eq!(world.get_budget().spent, 300);

@@ -1,12 +1,12 @@
-//! A budget's definition, and its periods in the household's time zone.
+//! What an owner or the operator states about budgets.
 
 use std::{fmt, str::FromStr};
 
-use jiff::{Timestamp, ToSpan, tz::TimeZoneDatabase};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Result, contract::validate_name};
+use super::validate_name;
+use crate::{Error, Result, system};
 
 /// The largest limit or amount. It is exact in a JSON number.
 pub const MAX_AMOUNT: u64 = 1_000_000_000_000_000;
@@ -18,6 +18,10 @@ pub enum PeriodLength {
     /// Starts on Monday.
     Week,
     Month,
+}
+
+impl PeriodLength {
+    pub const ALL: [Self; 3] = [Self::Day, Self::Week, Self::Month];
 }
 
 impl fmt::Display for PeriodLength {
@@ -61,34 +65,45 @@ impl BudgetDefinition {
     }
 }
 
-/// A half-open interval of the authority's clock. Its start identifies it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Period {
-    pub start_ms: i64,
-    pub end_ms: i64,
+/// A change of a budget, or its creation.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BudgetChange {
+    /// Per period, in minor units.
+    pub limit: u64,
+    /// Three capital letters, as in ISO 4217. It cannot change.
+    pub currency: String,
+    pub period: PeriodLength,
+    /// `None` keeps the escrow cap, as far as `limit` allows. A new budget then has none.
+    pub escrow: Option<u64>,
+    /// Accepts that a longer period counts the amounts for which a release before 0.4.0 stored no day.
+    pub count_undated: bool,
 }
 
-impl Period {
-    /// Returns the calendar period of `time_zone` that contains `time_ms`.
-    pub fn find_containing(time_ms: i64, length: PeriodLength, time_zone: &str) -> Result<Self> {
-        let compute = || {
-            let zone = TimeZoneDatabase::bundled().get(time_zone)?;
-            let date = Timestamp::from_millisecond(time_ms)?.to_zoned(zone.clone()).date();
-            let (first_day, span) = match length {
-                PeriodLength::Day => (date, 1.day()),
-                PeriodLength::Week => (date.checked_sub(date.weekday().to_monday_zero_offset().days())?, 1.week()),
-                PeriodLength::Month => (date.first_of_month(), 1.month()),
-            };
-            let start_ms = first_day.to_zoned(zone.clone())?.timestamp().as_millisecond();
-            let end_ms = first_day.checked_add(span)?.to_zoned(zone)?.timestamp().as_millisecond();
-            // A transition that sets the clock back across midnight repeats the end of the period.
-            Ok(Self { start_ms, end_ms: if end_ms > time_ms { end_ms } else { time_ms + 3_600_000 } })
-        };
-        compute().map_err(|error: jiff::Error| {
-            Error::InvalidInput(format!("no {length} of time zone {time_zone:?} contains {time_ms} ms: {error}"))
-        })
+impl BudgetChange {
+    /// Returns the new definition of a budget whose cap is `current_escrow`.
+    pub fn build_definition(&self, current_escrow: u64) -> BudgetDefinition {
+        let escrow = self.escrow.unwrap_or(current_escrow.min(self.limit));
+        BudgetDefinition { limit: self.limit, currency: self.currency.clone(), period: self.period, escrow }
     }
 }
+
+impl From<BudgetDefinition> for BudgetChange {
+    fn from(BudgetDefinition { limit, currency, period, escrow }: BudgetDefinition) -> Self {
+        Self { limit, currency, period, escrow: Some(escrow), count_undated: false }
+    }
+}
+
+/// A fleet-wide order by the operator. A shard keeps the last one, and applies it to each household
+/// when that household is next active.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Directive {
+    /// Grows with each order.
+    pub generation: u64,
+    /// Recalls every share and stops grants. A later order without it splits the escrow again.
+    pub is_escrow_revoked: bool,
+}
+
+impl system::SystemValue for Directive {}
 
 pub(crate) fn validate_amount(field: &str, amount: u64) -> Result<()> {
     if amount > MAX_AMOUNT {

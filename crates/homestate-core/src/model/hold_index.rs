@@ -1,0 +1,117 @@
+//! The index of the actions that wait at the gate. It says when to evaluate each again.
+
+use serde::{Deserialize, Serialize};
+
+use super::{ActionId, Cause, ContentHash, Decision, action::compute_hash, get_record_or_hold};
+use crate::{DeviceId, Result, system, view::ItemView};
+
+pub(crate) const INDEX_KEY: &str = "\0holds";
+/// Of each household. A device keeps its further actions until there is room.
+pub const MAX_HELD_ACTIONS: usize = 256;
+
+/// What a held action waits for. Stored by index: append only.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Condition {
+    /// A change in the cause of a suspension, so that the record always names the current cause.
+    Suspension {
+        cause_hash: ContentHash,
+    },
+    /// A change in the number of `fresh_from` devices that have not synchronized.
+    Devices {
+        awaited_count: usize,
+    },
+    /// A release of escrowed money, until the recall ends.
+    Recall {
+        deadline_ms: i64,
+    },
+    OutboxRoom,
+    /// Only its expiry, unless a request of the submitter comes first.
+    Submitter,
+}
+
+impl Condition {
+    pub fn for_suspension(cause: &Cause) -> Result<Self> {
+        Ok(Self::Suspension { cause_hash: compute_hash(cause)? })
+    }
+
+    /// Reports whether the ledger keeps the action's amount free although it has no reservation.
+    pub fn holds_amount(self) -> bool {
+        matches!(self, Self::Devices { .. } | Self::OutboxRoom)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct IndexEntry {
+    pub condition: Condition,
+    pub expires_at_ms: i64,
+}
+
+impl IndexEntry {
+    pub fn get_deadline_ms(&self) -> Option<i64> {
+        match self.condition {
+            Condition::Suspension { .. } => None,
+            Condition::Recall { deadline_ms } => Some(deadline_ms.min(self.expires_at_ms)),
+            Condition::Devices { .. } | Condition::OutboxRoom | Condition::Submitter => Some(self.expires_at_ms),
+        }
+    }
+}
+
+/// In order of arrival.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct HoldIndex(pub(crate) Vec<(ActionId, IndexEntry)>);
+
+impl system::SystemValue for HoldIndex {}
+
+impl HoldIndex {
+    pub fn load(view: &mut dyn ItemView) -> Result<Self> {
+        Ok(system::read_value(view, INDEX_KEY, Self::merge)?.unwrap_or_default())
+    }
+
+    fn merge(mut self, mut other: Self) -> Self {
+        other.0.retain(|(id, _)| self.get_entry(id).is_none());
+        self.0.append(&mut other.0);
+        self
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn iter_ids(&self) -> impl Iterator<Item = &ActionId> {
+        self.0.iter().map(|(id, _)| id)
+    }
+
+    pub(crate) fn get_entry(&self, id: &ActionId) -> Option<IndexEntry> {
+        self.0.iter().find(|(known, _)| known == id).map(|(_, entry)| *entry)
+    }
+
+    /// Returns the expired actions that wait for their submitter, which include the unclaimed commits.
+    pub(crate) fn list_abandoned_actions(&self, now_ms: i64) -> Vec<ActionId> {
+        let is_abandoned =
+            |entry: &IndexEntry| entry.condition == Condition::Submitter && now_ms >= entry.expires_at_ms;
+        self.0.iter().filter(|(_, entry)| is_abandoned(entry)).map(|(id, _)| id.clone()).collect()
+    }
+
+    pub(crate) fn has_room_for(&self, id: &ActionId) -> bool {
+        self.0.len() < MAX_HELD_ACTIONS || self.get_entry(id).is_some()
+    }
+
+    /// Returns when an entry is next due even if the log does not change.
+    pub fn get_deadline_ms(&self) -> Option<i64> {
+        self.0.iter().filter_map(|(_, entry)| entry.get_deadline_ms()).min()
+    }
+}
+
+/// Returns the amounts that the actions which wait for devices or for the outbox will debit from `budget`, each with its
+/// submitter.
+pub(crate) fn list_held_amounts(view: &mut dyn ItemView, budget: &str, now_ms: i64) -> Result<Vec<(DeviceId, u64)>> {
+    let mut amounts = Vec::new();
+    for (id, entry) in HoldIndex::load(view)?.0.iter().filter(|(_, entry)| now_ms < entry.expires_at_ms) {
+        if entry.condition.holds_amount()
+            && let Some(Decision::Held(hold)) = get_record_or_hold(view, id)?.map(|record| record.decision)
+        {
+            amounts.extend(hold.spend.filter(|spend| spend.budget == budget).map(|spend| (id.device, spend.amount)));
+        }
+    }
+    Ok(amounts)
+}

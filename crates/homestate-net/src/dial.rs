@@ -39,8 +39,6 @@ pub fn parse_host(address: &str) -> io::Result<&str> {
 }
 
 /// Opens a TCP connection with Nagle's algorithm disabled, racing a name's addresses as in RFC 8305.
-/// While it is idle, the kernel notices within about 21 s that the other machine is gone, and the
-/// process there is not woken.
 pub async fn connect_tcp(address: &str) -> io::Result<TcpStream> {
     connect_with_resolver(address, |name| async move { Ok(tokio::net::lookup_host((name, 0)).await?.collect()) }).await
 }
@@ -63,9 +61,13 @@ async fn connect_with_resolver<F: Future<Output = io::Result<Vec<SocketAddr>>> +
         connector.oneshot(build_uri(address)?).await.map_err(|error| flatten_error(&error))?.into_inner()
     };
     stream.set_nodelay(true)?;
-    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_IDLE).with_interval(KEEPALIVE_INTERVAL).with_retries(3);
-    SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
     Ok(stream)
+}
+
+/// Makes the kernel notice within about 21 s that the other machine is gone. It costs 480 packets an hour while idle.
+pub fn enable_keepalive(stream: &TcpStream) -> io::Result<()> {
+    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_IDLE).with_interval(KEEPALIVE_INTERVAL).with_retries(3);
+    SockRef::from(stream).set_tcp_keepalive(&keepalive)
 }
 
 pub(crate) async fn run_step<T>(

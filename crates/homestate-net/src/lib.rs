@@ -25,7 +25,7 @@ mod verifier;
 pub use authority::{CertificateAuthority, DEVICE_CERTIFICATE_LIFETIME_S, DeviceIssuer};
 pub use credentials::{Credentials, DeviceKey, TrustRoot};
 pub use device_verifier::ExpiryClock;
-pub use dial::{MAX_DIAL_DURATION, connect_tcp, parse_host};
+pub use dial::{MAX_DIAL_DURATION, connect_tcp, enable_keepalive, parse_host};
 pub use error::{Error, Result};
 pub use frame::{Framed, decode_frame};
 pub use homestate_core::{encoding, shared_bytes};

@@ -11,6 +11,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
+use homestate_core::wire::CloseReason;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
@@ -20,6 +21,8 @@ use crate::config::AdmissionConfig;
 const REVERSE_GRANT_INTERVAL: u64 = 4;
 /// Under overload, one grant in this many starts a handshake.
 const OVERLOAD_HANDSHAKE_INTERVAL: u64 = 8;
+/// An evicted device that has nothing to send waits this many times `retry_after_ms`, since its return evicts another.
+const EVICTION_DELAY_FACTOR: u64 = 5;
 const MIN_DELAYED_HANDSHAKES: usize = 16;
 /// From a longer queue the newest connection is served, because the oldest may have been abandoned.
 const MAX_FIFO_HANDSHAKES: usize = 256;
@@ -131,6 +134,10 @@ impl Admission {
     /// Returns a delay that is uniform between half and one and a half times the configured mean.
     pub fn draw_retry_after_ms(&self) -> u64 {
         self.config.retry_after_ms / 2 + rand::random_range(0..=self.config.retry_after_ms)
+    }
+
+    pub fn draw_eviction_reason(&self) -> CloseReason {
+        CloseReason::Evicted { retry_after_ms: EVICTION_DELAY_FACTOR * self.draw_retry_after_ms() }
     }
 
     pub fn get_waiter_count(&self) -> usize {

@@ -16,6 +16,7 @@ mod authentication;
 mod bootstrap;
 pub mod config;
 mod connection;
+mod connection_table;
 pub mod credentials;
 mod descriptors;
 mod disk_reserve;

@@ -17,11 +17,11 @@ const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const LISTEN_BACKLOG: i32 = 65_535;
 /// The kernel closes a connection whose data stays unacknowledged or unread for this long.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(60);
-const KEEPALIVE_IDLE: Duration = Duration::from_secs(300);
+/// Longer than the interval of the pings of a device in the background, so that a live device gets no probe.
+const KEEPALIVE_IDLE: Duration = Duration::from_secs(30 * 60);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 
-/// Binds a listener whose connections inherit its options. The kernel detects dead peers, so the
-/// node needs no timer per connection.
+/// Binds a listener whose connections inherit its options.
 pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<std::net::TcpListener> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     socket.set_reuse_address(true)?;
@@ -133,13 +133,15 @@ async fn serve_connection(node: Arc<Node>, stream: TcpStream, permit: OwnedSemap
     node.metrics.resumed_handshakes.inc_by(accepted.stream.is_resumed().into());
     match (accepted.protocol, accepted.identity.clone()) {
         (Protocol::Sync, Some(Identity::Device(identity))) => {
-            let connection = Connection::from_device(&node, identity.clone(), trust.issuer_number, accepted.stream);
-            // A refused connection keeps its permit, which bounds the descriptors of those that are closing.
-            if node.metrics.connections.get() as usize > node.config.admission.max_connection_count {
-                return connection.close(Some(node.refuse_for_overload())).await;
+            match node.connections.admit_connection(permit) {
+                Ok(slot) => {
+                    let connection =
+                        Connection::from_device(accepted.stream, trust.issuer_number, identity.clone(), slot);
+                    forward::route_session(node, identity, connection).await;
+                }
+                // A refused connection keeps its permit, which bounds the descriptors of those that are closing.
+                Err(_permit) => Connection::refuse_device(accepted.stream, node.refuse_for_overload()).await,
             }
-            drop(permit);
-            forward::route_session(node, identity, connection).await;
         }
         (Protocol::Proxy, Some(Identity::Node(peer))) if !node.is_peer_blocked(peer) => {
             drop(permit);

@@ -7,7 +7,7 @@ use homestate_consensus::{METADATA_SHARD, ReplicaRole, ReplicaStatus};
 use homestate_core::{contract, request::Response};
 use prometheus_client::{
     metrics::{
-        counter::Counter,
+        counter::{ConstCounter, Counter},
         gauge::{ConstGauge, Gauge},
         histogram::{Histogram, exponential_buckets},
     },
@@ -19,11 +19,11 @@ use crate::{Node, NodeError, NodeResult};
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub(crate) struct Metrics {
-    pub connections: Gauge,
     pub proxied_connections: Gauge,
     pub sessions: Counter,
     pub proxied_sessions: Counter,
     pub restarted_sessions: Counter,
+    pub dead_sessions: Counter,
     pub handshakes: Counter,
     pub resumed_handshakes: Counter,
     pub handshake_failures: Counter,
@@ -48,11 +48,11 @@ impl Metrics {
             counter
         };
         let mut metrics = Self {
-            connections: Gauge::default(),
             proxied_connections: Gauge::default(),
             sessions: register_counter("sessions", "Device sessions started at this node as the leader"),
             proxied_sessions: register_counter("proxied_sessions", "Device sessions relayed to another node"),
             restarted_sessions: register_counter("restarted_sessions", "Sessions that outlived a leader"),
+            dead_sessions: register_counter("dead_sessions", "Sessions closed because their device did not answer"),
             handshakes: register_counter("handshakes", "TLS handshakes completed on the device port"),
             resumed_handshakes: register_counter("resumed_handshakes", "Handshakes that used a session ticket"),
             handshake_failures: register_counter(
@@ -73,7 +73,6 @@ impl Metrics {
             registry,
         };
         let registry = &mut metrics.registry;
-        registry.register("connections", "Sockets that carry a device session", metrics.connections.clone());
         registry.register("proxied_connections", "Sessions being relayed", metrics.proxied_connections.clone());
         registry.register("round_seconds", "From a household's proposal to its commit", metrics.round_seconds.clone());
         metrics
@@ -113,7 +112,10 @@ pub(crate) async fn serve_metrics(State(node): State<Arc<Node>>) -> NodeResult<i
     };
     let metadata_replica = report.replicas.iter().find(|replica| replica.shard == METADATA_SHARD);
     let metadata_log_index = metadata_replica.map_or(0, |replica| replica.last_index);
+    let connections = node.connections.get_status();
     let samples = [
+        ("connections", "Devices' sockets on this node, relayed or not", connections.count as u64),
+        ("connection_limit", "The connections at which devices take turns", connections.max_count as u64),
         ("replicas", "Shard replicas on this node", count(|_| true)),
         ("led_shards", "Shards that this node leads", count(|replica| replica.role == ReplicaRole::Leader)),
         ("leaderless_replicas", "Replicas that know no leader", count(|replica| replica.leader.is_none())),
@@ -160,6 +162,8 @@ pub(crate) async fn serve_metrics(State(node): State<Arc<Node>>) -> NodeResult<i
         .into_iter()
         .chain(node.sample_archive_metrics())
         .for_each(|(name, help, value)| sampled.register(name, help, ConstGauge::new(value as i64)));
+    let evictions = ConstCounter::new(connections.evicted_count);
+    sampled.register("evicted_connections", "Connections closed at the limit, to admit another", evictions);
     node.outbox.register_metrics(&mut sampled);
     let mut text = String::new();
     prometheus_client::encoding::text::encode_registry(&mut text, &node.metrics.registry)

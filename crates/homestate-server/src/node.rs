@@ -40,6 +40,7 @@ pub struct Node {
     pub(crate) storage: Storage,
     pub(crate) disk_reserve: Arc<crate::disk_reserve::DiskReserve>,
     pub(crate) households: Households,
+    pub(crate) connections: Arc<crate::connection_table::ConnectionTable>,
     pub(crate) admission: Arc<Admission>,
     pub(crate) archive: crate::archive::Archive,
     pub(crate) backup_tasks: crate::admin::BackupTasks,

@@ -22,6 +22,7 @@ use crate::{
     admission::Admission,
     announcements,
     config::{Config, NodeAddresses, get_host, parse_port},
+    connection_table::ConnectionTable,
     credentials::NodeSecrets,
     descriptors::fit_descriptor_limit,
     disk_reserve::{DiskReserve, start_disk_monitor},
@@ -181,6 +182,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
         consensus,
         // Two permits for each worker keep it busy while some steps wait for the disk.
         admission: Admission::new(config.admission.clone(), 2 * worker_count),
+        connections: ConnectionTable::new(config.admission.max_connection_count),
         http_forwarder: HttpForwarder::new(proxy_connector.clone()),
         households: Default::default(),
         archive: Default::default(),

@@ -45,8 +45,9 @@ pub use self::{
     error::{Error, Result},
     exchange::Exchange,
     network::{
-        BoxedStream, ByteStream, ConnectionGuard, ConnectionPhase, Dialer, DiscoveryOptions, PeerListener, ProxyDialer,
-        RemainingWork, SyncOutcome, SyncReport, SyncState, TaskGuard, TcpDialer, connection_policy,
+        ApplicationState, BoxedStream, ByteStream, ConnectionGuard, ConnectionPhase, Dialer, DiscoveryOptions,
+        PeerListener, ProxyDialer, RemainingWork, SyncOutcome, SyncReport, SyncState, TaskGuard, TcpDialer,
+        connection_policy,
     },
     options::Options,
     store::{

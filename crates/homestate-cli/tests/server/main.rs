@@ -2,6 +2,7 @@
 
 mod admin;
 mod backup;
+mod connections;
 mod corruption;
 mod devices;
 mod effects;
@@ -10,6 +11,7 @@ mod fixture;
 mod full_disk;
 mod isolation;
 mod limits;
+mod liveness_cost;
 mod measurements;
 mod operations;
 mod procedures;

@@ -49,7 +49,7 @@ async fn measure_idle_cores(cluster: &Cluster) -> f64 {
 }
 
 /// Creates a household and connects its devices to its leader.
-async fn connect_household(cluster: &Cluster, device_count: u64) -> Vec<Client> {
+pub async fn connect_household(cluster: &Cluster, device_count: u64) -> Vec<Client> {
     let household = cluster.create_household().await;
     let (leader, _) = cluster.find_leader_and_follower(household).await;
     let mut clients = Vec::new();

@@ -142,22 +142,6 @@ async fn invalid_input_closes_only_its_own_session() {
 }
 
 #[tokio::test]
-async fn session_limits_replace_the_oldest_and_refuse_with_a_retry_delay() {
-    let cluster = Cluster::start_with(|options| options.admission.max_connection_count = 5).await;
-    let household = cluster.create_household().await;
-    let (leader, _) = cluster.find_leader_and_follower(household).await;
-    let mut clients = Vec::new();
-    for _ in 0..5 {
-        clients.push(cluster.connect(leader, household, 1).await);
-        clients.last_mut().unwrap().put("key", "value").await.unwrap();
-    }
-    assert_eq!(clients[0].wait_for_close().await, Some(CloseReason::Unavailable));
-    let closed = cluster.connect(leader, household, 2).await.wait_for_close().await;
-    assert!(matches!(closed, Some(CloseReason::Overloaded { retry_after_ms: 1000..=3000 })), "{closed:?}");
-    clients[1].put("key", "value").await.unwrap();
-}
-
-#[tokio::test]
 async fn device_that_stops_reading_delays_no_other_and_overload_refuses_only_new_bulk() {
     const VALUE_COUNT: usize = 48;
     let cluster = Cluster::start_with(|options| options.admission.max_bulk_bytes = 100_000).await;

@@ -73,12 +73,14 @@ pub async fn set_outbox(
 pub async fn get_node_status(State(node): State<Arc<Node>>) -> NodeResult<Json<NodeStatus>> {
     let replicas = node.consensus.get_node_report().await?.replicas;
     let is_applied = replicas.iter().all(|replica| replica.applied_index >= replica.last_index);
+    let connections = node.connections.get_status();
     Ok(Json(NodeStatus {
         id: node.get_id(),
         gate_decision_count: node.metrics.get_gate_decision_count(),
         background_idle: is_applied && node.storage.is_idle(),
         active_household_count: node.households.count_active(),
-        connection_count: node.metrics.connections.get() as usize,
+        connection_count: connections.count,
+        connections,
         last_terms: replicas.iter().filter_map(|replica| replica.last_term).collect(),
         replicas,
     }))

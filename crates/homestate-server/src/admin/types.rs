@@ -80,6 +80,20 @@ pub struct NodeSummary {
     pub clock_error_ms: Option<i64>,
 }
 
+/// The devices' sockets on one node. A relayed session counts only on the node that has its socket.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct ConnectionStatus {
+    pub count: usize,
+    /// `admission.max_connection_count`, or less under a low descriptor limit.
+    pub max_count: usize,
+    /// Closed since the process started, to admit another.
+    pub evicted_count: u64,
+    /// Refused since the process started, because none could be evicted.
+    pub refused_count: u64,
+    /// The node has evicted or refused a connection within about a minute.
+    pub is_at_limit: bool,
+}
+
 /// What one node knows about itself.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct NodeStatus {
@@ -89,7 +103,9 @@ pub struct NodeStatus {
     /// No entry waits to be applied, and no indexing, checkpoint or compaction is pending.
     pub background_idle: bool,
     pub active_household_count: usize,
+    /// The same as `connections.count`.
     pub connection_count: usize,
+    pub connections: ConnectionStatus,
     #[schemars(with = "Vec<serde_json::Map<String, serde_json::Value>>")]
     pub replicas: Vec<ReplicaStatus>,
     /// For each of `replicas`, the term of its last entry.

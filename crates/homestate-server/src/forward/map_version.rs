@@ -7,7 +7,6 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use axum::{
     body::to_bytes,
     extract::{Path, Request, State},
-    http::StatusCode,
 };
 use bytes::Bytes;
 use futures::{FutureExt, future::select_ok};
@@ -77,8 +76,6 @@ async fn query_map_version(node: &Node, shard: ShardId) -> NodeResult<u64> {
                 let body = body.map_err(NodeError::from_unavailable)?;
                 return serde_json::from_slice(&body).map_err(NodeError::from_unavailable);
             }
-            // The leader runs the previous release.
-            Ok(Some(response)) if response.status() == StatusCode::NOT_FOUND => return Ok(0),
             _ => {}
         }
     }

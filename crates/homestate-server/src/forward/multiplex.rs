@@ -17,7 +17,7 @@ use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
-use h2::{RecvStream, SendStream, client::SendRequest, server::SendResponse};
+use h2::{Reason, RecvStream, SendStream, client::SendRequest, server::SendResponse};
 use homestate_executor::Executor;
 use homestate_net::{Connector, DeviceIdentity};
 use parking_lot::Mutex;
@@ -32,7 +32,7 @@ use crate::{Node, NodeId, connection::Stream};
 
 /// Holds the device's identity, in `postcard` and Base64.
 const IDENTITY_HEADER: &str = "homestate-device";
-/// Holds the fingerprint of the issuer that authenticated the device. The previous release does not send it.
+/// Holds the fingerprint of the issuer that authenticated the device.
 const ISSUER_HEADER: &str = "homestate-issuer";
 /// Bounds the unread input of one session, as a socket buffer would.
 const STREAM_WINDOW_BYTES: u32 = 256 << 10;
@@ -129,7 +129,7 @@ fn accept_stream(
     let trust = node.get_device_trust();
     let identity = parse_identity(&request)
         .filter(|_| {
-            request.headers().get(ISSUER_HEADER).is_none_or(|value| trust.accepts_fingerprint(value.as_bytes()))
+            request.headers().get(ISSUER_HEADER).is_some_and(|value| trust.accepts_fingerprint(value.as_bytes()))
         })
         .filter(|identity| node.get_led_term(identity.household.shard).is_some() && !node.is_peer_blocked(peer));
     let mut response = Response::new(());
@@ -157,6 +157,11 @@ impl RelayStream {
     fn new(input: RecvStream, output: SendStream<Bytes>) -> Self {
         Self { input, unread: Bytes::new(), output }
     }
+
+    /// Makes the other node's read fail with [`io::ErrorKind::ConnectionAborted`].
+    pub fn abort(mut self) {
+        self.output.send_reset(Reason::CONNECT_ERROR);
+    }
 }
 
 impl AsyncRead for RelayStream {
@@ -167,7 +172,10 @@ impl AsyncRead for RelayStream {
     ) -> Poll<io::Result<()>> {
         while self.unread.is_empty() {
             let Some(data) = ready!(self.input.poll_data(context)) else { return Poll::Ready(Ok(())) };
-            self.unread = data.map_err(io::Error::other)?;
+            self.unread = data.map_err(|error| match error.reason() {
+                Some(Reason::CONNECT_ERROR) => io::ErrorKind::ConnectionAborted.into(),
+                _ => io::Error::other(error),
+            })?;
         }
         let byte_count = self.unread.len().min(buffer.remaining());
         // Taking all of the data also releases the connection's read buffer, which it points into.

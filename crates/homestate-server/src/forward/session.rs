@@ -5,6 +5,7 @@
 
 use std::{
     future::poll_fn,
+    io,
     sync::Arc,
     task::{Context, Poll, ready},
     time::Duration,
@@ -12,13 +13,13 @@ use std::{
 
 use homestate_consensus::{Leader, ShardId};
 use homestate_core::wire::{CloseReason, Message};
-use homestate_net::DeviceIdentity;
+use homestate_net::{DeviceIdentity, decode_frame};
 use tokio::time::timeout;
 
 use super::{LeaderSearch, RelayStream, wait_for_leader_change};
 use crate::{
     Node,
-    connection::{Connection, GaugeGuard, SessionFrames},
+    connection::{Connection, GaugeGuard},
     household::{Command, SendError},
 };
 
@@ -50,7 +51,7 @@ pub(crate) async fn route_session(node: Arc<Node>, identity: DeviceIdentity, mut
                 if let Some(address) = node.get_public_address(leader.node) {
                     let _ = connection.framed.queue(&Message::LeaderHint { address });
                 }
-                let upstream = Connection::from_node(&node, upstream);
+                let upstream = Connection::from_node(upstream, connection.issuer_number);
                 // A task of its own holds only the relay's state for the life of the connection.
                 node.executor.spawn(relay_session(node.clone(), shard, leader, connection, upstream)).detach();
                 return;
@@ -63,9 +64,7 @@ pub(crate) async fn route_session(node: Arc<Node>, identity: DeviceIdentity, mut
 
 /// Serves a session that another node relays. It is never forwarded again.
 pub(super) fn accept_session(node: &Arc<Node>, identity: DeviceIdentity, issuer_number: u32, stream: RelayStream) {
-    let mut connection = Connection::from_node(node, stream);
-    connection.issuer_number = issuer_number;
-    if let Some(connection) = open_session(node, identity, connection) {
+    if let Some(connection) = open_session(node, identity, Connection::from_node(stream, issuer_number)) {
         restart_session(node.clone(), connection);
     }
 }
@@ -75,20 +74,17 @@ pub(crate) fn restart_session(node: Arc<Node>, mut connection: Box<Connection>) 
     let executor = node.executor.clone();
     let restart = async move {
         // Dropping a relayed stream resets it, and the relaying node then restarts the session.
-        let Some(identity) = connection.direct_identity.clone() else { return };
-        if let Ok(Ok(())) = timeout(RESTART_TIMEOUT, exchange_restarts(&mut connection.framed)).await {
-            node.metrics.restarted_sessions.inc();
-            route_session(node, identity, connection).await;
+        let Some(identity) = connection.get_direct_identity().cloned() else { return };
+        match timeout(RESTART_TIMEOUT, connection.exchange_restarts()).await {
+            Ok(Ok(true)) => {
+                node.metrics.restarted_sessions.inc();
+                route_session(node, identity, connection).await;
+            }
+            Ok(Ok(false)) => connection.close(Some(node.admission.draw_eviction_reason())).await,
+            Ok(Err(_)) | Err(_) => {}
         }
     };
     executor.spawn(restart).detach();
-}
-
-/// Discards the rest of the previous session's input.
-async fn exchange_restarts(framed: &mut SessionFrames) -> homestate_net::Result<()> {
-    framed.queue(&Message::Restart)?;
-    while !matches!(framed.receive_or_flush().await?, Some(Message::Restart)) {}
-    Ok(())
 }
 
 /// Returns the connection if this node does not lead the household's shard.
@@ -125,46 +121,73 @@ async fn relay_session(
 ) {
     node.metrics.proxied_sessions.inc();
     let _count = GaugeGuard::new(&node.metrics.proxied_connections);
-    let relay = poll_fn(|context| match poll_relay(context, &mut upstream.framed, &mut device.framed) {
-        Poll::Ready(end) => Poll::Ready(end == RelayEnd::SourceFailed),
-        Poll::Pending => {
-            poll_relay(context, &mut device.framed, &mut upstream.framed).map(|end| end == RelayEnd::TargetFailed)
+    let relay = poll_fn(|context| {
+        if device.poll_eviction(context).is_ready() {
+            return Poll::Ready(RelayEnd::Evicted);
+        }
+        match poll_relay(context, &mut upstream, &mut device) {
+            Poll::Ready(CopyEnd::SourceAborted) => Poll::Ready(RelayEnd::Aborted),
+            Poll::Ready(CopyEnd::SourceFailed) => Poll::Ready(RelayEnd::LeaderLost),
+            Poll::Ready(CopyEnd::SourceClosed | CopyEnd::TargetFailed) => Poll::Ready(RelayEnd::Closed),
+            Poll::Pending => poll_relay(context, &mut device, &mut upstream)
+                .map(|end| if end == CopyEnd::TargetFailed { RelayEnd::LeaderLost } else { RelayEnd::Closed }),
         }
     });
-    let is_leader_lost = tokio::select! {
+    let end = tokio::select! {
         biased;
-        has_upstream_failed = relay => has_upstream_failed,
-        () = wait_for_leader_change(&node, shard, leader) => true,
+        end = relay => end,
+        () = wait_for_leader_change(&node, shard, leader) => RelayEnd::LeaderLost,
     };
-    if is_leader_lost {
-        restart_session(node.clone(), device);
-    } else {
-        node.executor.spawn(device.close(None)).detach();
-        node.executor.spawn(upstream.close(None)).detach();
-    }
+    let reason = match end {
+        RelayEnd::LeaderLost => return restart_session(node.clone(), device),
+        RelayEnd::Aborted => return,
+        RelayEnd::Evicted => Some(node.admission.draw_eviction_reason()),
+        RelayEnd::Closed => None,
+    };
+    node.executor.spawn(device.close(reason)).detach();
+    node.executor.spawn(upstream.close(None)).detach();
+}
+
+enum RelayEnd {
+    Closed,
+    /// The leader has found that the device does not answer.
+    Aborted,
+    Evicted,
+    LeaderLost,
 }
 
 #[derive(PartialEq)]
-enum RelayEnd {
+enum CopyEnd {
     SourceClosed,
+    SourceAborted,
     SourceFailed,
     TargetFailed,
 }
 
 /// Resolves when either side has closed or failed.
-fn poll_relay(context: &mut Context<'_>, source: &mut SessionFrames, target: &mut SessionFrames) -> Poll<RelayEnd> {
+fn poll_relay(context: &mut Context<'_>, source: &mut Connection, target: &mut Connection) -> Poll<CopyEnd> {
     loop {
         let mut is_drained = false;
-        while !is_drained && target.queued_bytes() < MAX_RELAY_BATCH_BYTES {
+        while !is_drained && target.framed.queued_bytes() < MAX_RELAY_BATCH_BYTES {
             match source.poll_receive_frame(context) {
-                Poll::Ready(Ok(frame)) if target.queue_frame(&frame).is_ok() => {}
-                Poll::Ready(Err(homestate_net::Error::Closed)) => return Poll::Ready(RelayEnd::SourceClosed),
-                Poll::Ready(_) => return Poll::Ready(RelayEnd::SourceFailed),
+                Poll::Ready(Ok(frame)) if target.framed.queue_frame(&frame).is_ok() => {
+                    // A heartbeat is only its variant's index.
+                    if frame.len() > 1 || !matches!(decode_frame(&frame), Ok(Message::Heartbeat)) {
+                        target.record_activity();
+                    }
+                }
+                Poll::Ready(Err(homestate_net::Error::Closed)) => return Poll::Ready(CopyEnd::SourceClosed),
+                Poll::Ready(Err(homestate_net::Error::Io(error)))
+                    if error.kind() == io::ErrorKind::ConnectionAborted =>
+                {
+                    return Poll::Ready(CopyEnd::SourceAborted);
+                }
+                Poll::Ready(_) => return Poll::Ready(CopyEnd::SourceFailed),
                 Poll::Pending => is_drained = true,
             }
         }
-        if ready!(target.poll_flush(context)).is_err() {
-            return Poll::Ready(RelayEnd::TargetFailed);
+        if ready!(target.framed.poll_flush(context)).is_err() {
+            return Poll::Ready(CopyEnd::TargetFailed);
         }
         if is_drained {
             return Poll::Pending;

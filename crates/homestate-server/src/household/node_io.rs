@@ -38,6 +38,15 @@ impl OutputBuffer for Box<Connection> {
     }
 }
 
+impl NodeIo<'_> {
+    fn check_eviction(&self, connection: &mut Connection) -> Result<(), Ending> {
+        match connection.poll_eviction(&mut Context::from_waker(self.waker)) {
+            Poll::Ready(()) => Err(Ending::Close(self.node.admission.draw_eviction_reason())),
+            Poll::Pending => Ok(()),
+        }
+    }
+}
+
 fn convert_error(error: homestate_net::Error) -> Ending {
     use homestate_net::Error::{FrameTooLarge, MalformedFrame};
     match error {
@@ -97,7 +106,8 @@ impl HostIo for NodeIo<'_> {
     }
 
     fn receive_message(&self, connection: &mut Box<Connection>) -> Result<Option<(Message, usize)>, Ending> {
-        let Poll::Ready(frame) = connection.framed.poll_receive_frame(&mut Context::from_waker(self.waker)) else {
+        self.check_eviction(connection)?;
+        let Poll::Ready(frame) = connection.poll_receive_frame(&mut Context::from_waker(self.waker)) else {
             return Ok(None);
         };
         let frame = frame.map_err(convert_error)?;
@@ -112,6 +122,9 @@ impl HostIo for NodeIo<'_> {
                 return Err(Ending::Reset);
             }
         }
+        if !matches!(message, Message::Heartbeat) {
+            connection.record_activity();
+        }
         let previous_bytes = connection.framed.queued_bytes();
         connection.framed.queue(&message).map_err(convert_error)?;
         self.node.metrics.sent_bytes.inc_by((connection.framed.queued_bytes() - previous_bytes) as u64);
@@ -121,13 +134,18 @@ impl HostIo for NodeIo<'_> {
     fn flush_output(&self, connection: &mut Box<Connection>) -> Result<(), Ending> {
         match connection.framed.poll_flush(&mut Context::from_waker(self.waker)) {
             Poll::Ready(result) => result.map_err(convert_error),
-            Poll::Pending => Ok(()),
+            Poll::Pending => self.check_eviction(connection),
         }
     }
 
     fn end_session(&self, device: DeviceId, connection: Box<Connection>, ending: Ending) {
         match ending {
             Ending::Reset => {}
+            Ending::Abort => {
+                tracing::debug!(household = %self.household, %device, "closing a session whose device does not answer");
+                self.node.metrics.dead_sessions.inc();
+                connection.abort();
+            }
             Ending::Restart => crate::forward::restart_session(self.node.clone(), connection),
             Ending::Close(reason) => {
                 tracing::debug!(household = %self.household, %device, %reason, "closing a session");

@@ -11,7 +11,8 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    ConnectionPhase, Context,
+    ApplicationState, ConnectionPhase, Context,
+    application_state::draw_background_interval,
     backoff::{Backoff, get_retry_after},
     connect::connect_any_node,
     demand::Call,
@@ -33,7 +34,10 @@ struct Driver<'a> {
     calls: Vec<Call>,
     backoff: Backoff,
     network_changes: watch::Receiver<()>,
+    application_states: watch::Receiver<ApplicationState>,
     priority: PriorityTracker,
+    /// When the last round of dials started.
+    dial_time: Instant,
     /// The current session has caught up.
     is_synchronized: bool,
     /// The handshakes that nodes have shed since the last connection.
@@ -57,7 +61,9 @@ pub(super) async fn stay_connected(context: &Arc<Context>, cancellation: &Cancel
         calls: Vec::new(),
         backoff,
         network_changes,
+        application_states: context.application_state.subscribe(),
         priority: PriorityTracker::default(),
+        dial_time: Instant::now(),
         is_synchronized: false,
         shed_count: 0,
         failure_count: 0,
@@ -68,7 +74,8 @@ pub(super) async fn stay_connected(context: &Arc<Context>, cancellation: &Cancel
         if matches!(error, Error::CertificateExpired) {
             error = renew_certificate(context).await.err().unwrap_or(error);
         }
-        driver.wait_after_failure(error, Duration::MAX).await;
+        let idle_delay = driver.draw_idle_delay(&error);
+        driver.wait_after_failure(error, Duration::MAX, idle_delay).await;
     }
 }
 
@@ -110,7 +117,8 @@ impl Driver<'_> {
             }
             // The backoff ends a loop of restarts.
             let max_delay = if was_synchronized && self.backoff.is_initial() { Duration::ZERO } else { Duration::MAX };
-            self.wait_after_failure(CloseReason::Unavailable.into(), max_delay).await;
+            let idle_delay = self.backoff.draw_background_delay(&*self.context.options.random);
+            self.wait_after_failure(CloseReason::Unavailable.into(), max_delay, idle_delay).await;
             link.restart_session()?;
         }
     }
@@ -130,6 +138,7 @@ impl Driver<'_> {
     /// Starts again whenever the network or the priority changes.
     async fn connect(&mut self) -> Result<Link> {
         self.network_changes.mark_unchanged();
+        self.dial_time = Instant::now();
         let result = loop {
             let priority = self.priority.get_priority();
             tokio::select! {
@@ -156,8 +165,11 @@ impl Driver<'_> {
         self.calls.retain(|call| !call.reply.is_closed());
         self.submit_calls(link, 0);
         let mut standbys = Standbys::new(self.context, &link.address);
+        link.set_application_state(*self.application_states.borrow_and_update());
         loop {
-            link.liveness.priority = self.priority.get_priority();
+            (link.liveness.priority, standbys.is_synchronized) = (self.priority.get_priority(), self.is_synchronized);
+            // A move costs a handshake, which is an hour of a background connection's packets.
+            let move_time = standbys.move_time.filter(|_| !self.is_in_background());
             tokio::select! {
                 biased;
                 () = self.priority.wait_for_promotion() => {}
@@ -177,8 +189,14 @@ impl Driver<'_> {
                         standbys.cancel_if_needless(link);
                     }
                 },
-                () = sleep_until(standbys.move_time.unwrap_or_else(Instant::now)), if standbys.move_time.is_some() => {
+                () = sleep_until(move_time.unwrap_or_else(Instant::now)), if move_time.is_some() => {
                     standbys.start_move(link);
+                }
+                _ = self.application_states.changed() => {
+                    link.set_application_state(*self.application_states.borrow());
+                    if !self.is_in_background() {
+                        link.modify_exchange().send_probe();
+                    }
                 }
                 // The connection may belong to the previous network.
                 _ = self.network_changes.changed() => {
@@ -251,8 +269,27 @@ impl Driver<'_> {
         }
     }
 
-    /// Waits for the backoff, of which at most `max_foreground_delay` applies in the foreground.
-    async fn wait_after_failure(&mut self, error: Error, max_foreground_delay: Duration) {
+    fn is_in_background(&self) -> bool {
+        *self.application_states.borrow() == ApplicationState::Background
+    }
+
+    /// Returns how much longer than its backoff a device with nothing to send waits for a new connection.
+    fn draw_idle_delay(&mut self, error: &Error) -> Duration {
+        let random = &*self.context.options.random;
+        let mut delay = match error {
+            Error::Closed(CloseReason::Evicted { retry_after_ms }) => Duration::from_millis(*retry_after_ms),
+            _ => self.backoff.draw_background_delay(random),
+        };
+        if self.is_in_background() {
+            // A load balancer that closes idle connections would otherwise cause a handshake each time.
+            delay = delay.max(draw_background_interval(random).saturating_sub(self.dial_time.elapsed()));
+            self.priority.enter_background(self.context);
+        }
+        delay
+    }
+
+    /// Waits for at most `max_backoff` of the backoff, and for `idle_delay` more while there is nothing to send.
+    async fn wait_after_failure(&mut self, error: Error, max_backoff: Duration, idle_delay: Duration) {
         tracing::debug!(%error, "the cloud connection failed");
         let is_removed = matches!(error, Error::Closed(CloseReason::DeviceRemoved));
         self.context.update_sync_state(|state| {
@@ -270,8 +307,7 @@ impl Driver<'_> {
             self.calls.drain(..).for_each(|call| call.finish(Err(error.duplicate())));
         }
         let random = &*self.context.options.random;
-        let background_delay = self.backoff.draw_background_delay(random);
-        let retry_time = Instant::now() + self.backoff.take_delay(&error, random).min(max_foreground_delay);
+        let retry_time = Instant::now() + self.backoff.take_delay(&error, random).min(max_backoff);
         let mut action_changes = self.context.store.watch_actions();
         let mut address_lists = self.context.routing.lock().shared_list.subscribe();
         let retry_after = get_retry_after(&error);
@@ -281,11 +317,12 @@ impl Driver<'_> {
         loop {
             let is_background = self.priority.get_priority() == Priority::Background;
             tokio::select! {
-                () = sleep_until(if is_background { retry_time + background_delay } else { retry_time }) => return,
+                () = sleep_until(if is_background { retry_time + idle_delay } else { retry_time }) => return,
                 () = self.priority.wait_for_promotion() => {}
                 // A new action gets one attempt at once, and the backoff then continues.
                 _ = action_changes.changed(), if !is_background => return,
                 _ = self.network_changes.changed() => break,
+                _ = self.application_states.changed() => if !self.is_in_background() { break },
                 _ = address_lists.changed() => break,
                 () = self.context.demand.call_added.notified() => if self.take_calls() { break },
             }
@@ -358,6 +395,26 @@ mod tests {
             let _device = start_device(Arc::new(StallingDialer { answer, connections }), &["node:1", "node:2"]);
             let (first, second) = (receiver.recv().await.unwrap(), receiver.recv().await.unwrap());
             assert_eq!((second.0 - first.0).as_secs(), expected_delay_s);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn in_the_background_only_work_or_the_foreground_causes_an_early_dial() {
+        let (sender, mut dial_times) = mpsc::unbounded_channel();
+        let (device, _directory) = start_device(Arc::new(RefusingDialer(sender)), &["node:1"]);
+        device.set_application_state(ApplicationState::Background);
+        let (first, second) = (dial_times.recv().await.unwrap(), dial_times.recv().await.unwrap());
+        assert!((21 * 60..=28 * 60 + 1).contains(&(second - first).as_secs()), "{:?}", second - first);
+        for is_write in [false, true] {
+            sleep(Duration::from_secs(60)).await;
+            while dial_times.try_recv().is_ok() {}
+            let start = Instant::now();
+            match is_write {
+                false => device.set_application_state(ApplicationState::Foreground),
+                true => _ = device.put("key", "value").unwrap(),
+            }
+            assert!(dial_times.recv().await.unwrap() - start < Duration::from_secs(1));
+            device.set_application_state(ApplicationState::Background);
         }
     }
 

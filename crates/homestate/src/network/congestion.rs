@@ -63,6 +63,7 @@ impl Transfer {
 
 #[derive(Debug)]
 pub struct CongestionDetector {
+    is_paced: bool,
     max_wait: Duration,
     /// Present while a request is unanswered.
     wait: Option<Wait>,
@@ -78,6 +79,7 @@ impl CongestionDetector {
         let max_wait =
             BASE_WAIT * if is_paced { PACED_WAIT_FACTOR } else { 1 } + round_trip * RECONNECT_ROUND_TRIP_COUNT;
         Self {
+            is_paced,
             max_wait,
             wait: None,
             upload_bytes: 0,
@@ -85,6 +87,10 @@ impl CongestionDetector {
             fragmented_message: None,
             has_exceeded_wait: false,
         }
+    }
+
+    pub fn is_paced(&self) -> bool {
+        self.is_paced
     }
 
     /// `awaited_request` is the result of [`crate::Exchange::find_awaited_request`].

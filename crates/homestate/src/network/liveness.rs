@@ -1,24 +1,29 @@
 //! Decides when a silent connection is probed, hedged and abandoned.
 //!
-//! Silence counts only while the other side owes an answer, and after the time that the bytes sent
-//! may need on a slow link. The first alarm sends a ping, because a busy node answers it and a paused
-//! one does not; only then does a second connection start. Each false alarm doubles the delays, so
+//! An idle connection is probed when a heartbeat is late, and after the keepalive interval. Otherwise silence counts only
+//! while the other side owes an answer, and after the time that the bytes sent
+//! may need on a slow link. The first timeout sends a ping, because a busy node answers it and a paused
+//! one does not; only then does a second connection start. Each false timeout doubles the delays, so
 //! that an overloaded cluster or a slow link does not cause a storm of handshakes.
 
-use homestate_core::wire::{Fragment, FragmentKind, KEEPALIVE_INTERVAL_MS, Message};
+use homestate_core::wire::{Fragment, FragmentKind, HEARTBEAT_INTERVAL_MS, KEEPALIVE_INTERVAL_MS, Message};
 use homestate_net::Priority;
 use tokio::time::{Duration, Instant};
 
 const BASE_DELAY: Duration = Duration::from_millis(100);
 /// Longer than an election, so that devices in the background do not hedge during one.
 const BACKGROUND_DELAY: Duration = Duration::from_secs(1);
+/// How late a heartbeat may be, in addition to half a round trip. It covers one retransmission.
+const HEARTBEAT_TOLERANCE: Duration = Duration::from_millis(250);
+/// Added to the wait for the answer to a ping in the background, because the radio may be asleep.
+const RADIO_WAKE_DELAY: Duration = Duration::from_secs(3);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
 /// A link is assumed to carry at least TCP's initial window in each round trip.
 const BYTES_PER_ROUND_TRIP: f64 = 16_384.0;
 /// A larger upload may queue behind others for replication, and a ping waits behind it.
 const BULK_BYTES: usize = 16 << 10;
 const BULK_DELAY: Duration = Duration::from_secs(2);
-/// The least interval between alarms during a slow transfer, whose progress reports may be over a second apart.
+/// The least interval between timeouts during a slow transfer, whose progress reports may be over a second apart.
 const SLOW_TRANSFER_DELAY: Duration = Duration::from_secs(3);
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(5);
 const MAX_DELAY_FACTOR: u32 = 64;
@@ -26,14 +31,27 @@ const MAX_DELAY_FACTOR: u32 = 64;
 const DELAY_HALF_LIFE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Alarm {
+pub enum TimeoutAction {
     Probe,
     Hedge,
     Abandon,
 }
 
+/// How a connection is monitored while the other side owes no answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IdleMode {
+    /// It is probed after the keepalive interval.
+    Pings,
+    /// It is also probed when a heartbeat is late.
+    Heartbeats,
+    /// It is probed after this interval.
+    Background(Duration),
+}
+
 #[derive(Debug)]
 pub struct Liveness {
+    pub idle_mode: IdleMode,
+    heartbeat_time: Instant,
     round_trip: Duration,
     keepalive_interval: Duration,
     delay_factor: u32,
@@ -49,14 +67,16 @@ pub struct Liveness {
     upload_end: Instant,
     /// The node has said that it is busy, and sends its next keepalive well before this.
     busy_until: Instant,
-    /// The alarms since `silent_since`.
-    alarm_count: u32,
+    /// The timeouts since `silent_since`.
+    timeout_count: u32,
 }
 
 impl Liveness {
     pub fn new(round_trip: Duration, keepalive_interval: Duration, now: Instant) -> Self {
         let round_trip = round_trip.max(MIN_ROUND_TRIP);
         Self {
+            idle_mode: IdleMode::Pings,
+            heartbeat_time: now,
             round_trip,
             keepalive_interval,
             delay_factor: 1,
@@ -67,26 +87,34 @@ impl Liveness {
             silent_since: now,
             upload_end: now,
             busy_until: now,
-            alarm_count: 0,
+            timeout_count: 0,
         }
     }
 
     /// Awaits the first answer of a new session on the same connection.
     pub fn restart(&mut self, now: Instant) {
-        (self.is_awaiting_reply, self.silent_since, self.upload_end, self.alarm_count) = (true, now, now, 0);
+        (self.is_awaiting_reply, self.silent_since, self.upload_end, self.timeout_count) = (true, now, now, 0);
     }
 
-    /// Reports whether the silence has caused a [`Alarm::Hedge`].
+    /// Reports whether the silence has caused a [`TimeoutAction::Hedge`].
     pub fn has_hedged(&self) -> bool {
-        self.alarm_count > 1
+        self.timeout_count > 1
     }
 
-    /// Any byte counts, even one of an incomplete TLS record.
+    pub fn record_heartbeat(&mut self, now: Instant) {
+        self.heartbeat_time = now;
+    }
+
+    pub fn get_keepalive_interval(&self) -> Duration {
+        if let IdleMode::Background(interval) = self.idle_mode { interval } else { self.keepalive_interval }
+    }
+
+    /// Any byte but those of a heartbeat counts, even one of an incomplete TLS record.
     pub fn record_input(&mut self, now: Instant) {
-        if self.alarm_count > 0 {
+        if self.timeout_count > 0 {
             self.double_delays(self.delay_factor, now);
         }
-        (self.silent_since, self.alarm_count) = (now, 0);
+        (self.silent_since, self.timeout_count) = (now, 0);
     }
 
     pub fn record_message(&mut self, message: &Message, now: Instant) {
@@ -146,30 +174,41 @@ impl Liveness {
         }
     }
 
-    /// Returns the next alarm and its time.
-    pub fn get_alarm(&self) -> (Instant, Alarm) {
+    /// Returns the next timeout and its time.
+    pub fn get_timeout(&self) -> (Instant, TimeoutAction) {
         if !self.is_awaiting_reply {
-            return (self.silent_since + self.keepalive_interval, Alarm::Probe);
+            let keepalive_time = self.silent_since + self.get_keepalive_interval();
+            let heartbeat_timeout =
+                Duration::from_millis(HEARTBEAT_INTERVAL_MS) + HEARTBEAT_TOLERANCE + self.round_trip / 2;
+            let heartbeat_deadline = self.silent_since.max(self.heartbeat_time) + heartbeat_timeout;
+            let has_heartbeats = self.idle_mode == IdleMode::Heartbeats;
+            return (
+                if has_heartbeats { keepalive_time.min(heartbeat_deadline) } else { keepalive_time },
+                TimeoutAction::Probe,
+            );
         }
         let start = self.silent_since.max(self.upload_end).max(self.busy_until);
         let base_delay = if self.priority == Priority::Background { BACKGROUND_DELAY } else { BASE_DELAY };
         let interval = (base_delay + self.round_trip + self.round_trip / 4) * self.delay_factor;
         let interval = if self.is_transfer_slow { interval.max(SLOW_TRANSFER_DELAY) } else { interval };
-        // The alarms are 1, 1 2/3, 3, 5, 7 2/3... intervals after the start.
-        let delay = interval + interval * (self.alarm_count * (self.alarm_count + 1)) / 3;
+        // The timeouts are 1, 1 2/3, 3, 5, 7 2/3... intervals after the start.
+        let delay = interval + interval * (self.timeout_count * (self.timeout_count + 1)) / 3;
         let timeout = SILENCE_TIMEOUT.max(interval * 4);
-        match self.alarm_count {
-            _ if delay >= timeout => (start + timeout, Alarm::Abandon),
-            0 => (start + delay, Alarm::Probe),
-            _ => (start + delay, Alarm::Hedge),
+        match self.timeout_count {
+            _ if delay >= timeout => (start + timeout, TimeoutAction::Abandon),
+            0 => (start + delay, TimeoutAction::Probe),
+            _ => (start + delay, TimeoutAction::Hedge),
         }
     }
 
-    pub fn acknowledge_alarm(&mut self, now: Instant) {
+    pub fn acknowledge_timeout(&mut self, now: Instant) {
         if self.is_awaiting_reply {
-            self.alarm_count += 1;
+            self.timeout_count += 1;
         } else {
             self.silent_since = now;
+            if matches!(self.idle_mode, IdleMode::Background(_)) {
+                self.busy_until = now + RADIO_WAKE_DELAY;
+            }
         }
     }
 }
@@ -182,17 +221,33 @@ mod tests {
     fn silence_is_probed_then_hedged_then_abandoned() {
         let (start, keepalive_interval) = (Instant::now(), Duration::from_secs(60));
         let mut liveness = Liveness::new(Duration::from_millis(40), keepalive_interval, start);
-        assert_eq!(liveness.get_alarm(), (start + Duration::from_millis(150), Alarm::Probe));
-        liveness.acknowledge_alarm(start);
-        assert_eq!(liveness.get_alarm(), (start + Duration::from_millis(250), Alarm::Hedge));
-        (0..20).for_each(|_| liveness.acknowledge_alarm(start));
-        assert_eq!(liveness.get_alarm(), (start + SILENCE_TIMEOUT, Alarm::Abandon));
+        assert_eq!(liveness.get_timeout(), (start + Duration::from_millis(150), TimeoutAction::Probe));
+        liveness.acknowledge_timeout(start);
+        assert_eq!(liveness.get_timeout(), (start + Duration::from_millis(250), TimeoutAction::Hedge));
+        (0..20).for_each(|_| liveness.acknowledge_timeout(start));
+        assert_eq!(liveness.get_timeout(), (start + SILENCE_TIMEOUT, TimeoutAction::Abandon));
 
         liveness.record_input(start);
         liveness.record_step(10 * 16_384, true, start);
-        assert_eq!(liveness.get_alarm(), (start + Duration::from_millis(2000 + 400 + 2 * 150), Alarm::Probe));
+        assert_eq!(liveness.get_timeout(), (start + Duration::from_millis(2000 + 400 + 2 * 150), TimeoutAction::Probe));
         liveness.record_step(0, false, start);
-        assert_eq!(liveness.get_alarm(), (start + keepalive_interval, Alarm::Probe));
+        assert_eq!(liveness.get_timeout(), (start + keepalive_interval, TimeoutAction::Probe));
+    }
+
+    #[test]
+    fn heartbeats_postpone_only_the_probe_of_an_idle_connection() {
+        let start = Instant::now();
+        let get_time = |time_ms| start + Duration::from_millis(time_ms);
+        let mut liveness = Liveness::new(Duration::from_millis(40), Duration::from_secs(60), start);
+        liveness.idle_mode = IdleMode::Heartbeats;
+        liveness.record_step(0, false, start);
+        for (heartbeat_ms, expected_ms) in [(0, 2_270), (2_000, 4_270), (58_000, 60_000)] {
+            liveness.record_heartbeat(get_time(heartbeat_ms));
+            assert_eq!(liveness.get_timeout(), (get_time(expected_ms), TimeoutAction::Probe));
+        }
+        liveness.record_step(100, true, get_time(59_900));
+        liveness.record_heartbeat(get_time(60_000));
+        assert_eq!(liveness.get_timeout(), (get_time(60_050), TimeoutAction::Probe));
     }
 
     #[test]
@@ -203,11 +258,11 @@ mod tests {
         for _ in 0..100 {
             liveness.record_step(100, true, now);
             now += reply_time;
-            while let (time, alarm) = liveness.get_alarm()
+            while let (time, action) = liveness.get_timeout()
                 && time < now
             {
-                hedge_count += u32::from(alarm == Alarm::Hedge);
-                liveness.acknowledge_alarm(time);
+                hedge_count += u32::from(action == TimeoutAction::Hedge);
+                liveness.acknowledge_timeout(time);
             }
             liveness.record_input(now);
             liveness.record_step(0, false, now);

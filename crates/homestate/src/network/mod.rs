@@ -3,6 +3,7 @@
 //! Each connection is one task, and store work runs on the blocking pool, so a device owns no thread.
 
 mod addresses;
+mod application_state;
 mod backoff;
 mod cloud;
 mod congestion;
@@ -31,6 +32,7 @@ use tokio::sync::watch;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 pub use self::{
+    application_state::ApplicationState,
     demand::ConnectionGuard,
     discovery::DiscoveryOptions,
     peer::PeerListener,
@@ -52,7 +54,7 @@ pub mod connection_policy {
         addresses::AddressBook,
         backoff::{Backoff, SessionResult},
         congestion::CongestionDetector,
-        liveness::{Alarm, Liveness},
+        liveness::{IdleMode, Liveness, TimeoutAction},
         route::{DialPlan, Route},
     };
 }
@@ -64,6 +66,7 @@ pub(crate) struct Context {
     pub household: HouseholdId,
     pub sync_state: watch::Sender<SyncState>,
     pub network_changes: watch::Sender<()>,
+    application_state: watch::Sender<ApplicationState>,
     pub shutdown: CancellationToken,
     pub tasks: TaskTracker,
     /// When the message that the cloud's slow download is in is expected to be complete.
@@ -92,6 +95,7 @@ impl Context {
             options,
             sync_state: watch::Sender::new(sync_state),
             network_changes: watch::Sender::default(),
+            application_state: watch::Sender::default(),
             shutdown: CancellationToken::new(),
             tasks: TaskTracker::new(),
             demand: Arc::default(),

@@ -23,11 +23,13 @@ pub(super) struct Standbys<'a> {
     pub attempts: FuturesUnordered<BoxFuture<'static, Result<Link>>>,
     /// The nodes to hedge to, in turn.
     addresses: Vec<String>,
-    /// The active session's input when the attempts started.
-    received_bytes: u64,
+    /// [`Link::input_count`] of the active session when the attempts started.
+    input_count: u64,
     pub leader_hint: Option<String>,
     pub move_time: Option<Instant>,
     is_moving: bool,
+    /// The active session has caught up.
+    pub is_synchronized: bool,
 }
 
 impl<'a> Standbys<'a> {
@@ -38,10 +40,11 @@ impl<'a> Standbys<'a> {
             context,
             attempts: FuturesUnordered::new(),
             addresses,
-            received_bytes: 0,
+            input_count: 0,
             leader_hint: None,
             move_time: None,
             is_moving: false,
+            is_synchronized: false,
         }
     }
 
@@ -49,8 +52,10 @@ impl<'a> Standbys<'a> {
         if self.attempts.len() >= MAX_STANDBY_COUNT {
             self.attempts.clear();
         }
-        (self.received_bytes, self.is_moving) = (active.get_received_bytes(), is_moving);
-        let priority = if is_moving { Priority::Background } else { active.liveness.priority };
+        (self.input_count, self.is_moving) = (active.input_count, is_moving);
+        // When a node fails, all its idle devices hedge within one heartbeat interval.
+        let is_idle = self.is_synchronized && !active.has_pending_work();
+        let priority = if is_moving || is_idle { Priority::Background } else { active.liveness.priority };
         self.attempts.push(spawn_attempt(self.context, address, priority));
     }
 
@@ -82,7 +87,7 @@ impl<'a> Standbys<'a> {
 
     /// A hedge is needless once the active session receives a byte, and a move waits until it is idle.
     pub fn is_needless(&self, active: &Link) -> bool {
-        if self.is_moving { active.is_awaiting_reply() } else { active.get_received_bytes() != self.received_bytes }
+        if self.is_moving { active.is_awaiting_reply() } else { active.input_count != self.input_count }
     }
 
     pub fn cancel_if_needless(&mut self, active: &Link) {

@@ -3,7 +3,8 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use homestate_server::admin::{AdminClient, ClusterStatus, METADATA_SHARD};
+use futures::{StreamExt, stream};
+use homestate_server::admin::{AdminClient, ClusterStatus, ConnectionStatus, METADATA_SHARD};
 
 use super::{ClusterArgs, NodeArgs};
 use crate::output::Output;
@@ -11,6 +12,9 @@ use crate::output::Output;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A shard that has no leader for less than this may be in an election.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(2);
+/// A node that takes longer to report its connections is listed without them.
+const NODE_STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_CONCURRENT_REQUESTS: usize = 128;
 const MAX_LISTED_SHARDS: usize = 32;
 
 #[derive(clap::Args)]
@@ -30,11 +34,15 @@ pub async fn show_status(cluster: ClusterArgs) -> Result<Output> {
         status = client.get_cluster_status().await?;
     }
     let is_healthy = status.healthy && !status.waiting_for_clocks;
+    let connections = list_connections(&client, &status).await;
     let mut lines = vec![
         format!("{}, {} shards", if is_healthy { "healthy" } else { "NOT HEALTHY" }, status.shard_count),
-        format!("{:>5}  {:<12} {:<9} {:>7} {:>8}  safe to stop", "node", "zone", "state", "leaders", "replicas"),
+        format!(
+            "{:>5}  {:<12} {:<9} {:>7} {:>8} {:>15}  safe to stop",
+            "node", "zone", "state", "leaders", "replicas", "connections"
+        ),
     ];
-    for node in &status.nodes {
+    for (node, connections) in status.nodes.iter().zip(&connections) {
         let state = match (node.up, node.draining) {
             _ if node.revoked => "revoked",
             (false, _) => "down",
@@ -42,8 +50,9 @@ pub async fn show_status(cluster: ClusterArgs) -> Result<Output> {
             (true, false) => "up",
         };
         let (id, zone, safe) = (node.id, &node.zone, if node.safe_to_stop { "yes" } else { "no" });
-        lines
-            .push(format!("{id:>5}  {zone:<12} {state:<9} {:>7} {:>8}  {safe}", node.leader_count, node.replica_count));
+        let usage = connections.map_or("-".to_owned(), |status| format!("{}/{}", status.count, status.max_count));
+        let (leader_count, replica_count) = (node.leader_count, node.replica_count);
+        lines.push(format!("{id:>5}  {zone:<12} {state:<9} {leader_count:>7} {replica_count:>8} {usage:>15}  {safe}"));
     }
     lines.extend(format_shards("stalled (no leader)", &status.stalled_shards));
     lines.extend(format_shards("degraded", &status.degraded_shards));
@@ -53,8 +62,14 @@ pub async fn show_status(cluster: ClusterArgs) -> Result<Output> {
     lines.extend(leader_zones.map(|zones| format!("preferred for leaders: {}", zones.join(", "))));
     lines.extend(status.escrow_revoked.then(|| "escrow is revoked fleet-wide".to_owned()));
     lines.extend(status.outbox_paused.then(|| "the outbox is paused".to_owned()));
-    for node in &status.nodes {
+    for (node, connections) in status.nodes.iter().zip(&connections) {
         let id = node.id;
+        lines.extend(connections.filter(|status| status.is_at_limit).map(|status| {
+            let ConnectionStatus { evicted_count, refused_count, .. } = status;
+            format!(
+                "node {id} is at its connection limit: {evicted_count} evicted, {refused_count} refused since its start"
+            )
+        }));
         lines.extend(node.different_settings.then(|| {
             format!("node {id} has other [webhooks] than the cluster, and sends none for the shards that it leads")
         }));
@@ -62,7 +77,11 @@ pub async fn show_status(cluster: ClusterArgs) -> Result<Output> {
             format!("the clocks around node {id} are {} s from cluster time; see `confirm-clock`", error_ms / 1000)
         }));
     }
-    let mut output = Output::new(&status, lines.join("\n"));
+    let mut document = serde_json::to_value(&status)?;
+    for (index, connections) in connections.iter().enumerate() {
+        document["nodes"][index]["connections"] = serde_json::to_value(connections)?;
+    }
+    let mut output = Output::new(&document, lines.join("\n"));
     let no_node_error = (!has_answer(&status)).then(|| describe_missing_answer(&client));
     let cause = no_node_error
         .or_else(|| describe_unformed_cluster(&status))
@@ -80,6 +99,15 @@ fn describe_unformed_cluster(status: &ClusterStatus) -> Option<String> {
          cluster, or `cluster restore` to recover one"
             .to_owned()
     })
+}
+
+/// Asks each node of `status` that is up.
+async fn list_connections(client: &AdminClient, status: &ClusterStatus) -> Vec<Option<ConnectionStatus>> {
+    let requests = status.nodes.iter().map(|node| async {
+        let request = node.up.then(|| tokio::time::timeout(NODE_STATUS_TIMEOUT, client.get_node_status(node.id)))?;
+        Some(request.await.ok()?.ok()?.connections)
+    });
+    stream::iter(requests).buffered(MAX_CONCURRENT_REQUESTS).collect().await
 }
 
 fn describe_restore(status: &ClusterStatus) -> Option<String> {

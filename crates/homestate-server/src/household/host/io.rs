@@ -19,6 +19,8 @@ pub enum Ending {
     /// The connection is lost, or a test control drops it.
     Reset,
     Close(CloseReason),
+    /// The device does not answer. Its socket is closed at once, also on a relaying node.
+    Abort,
     /// The connection stays open, and the device starts a session with the next leader on it.
     Restart,
 }

@@ -11,7 +11,12 @@ pub struct Limits {
     pub release_batch_delay_ms: u64,
     /// Shorter than a device's first probe. Most permits arrive sooner, and then no keepalive is sent.
     pub first_keepalive_delay_ms: u64,
-    /// A further session replaces the device's oldest, which a silent disconnect may have left.
+    /// A session that is not the device's newest ends unless it answers a ping within this time.
+    pub displacement_timeout_ms: u64,
+    /// A session that gets heartbeats is pinged after this long without input, and ends after as long again. It exceeds
+    /// the default interval of a device's own pings.
+    pub max_silence_ms: u64,
+    /// A further session replaces the device's oldest at once.
     pub max_sessions_per_device: usize,
     pub max_pending_call_count: usize,
     /// Above this much unsent output, the household's downloads wait. It holds several of the largest
@@ -45,6 +50,8 @@ impl Limits {
         max_deadline_wait_ms: 3_600_000,
         release_batch_delay_ms: 50,
         first_keepalive_delay_ms: 40,
+        displacement_timeout_ms: 3_000,
+        max_silence_ms: 65_000,
         max_sessions_per_device: 4,
         max_pending_call_count: 1024,
         max_household_output_bytes: 32 << 20,

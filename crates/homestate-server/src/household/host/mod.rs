@@ -14,6 +14,7 @@ mod bulk;
 mod io;
 mod keepalive;
 mod limits;
+mod presence;
 mod round;
 mod session;
 #[cfg(test)]
@@ -112,6 +113,8 @@ pub struct Host<Connection, Caller, Charge> {
     round: RoundState<Charge>,
     /// While a permit is requested: the time of the first keepalive.
     keepalive_start_ms: Option<u64>,
+    /// The monotonic time of the next heartbeats.
+    heartbeat_ms: u64,
     /// The fleet-wide directive may not have been applied to the household yet.
     is_directive_pending: bool,
     /// The authority's deadline in shard time, and the monotonic time at which to check it.
@@ -134,6 +137,7 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
             head: 0,
             round: RoundState::Idle,
             keepalive_start_ms: None,
+            heartbeat_ms: 0,
             is_directive_pending: true,
             deadline: None,
             release_batch_end_ms: None,
@@ -152,13 +156,23 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
         self.head
     }
 
-    pub fn open_session(&mut self, io: &impl HostIo, now_ms: u64, principal: Principal, connection: Connection) {
+    pub fn open_session(
+        &mut self,
+        io: &impl HostIo<Connection = Connection>,
+        now_ms: u64,
+        principal: Principal,
+        connection: Connection,
+    ) {
         self.apply_directive(io, now_ms);
         let device = principal.device;
         let mut own_sessions: Vec<_> = self.sessions.iter_mut().filter(|session| session.device == device).collect();
         own_sessions.sort_unstable_by_key(|session| std::cmp::Reverse(session.id));
-        for session in own_sessions.into_iter().skip(io.get_limits().max_sessions_per_device - 1) {
-            session.ending = Some(Ending::Close(CloseReason::Unavailable));
+        for (index, session) in own_sessions.into_iter().enumerate() {
+            if index + 1 < io.get_limits().max_sessions_per_device {
+                session.start_probe(io, now_ms, io.get_limits().displacement_timeout_ms);
+            } else {
+                session.ending = Some(Ending::Close(CloseReason::Unavailable));
+            }
         }
         let id = self.open_authority_session(principal);
         self.sessions.push(Session::new(id, device, connection));
@@ -242,6 +256,7 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
                 .and_then(|start_ms| keepalive::send_keepalives(io, &mut self.sessions, start_ms, now_ms));
         }
         self.start_round(io, now_ms, &mut step)?;
+        let presence_ms = self.check_presence(io, now_ms);
         step.has_more |= self.remove_ended_sessions(io);
         step.is_idle = self.check_idleness(io.get_limits(), now_ms);
         if !self.is_round_in_flight() {
@@ -249,8 +264,10 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
         }
         // A round's end causes a step anyway.
         let deadline_ms = self.deadline.map(|(_, wake_ms)| wake_ms).filter(|wake_ms| *wake_ms > now_ms);
-        step.wake_ms =
-            [keepalive_ms, deadline_ms, self.release_batch_end_ms, self.idle_end_ms].into_iter().flatten().min();
+        step.wake_ms = [keepalive_ms, presence_ms, deadline_ms, self.release_batch_end_ms, self.idle_end_ms]
+            .into_iter()
+            .flatten()
+            .min();
         Ok(step)
     }
 

@@ -3,7 +3,7 @@
 use homestate_authority::{Authority, SessionId};
 use homestate_core::{DeviceId, Position, log::HouseholdLog, wire::Message};
 
-use super::{Ending, HostIo, Limits, OutputBuffer};
+use super::{Ending, HostIo, Limits, OutputBuffer, presence::Presence};
 use crate::admission::Class;
 
 /// What a frame costs beyond its length, so that tiny frames are bounded by count.
@@ -20,6 +20,10 @@ pub(super) struct Session<Connection, Charge> {
     pub is_admitted: bool,
     /// The time of the last keepalive.
     pub keepalive_ms: Option<u64>,
+    pub presence: Presence,
+    /// The device has asked for [`Message::Heartbeat`].
+    pub has_heartbeats: bool,
+    pub is_welcomed: bool,
     /// Until the first reply, the session ticket and the addresses wait, to share its write.
     has_reply: bool,
     /// The input so far, until the backlog is confirmed.
@@ -42,6 +46,9 @@ impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
             is_log_pending: false,
             is_admitted: false,
             keepalive_ms: None,
+            presence: Presence::Active,
+            has_heartbeats: false,
+            is_welcomed: false,
             has_reply: false,
             backlog_bytes: Some(0),
             held_upload: None,
@@ -60,8 +67,7 @@ impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
     ) {
         let limits = io.get_limits();
         while self.ending.is_none()
-            && self.held_upload.is_none()
-            && self.inbox_bytes < limits.max_inbox_bytes
+            && !self.is_input_paused(limits)
             && self.connection.get_queued_bytes() < limits.max_session_output_bytes
         {
             let (message, byte_count) = match io.receive_message(&mut self.connection) {
@@ -69,6 +75,11 @@ impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
                 Ok(None) => return,
                 Err(ending) => return self.ending = Some(ending),
             };
+            self.presence = Presence::Active;
+            if let Message::SetHeartbeats { is_enabled } = message {
+                self.has_heartbeats = is_enabled;
+                continue;
+            }
             self.backlog_bytes = self.backlog_bytes.map(|backlog_bytes| backlog_bytes.saturating_add(byte_count));
             let is_bulk_backlog = self.backlog_bytes > Some(limits.max_live_backlog_bytes);
             if byte_count > limits.max_live_bytes || (!has_permit && is_bulk_backlog) {
@@ -82,6 +93,11 @@ impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
 
     pub fn has_upload(&self) -> bool {
         self.ending.is_none() && self.held_upload.is_some() && self.queued_upload.is_none()
+    }
+
+    /// Reports whether the input is not read until the node has processed what it has.
+    pub fn is_input_paused(&self, limits: &Limits) -> bool {
+        self.held_upload.is_some() || self.inbox_bytes >= limits.max_inbox_bytes
     }
 
     pub fn may_wait_for_permit(&self) -> bool {
@@ -123,6 +139,7 @@ impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
         match message {
             _ if self.ending.is_some() => return,
             Message::Close(reason) => return self.ending = Some(Ending::Close(reason)),
+            Message::Welcome(_) => self.is_welcomed = true,
             Message::BacklogConfirmed { .. } => self.backlog_bytes = None,
             _ => {}
         }

@@ -18,10 +18,13 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use super::*;
 use crate::NodeResult;
 
-/// It discards its output, so it acknowledges no fragment.
+/// It acknowledges no fragment.
+#[derive(Default)]
 struct TestConnection {
     input: VecDeque<Message>,
     queued_bytes: usize,
+    ping_count: usize,
+    heartbeat_count: usize,
 }
 
 impl OutputBuffer for TestConnection {
@@ -38,6 +41,7 @@ impl OutputBuffer for TestConnection {
 struct TestIo {
     log: RefCell<MemoryLog>,
     proposed: RefCell<Option<Append>>,
+    endings: RefCell<Vec<Ending>>,
 }
 
 impl HostIo for TestIo {
@@ -85,6 +89,8 @@ impl HostIo for TestIo {
     }
 
     fn queue_message(&self, connection: &mut TestConnection, message: Message) -> Result<(), Ending> {
+        connection.ping_count += usize::from(matches!(message, Message::Ping { .. }));
+        connection.heartbeat_count += usize::from(message == Message::Heartbeat);
         connection.queued_bytes += postcard::to_stdvec(&message).unwrap().len();
         Ok(())
     }
@@ -94,8 +100,8 @@ impl HostIo for TestIo {
         Ok(())
     }
 
-    fn end_session(&self, device: DeviceId, _: TestConnection, ending: Ending) {
-        panic!("the session of device {device} ended with {ending:?}");
+    fn end_session(&self, _: DeviceId, _: TestConnection, ending: Ending) {
+        self.endings.borrow_mut().push(ending);
     }
 
     fn answer_call(&self, (): (), result: NodeResult<Response>) {
@@ -119,6 +125,29 @@ struct TestDriver {
 }
 
 impl TestDriver {
+    fn create_household() -> Self {
+        let mut driver = Self { io: TestIo::default(), host: Host::new(HouseholdId::default(), EpochId(77)) };
+        let (name, time_zone) = ("home".to_owned(), "UTC".to_owned());
+        let creation = membership::Request::CreateHousehold { name, external_id: None, time_zone, setup: vec![] };
+        driver.submit_call(Request::Membership(creation));
+        driver
+    }
+
+    /// Runs the steps that the host asks for in `times_ms`, and one at its start.
+    fn run_timers(&mut self, times_ms: std::ops::Range<u64>) {
+        let mut wake_ms = Some(times_ms.start);
+        while let Some(now_ms) = wake_ms.filter(|wake_ms| times_ms.contains(wake_ms)) {
+            wake_ms = self.host.run_step(&self.io, Input { now_ms, ..Input::default() }).unwrap().wake_ms;
+        }
+    }
+
+    fn open_second_session(&mut self, id: u64) {
+        let input = [Message::Hello(Hello::default()), Message::BacklogEnd].into();
+        let principal = Principal { device: DeviceId(id), member: "gisela".to_owned(), role: Role::Owner };
+        self.host.open_session(&self.io, 0, principal, TestConnection { input, ..TestConnection::default() });
+        self.run_rounds(3);
+    }
+
     fn submit_call(&mut self, request: Request) {
         self.host.submit_call(&self.io, 0, Principal::for_cloud(Role::Owner), request, ());
     }
@@ -163,21 +192,65 @@ impl TestDriver {
         }
         let hello = Message::Hello(Hello { is_paced: true, ..Hello::default() });
         let writes = Message::Writes(Writes { cursor: Cursor::default(), batch: builder.finish() });
-        let connection = TestConnection { input: [hello, writes, Message::BacklogEnd].into(), queued_bytes: 0 };
+        let connection = TestConnection { input: [hello, writes, Message::BacklogEnd].into(), ..Default::default() };
         self.host.open_session(&self.io, 0, Principal { device, member, role }, connection);
     }
 }
 
 #[test]
 fn download_with_a_full_window_does_not_starve_an_upload_under_continuous_rounds() {
-    let mut driver = TestDriver { io: TestIo::default(), host: Host::new(HouseholdId::default(), EpochId(77)) };
-    let (name, time_zone) = ("home".to_owned(), "UTC".to_owned());
-    let creation = membership::Request::CreateHousehold { name, external_id: None, time_zone, setup: vec![] };
-    driver.submit_call(Request::Membership(creation));
+    let mut driver = TestDriver::create_household();
     // The second upload fills the first device's window, and the third leaves it more than a live push behind.
     for id in 1..=4 {
         driver.connect_device(id, 100);
         driver.run_rounds(20);
         assert!(!driver.io.log.borrow_mut().get_item(&format!("{id}/100")).unwrap().is_absent(), "device {id}");
     }
+    assert!(driver.io.endings.borrow().is_empty());
+}
+
+#[test]
+fn a_new_session_ends_only_the_older_ones_of_its_device_that_do_not_answer() {
+    let mut driver = TestDriver::create_household();
+    [1, 2].into_iter().for_each(|id| driver.connect_device(id, 1));
+    driver.run_rounds(3);
+    (0..2).for_each(|_| driver.open_second_session(1));
+    let ids: Vec<_> = driver.host.sessions.iter().map(|session| session.id).collect();
+    assert_eq!(Vec::from_iter(driver.host.sessions.iter().map(|session| session.connection.ping_count)), [1, 0, 1, 0]);
+    driver.host.sessions[0].connection.input.push_back(Message::Pong { id: 0, head: 0 });
+    driver.run_timers(0..Limits::PRODUCTION.displacement_timeout_ms);
+    assert!(driver.io.endings.borrow().is_empty());
+    driver.run_timers(Limits::PRODUCTION.displacement_timeout_ms..3_600_000);
+    assert_eq!(Vec::from_iter(driver.host.sessions.iter().map(|session| session.id)), [ids[0], ids[1], ids[3]]);
+    assert!(matches!(driver.io.endings.borrow()[..], [Ending::Abort]));
+}
+
+#[test]
+fn a_fifth_session_of_a_device_closes_its_oldest_at_once() {
+    let mut driver = TestDriver::create_household();
+    driver.connect_device(1, 1);
+    driver.run_rounds(3);
+    let oldest_id = driver.host.sessions[0].id;
+    (0..4).for_each(|_| driver.open_second_session(1));
+    assert!(driver.host.sessions.iter().all(|session| session.id != oldest_id));
+    assert!(matches!(driver.io.endings.borrow()[..], [Ending::Close(CloseReason::Unavailable)]));
+}
+
+#[test]
+fn heartbeats_go_only_to_sessions_that_ask_and_end_with_a_silent_device() {
+    let mut driver = TestDriver::create_household();
+    [1, 2].into_iter().for_each(|id| driver.connect_device(id, 1));
+    driver.run_rounds(3);
+    driver.host.sessions[0].connection.input.push_back(Message::SetHeartbeats { is_enabled: true });
+    driver.run_timers(0..60_001);
+    let list_counts = |driver: &TestDriver| {
+        let connections = driver.host.sessions.iter().map(|session| &session.connection);
+        Vec::from_iter(connections.map(|connection| (connection.heartbeat_count, connection.ping_count)))
+    };
+    assert_eq!(list_counts(&driver), [(30, 0), (0, 0)]);
+    driver.run_timers(60_001..70_001);
+    assert_eq!(list_counts(&driver), [(35, 1), (0, 0)]);
+    driver.run_timers(70_001..3_600_000);
+    assert_eq!(list_counts(&driver), [(0, 0)]);
+    assert!(matches!(driver.io.endings.borrow()[..], [Ending::Abort]));
 }

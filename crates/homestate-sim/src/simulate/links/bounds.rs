@@ -1,9 +1,10 @@
 //! The time and the bytes that a link allows for a transfer.
 
+use homestate_core::wire::HEARTBEAT_INTERVAL_MS;
+
 use super::{
     channel::{DOWN, HANDSHAKE_BYTES, Profile, UP},
     scenario::STEP_MS,
-    session::TCP_KEEPALIVE_TIMEOUT_MS,
 };
 
 /// A transfer may take this many fifths of the link's minimum, in time and in bytes.
@@ -25,11 +26,12 @@ const BACKOFF_MS: (f64, f64, f64) = (25.0, 1.5, 15_000.0);
 
 impl Profile {
     /// Returns how long a device that awaits no reply may stay disconnected, after the link has cut `empty_session_count`
-    /// sessions that had nothing to exchange. Nothing tells it of a silent cut, or that the cloud has new writes.
+    /// sessions that had nothing to exchange. Only a missing heartbeat tells it of a silent cut.
     pub fn compute_idle_limit_ms(&self, empty_session_count: u32) -> u64 {
         let (initial_ms, growth_factor, max_ms) = BACKOFF_MS;
         let backoff_ms = (initial_ms * growth_factor.powi(empty_session_count as i32)).min(max_ms) as u64;
-        self.session_ms.map_or(0, |_| backoff_ms + if self.ends_silently { TCP_KEEPALIVE_TIMEOUT_MS } else { 0 })
+        self.session_ms
+            .map_or(0, |_| backoff_ms + if self.ends_silently { HEARTBEAT_INTERVAL_MS + SILENCE_MS } else { 0 })
     }
 
     /// Returns the time from a dial until the session's first answer, at an address that works.

@@ -63,6 +63,7 @@ impl Profile {
 
 struct Frame {
     bytes: Vec<u8>,
+    is_heartbeat: bool,
     /// When its first and its last byte arrive.
     arrival_ms: [u64; 2],
     previewed_bytes: usize,
@@ -101,6 +102,7 @@ impl Channel {
         let arrival_ms = [start_bytes, self.busy_until_bytes].map(|bytes| bytes / self.bytes_per_ms + self.delay_ms);
         self.frames.push_back(Frame {
             bytes,
+            is_heartbeat: *message == Message::Heartbeat,
             arrival_ms,
             previewed_bytes: 0,
             next_preview_ms: arrival_ms[0] + PREVIEW_DELAY_MS,
@@ -113,9 +115,9 @@ impl Channel {
         self.sent_bytes - self.busy_until_bytes.saturating_sub(now_ms * self.bytes_per_ms)
     }
 
-    /// Reports whether bytes are arriving.
+    /// Reports whether bytes other than a heartbeat's are arriving.
     pub fn is_active(&self, now_ms: u64) -> bool {
-        self.frames.front().is_some_and(|frame| frame.arrival_ms[0] <= now_ms)
+        self.frames.iter().find(|frame| !frame.is_heartbeat).is_some_and(|frame| frame.arrival_ms[0] <= now_ms)
     }
 
     /// Returns the whole frames that have arrived, and a preview of the next if one is due or the channel `is_reset`.
@@ -128,7 +130,7 @@ impl Channel {
                 missing_bytes: 0,
             });
         }
-        if let Some(Frame { bytes, arrival_ms: [start_ms, end_ms], previewed_bytes, next_preview_ms }) =
+        if let Some(Frame { bytes, arrival_ms: [start_ms, end_ms], previewed_bytes, next_preview_ms, .. }) =
             self.frames.front_mut()
             && bytes.len() >= MIN_PREVIEWED_BYTES
             && now_ms > if is_reset { *start_ms } else { *next_preview_ms }

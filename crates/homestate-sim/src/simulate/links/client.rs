@@ -38,7 +38,7 @@ enum Purpose {
     Ordinary,
     Paced,
     /// With the liveness of the connection that it replaces.
-    Hedge(Liveness),
+    Hedge(Box<Liveness>),
 }
 
 enum State {
@@ -157,7 +157,7 @@ impl Client {
         session.close();
         match end {
             SessionEnd::Congested => self.start_dial(Purpose::Paced, environment),
-            SessionEnd::Hedged => self.start_dial(Purpose::Hedge(session.liveness), environment),
+            SessionEnd::Hedged => self.start_dial(Purpose::Hedge(Box::new(session.liveness)), environment),
             SessionEnd::Failed(error) => self.wait_after_failure(&error, now_ms),
         }
     }

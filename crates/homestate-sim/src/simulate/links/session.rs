@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use homestate::{
     CloseReason, Error, Exchange, Options,
-    connection_policy::{Alarm, CongestionDetector, Liveness, Route, SessionResult},
+    connection_policy::{CongestionDetector, IdleMode, Liveness, Route, SessionResult, TimeoutAction},
     exchange::Event,
 };
 use homestate_core::wire::{AddressList, Message};
@@ -16,9 +16,6 @@ use super::{
     directory::Behavior,
 };
 use crate::simulate::{device::SimulatedDevice, socket::Socket};
-
-/// The kernel ends a silent connection after this long.
-pub const TCP_KEEPALIVE_TIMEOUT_MS: u64 = 21_000;
 
 pub enum SessionEnd {
     /// A reply waits behind the download.
@@ -63,15 +60,20 @@ impl Session {
         if is_paced {
             exchange.pace_download();
         }
+        let mut liveness = Liveness::new(round_trip, Options::default().keepalive_interval, environment.get_instant());
+        liveness.idle_mode = IdleMode::Heartbeats;
+        let mut channels = [UP, DOWN].map(|direction| Channel::new(&profile, direction));
+        let request = Message::SetHeartbeats { is_enabled: true };
+        channels[UP].send_message(&request, environment.cloud.now_ms).expect("a message is serializable");
         Some(Self {
             address: address.to_owned(),
             is_synchronized: false,
             profile,
             exchange,
-            liveness: Liveness::new(round_trip, Options::default().keepalive_interval, environment.get_instant()),
+            liveness,
             congestion: CongestionDetector::new(round_trip, is_paced),
             socket: environment.cloud.open_session(environment.household, device.store.get_principal().clone())?,
-            channels: [UP, DOWN].map(|direction| Channel::new(&profile, direction)),
+            channels,
             sent_list: None,
             hedge_bytes: 0,
             opened_ms: environment.cloud.now_ms,
@@ -142,6 +144,11 @@ impl Session {
         let mut messages = Vec::new();
         for Received { message, frame_bytes, missing_bytes } in frames {
             environment.log_message(device, "receives", &message);
+            if message == Message::Heartbeat {
+                environment.history.count_event("link.heartbeat");
+                self.liveness.record_heartbeat(now);
+                continue;
+            }
             self.congestion.record_message(&message, frame_bytes, missing_bytes, now);
             self.liveness.record_message(&message, now);
             match message {
@@ -171,35 +178,34 @@ impl Session {
                 bail!("the session at {} failed: {error}", self.address);
             }
         }
-        if self.cut_ms.is_some_and(|cut_ms| !self.profile.ends_silently || now_ms >= cut_ms + TCP_KEEPALIVE_TIMEOUT_MS)
-        {
+        if self.cut_ms.is_some() && !self.profile.ends_silently {
             return Ok(Some(SessionEnd::Failed(CloseReason::Unavailable.into())));
         }
         if self.congestion.is_reply_blocked(now) {
             environment.history.count_event("link.paced");
             return Ok(Some(SessionEnd::Congested));
         }
-        Ok(self.handle_alarm(environment))
+        Ok(self.handle_timeout(environment))
     }
 
-    fn handle_alarm(&mut self, environment: &mut Environment<'_>) -> Option<SessionEnd> {
+    fn handle_timeout(&mut self, environment: &mut Environment<'_>) -> Option<SessionEnd> {
         let now = environment.get_instant();
-        let (_, alarm) = Some(self.liveness.get_alarm()).filter(|(time, _)| *time <= now)?;
-        self.liveness.acknowledge_alarm(now);
-        match alarm {
-            Alarm::Probe => {
+        let (_, action) = Some(self.liveness.get_timeout()).filter(|(time, _)| *time <= now)?;
+        self.liveness.acknowledge_timeout(now);
+        match action {
+            TimeoutAction::Probe => {
                 self.exchange.send_probe();
                 self.revision = None;
                 None
             }
             // The next byte on a working connection cancels the second one.
-            Alarm::Hedge if self.cut_ms.is_none() => {
+            TimeoutAction::Hedge if self.cut_ms.is_none() => {
                 environment.history.count_event("link.needless_hedge");
                 self.hedge_bytes += HANDSHAKE_BYTES;
                 None
             }
-            Alarm::Hedge => Some(SessionEnd::Hedged),
-            Alarm::Abandon => Some(SessionEnd::Failed(CloseReason::Unavailable.into())),
+            TimeoutAction::Hedge => Some(SessionEnd::Hedged),
+            TimeoutAction::Abandon => Some(SessionEnd::Failed(CloseReason::Unavailable.into())),
         }
     }
 }

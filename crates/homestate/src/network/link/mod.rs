@@ -3,6 +3,8 @@
 //! The socket is read and written while a step runs on the blocking pool, so the next step finds
 //! all that arrived meanwhile and applies it under one disk sync.
 
+mod socket;
+
 use std::{
     future::poll_fn,
     pin::pin,
@@ -16,19 +18,21 @@ use homestate_core::{
     limits::MAX_MESSAGE_BYTES,
     wire::{AddressList, Message, resumption::MIN_PREVIEWED_BYTES},
 };
-use homestate_net::{Framed, TlsStream, decode_frame};
+use homestate_net::{Framed, TlsStream};
 use tokio::{
     io::AsyncWriteExt,
     sync::watch,
     time::{Duration, Instant},
 };
 
+use self::socket::{ReadState, WriteState};
 use super::{
-    BoxedStream, Context, SyncReport,
+    ApplicationState, BoxedStream, Context, SyncReport,
+    application_state::draw_background_interval,
     backoff::{SessionResult, apply_jitter},
     congestion::CongestionDetector,
     inbox::Inbox,
-    liveness::{Alarm, Liveness},
+    liveness::{IdleMode, Liveness, TimeoutAction},
     transport::translate_error,
 };
 use crate::{CloseReason, Error, Exchange, Result, StoreTransaction, exchange::Event, partial_messages};
@@ -50,31 +54,44 @@ pub(super) enum Work {
     Pace,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum StepDue {
+    /// Only input, a commit or a timer causes one.
+    OnEvent,
+    /// The last step stopped at its output limit.
+    OnOutputRoom,
+    Now,
+}
+
+enum Remote {
+    Cloud {
+        /// What this session has last sent in [`Message::SetHeartbeats`].
+        has_heartbeats: bool,
+        _guard: DisconnectGuard,
+    },
+    Peer {
+        /// The cloud's addresses, to pass on.
+        address_lists: watch::Receiver<AddressList>,
+    },
+}
+
 pub(super) struct Link {
     context: Arc<Context>,
     pub address: String,
-    is_cloud: bool,
     framed: Framed<TlsStream<BoxedStream>>,
+    read_state: ReadState,
+    write_state: WriteState,
     /// `None` only while a step runs.
     exchange: Option<Exchange>,
+    step_due: StepDue,
     round_trip: Duration,
     pub liveness: Liveness,
     congestion: CongestionDetector,
-    is_paced: bool,
     commits: watch::Receiver<u64>,
     action_changes: watch::Receiver<()>,
-    /// In a peer session, the cloud's addresses to pass on.
-    address_lists: Option<watch::Receiver<AddressList>>,
     inbox: Arc<Inbox>,
-    /// Reported after the messages that preceded it.
-    failure: Option<Error>,
-    /// Reported as `failure` is.
-    is_restart_requested: bool,
-    is_write_blocked: bool,
-    is_write_failed: bool,
-    /// The last step stopped at its output limit.
-    has_more_output: bool,
-    is_step_due: bool,
+    /// The reads of the socket that brought more than heartbeats.
+    pub input_count: u64,
     maintained_input_bytes: u64,
     reported: SyncReport,
     pub position: Position,
@@ -82,7 +99,7 @@ pub(super) struct Link {
     welcome_time: Option<Instant>,
     has_made_progress: bool,
     /// Is dropped after `exchange`.
-    _disconnect_guard: Option<DisconnectGuard>,
+    remote: Remote,
 }
 
 /// Starts [`enforce_send_deadlines`], however a link to the cloud ends.
@@ -114,46 +131,61 @@ impl Link {
         round_trip: Duration,
     ) -> Self {
         let keepalive_interval = apply_jitter(context.options.keepalive_interval, &*context.options.random);
-        let mut address_lists = (!exchange.is_cloud()).then(|| context.routing.lock().shared_list.subscribe());
-        address_lists.iter_mut().for_each(watch::Receiver::mark_changed);
+        let remote = if exchange.is_cloud() {
+            Remote::Cloud { has_heartbeats: false, _guard: DisconnectGuard(context.clone()) }
+        } else {
+            let mut address_lists = context.routing.lock().shared_list.subscribe();
+            address_lists.mark_changed();
+            Remote::Peer { address_lists }
+        };
         Self {
-            _disconnect_guard: exchange.is_cloud().then(|| DisconnectGuard(context.clone())),
-            address_lists,
-            welcome_time: None,
-            has_made_progress: false,
             context: context.clone(),
             address: address.to_owned(),
-            is_cloud: exchange.is_cloud(),
             framed: Framed::new(stream, MAX_MESSAGE_BYTES).with_previews(),
+            read_state: ReadState::Open,
+            write_state: WriteState::Flushed,
             exchange: Some(exchange.with_round_trip(round_trip)),
+            step_due: StepDue::Now,
             round_trip,
             liveness: Liveness::new(round_trip, keepalive_interval, Instant::now()),
             congestion: CongestionDetector::new(round_trip, false),
-            is_paced: false,
             commits: context.store.watch_commits(),
             action_changes: context.store.watch_actions(),
             inbox: Arc::default(),
-            failure: None,
-            is_restart_requested: false,
-            is_write_blocked: false,
-            is_write_failed: false,
-            has_more_output: false,
-            is_step_due: true,
+            input_count: 0,
             maintained_input_bytes: 0,
             reported: SyncReport::default(),
             position: 0,
+            welcome_time: None,
+            has_made_progress: false,
+            remote,
         }
+    }
+
+    fn is_cloud(&self) -> bool {
+        matches!(self.remote, Remote::Cloud { .. })
+    }
+
+    /// Sets what the idle cloud connection sends and expects, from the next step on.
+    pub fn set_application_state(&mut self, state: ApplicationState) {
+        self.liveness.idle_mode = match state {
+            ApplicationState::Foreground => IdleMode::Heartbeats,
+            ApplicationState::Background => {
+                IdleMode::Background(draw_background_interval(&*self.context.options.random))
+            }
+        };
+        self.step_due = StepDue::Now;
     }
 
     /// Returns the exchange for queueing something, and schedules the step that sends it.
     pub fn modify_exchange(&mut self) -> &mut Exchange {
-        self.is_step_due = true;
+        self.step_due = StepDue::Now;
         self.exchange.as_mut().expect("no step is running")
     }
 
     /// Makes the cloud send the whole download under a window. Call it before the first step.
     pub fn pace_download(&mut self) {
-        (self.is_paced, self.congestion) = (true, CongestionDetector::new(self.round_trip, true));
+        self.congestion = CongestionDetector::new(self.round_trip, true);
         self.modify_exchange().pace_download();
     }
 
@@ -161,12 +193,16 @@ impl Link {
     pub fn restart_session(&mut self) -> Result<()> {
         self.exchange = Some(Exchange::for_cloud().with_round_trip(self.round_trip));
         (self.reported.sent_writes, self.reported.received_writes) = (0, 0);
-        (self.is_restart_requested, self.has_more_output, self.is_step_due) = (false, false, true);
+        (self.read_state, self.step_due) = (ReadState::Open, StepDue::Now);
+        if let Remote::Cloud { has_heartbeats, .. } = &mut self.remote {
+            *has_heartbeats = false;
+        }
         (self.welcome_time, self.has_made_progress) = (None, false);
         self.liveness.restart(Instant::now());
-        self.congestion = CongestionDetector::new(self.round_trip, false);
-        if self.is_paced {
+        if self.congestion.is_paced() {
             self.pace_download();
+        } else {
+            self.congestion = CongestionDetector::new(self.round_trip, false);
         }
         self.framed.queue(&Message::Restart).map_err(|error| translate_error(&self.address, error))
     }
@@ -179,8 +215,10 @@ impl Link {
         self.get_exchange().is_awaiting_reply()
     }
 
-    pub fn get_received_bytes(&self) -> u64 {
-        self.framed.get_ref().get_received_bytes()
+    /// Reports whether the other side owes more than the answer to a ping.
+    pub fn has_pending_work(&self) -> bool {
+        let exchange = self.get_exchange();
+        exchange.has_unacknowledged_writes() || exchange.find_awaited_request().is_some()
     }
 
     /// Returns what the session has achieved, which is nothing if a step has failed.
@@ -219,68 +257,18 @@ impl Link {
         total.combine(std::mem::replace(&mut self.reported, total), u64::saturating_sub)
     }
 
-    fn set_archive_wait(&mut self, is_waiting: bool) {
-        if self.is_cloud && self.context.sync_state.borrow().is_awaiting_archive != is_waiting {
-            self.context.update_sync_state(|state| state.is_awaiting_archive = is_waiting);
-        }
-    }
-
-    /// Writes queued frames and reads into the inbox, as far as the socket allows.
-    fn poll_socket(&mut self, task_context: &mut task::Context<'_>) {
-        // After a failed write, the input still has the reason for the close.
-        if !self.is_write_failed {
-            let initial_bytes = self.framed.sent_bytes();
-            let result = self.framed.poll_flush(task_context);
-            if self.is_write_blocked && self.framed.sent_bytes() != initial_bytes {
-                self.liveness.record_output(Instant::now());
-            }
-            (self.is_write_blocked, self.is_write_failed) =
-                (result.is_pending(), matches!(result, Poll::Ready(Err(_))));
-        }
-        let initial_bytes = self.get_received_bytes();
-        while self.failure.is_none() && !self.is_restart_requested && self.inbox.has_room(task_context.waker()) {
-            let Poll::Ready(frame) = self.framed.poll_receive_frame(task_context) else { break };
-            let decoded = frame.and_then(|frame| Ok((decode_frame(&frame)?, frame.len())));
-            if let Ok((message @ (Message::AwaitingArchive | Message::Welcome(_) | Message::Response { .. }), _)) =
-                &decoded
-            {
-                self.set_archive_wait(matches!(message, Message::AwaitingArchive));
-            }
-            if let Ok((message, frame_bytes)) = &decoded {
-                let now = Instant::now();
-                self.liveness.record_message(message, now);
-                self.congestion.record_message(message, *frame_bytes, self.framed.get_missing_bytes(), now);
-                if self.is_cloud {
-                    *self.context.download_end_time.lock() = self.congestion.estimate_download_end();
-                }
-            }
-            match decoded {
-                Ok((Message::Restart, _)) if self.is_cloud => self.is_restart_requested = true,
-                Ok((message, _)) if self.is_cloud && message.is_keepalive() => {}
-                Ok((Message::Addresses(list), _)) => self.context.update_route(|route| match self.is_cloud {
-                    true => route.accept_from_cloud(list),
-                    false => route.book.accept_from_peer(list),
-                }),
-                Ok((message, frame_bytes)) => self.inbox.push_message(message, frame_bytes),
-                Err(error) => self.failure = Some(translate_error(&self.address, error)),
-            }
-        }
-        if self.get_received_bytes() != initial_bytes {
-            // After the step, the caller cancels its hedge.
-            self.is_step_due |= self.liveness.has_hedged();
-            self.liveness.record_input(Instant::now());
-        }
-    }
-
     /// Waits until a step is due or the other side is suspected. It is cancel safe.
     pub async fn wait_for_work(&mut self) -> Result<Work> {
         let store = &self.context.store;
         let deadline = self.get_exchange().get_deadline_ms().map(|deadline_ms| {
             let delay_ms = deadline_ms.saturating_sub(store.get_clock().get_boot_time().uptime_ms);
-            Instant::now() + Duration::from_millis(delay_ms).min(self.context.options.keepalive_interval)
+            Instant::now() + Duration::from_millis(delay_ms).min(self.liveness.get_keepalive_interval())
         });
         let (mut commits, mut action_changes) = (self.commits.clone(), self.action_changes.clone());
-        let mut address_lists = self.address_lists.clone();
+        let mut address_lists = match &self.remote {
+            Remote::Peer { address_lists } => Some(address_lists.clone()),
+            Remote::Cloud { .. } => None,
+        };
         let mut commit = pin!(async {
             tokio::select! {
                 _ = commits.changed() => {}
@@ -292,41 +280,42 @@ impl Link {
         poll_fn(|task_context| {
             self.poll_socket(task_context);
             if self.inbox.is_empty()
-                && let Some(error) = self.failure.take()
+                && let Some(error) = self.read_state.take_error()
             {
                 return Poll::Ready(Err(error));
             }
-            if self.inbox.is_empty() && self.is_restart_requested {
+            if self.inbox.is_empty() && matches!(self.read_state, ReadState::RestartRequested) {
                 return Poll::Ready(Ok(Work::Restart));
             }
             if self.inbox.is_empty() && self.congestion.is_reply_blocked(Instant::now()) {
                 return Poll::Ready(Ok(Work::Pace));
             }
-            let can_continue = self.has_more_output && self.framed.queued_bytes() < MAX_OUTPUT_BYTES / 2;
-            if self.is_step_due
+            let can_continue =
+                self.step_due == StepDue::OnOutputRoom && self.framed.queued_bytes() < MAX_OUTPUT_BYTES / 2;
+            if self.step_due == StepDue::Now
                 || !self.inbox.is_empty()
                 || can_continue
                 || commit.as_mut().poll(task_context).is_ready()
             {
                 return Poll::Ready(Ok(Work::Step));
             }
-            let (alarm_time, alarm) = self.liveness.get_alarm();
-            timer.as_mut().reset(deadline.map_or(alarm_time, |deadline| deadline.min(alarm_time)));
+            let (timeout_time, action) = self.liveness.get_timeout();
+            timer.as_mut().reset(deadline.map_or(timeout_time, |deadline| deadline.min(timeout_time)));
             task::ready!(timer.as_mut().poll(task_context));
-            Poll::Ready(if Instant::now() < alarm_time { Ok(Work::Step) } else { self.handle_alarm(alarm) })
+            Poll::Ready(if Instant::now() < timeout_time { Ok(Work::Step) } else { self.handle_timeout(action) })
         })
         .await
     }
 
-    fn handle_alarm(&mut self, alarm: Alarm) -> Result<Work> {
-        self.liveness.acknowledge_alarm(Instant::now());
-        match alarm {
-            Alarm::Probe => {
+    fn handle_timeout(&mut self, action: TimeoutAction) -> Result<Work> {
+        self.liveness.acknowledge_timeout(Instant::now());
+        match action {
+            TimeoutAction::Probe => {
                 self.modify_exchange().send_probe();
                 Ok(Work::Step)
             }
-            Alarm::Hedge => Ok(Work::Hedge),
-            Alarm::Abandon => {
+            TimeoutAction::Hedge => Ok(Work::Hedge),
+            TimeoutAction::Abandon => {
                 Err(Error::Connection { address: self.address.clone(), cause: "it stopped answering".to_owned() })
             }
         }
@@ -340,7 +329,7 @@ impl Link {
         let ((incoming, was_full), inbox) = (self.inbox.take_messages(), self.inbox.clone());
         let has_input = !incoming.is_empty();
         let max_output_bytes = MAX_OUTPUT_BYTES.saturating_sub(self.framed.queued_bytes());
-        self.is_step_due = false;
+        self.step_due = StepDue::OnEvent;
         self.action_changes.mark_unchanged();
         let needs_maintenance = self.framed.received_bytes() - self.maintained_input_bytes > MAINTENANCE_INPUT_BYTES;
         if needs_maintenance {
@@ -362,13 +351,15 @@ impl Link {
         })
         .await;
 
-        self.is_step_due |= *self.commits.borrow_and_update() > step.handled_commit_count;
+        if *self.commits.borrow_and_update() > step.handled_commit_count {
+            self.step_due = StepDue::Now;
+        } else if step.has_more {
+            self.step_due = self.step_due.max(StepDue::OnOutputRoom);
+        }
         if let Some(action_changes) = step.action_changes.take() {
             self.action_changes = action_changes;
         }
-        let changed_lists = self.address_lists.as_mut().filter(|lists| lists.has_changed().unwrap_or(false));
-        let address_list = changed_lists.map(|lists| lists.borrow_and_update().clone());
-        step.messages.extend(address_list.filter(|_| step.error.is_none()).map(Message::Addresses));
+        step.messages.extend(self.take_link_message().filter(|_| step.error.is_none()));
         if step.events.iter().any(|event| matches!(event, Event::Welcomed { .. })) {
             self.welcome_time = Some(Instant::now());
         }
@@ -388,14 +379,14 @@ impl Link {
             Instant::now(),
         );
         self.congestion.record_step(exchange.find_awaited_request(), Instant::now());
-        (self.exchange, self.has_more_output) = (Some(exchange), step.has_more);
+        self.exchange = Some(exchange);
         match step.error.or(queued.err().map(|error| translate_error(&self.address, error))) {
             Some(error) => {
                 // The same failure is likely to follow the same transfer in the next session.
                 if !matches!(error, Error::Closed(CloseReason::Unavailable)) {
                     (self.welcome_time, self.has_made_progress) = (None, false);
                 }
-                self.failure = Some(error);
+                self.read_state = ReadState::Failed(error);
                 self.inbox.take_messages();
             }
             None => self.position = step.position,
@@ -406,6 +397,19 @@ impl Link {
         step.events
     }
 
+    /// Returns what the link itself has to tell the other side.
+    fn take_link_message(&mut self) -> Option<Message> {
+        match &mut self.remote {
+            Remote::Cloud { has_heartbeats, .. } => {
+                let is_enabled = self.liveness.idle_mode == IdleMode::Heartbeats;
+                (std::mem::replace(has_heartbeats, is_enabled) != is_enabled)
+                    .then_some(Message::SetHeartbeats { is_enabled })
+            }
+            Remote::Peer { address_lists } => (address_lists.has_changed().unwrap_or(false))
+                .then(|| Message::Addresses(address_lists.borrow_and_update().clone())),
+        }
+    }
+
     /// Sends `Hello` and waits for the cloud's verdict on it, without applying anything.
     pub async fn wait_for_welcome(&mut self) -> Result<()> {
         self.run_step().await;
@@ -414,8 +418,10 @@ impl Link {
             match self.inbox.find_message(|message| !matches!(message, Message::LeaderHint { .. })) {
                 Some(Message::Close(reason)) => Poll::Ready(Err(reason.into())),
                 Some(_) => Poll::Ready(Ok(())),
-                None if self.is_restart_requested => Poll::Ready(Err(CloseReason::Unavailable.into())),
-                None => self.failure.take().map_or(Poll::Pending, |error| Poll::Ready(Err(error))),
+                None if matches!(self.read_state, ReadState::RestartRequested) => {
+                    Poll::Ready(Err(CloseReason::Unavailable.into()))
+                }
+                None => self.read_state.take_error().map_or(Poll::Pending, |error| Poll::Ready(Err(error))),
             }
         })
         .await

@@ -1,0 +1,85 @@
+//! Shows a device in the foreground that its leader is alive, and ends the sessions whose device is gone.
+//!
+//! A link that fails silently leaves a session that the node's kernel, a relaying node or a load balancer keeps open. A new
+//! session of the same device may also be a hedge or a copy of its store, so the older ones are pinged, and not closed
+//! at once. A session that gets heartbeats is pinged after a long silence too, so a suspended application stops getting them.
+
+use homestate_core::wire::{HEARTBEAT_INTERVAL_MS, Message};
+
+use super::{Ending, Host, HostIo, OutputBuffer, session::Session};
+
+/// Times are monotonic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Presence {
+    /// The session has had input since the last step.
+    Active,
+    Silent {
+        since_ms: u64,
+    },
+    /// The session ends unless it has input by then.
+    Probed {
+        deadline_ms: u64,
+    },
+}
+
+impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
+    pub fn start_probe(&mut self, io: &impl HostIo<Connection = Connection>, now_ms: u64, timeout_ms: u64) {
+        // Before `Welcome` a device expects no ping, so only its own input can keep the session.
+        let deadline_ms = now_ms + if self.is_welcomed { timeout_ms } else { io.get_limits().max_silence_ms };
+        if let Presence::Probed { deadline_ms: previous_ms } = &mut self.presence {
+            return *previous_ms = deadline_ms.min(*previous_ms);
+        }
+        if self.is_welcomed {
+            self.queue_message(io, Message::Ping { id: 0 });
+        }
+        self.presence = Presence::Probed { deadline_ms };
+    }
+
+    /// Returns the deadline of the probe, if one is running.
+    fn advance_presence(&mut self, io: &impl HostIo<Connection = Connection>, now_ms: u64) -> Option<u64> {
+        let max_silence_ms = io.get_limits().max_silence_ms;
+        match self.presence {
+            // The answer to a ping may be among the input that is not being read.
+            Presence::Probed { deadline_ms } if deadline_ms <= now_ms && self.is_input_paused(io.get_limits()) => {
+                self.presence = Presence::Silent { since_ms: now_ms };
+            }
+            Presence::Probed { deadline_ms } if deadline_ms <= now_ms => _ = self.ending.get_or_insert(Ending::Abort),
+            Presence::Active => self.presence = Presence::Silent { since_ms: now_ms },
+            Presence::Silent { since_ms } if self.has_heartbeats && since_ms + max_silence_ms <= now_ms => {
+                self.start_probe(io, now_ms, max_silence_ms);
+            }
+            Presence::Silent { .. } | Presence::Probed { .. } => {}
+        }
+        let Presence::Probed { deadline_ms } = self.presence else { return None };
+        Some(deadline_ms).filter(|_| self.ending.is_none())
+    }
+}
+
+impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> {
+    /// Sends the heartbeats that are due and advances the probes. Returns the time of the next of either.
+    pub(super) fn check_presence(
+        &mut self,
+        io: &impl HostIo<Connection = Connection, Charge = Charge>,
+        now_ms: u64,
+    ) -> Option<u64> {
+        let is_heartbeat_due = self.heartbeat_ms <= now_ms;
+        if is_heartbeat_due {
+            // A household's sessions share one timer. Its phase is fixed, so that a pause aligns no households.
+            let phase_ms = (now_ms + self.household.suffix % HEARTBEAT_INTERVAL_MS) % HEARTBEAT_INTERVAL_MS;
+            self.heartbeat_ms = now_ms + HEARTBEAT_INTERVAL_MS - phase_ms;
+        }
+        let wake_times_ms = self.sessions.iter_mut().flat_map(|session| {
+            let (was_flushed, has_heartbeats) =
+                (session.connection.is_flushed(), session.has_heartbeats && session.is_welcomed);
+            if is_heartbeat_due && has_heartbeats && was_flushed {
+                session.queue_message(io, Message::Heartbeat);
+            }
+            let deadline_ms = session.advance_presence(io, now_ms);
+            if was_flushed {
+                session.flush_output(io);
+            }
+            [deadline_ms, has_heartbeats.then_some(self.heartbeat_ms)]
+        });
+        wake_times_ms.flatten().min()
+    }
+}

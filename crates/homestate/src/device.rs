@@ -76,10 +76,12 @@ impl Device {
         .await;
     }
 
+    /// Returns the id that the cloud assigned at enrollment.
     pub fn get_device_id(&self) -> DeviceId {
         self.get_principal().device
     }
 
+    /// Returns the household that this device has joined.
     pub fn get_household_id(&self) -> HouseholdId {
         self.context.household
     }
@@ -101,6 +103,7 @@ impl Device {
         network::set_background_sync(&self.context, true);
     }
 
+    /// Undoes [`Self::start_background_sync`].
     pub fn stop_background_sync(&self) {
         network::set_background_sync(&self.context, false);
     }
@@ -116,6 +119,7 @@ impl Device {
         self.context.network_changes.send_replace(());
     }
 
+    /// Returns the current state of the cloud connection.
     pub fn get_sync_state(&self) -> SyncState {
         self.context.sync_state.borrow().clone()
     }

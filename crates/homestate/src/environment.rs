@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 /// A reading of a monotonic clock that counts suspend. It is comparable only within one boot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct BootTime {
+    /// Readings are comparable only within one boot.
     pub boot_id: u128,
+    /// The time since the boot, including suspend.
     pub uptime_ms: u64,
 }
 
@@ -28,18 +30,22 @@ impl BootTime {
     }
 }
 
+/// The store's source of time, which a simulation replaces.
 pub trait Clock: Debug + Send + Sync {
     /// Returns the wall clock in milliseconds since 1970. No safety property depends on it.
     fn get_wall_time_ms(&self) -> i64;
 
+    /// Returns a reading of the monotonic clock.
     fn get_boot_time(&self) -> BootTime;
 }
 
+/// The store's source of ids and nonces, which a simulation replaces.
 pub trait RandomSource: Debug + Send + Sync {
     /// Actor ids come from here, so two stores must never draw the same values.
     fn generate_u64(&self) -> u64;
 }
 
+/// The operating system's clocks.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SystemClock;
 
@@ -81,6 +87,7 @@ fn read_boot_uuid() -> Option<String> {
     std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()
 }
 
+/// The default [`RandomSource`], seeded by the operating system.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SystemRandom;
 
@@ -95,6 +102,7 @@ impl RandomSource for SystemRandom {
 pub struct SeededRandom(parking_lot::Mutex<rand::rngs::StdRng>);
 
 impl SeededRandom {
+    /// Equal seeds give equal sequences.
     pub fn new(seed: u64) -> Self {
         Self(parking_lot::Mutex::new(rand::SeedableRng::seed_from_u64(seed)))
     }

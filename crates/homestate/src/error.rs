@@ -6,8 +6,10 @@ use homestate_core::wire::CloseReason;
 
 const CORRUPTION_SUFFIX: &str = "; a sync repairs it";
 
+/// The result of this library's calls.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
+/// Why a call failed. A refused action is a status, and not an error.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// Invalid input, a denied permission, malformed data or a protocol violation.
@@ -19,35 +21,76 @@ pub enum Error {
     /// The repair would discard writes that may be intact. See [`crate::Options::accept_loss`].
     #[error("the store is damaged: {0}")]
     LossNotAccepted(String),
+    /// The directory has no store.
     #[error("{} holds no device; join a household first", .directory.display())]
-    NotJoined { directory: PathBuf },
+    NotJoined {
+        /// The store's directory.
+        directory: PathBuf,
+    },
+    /// A join was given the directory of an existing store.
     #[error("{} already holds a device", .directory.display())]
-    AlreadyJoined { directory: PathBuf },
+    AlreadyJoined {
+        /// The store's directory.
+        directory: PathBuf,
+    },
+    /// A store has one open handle at a time.
     #[error("the store in {} is locked: another process or handle has it open", .directory.display())]
-    Locked { directory: PathBuf },
+    Locked {
+        /// The store's directory.
+        directory: PathBuf,
+    },
+    /// The store is from a later release.
     #[error("the store has format version {found}, but this release reads version {supported}; it was not changed")]
-    UnsupportedFormat { found: u32, supported: u32 },
+    UnsupportedFormat {
+        /// The store's version.
+        found: u32,
+        /// This release's version.
+        supported: u32,
+    },
+    /// The store's volume has no room for the change.
     #[error("{}", homestate_core::Error::DiskFull)]
     DiskFull,
+    /// SQLite has failed.
     #[error("store failure: {0}")]
     Database(rusqlite::Error),
+    /// A file operation has failed.
     #[error(transparent)]
     Io(#[from] io::Error),
     /// The connection could not be made, or it broke.
     #[error("connection to {address} failed: {cause}")]
-    Connection { address: String, cause: String },
+    Connection {
+        /// The other side's host and port.
+        address: String,
+        /// A description for people.
+        cause: String,
+    },
     /// The other side failed authentication, or refused this device's credentials or protocol version.
     #[error("{address} refused the connection or is not trusted: {cause}")]
-    Untrusted { address: String, cause: String },
+    Untrusted {
+        /// The other side's host and port.
+        address: String,
+        /// A description for people.
+        cause: String,
+    },
+    /// The next connection renews the certificate.
     #[error("the device's certificate has expired and must be renewed")]
     CertificateExpired,
+    /// The call followed the closing of the device.
     #[error("the device was closed")]
     DeviceClosed,
     /// The other side ended the session.
     #[error(transparent)]
     Closed(#[from] CloseReason),
+    /// The operation may still take effect.
     #[error("{operation} timed out after {timeout_ms} ms: {cause}")]
-    Timeout { operation: &'static str, timeout_ms: u64, cause: String },
+    Timeout {
+        /// What timed out.
+        operation: &'static str,
+        /// How long it waited.
+        timeout_ms: u64,
+        /// A description for people.
+        cause: String,
+    },
 }
 
 impl Error {

@@ -27,10 +27,12 @@ const MAX_SYNC_PINGS: u32 = 16;
 /// Only a ping resets the copy's staleness, so even a connection that is never silent sends one.
 const MAX_PING_INTERVAL_MS: u64 = 300_000;
 
+/// What a step reports to its driver.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
     /// The other side accepted the session. Its log ends at `head`.
     Welcomed {
+        /// The end of the other side's log.
         head: Position,
     },
     /// Each side has what the other held at the start.
@@ -39,14 +41,19 @@ pub enum Event {
     SyncCompleted,
     /// Answers [`Exchange::send_request`].
     Response {
+        /// As [`Exchange::send_request`] returned it.
         id: u64,
+        /// The authority's answer.
         result: core::Result<Response>,
     },
     /// The cloud was restored, and the writes after `fork` upload again.
     Rewound {
+        /// The last position that both logs share.
         fork: Position,
     },
+    /// The node that leads the household's shard, for the next connection.
     LeaderHint {
+        /// Its host and port.
         address: String,
     },
 }
@@ -56,6 +63,7 @@ pub enum Event {
 pub struct Step {
     /// To send, in order.
     pub messages: Vec<Message>,
+    /// In the order of their occurrence.
     pub events: Vec<Event>,
     /// The step stopped at its output limit. Run another once the messages are sent.
     pub has_more: bool,
@@ -77,6 +85,7 @@ enum Counterpart {
     Peer(DeviceId),
 }
 
+/// The protocol logic of one connection. Its driver moves the messages and calls [`Self::run_step`].
 #[derive(Debug)]
 pub struct Exchange {
     session: Session,
@@ -214,10 +223,12 @@ impl Exchange {
         self.session.find_awaited_request()
     }
 
+    /// Reports whether the other side has yet to acknowledge a sent write.
     pub fn has_unacknowledged_writes(&self) -> bool {
         self.session.has_unacknowledged_writes()
     }
 
+    /// Returns the session's counts of writes.
     pub fn get_statistics(&self) -> Statistics {
         self.session.get_statistics()
     }

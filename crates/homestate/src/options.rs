@@ -7,9 +7,12 @@ use crate::{
     action::{FileGuard, RollbackGuard},
 };
 
+/// The settings of one open store.
 #[derive(Clone)]
 pub struct Options {
+    /// The source of wall and monotonic time.
     pub clock: Arc<dyn Clock>,
+    /// The source of actor ids, holder ids and nonces.
     pub random: Arc<dyn RandomSource>,
     /// Detects a restored or copied store. It must be outside the store directory and its backups.
     pub guard: Arc<dyn RollbackGuard>,

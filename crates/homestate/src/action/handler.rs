@@ -17,6 +17,7 @@ pub type EffectCapacity = Box<dyn FnMut(&str, &str) -> bool>;
 /// Return `failed` only if it is certain that nothing happened, and `unknown` for any other error.
 /// A panic, a timeout or the end of the process is `unknown` too. An async closure is a handler.
 pub trait EffectHandler: Send + Sync {
+    /// Runs `effect`, whose start record is durable.
     fn run_effect(&self, effect: Effect) -> BoxFuture<'_, EffectResult>;
 
     /// An action is held, unsent, while this returns false. It must not call the device.
@@ -47,6 +48,7 @@ pub trait EffectHandler: Send + Sync {
     /// `permit_expiry` is [`StartedEffect::permit_expiry`].
     fn accept_effect(&self, _effect: &Effect, _permit_expiry: Option<BootTime>) {}
 
+    /// Returns how long an effect may run before it is `unknown`.
     fn get_timeout(&self) -> Duration {
         DEFAULT_TIMEOUT
     }
@@ -69,7 +71,9 @@ where
 /// An effect whose start record is durable. Run it at once, and pass the result to
 /// [`crate::Store::finish_effect`].
 pub struct StartedEffect {
+    /// The action's request id, kind, spend and payload.
     pub effect: Effect,
+    /// The handler that has accepted the effect.
     pub handler: Arc<dyn EffectHandler>,
     /// From then on the effect must not run: call [`crate::Store::postpone_effect`]. A local commit has no permit.
     pub permit_expiry: Option<BootTime>,

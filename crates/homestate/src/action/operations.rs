@@ -208,6 +208,7 @@ impl Store {
         drop(self.actions.lock());
     }
 
+    /// Returns the household's policy as this replica knows it.
     pub fn get_policy(&self) -> Result<Policy> {
         self.read(|transaction| Ok(contract::get_policy(transaction)?))
     }
@@ -220,6 +221,7 @@ impl Store {
         })
     }
 
+    /// Returns every budget as this replica knows it.
     pub fn list_budgets(&self) -> Result<Vec<BudgetStatus>> {
         self.actions.lock().run_query(self, |step, _| {
             let holder = get_spending_holder(step)?;

@@ -15,6 +15,7 @@ pub struct Plan<'a> {
 }
 
 impl Store {
+    /// Starts recording reads for an action.
     pub fn begin_plan(&self) -> Plan<'_> {
         Plan { store: self, reads: Vec::new() }
     }

@@ -20,6 +20,7 @@ use crate::{Device, Error, Result};
 const SERVICE_TYPE: &str = "_homestate._tcp.local.";
 const HOUSEHOLD_PROPERTY: &str = "household";
 
+/// How a device announces itself to peers on the local network, and finds them.
 #[derive(Clone, Debug)]
 pub struct DiscoveryOptions {
     /// Uses only the IPv4 loopback interface. Implied by a listener on a loopback address.

@@ -46,7 +46,8 @@ pub(crate) use self::{
 };
 use crate::{Options, Result, Store};
 
-/// The decisions of a device's connection to its cloud, without I/O, for simulators and custom transports.
+/// The decisions of a connection to the cloud, without I/O, for the simulator.
+#[doc(hidden)]
 pub mod connection_policy {
     pub use homestate_net::Priority;
 

@@ -35,6 +35,7 @@ pub struct PeerListener {
 }
 
 impl PeerListener {
+    /// Returns the address on which peers connect.
     pub fn get_address(&self) -> SocketAddr {
         self.local_address
     }

@@ -3,6 +3,7 @@
 use homestate_core::Position;
 use serde::{Deserialize, Serialize};
 
+/// How far the connection to the cloud has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ConnectionPhase {
@@ -22,6 +23,7 @@ pub enum ConnectionPhase {
 /// The state of the connection to the cloud.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SyncState {
+    /// The progress of the current connection.
     pub phase: ConnectionPhase,
     /// The node of the current session.
     pub address: Option<String>,
@@ -54,9 +56,13 @@ impl SyncState {
 /// The user writes and the frame bytes, without TLS overhead, that one sync exchanged.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SyncReport {
+    /// The number of uploaded writes.
     pub sent_writes: u64,
+    /// The number of downloaded writes.
     pub received_writes: u64,
+    /// The size of the upload.
     pub sent_bytes: u64,
+    /// The size of the download.
     pub received_bytes: u64,
 }
 

@@ -10,9 +10,11 @@ use crate::{Device, Error, Result};
 /// How a sync with a deadline ended.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SyncOutcome {
+    /// What was transferred, also if the sync is incomplete.
     pub report: SyncReport,
     /// Why the exchange was not complete at the deadline, or `None` if it was.
     pub incomplete_cause: Option<String>,
+    /// What a later sync has left to do.
     pub remaining: RemainingWork,
 }
 
@@ -21,6 +23,7 @@ pub struct SyncOutcome {
 pub struct RemainingWork {
     /// The writes that the cloud has not confirmed.
     pub unsynced_writes: u64,
+    /// This device's actions that have no decision.
     pub held_actions: u64,
     /// At most this many writes of the other side's log are missing. `None` if it did not answer.
     pub unreceived_writes: Option<u64>,
@@ -34,6 +37,7 @@ impl fmt::Display for RemainingWork {
 }
 
 impl SyncOutcome {
+    /// Reports whether the sync finished within its time limit.
     pub fn is_complete(&self) -> bool {
         self.incomplete_cause.is_none()
     }

@@ -13,12 +13,15 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) const CLOUD_ADVICE: &str = "check the network, or use `homestate cloud set` if the cloud has moved";
 const PROXY_VARIABLE: &str = "HOMESTATE_PROXY";
 
+/// A reliable, ordered connection, over which the library runs TLS.
 pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<S: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for S {}
 
+/// The result of a [`Dialer`].
 pub type BoxedStream = Box<dyn ByteStream>;
 
+/// Opens the connections to the cloud and to peers.
 pub trait Dialer: Send + Sync {
     /// Opens a stream to the node at `address`, which is `host:port`. The caller applies
     /// [`Self::get_timeout`], and takes the duration as an estimate of the round trip.
@@ -29,6 +32,7 @@ pub trait Dialer: Send + Sync {
         self.dial(address)
     }
 
+    /// Returns the time limit of one connection attempt.
     fn get_timeout(&self) -> Duration {
         STEP_TIMEOUT
     }

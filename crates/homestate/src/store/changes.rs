@@ -17,18 +17,24 @@ use crate::{Error, Result};
 /// A put or delete that became visible on this device. Read the item for its current versions.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
 pub struct Change {
+    /// The key that was written.
     pub key: String,
+    /// The write's version.
     pub version: Version,
+    /// The write's author.
     pub device: DeviceId,
+    /// The write is a delete, and not a put.
     pub is_delete: bool,
 }
 
+/// The result of [`Store::read_changes`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChangePage {
     /// In causal order. A write that was superseded and compacted may be omitted.
     pub changes: Vec<Change>,
     /// Resumes after these changes.
     pub token: ReadToken,
+    /// Further changes follow `token`.
     pub has_more: bool,
     /// The changes are unknown, because the cursor is below the purge horizon or a store or the
     /// cloud was restored. List the prefix again.

@@ -236,18 +236,22 @@ impl Store {
         Ok(store)
     }
 
+    /// Returns the device, member and role of this store.
     pub fn get_principal(&self) -> &Principal {
         &self.principal
     }
 
+    /// Returns the household that this store replicates.
     pub fn get_household_id(&self) -> HouseholdId {
         self.household
     }
 
+    /// Returns [`Options::clock`].
     pub fn get_clock(&self) -> &dyn Clock {
         &*self.clock
     }
 
+    /// Returns [`Options::random`].
     pub fn get_random(&self) -> &dyn RandomSource {
         &*self.random
     }

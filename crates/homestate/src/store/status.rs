@@ -11,11 +11,14 @@ use super::{
 };
 use crate::Result;
 
+/// The result of [`Store::get_status`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Status {
     /// The writes, relayed ones included, that the cloud has not confirmed.
     pub unsynced_writes: u64,
+    /// This device's actions that have no decision.
     pub held_actions: u64,
+    /// The items that have several live versions.
     pub conflict_count: u64,
     /// The size of the database file and its WAL.
     pub stored_bytes: u64,
@@ -23,6 +26,7 @@ pub struct Status {
     pub live_bytes: u64,
     /// The part of `live_bytes` that counts against `quota_bytes`.
     pub used_bytes: u64,
+    /// The household's storage quota.
     pub quota_bytes: u64,
     /// The end of the visible part of the household log.
     pub position: Position,
@@ -33,12 +37,14 @@ pub struct Status {
 /// The highest sequence of every actor. Its size follows the number of opens that wrote.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct VersionSummary {
+    /// The writes that reads of this store reflect.
     pub visible: VersionVector,
     /// The visible writes that the cloud durably has.
     pub confirmed: VersionVector,
 }
 
 impl Store {
+    /// Returns the store's counts and sizes.
     pub fn get_status(&self) -> Result<Status> {
         self.read(|transaction| {
             let held_actions = crate::action::count_held_actions(transaction)?;
@@ -91,6 +97,7 @@ impl Store {
         })
     }
 
+    /// Returns which writes the store shows, and which the cloud has confirmed.
     pub fn get_version_summary(&self) -> Result<VersionSummary> {
         self.read(|transaction| {
             let entries = transaction.state.actors.read_entries(transaction.connection, 0)?;

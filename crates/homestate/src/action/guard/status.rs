@@ -6,6 +6,7 @@ use homestate_core::{contract::Spend, escrow};
 
 use crate::{Error, Result, Store};
 
+/// The result of [`Store::get_guard_status`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GuardStatus {
     /// `None` for a guard that is not a [`super::FileGuard`], or that cannot be read.
@@ -20,6 +21,7 @@ pub struct GuardStatus {
 }
 
 impl Store {
+    /// Returns where the rollback guard is, and whether it keeps actions from running offline.
     pub fn get_guard_status(&self) -> Result<GuardStatus> {
         let mut coordinator = self.actions.lock();
         if let Err(error) = coordinator.load_state(self) {

@@ -44,6 +44,11 @@ pub fn validate_prefix(prefix: &str) -> Result<()> {
     }
 }
 
+/// Returns what a write counts toward [`MAX_TRANSACTION_BYTES`].
+pub fn count_write_bytes(key: &str, value: Option<&[u8]>) -> usize {
+    key.len() + value.map_or(0, <[u8]>::len) + WRITE_OVERHEAD_BYTES
+}
+
 /// Checks the keys, values and total size of one transaction. A delete has no value.
 pub fn validate_transaction<'a>(writes: impl IntoIterator<Item = (&'a str, Option<&'a [u8]>)>) -> Result<()> {
     let mut total_bytes = 0;
@@ -51,12 +56,12 @@ pub fn validate_transaction<'a>(writes: impl IntoIterator<Item = (&'a str, Optio
         let value_bytes = value.map_or(0, <[u8]>::len);
         validate_key(key)?;
         validate_size("value", value_bytes, MAX_VALUE_BYTES)?;
-        total_bytes += key.len() + value_bytes + WRITE_OVERHEAD_BYTES;
+        total_bytes += count_write_bytes(key, value);
     }
     validate_size("transaction", total_bytes, MAX_TRANSACTION_BYTES)
 }
 
-pub(crate) fn validate_size(name: &str, byte_count: usize, limit: usize) -> Result<()> {
+pub fn validate_size(name: &str, byte_count: usize, limit: usize) -> Result<()> {
     if byte_count > limit {
         return Err(Error::InvalidInput(format!("{name} is {byte_count} bytes; the limit is {limit} bytes")));
     }

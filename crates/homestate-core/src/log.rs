@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{catch_up_ends::CatchUpEndCache, takeovers::Takeovers};
 use crate::{
-    ActorId, Cursor, DeviceId, Knowledge, Position, Result, Version,
+    ActorId, Cursor, DeviceId, Error, Knowledge, Position, Result, Version,
     batch::{Batch, Entry, Operation},
     knowledge::{EpochHistory, VersionVector},
     record::Record,
@@ -142,6 +142,14 @@ pub enum RequiredBatch {
 pub struct Withholding {
     pub positions: RoaringTreemap,
     pub required_writes: VersionVector,
+}
+
+impl Withholding {
+    /// Returns the error of a sender that can neither withhold a deleted value nor send it.
+    pub fn build_refusal() -> Error {
+        let cause = "a new device would receive a deleted value that the cloud has yet to get; sync either device with the cloud first";
+        Error::Protocol(cause.to_owned())
+    }
 }
 
 /// A live write without its value.

@@ -104,8 +104,8 @@ impl LocalBackend {
     }
 
     pub fn import_lines(&self, input: impl BufRead) -> Result<Imported> {
-        let result = block_in_place(|| self.device.import_as(self.caller.clone(), input));
-        Ok(Imported { imported_writes: result? })
+        let summary = block_in_place(|| self.device.import_as(self.caller.clone(), input))?;
+        Ok(Imported { imported_writes: summary.write_count, transaction_count: summary.transaction_count })
     }
 
     /// Returns the device for an operation that needs the cloud.

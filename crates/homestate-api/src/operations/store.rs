@@ -110,4 +110,6 @@ impl ExecuteOnDevice for ListUnsynced {
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Imported {
     pub imported_writes: u64,
+    /// More than 1 if the import exceeds 8 MiB. Other replicas may then show a part of it.
+    pub transaction_count: u64,
 }

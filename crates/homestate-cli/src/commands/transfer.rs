@@ -54,7 +54,15 @@ pub async fn run_import(arguments: ImportArgs, directory: &DirectoryArgs) -> Res
         }
     };
     let imported = result.with_context(|| format!("cannot import {}", input::describe_path(&arguments.file)))?;
-    Ok(Output::new(&imported, format!("Imported {} writes.", imported.imported_writes)))
+    let text = match (imported.imported_writes, imported.transaction_count) {
+        (write_count, 0 | 1) => format!("Imported {write_count} writes."),
+        (write_count, count) => {
+            format!(
+                "Imported {write_count} writes as {count} transactions. Other replicas show them one after another."
+            )
+        }
+    };
+    Ok(Output::new(&imported, text))
 }
 
 pub async fn run_export(target: &Target) -> Result<Output> {

@@ -285,7 +285,13 @@ impl LogSender {
         }
         let has_initial_head = stored_records.iter().any(|record| record.positions.get_last() == self.initial_head);
         let last_position = stored_records.last().map_or(head.position, |record| record.positions.get_last());
-        let last_position = last_position.min(head.position);
+        let mut last_position = last_position.min(head.position);
+        // Since the interrupted chunk was built, a compaction may have dropped its last writes.
+        if let Some(end) = end.filter(|end| (last_position + 1..=head.position).contains(end))
+            && log.read_records(last_position, 1)?.first().is_none_or(|next| next.positions.get_first() > end)
+        {
+            last_position = end;
+        }
         let through = end.or(has_initial_head.then_some(self.initial_head)).unwrap_or(last_position).min(last_position);
         let is_oversized = stored_records.iter().any(Record::is_oversized);
         if is_oversized {

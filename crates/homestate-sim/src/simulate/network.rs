@@ -8,6 +8,7 @@ use homestate_check::history::{Operation, Replica, SyncDirection};
 use homestate_core::{
     HouseholdId,
     escrow::HolderId,
+    log::Withholding,
     request::{Request, Response},
     restore::StoreId,
     wire::{CloseReason, Message},
@@ -224,6 +225,10 @@ impl Endpoint {
                 if self.may_have_lost_upload && error.to_string().contains("another session replaced") =>
             {
                 context.history.count_event("sync.partial_upload_replaced");
+                Ok(false)
+            }
+            Some(error) if error.to_string().contains(&Withholding::build_refusal().to_string()) => {
+                context.history.count_event("sync.new_device_refused");
                 Ok(false)
             }
             Some(error) if context.generation > 0 && is_divergence(&error) => {

@@ -172,6 +172,9 @@ impl StoreTransaction<'_> {
         contract::check_write_permission(self, principal, std::slice::from_ref(&write))?;
         self.check_quota(std::slice::from_ref(&write))?;
         let version = self.add_local_write(&write)?;
+        // Several calls may share one replicated transaction.
+        self.user_write_bytes += limits::count_write_bytes(&write.key, write.value.as_deref());
+        limits::validate_size("transaction", self.user_write_bytes, limits::MAX_TRANSACTION_BYTES)?;
         self.record_item_write(&write, version).map(|()| version)
     }
 

@@ -42,6 +42,8 @@ pub struct StoreTransaction<'a> {
     pub(super) last_local_version: Option<Version>,
     /// The row of the last local write, until it is marked as the end of its transaction.
     unterminated_id: Option<i64>,
+    /// The size of the user writes in that replicated transaction.
+    pub(super) user_write_bytes: usize,
     /// A sync session may read items during a repair.
     pub(super) is_in_session: bool,
     /// `None` for the store's handle.
@@ -73,6 +75,7 @@ impl<'a> StoreTransaction<'a> {
             updates: UpdateBuffer::default(),
             last_local_version,
             unterminated_id: None,
+            user_write_bytes: 0,
             is_in_session: false,
             caller: None,
             caller_writes: Vec::new(),
@@ -147,6 +150,7 @@ impl<'a> StoreTransaction<'a> {
 
     /// Ends the replicated transaction of the local writes so far. Later writes form another.
     pub(crate) fn end_local_transaction(&mut self) -> Result<()> {
+        self.user_write_bytes = 0;
         self.unterminated_id.take().map_or(Ok(()), |id| pending::end_transaction(self.connection, id))
     }
 

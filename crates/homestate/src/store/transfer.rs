@@ -5,27 +5,23 @@
 //! `"deleted": true` for a delete. Importing those lines recreates the conflict. A line with
 //! `"replaces_conflict": true` also supersedes the versions of a conflict that the importer has.
 
+mod import;
 mod records;
 
-use std::{
-    io::{self, BufRead},
-    sync::Arc,
-};
+use std::{io, sync::Arc};
 
 use base64::{Engine, engine::general_purpose::STANDARD};
 use bytes::Bytes;
 use homestate_core::{
     DeviceId, Knowledge, Version,
     contract::JsonText,
-    item::{CausalContext, Item, LiveVersion, PreparedWrite},
+    item::{Item, LiveVersion},
     limits,
     token::ReadToken,
-    view::ItemView,
 };
 use serde::{Deserialize, Serialize};
 
-use self::records::RecordReader;
-use super::{Caller, Store, StoreTransaction, Write, index::RowFilter, integrity::SalvagedItems};
+use super::{Caller, Store, Write, index::RowFilter, integrity::SalvagedItems};
 use crate::{Error, Result};
 
 /// JSON escapes a control character in six bytes.
@@ -100,16 +96,6 @@ fn write_salvaged_items(salvaged: &SalvagedItems, output: &mut impl io::Write) -
     Ok(salvaged.items.iter().map(|item| item.versions.len() as u64).sum())
 }
 
-/// The state between the lines of one item.
-struct ItemImport {
-    /// The first line takes its `supersedes`.
-    basis: CausalContext,
-    /// If the item was in conflict before the import, its versions that no line has superseded.
-    remaining_versions: Vec<LiveVersion>,
-    /// The size of the item's lines in the open transaction.
-    transaction_bytes: usize,
-}
-
 impl Store {
     /// Writes the lines that an export has for `item`.
     pub fn write_export_lines(item: &Item, output: &mut impl io::Write) -> io::Result<()> {
@@ -119,36 +105,6 @@ impl Store {
     /// As [`Self::write_export_lines`]. Importing these lines also replaces a conflict.
     pub fn write_undo_lines(item: &Item, output: &mut impl io::Write) -> io::Result<()> {
         write_lines(item, true, output)
-    }
-
-    /// Saves every line of `input`, or none if one is invalid, and returns their number. The lines of one item
-    /// replicate as one transaction, as far as they fit one.
-    pub fn import(&self, input: impl BufRead) -> Result<u64> {
-        self.import_as(None, input)
-    }
-
-    /// As [`Self::import`]. The writes are those of `caller`, or of this handle if it is `None`.
-    pub fn import_as(&self, caller: Option<Arc<Caller>>, input: impl BufRead) -> Result<u64> {
-        self.write(|transaction| {
-            transaction.caller = caller;
-            let (mut records, mut write_count) = (RecordReader::new(input, MAX_LINE_BYTES), 0);
-            let mut conflict: Option<(String, ItemImport)> = None;
-            while let Some((line_number, line)) = records.read_record::<Line>()? {
-                let build_error = |cause| Error::from_invalid_input(format!("line {line_number}: {cause}"));
-                let continued = conflict.take().filter(|(key, _)| line.conflict && *key == line.key);
-                let (is_conflict, replaces_conflict) = (line.conflict, line.replaces_conflict);
-                let write = line.into_write().map_err(build_error)?;
-                let mut import = match continued {
-                    Some((_, import)) => import,
-                    None => transaction.begin_item_import(&write, is_conflict, replaces_conflict)?,
-                };
-                let conflict_key = is_conflict.then(|| write.key.clone());
-                transaction.import_write(write, &mut import)?;
-                conflict = conflict_key.map(|key| (key, import));
-                write_count += 1;
-            }
-            Ok(write_count)
-        })
     }
 
     /// Writes one snapshot of all items to `output`, and returns the number of lines. A slow `output` delays no
@@ -194,43 +150,5 @@ impl Store {
             output.flush()?;
             Ok((line_count, token))
         })
-    }
-}
-
-impl StoreTransaction<'_> {
-    fn begin_item_import(&mut self, write: &Write, is_conflict: bool, replaces_conflict: bool) -> Result<ItemImport> {
-        self.end_local_transaction()?;
-        let mut import = ItemImport {
-            basis: self.prepare_write(write)?.basis,
-            remaining_versions: Vec::new(),
-            transaction_bytes: 0,
-        };
-        if is_conflict || replaces_conflict {
-            let item = self.get_item(&write.key)?;
-            if item.is_conflict() && replaces_conflict {
-                import.basis =
-                    CausalContext { supersedes: item.get_version_ids(), read_position: self.state.head.position };
-            } else if item.is_conflict() {
-                let is_remaining = |live: &LiveVersion| !import.basis.supersedes.contains(&live.version);
-                import.remaining_versions = item.versions.into_iter().filter(is_remaining).collect();
-            }
-        }
-        Ok(import)
-    }
-
-    /// The line also supersedes the remaining versions that have its value, which it would otherwise repeat.
-    fn import_write(&mut self, Write { key, value, .. }: Write, import: &mut ItemImport) -> Result<()> {
-        let mut supersedes = std::mem::take(&mut import.basis.supersedes);
-        supersedes
-            .extend(import.remaining_versions.extract_if(.., |live| live.value == value).map(|live| live.version));
-        supersedes.sort_unstable();
-        let basis = CausalContext { supersedes, read_position: import.basis.read_position };
-        let write_bytes = key.len() + value.as_ref().map_or(0, Bytes::len) + limits::WRITE_OVERHEAD_BYTES;
-        import.transaction_bytes += write_bytes;
-        if import.transaction_bytes > limits::MAX_TRANSACTION_BYTES {
-            self.end_local_transaction()?;
-            import.transaction_bytes = write_bytes;
-        }
-        self.add_permitted_write(PreparedWrite { key, value, basis }).map(drop)
     }
 }

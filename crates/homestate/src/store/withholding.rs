@@ -8,12 +8,14 @@
 //! one of those puts has a position.
 //!
 //! A pending put is withheld only if its own device supersedes it, with no lesser rights. The authority may find any other
-//! write unauthorized, and then keeps the put's value, which it must be able to get from any replica.
+//! write unauthorized, and then keeps the put's value, which it must be able to get from any replica. So a new
+//! replica is refused while a pending delete has removed such a value.
 
 use std::{collections::BTreeMap, ops::ControlFlow};
 
+use homestate_core as core;
 use homestate_core::{
-    self as core, ActorId, DeviceId, Version,
+    ActorId, DeviceId, Version,
     batch::{Batch, BatchBuilder, Operation, WriteHeader},
     delegation::{Delegation, DelegationScope},
     knowledge::VersionVector,
@@ -22,7 +24,7 @@ use homestate_core::{
     system::is_system_key,
     view::ItemView,
 };
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -224,9 +226,17 @@ impl StoreTransaction<'_> {
         self.flush_index()?;
         let (mut prefix, mut withholding) = (PendingPrefix::default(), Withholding::default());
         let (mut later_versions, mut selected_count, mut has_new_withheld) = (VersionVector::default(), 0, false);
+        // The writes that have replaced a put which cannot be withheld, and their successors.
+        let (mut successors, mut has_deleted_value, mut has_shared_write) = (FxHashSet::default(), false, false);
         self.scan_pending(|header, value| {
             let withheld_count = prefix.withheld.len();
             prefix.push_write(&header, value.len());
+            if header.supersedes.iter().any(|version| prefix.puts.contains_key(version) || successors.contains(version))
+            {
+                successors.insert(header.version);
+                has_deleted_value |= header.operation == Operation::Delete;
+            }
+            has_shared_write |= held.contains(header.version);
             later_versions.insert(header.version);
             has_new_withheld |= prefix.withheld.len() > withheld_count && !held.contains(header.version);
             if header.ends_transaction && has_new_withheld && prefix.raw_bytes <= MAX_TRANSACTION_BYTES {
@@ -236,6 +246,10 @@ impl StoreTransaction<'_> {
             let is_full = prefix.write_count * WRITE_OVERHEAD_BYTES > MAX_TRANSACTION_BYTES;
             Ok(if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
         })?;
+        // A receiver that has one of the pending writes has synchronized with a peer before, and so is not new.
+        if has_deleted_value && !has_shared_write {
+            return Err(Withholding::build_refusal().into());
+        }
         if selected_count > 0 {
             let is_withheld = |version| prefix.withheld.get(&version).is_some_and(|count| *count <= selected_count);
             index::scan_rows(self.connection, &KeyRange::for_all_keys(), RowFilter::All, |_, row, _| {

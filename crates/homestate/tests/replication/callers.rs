@@ -248,5 +248,5 @@ fn the_versions_of_an_imported_conflict_replicate_together() {
         write_counts.push(batch.get_write_count());
     }
     // The versions of `d` exceed one transaction.
-    assert_eq!(write_counts, [2, 3, 1, 7, 2]);
+    assert_eq!(write_counts, [2 + 3 + 1 + 7, 2]);
 }

@@ -11,7 +11,11 @@ use std::{
 
 use homestate::{
     BootTime, Clock, Options, Store, SystemClock, Write,
-    core::log::{LogSource, Replica},
+    core::{
+        batch::Operation,
+        log::{LogSource, Replica},
+        view::ItemView,
+    },
 };
 use rand::{SeedableRng, rngs::StdRng};
 
@@ -391,14 +395,47 @@ fn peer_whose_large_backlog_precedes_its_first_catch_up_serves_a_catch_up_with_t
     }
 }
 
+/// The phone's value is pending on the hub, which has deleted it.
+fn delete_relayed_value(network: &mut Network, is_overwritten_first: bool) {
+    network.stores[PHONE].put("door-code", "1234").unwrap();
+    network.try_sync(PHONE, Some(HUB)).unwrap();
+    if is_overwritten_first {
+        network.stores[HUB].get("door-code").unwrap();
+        network.stores[HUB].put("door-code", "5678").unwrap();
+    }
+    network.stores[HUB].delete("door-code").unwrap();
+}
+
 #[test]
-fn value_that_a_removed_device_deleted_survives_if_only_a_new_device_uploads_both_writes() {
+fn peer_refuses_a_new_device_until_the_cloud_has_a_value_that_another_device_deleted() {
+    for is_overwritten_first in [false, true] {
+        let (mut network, tablet) = (Network::new(4), 3);
+        network.enroll_devices();
+        [PHONE, HUB].into_iter().for_each(|index| network.sync_cloud(index));
+        delete_relayed_value(&mut network, is_overwritten_first);
+        let get_knowledge = |store: &Store| store.read(|transaction| Ok(transaction.get_knowledge()?)).unwrap();
+        let expected = get_knowledge(&network.stores[tablet]);
+        let error = network.try_sync(tablet, Some(HUB)).unwrap_err();
+        assert!(error.to_string().contains("sync either device with the cloud first"), "{error}");
+        assert_eq!(get_knowledge(&network.stores[tablet]), expected);
+
+        network.sync_cloud(HUB);
+        network.try_sync(tablet, Some(HUB)).unwrap();
+        assert!(network.stores[tablet].get("door-code").unwrap().item.is_absent());
+        let records = network.stores[tablet].read(|transaction| Ok(transaction.read_records(0, usize::MAX)?)).unwrap();
+        let mut headers = records.iter().flat_map(|record| record.batch.iter_entries()).map(|entry| entry.header);
+        assert!(!headers.any(|header| header.key == "door-code" && header.operation == Operation::Put));
+    }
+}
+
+#[test]
+fn value_that_a_removed_device_deleted_survives_if_only_a_relay_uploads_both_writes() {
     let (mut network, tablet) = (Network::new(4), 3);
     network.enroll_devices();
     [PHONE, HUB].into_iter().for_each(|index| network.sync_cloud(index));
-    network.stores[PHONE].put("door-code", "1234").unwrap();
-    network.try_sync(PHONE, Some(HUB)).unwrap();
-    network.stores[HUB].delete("door-code").unwrap();
+    network.stores[HUB].put("seat", "aisle").unwrap();
+    network.try_sync(tablet, Some(HUB)).unwrap();
+    delete_relayed_value(&mut network, false);
     network.try_sync(tablet, Some(HUB)).unwrap();
     network.remove_device(HUB);
     [tablet, LAPTOP].into_iter().for_each(|index| network.sync_cloud(index));

@@ -3,6 +3,7 @@
 mod callers;
 mod damage;
 mod erasure;
+mod imports;
 mod manifests;
 mod network;
 mod oversized;

@@ -13,14 +13,16 @@ use std::{
 
 use homestate::action::{FileGuard, HolderId, RollbackGuard};
 use homestate_core::{contract::Fingerprint, membership::directory::get_directory_id};
-use homestate_server::admin::{BackupPlan, Method, StartBackup};
-use homestate_server::launcher::ClusterOptions;
+use homestate_server::{
+    admin::{BackupPlan, ConfirmClock, Done, Method, StartBackup},
+    launcher::ClusterOptions,
+};
 use serde_json::json;
 
 use crate::support::*;
 
 const RELEASE: &str = "0.1.0";
-const RELEASES: [&str; 2] = [RELEASE, "0.2.0"];
+const RELEASES: [&str; 3] = [RELEASE, "0.2.0", "0.3.0"];
 const CREDENTIALS_DIRECTORY: &str = "test-only-credentials";
 /// Returns the existing household, because of the external id.
 const CREATE_HOUSEHOLD: [&str; 6] = ["household", "create", "--name", "test-only", "--external-id", "customer-1"];
@@ -39,7 +41,7 @@ fn start_node(fixtures: &Path, data_directory: Option<&Path>) -> Fixture {
     options.shard_count = Some(2);
     // The stored cluster map has the ports of the run that generated it.
     options.public_addresses = vec![options.nodes[0].device_address.clone()];
-    Fixture::start_with(options, |cluster| {
+    let fixture = Fixture::start_with(options, |cluster| {
         for destination in [cluster.get_path(), &cluster.get_node_directory(1).join("credentials")] {
             copy_directory(&fixtures.join(CREDENTIALS_DIRECTORY), destination);
         }
@@ -47,7 +49,22 @@ fn start_node(fixtures: &Path, data_directory: Option<&Path>) -> Fixture {
         // The release's configuration has no such key.
         let config = fs::read_to_string(cluster.get_config_path(1)).unwrap();
         fs::write(cluster.get_config_path(1), config.replace("external_id_copy_count", "# ")).unwrap();
-    })
+    });
+    // The stored node has been stopped for longer than an hour. `cluster confirm-clock` would call its stored address.
+    let admin = fixture.cluster.build_admin_client().unwrap();
+    wait_until("the cluster's clock is confirmed", || {
+        let body = ConfirmClock { time_ms: std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 };
+        let status = fixture.runtime.block_on(admin.get_cluster_status()).unwrap();
+        let is_confirmed = !status.waiting_for_clocks && status.nodes[0].clock_error_ms.is_none();
+        if !is_confirmed {
+            fixture
+                .runtime
+                .block_on(admin.call_node::<Done>(1, Method::POST, "/v1/admin/node/confirm-clock", &body))
+                .unwrap();
+        }
+        is_confirmed
+    });
+    fixture
 }
 
 fn start_stored_node() -> Fixture {
@@ -213,7 +230,10 @@ fn device_store_opens_and_uploads_its_unsynced_write() {
         let laptop = copy_release_device(&fixture, release);
         check_household(&laptop);
         let status = laptop.call(&["status"]);
-        assert_eq!((&status["unsynced_writes"], &status["held_actions"]), (&json!(1), &json!(1)));
+        assert_eq!(
+            (&status["unsynced_writes"], &status["held_actions"]),
+            (&json!(if release == "0.3.0" { 3 } else { 1 }), &json!(1))
+        );
         let booked = laptop.call(&["action", "status", "booked"]);
         assert_eq!((&booked["outcome"], &booked["charged"]), (&json!("succeeded"), &json!(10_000)));
 
@@ -308,4 +328,30 @@ fn device_of_an_earlier_release_is_refused_and_uploads_after_its_upgrade() {
         let header = fs::read(laptop.directory.join("store.sqlite")).unwrap();
         assert_eq!(header[60..64], homestate::FORMAT_VERSION.to_be_bytes(), "SQLite's user_version");
     }
+}
+
+#[test]
+fn outstanding_share_and_unsent_spend_survive_the_upgrade() {
+    let fixture = start_release_node("0.3.0");
+    let laptop = copy_release_device(&fixture, "0.3.0");
+    let get_share = |device: &Device| {
+        let (id, shares) =
+            (laptop.call(&["status"])["device"].take(), device.call(&["budget", "show", "weekly"])["shares"].take());
+        shares
+            .as_array()
+            .unwrap()
+            .iter()
+            .filter(|share| share["device"] == id)
+            .map(|share| share["share"].as_u64().unwrap())
+            .sum::<u64>()
+    };
+    let reader = join_new_device(&fixture);
+    assert_eq!((get_share(&reader), get_share(&laptop)), (SHARE_AMOUNT, SHARE_AMOUNT - UNSENT_AMOUNT));
+
+    let address = fixture.cluster.get_directory().get_nodes()[0].device_address.clone();
+    fixture.runtime.block_on(session::sync_device(&laptop.directory, address));
+    reader.call(&["sync"]);
+    let groceries = reader.call(&["action", "status", "groceries"]);
+    assert_eq!((&groceries["consistency"], &groceries["spend"]["amount"]), (&json!("escrow"), &json!(UNSENT_AMOUNT)));
+    assert_eq!(reader.call(&["budget", "show", "weekly"])["overdraft"], 0);
 }

@@ -1,0 +1,123 @@
+//! Saves JSON Lines in as few replicated transactions as the size limit allows.
+
+use std::{io::BufRead, sync::Arc};
+
+use bytes::Bytes;
+use homestate_core::{
+    item::{CausalContext, LiveVersion, PreparedWrite},
+    limits::{self, MAX_TRANSACTION_BYTES},
+    view::ItemView,
+};
+
+use super::{Line, MAX_LINE_BYTES, records::RecordReader};
+use crate::{Caller, Error, Result, Store, StoreTransaction, Write};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ImportSummary {
+    pub write_count: u64,
+    /// More than 1 if the import exceeds [`MAX_TRANSACTION_BYTES`]. Other replicas may then show a part of it.
+    pub transaction_count: u64,
+}
+
+/// The lines of one item: one, or several for a conflict.
+struct ItemImport {
+    key: String,
+    is_conflict: bool,
+    /// The first line takes its `supersedes`.
+    basis: CausalContext,
+    /// If the item was in conflict before the import, its versions that no line has superseded.
+    remaining_versions: Vec<LiveVersion>,
+    /// The lines that are not saved yet. They fit one transaction.
+    unsaved_values: Vec<Option<Bytes>>,
+    unsaved_bytes: usize,
+}
+
+impl Store {
+    /// Saves every line of `input`, or none if one is invalid, and returns their number. An import within
+    /// [`MAX_TRANSACTION_BYTES`] is one transaction on every replica. [`Self::import_as`] reports how a larger one was split.
+    pub fn import(&self, input: impl BufRead) -> Result<u64> {
+        Ok(self.import_as(None, input)?.write_count)
+    }
+
+    /// As [`Self::import`]. The writes are those of `caller`, or of this handle if it is `None`.
+    pub fn import_as(&self, caller: Option<Arc<Caller>>, input: impl BufRead) -> Result<ImportSummary> {
+        self.write(|transaction| {
+            transaction.caller = caller;
+            let (mut records, mut summary) = (RecordReader::new(input, MAX_LINE_BYTES), ImportSummary::default());
+            let mut current: Option<ItemImport> = None;
+            while let Some((line_number, line)) = records.read_record::<Line>()? {
+                let (is_conflict, replaces_conflict) = (line.conflict, line.replaces_conflict);
+                let write = line
+                    .into_write()
+                    .map_err(|cause| Error::from_invalid_input(format!("line {line_number}: {cause}")))?;
+                let mut item = match current.take() {
+                    Some(item) if is_conflict && item.is_conflict && item.key == write.key => item,
+                    previous => {
+                        previous.map_or(Ok(()), |mut item| item.save_values(transaction, &mut summary))?;
+                        ItemImport::new(transaction, &write, is_conflict, replaces_conflict)?
+                    }
+                };
+                let write_bytes = limits::count_write_bytes(&write.key, write.value.as_deref());
+                if item.unsaved_bytes + write_bytes > MAX_TRANSACTION_BYTES {
+                    item.save_values(transaction, &mut summary)?;
+                }
+                item.unsaved_bytes += write_bytes;
+                item.unsaved_values.push(write.value);
+                current = Some(item);
+            }
+            current.map_or(Ok(()), |mut item| item.save_values(transaction, &mut summary))?;
+            Ok(summary)
+        })
+    }
+}
+
+impl ItemImport {
+    fn new(
+        transaction: &mut StoreTransaction<'_>,
+        write: &Write,
+        is_conflict: bool,
+        replaces_conflict: bool,
+    ) -> Result<Self> {
+        let (mut basis, mut remaining_versions) = (transaction.prepare_write(write)?.basis, Vec::new());
+        if is_conflict || replaces_conflict {
+            let item = transaction.get_item(&write.key)?;
+            if item.is_conflict() && replaces_conflict {
+                basis = CausalContext {
+                    supersedes: item.get_version_ids(),
+                    read_position: transaction.state.head.position,
+                };
+            } else if item.is_conflict() {
+                remaining_versions =
+                    item.versions.into_iter().filter(|live| !basis.supersedes.contains(&live.version)).collect();
+            }
+        }
+        Ok(Self {
+            key: write.key.clone(),
+            is_conflict,
+            basis,
+            remaining_versions,
+            unsaved_values: Vec::new(),
+            unsaved_bytes: 0,
+        })
+    }
+
+    /// Saves the unsaved lines in one transaction. Each also supersedes the remaining versions that have its value, which it
+    /// would otherwise repeat.
+    fn save_values(&mut self, transaction: &mut StoreTransaction<'_>, summary: &mut ImportSummary) -> Result<()> {
+        let byte_count = transaction.user_write_bytes + std::mem::take(&mut self.unsaved_bytes);
+        if summary.transaction_count == 0 || byte_count > MAX_TRANSACTION_BYTES {
+            transaction.end_local_transaction()?;
+            summary.transaction_count += 1;
+        }
+        for value in self.unsaved_values.drain(..) {
+            let mut supersedes = std::mem::take(&mut self.basis.supersedes);
+            supersedes
+                .extend(self.remaining_versions.extract_if(.., |live| live.value == value).map(|live| live.version));
+            supersedes.sort_unstable();
+            let basis = CausalContext { supersedes, read_position: self.basis.read_position };
+            transaction.add_permitted_write(PreparedWrite { key: self.key.clone(), value, basis })?;
+            summary.write_count += 1;
+        }
+        Ok(())
+    }
+}

@@ -70,6 +70,9 @@ pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
         return parse_json(text.trim_start_matches('\u{feff}').as_bytes());
     }
     serde_json::from_slice(bytes).map_err(|error| {
+        if bytes.trim_ascii().is_empty() {
+            return Error::invalid_input("expected JSON, but the text is empty");
+        }
         // Tracking the path allocates for every field, so only a failed parse is repeated with it.
         let tracked = serde_path_to_error::deserialize::<_, T>(&mut serde_json::Deserializer::from_slice(bytes)).err();
         let path = tracked.map(|tracked| tracked.path().to_string().trim_end_matches(['.', '?']).to_owned());
@@ -146,6 +149,7 @@ mod tests {
             ("```json\n{}\n```", "```json"),
             ("{\"kinds\": {\"buy\": {\"consistency\":\nnull}}}", "kinds.buy.consistency"),
             ("{\n“kinds”: {}}", "“kinds”"),
+            ("\r\n", "empty"),
             ("{\"kinds\": {},}", "trailing comma"),
         ] {
             let error = parse_json::<Policy>(text.as_bytes()).unwrap_err();

@@ -46,6 +46,7 @@ pub use homestate_consensus::NodeId;
 pub use self::{
     descriptors::raise_descriptor_limit,
     error::{NodeError, NodeResult},
+    metrics::COUNT_DROPPED_LOG_LINES,
     node::Node,
     server::{check_config, run_server},
 };

@@ -1,6 +1,6 @@
 //! Prometheus metrics. `docs/operations.md` lists them, and `deploy/` has a dashboard and alerts.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use axum::{extract::State, http::header, response::IntoResponse};
 use homestate_consensus::{METADATA_SHARD, ReplicaRole, ReplicaStatus};
@@ -17,6 +17,9 @@ use prometheus_client::{
 use crate::{Node, NodeError, NodeResult};
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// The program that owns the log sets it.
+pub static COUNT_DROPPED_LOG_LINES: OnceLock<fn() -> usize> = OnceLock::new();
 
 pub(crate) struct Metrics {
     pub proxied_connections: Gauge,
@@ -164,6 +167,8 @@ pub(crate) async fn serve_metrics(State(node): State<Arc<Node>>) -> NodeResult<i
         .for_each(|(name, help, value)| sampled.register(name, help, ConstGauge::new(value as i64)));
     let evictions = ConstCounter::new(connections.evicted_count);
     sampled.register("evicted_connections", "Connections closed at the limit, to admit another", evictions);
+    let dropped_lines = ConstCounter::new(COUNT_DROPPED_LOG_LINES.get().map_or(0, |count| count() as u64));
+    sampled.register("dropped_log_lines", "Log lines dropped because stderr was not read", dropped_lines);
     node.outbox.register_metrics(&mut sampled);
     let mut text = String::new();
     prometheus_client::encoding::text::encode_registry(&mut text, &node.metrics.registry)

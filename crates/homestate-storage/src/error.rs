@@ -69,7 +69,14 @@ fn reread_file(file_system: &dyn FileSystem, path: &Path) -> io::Result<()> {
 }
 
 impl From<StorageError> for homestate_core::Error {
-    fn from(error: StorageError) -> Self {
+    /// The result may reach a device or an HTTP client, so only the log gets a file's directory.
+    fn from(mut error: StorageError) -> Self {
+        use StorageError::*;
+        let logged = error.to_string();
+        if let Io { path, .. } | Corrupt { path, .. } | UnsupportedVersion { path, .. } | Locked { path } = &mut error {
+            tracing::warn!("storage failure: {logged}");
+            *path = path.file_name().unwrap_or_default().into();
+        }
         Self::Storage(error.to_string())
     }
 }
@@ -93,5 +100,19 @@ impl<T> PathContext<T> for io::Result<T> {
             }
             other => other.with_path(path),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_error_for_a_client_names_no_directory() {
+        let error = StorageError::build_corrupt(Path::new("/var/lib/homestate/catalog"), "a checksum differs");
+        assert_eq!(
+            homestate_core::Error::from(error),
+            homestate_core::Error::Storage("catalog is corrupt: a checksum differs".into())
+        );
     }
 }

@@ -29,6 +29,7 @@ pub fn run_command(args: Args) -> Result<Output> {
     // Log rotation sends SIGHUP, and a node has no file to open again.
     // SAFETY: `signal` has no memory effects.
     unsafe { libc::signal(libc::SIGHUP, libc::SIG_IGN) };
+    homestate_server::COUNT_DROPPED_LOG_LINES.get_or_init(|| crate::logging::count_dropped_lines);
     homestate_server::run_server(config)?;
     Ok(Output::default())
 }

@@ -124,10 +124,17 @@ pub async fn spawn_supervised(
     Ok((tokio::process::Command::from(handler).spawn()?, supervisor))
 }
 
-/// Kills the process group of the handler `pid`.
+/// Kills the process group of the handler `pid`, and the other groups of its session that `/proc` shows. `timeout` and a
+/// shell with job control create such groups.
 pub fn kill_handler(pid: pid_t) {
-    // SAFETY: `killpg` has no memory effects.
-    unsafe { libc::killpg(pid, libc::SIGKILL) };
+    let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+    let processes = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    // SAFETY: these calls have no memory effects.
+    unsafe {
+        libc::killpg(pid, libc::SIGKILL);
+        let groups = processes.filter(|member| libc::getsid(*member) == pid).map(|member| libc::getpgid(member));
+        groups.filter(|group| *group > 1).for_each(|group| _ = libc::killpg(group, libc::SIGKILL));
+    }
 }
 
 fn is_running(pid: pid_t) -> bool {

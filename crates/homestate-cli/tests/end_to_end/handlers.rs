@@ -181,7 +181,7 @@ fn the_timeout_ends_the_handler_of_a_killed_or_stopped_command() {
         // Each process of the handler inherits descriptor 9, so the reader ends with the last of them.
         assert!(laptop.build_command("mkfifo").arg(signal).status().unwrap().success());
         let mut reader = Process(laptop.build_command("cat").arg(signal).spawn().unwrap());
-        let handler = format!("exec 9> {signal}; kill -{signal} $PPID; sleep 600");
+        let handler = format!("exec 9> {signal}; kill -{signal} $PPID; timeout 600 sleep 600; true");
         let mut command = build_submission(&fixture, &laptop, signal, &["--exec", &handler, "--exec-timeout=10"]);
         let _process = Process(command.spawn().unwrap());
         wait_until("the handler has ended", || reader.0.try_wait().unwrap().is_some());

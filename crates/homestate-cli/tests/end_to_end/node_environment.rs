@@ -34,6 +34,10 @@ fn a_node_with_a_stalled_log_keeps_serving_and_then_reports_the_dropped_lines() 
         assert_eq!(stranger.fetch("POST", "households", json!({})).0, 401);
     }
     service.post("put", json!({ "key": "seat", "value": "aisle" }));
+    let monitor = crate::http::HttpClient::new(format!("http://{address}"), "");
+    let metrics = monitor.send_request("GET", "metrics", "").into_body().read_to_string().unwrap();
+    let count = metrics.lines().find_map(|line| line.strip_prefix("homestate_dropped_log_lines_total "));
+    assert!(count.unwrap().parse::<u64>().unwrap() > 1000, "{metrics}");
     let mut lines = BufReader::new(log.unwrap()).lines().map(Result::unwrap);
     let report = lines.find(|line| line.contains("dropped_line_count")).unwrap();
     assert!(serde_json::from_str::<serde_json::Value>(&report).unwrap()["dropped_line_count"].as_u64() > Some(1000));

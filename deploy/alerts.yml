@@ -101,7 +101,7 @@ groups:
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: "The archive is behind, so webhooks, escrow grants and new devices wait. Repair its store, or move or stop it."
+          summary: "The archive is behind, so service writes fail, and webhooks, grants and new devices wait. Repair its store, or move or stop it."
       - alert: HomestateShardUnarchived
         expr: homestate_unarchived_shards > 0 and homestate_archive_enabled == 1
         for: 1h
@@ -112,7 +112,7 @@ groups:
         expr: homestate_archive_fenced_shards > 0
         labels: { severity: critical }
         annotations:
-          summary: "Another cluster was restored from this one's archive. Stop this one, or run `cluster move-archive` if that was a drill."
+          summary: "Another cluster was restored from this one's archive. Stop this one."
       - alert: HomestateRestoreUnfinished
         expr: homestate_restoring_shards > 0
         for: 30m

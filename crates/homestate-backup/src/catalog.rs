@@ -1,12 +1,11 @@
 //! Who may write to a location, which backups it has, and which generations have been claimed.
 
-use std::{ops::Range, time::Duration};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use homestate_core::{HouseholdId, membership::directory::is_directory, restore::Generation};
 use homestate_storage::{ShardChange, Storage};
-use object_store::PutMode;
 
 use crate::{
     BackupError, BackupId, BackupSummary, ClusterId, LedShard, ReplayOptions, Repository, Result, ShardEntry,
@@ -54,15 +53,6 @@ impl Repository {
         Ok(false)
     }
 
-    /// Returns a cluster other than `cluster` that wrote the newest backup of one of `shards`.
-    pub async fn find_other_writer(&self, cluster: ClusterId, shards: Range<u32>) -> Result<Option<ClusterId>> {
-        let reads = futures::stream::iter(shards).map(|shard| async move {
-            Ok::<_, BackupError>(self.read_newest_manifest(shard).await?.and_then(|manifest| manifest.cluster))
-        });
-        let writers: Vec<_> = reads.buffered(REQUEST_CONCURRENCY).try_collect().await?;
-        Ok(writers.into_iter().flatten().find(|writer| *writer != cluster))
-    }
-
     /// Returns the owner if it is the location's first, and has backed up a household that was created in the cluster of
     /// `storage`. Household ids are random, so it is then that cluster.
     pub async fn identify_cluster(&self, storage: &Storage) -> Result<Option<ClusterId>> {
@@ -98,24 +88,6 @@ impl Repository {
             self.delete_objects(vec![name]).await?;
         }
         Ok(())
-    }
-
-    /// Records that a restore from here replaces `cluster`. Each call stores and returns a new random id.
-    pub async fn write_replacement(&self, cluster: ClusterId) -> Result<u64> {
-        // `write_object` needs an owner record, which a lifecycle rule may have deleted.
-        let (name, id) = (locate_replacements().build_name([cluster]), rand::random::<u64>());
-        Ok(self.put_bytes(&name, encode_object(&id), PutMode::Overwrite).await.map(|_| id)?)
-    }
-
-    /// Returns the id of [`Self::write_replacement`], or 0 if the record is damaged. It calls `on_found` as soon as
-    /// it knows that there is one.
-    pub async fn read_replacement(&self, cluster: ClusterId, on_found: impl FnOnce()) -> Result<Option<u64>> {
-        let name = locate_replacements().build_name([cluster]);
-        if !self.has_object(&name).await? {
-            return Ok(None);
-        }
-        on_found();
-        Ok(ignore_damage(self.read_object(&name).await)?.or(Some(0)))
     }
 
     /// Makes `cluster` the owner, so that the previous one can neither back up nor prune here. It replaces no
@@ -161,20 +133,6 @@ impl Repository {
 
     async fn read_owner_record(&self, number: u64) -> Result<Option<ClusterId>> {
         ignore_damage(self.read_object(&locate_owners().build_name([number])).await)
-    }
-
-    /// Reports whether `other` is this location under another name. It is not if it takes `timeout` longer to answer
-    /// than this one.
-    pub async fn is_same_location(&self, other: &Self, timeout: Duration) -> Result<bool> {
-        let has_name = self.has_name(&other.location, timeout).await;
-        if has_name || self.check_mounted().await.is_err() {
-            return Ok(has_name);
-        }
-        let started_at = tokio::time::Instant::now();
-        let probe = self.write_object(locate_probes().build_name([rand::random()]), &()).await?;
-        let timeout = timeout + started_at.elapsed();
-        let is_visible = matches!(tokio::time::timeout(timeout, other.read_bytes(&probe.name)).await, Ok(Ok(_)));
-        self.delete_objects(vec![probe.name]).await.map(|_| is_visible)
     }
 
     /// Returns the id for a backup that starts at `now_ms`, even if the clock has moved backward.
@@ -259,24 +217,13 @@ impl Repository {
 
     /// Returns the cluster's last stored state with its version, if there is one.
     pub async fn read_cluster_state(&self) -> Result<Option<(u64, Bytes)>> {
-        Ok(self.read_settings_object().await?.map(|([_, version], state)| (version, state)))
-    }
-
-    /// As [`Self::read_cluster_state`], after the cluster that wrote it. Returns `None` for damage, too.
-    pub async fn read_attributed_cluster_state(&self) -> Result<Option<(ClusterId, u64, Bytes)>> {
-        let stored = ignore_damage(self.read_settings_object().await)?.flatten();
-        let Some(([owner_number, version], state)) = stored else { return Ok(None) };
-        Ok(self.read_owner_record(owner_number).await?.map(|cluster| (cluster, version, state)))
-    }
-
-    async fn read_settings_object(&self) -> Result<Option<([u64; 2], Bytes)>> {
         let mut listed = self.list_numbers(&locate_settings()).await?.pop();
         while let Some(numbers) = listed {
             let result = self.read_object(&locate_settings().build_name(numbers)).await;
             // A running cluster deletes the object once it has written a later one.
             listed = self.list_numbers(&locate_settings()).await?.pop();
             if result.is_ok() || listed == Some(numbers) {
-                return result.map(|state| Some((numbers, state)));
+                return result.map(|state| Some((numbers[1], state)));
             }
         }
         Ok(None)
@@ -332,26 +279,6 @@ impl Repository {
         self.read_object(&locate_manifests(shard).build_name(id)).await
     }
 
-    /// Records that the cluster goes on without the archive, so that a restore from here relies on no activation.
-    pub async fn mark_archive_stopped(&self, archive_id: u64) -> Result<()> {
-        self.write_object(locate_stopped_archives().build_name([archive_id]), &()).await.map(drop)
-    }
-
-    pub async fn is_archive_stopped(&self, archive_id: u64) -> Result<bool> {
-        self.has_object(&locate_stopped_archives().build_name([archive_id])).await
-    }
-
-    /// Returns the id of the last archive that `cluster` started here, unless that was stopped.
-    pub async fn find_running_archive(&self, cluster: ClusterId) -> Result<Option<u64>> {
-        // The archive of a restore, or of an earlier release, has no summary until its next backup.
-        let manifest = self.read_newest_manifest(0).await?.filter(|manifest| manifest.cluster == Some(cluster));
-        let summary = self.read_archive_summary().await?.filter(|summary| summary.cluster == Some(cluster));
-        let last_id =
-            manifest.and_then(|manifest| Some(manifest.session?.archive_id)).max(summary.map(|summary| summary.id));
-        let Some(id) = last_id else { return Ok(None) };
-        Ok((!self.is_archive_stopped(id).await?).then_some(id))
-    }
-
     async fn read_archive_summary(&self) -> Result<Option<BackupSummary>> {
         let Some(numbers) = self.list_numbers(&locate_archive_summaries()).await?.pop() else { return Ok(None) };
         ignore_damage(self.read_object(&locate_archive_summaries().build_name(numbers)).await)
@@ -374,26 +301,23 @@ impl Repository {
         household: Option<HouseholdId>,
     ) -> Result<Generation> {
         let (cluster, shard) = (target.get_cluster_id(), target.get_shard());
-        // The restore of one household takes no ownership, and may read a location of format version 1.
-        if household.is_some() && !self.list_legacy_summaries().await?.is_empty() {
-            self.create_root().await?;
-        }
-        let directory = locate_generations(shard);
-        let claimed = self.list_numbers(&directory).await?.pop().map_or(0, |[generation]| generation);
-        let backed_up =
-            self.list_numbers(&locate_manifests(shard)).await?.pop().map_or(0, |[generation, _]| generation);
-        let generation = known_generation.0.max(claimed).max(backed_up) + 1;
-        if household.is_none() {
-            self.check_ownership(cluster).await?;
-        }
+        let generation = known_generation.max(self.find_last_generation(shard).await?).0 + 1;
+        self.check_ownership(cluster).await?;
         target.commit_entry(ShardEntry::Change(ShardChange::ReserveGeneration(Generation(generation)))).await?;
         let claim = GenerationClaim { cluster, nonce: rand::random(), household };
-        match self.claim_object(&directory.build_name([generation]), encode_object(&claim)).await? {
+        match self.claim_object(&locate_generations(shard).build_name([generation]), encode_object(&claim)).await? {
             true => Ok(Generation(generation)),
             false => {
                 Err(BackupError::build_interrupted(shard, format!("another restore took generation {generation}")))
             }
         }
+    }
+
+    /// Returns the highest generation of `shard` that is claimed or backed up here.
+    pub(crate) async fn find_last_generation(&self, shard: u32) -> Result<Generation> {
+        let claimed = self.list_numbers(&locate_generations(shard)).await?.pop().map(|[generation]| generation);
+        let backed_up = self.list_numbers(&locate_manifests(shard)).await?.pop().map(|[generation, _]| generation);
+        Ok(Generation(claimed.max(backed_up).unwrap_or(0)))
     }
 
     pub(crate) async fn has_own_claim(&self, cluster: ClusterId, shard: u32, generation: Generation) -> Result<bool> {

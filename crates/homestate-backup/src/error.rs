@@ -3,7 +3,7 @@
 use homestate_core::{HouseholdId, restore::Generation};
 use homestate_storage::StorageError;
 
-use crate::{BackupId, ClusterId};
+use crate::{BackupId, ClusterId, RegisterRefusal};
 
 pub type Result<T, E = BackupError> = std::result::Result<T, E>;
 
@@ -32,7 +32,7 @@ pub enum BackupError {
          another location, or restore without it by --allow-gaps"
     )]
     MissingShard(u32),
-    #[error("{0}; name the archive's previous location with --location, or accept the loss with --allow-gaps")]
+    #[error("{0}; restore from a location that has the rest, or accept the loss with --allow-gaps")]
     OutdatedBackup(String),
     #[error(
         "an earlier restore brought household {0} back without some of this location's writes; empty every disk and \
@@ -69,6 +69,8 @@ pub enum BackupError {
     ForeignCluster(Option<ClusterId>),
     #[error("shard {shard} was restored elsewhere as generation {}, so this copy may not use the location", .generation.0)]
     Fenced { shard: u32, generation: Generation },
+    #[error(transparent)]
+    Register(#[from] RegisterRefusal),
 }
 
 impl BackupError {

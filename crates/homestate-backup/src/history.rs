@@ -25,13 +25,6 @@ pub(crate) struct Base {
     pub is_session_open: bool,
 }
 
-impl Base {
-    /// Reports whether the manifest was written while the cluster's archive was at another location.
-    pub fn is_copy(&self) -> bool {
-        self.manifest.session.is_none() && self.manifest.cluster.is_some()
-    }
-}
-
 enum ManifestSource {
     Legacy(BackupSummary),
     Current(ManifestId),

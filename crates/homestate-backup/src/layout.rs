@@ -36,9 +36,8 @@ pub(crate) fn locate_owners() -> Directory<1> {
     Directory(format!("{ROOT}/owners"))
 }
 
-/// Objects that exist only while two locations are compared.
-pub(crate) fn locate_probes() -> Directory<1> {
-    Directory(format!("{ROOT}/probes"))
+pub(crate) fn locate_register() -> Directory<1> {
+    Directory(format!("{ROOT}/register"))
 }
 
 /// Objects that exist only while a restore asks whether a cluster is running.
@@ -52,10 +51,6 @@ pub(crate) fn locate_replacements() -> Directory<1> {
 
 pub(crate) fn locate_restore_locations() -> Directory<1> {
     Directory(format!("{ROOT}/restore-locations"))
-}
-
-pub(crate) fn locate_continued_clusters() -> Directory<1> {
-    Directory(format!("{ROOT}/continued-clusters"))
 }
 
 pub(crate) fn locate_stream_lengths() -> Directory<1> {
@@ -84,11 +79,6 @@ pub(crate) fn locate_successors() -> Directory<1> {
 
 pub(crate) fn locate_coverage() -> Directory<3> {
     Directory(format!("{ROOT}/coverage"))
-}
-
-/// A cluster, the suffix of a household that was restored alone or else 0, and a random number.
-pub(crate) fn locate_restore_losses() -> Directory<3> {
-    Directory(format!("{ROOT}/restore-losses"))
 }
 
 pub(crate) fn locate_segments(stream: StreamId) -> Directory<1> {

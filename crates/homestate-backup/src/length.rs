@@ -1,58 +1,92 @@
 //! Writes a stream's length, the one object whose content changes.
 //!
 //! A request to S3 that has failed may still be applied later. So each write names the version that it replaces, and a
-//! late one cannot lower the length.
+//! late one cannot lower the length. One probe shows whether the store supports that.
 
-use bytes::Bytes;
-use object_store::{Error, PutMode, PutResult, UpdateVersion};
+use object_store::{Error, PutMode, UpdateVersion};
 
-use crate::{Repository, Result, repository::encode_object};
+use crate::{Repository, Result, error::ignore_damage, repository::encode_object};
 
 #[derive(Debug, Default)]
 pub(crate) struct LengthWriter {
     /// That of the object when it was last written or read.
     entity_tag: Option<String>,
-    /// Whether the store supports `If-Match`, once a write has shown that.
+    /// The result of the probe.
     has_if_match: Option<bool>,
+    /// The last length that was written.
+    written_length: Option<u64>,
+    /// A write has found less than `written_length`, so the location has returned to an earlier state.
+    pub has_found_rollback: bool,
 }
 
 impl LengthWriter {
     pub async fn write_length(&mut self, repository: &Repository, name: String, length: u64) -> Result<()> {
         if repository.is_directory() || self.has_if_match == Some(false) {
-            return repository.write_object(name, &length).await.map(drop);
-        }
-        let bytes = encode_object(&length);
-        let mut result = self.replace_object(repository, &name, bytes.clone()).await;
-        // A write whose reply was lost, or a rollback of the location, has changed the object.
-        if let Err(Error::Precondition { .. } | Error::AlreadyExists { .. } | Error::NotFound { .. }) = result {
-            self.entity_tag = repository.read_metadata(&name).await?.and_then(|metadata| metadata.e_tag);
-            result = self.replace_object(repository, &name, bytes).await;
-        }
-        match result {
-            Err(error) if self.has_if_match.is_none() && is_refusal(&error) => {
+            self.detect_rollback(repository, &name).await?;
+            repository.write_object(name, &length).await?;
+        } else if self.has_if_match.is_none() {
+            self.entity_tag = read_entity_tag(repository, &name).await?;
+            self.has_if_match = Some(self.probe_if_match(repository, &name, length).await?);
+            if self.has_if_match == Some(false) {
+                tracing::warn!("the backup store does not support If-Match; continuing without it");
                 repository.write_object(name, &length).await?;
-                tracing::warn!(%error, "the backup store does not support If-Match; continuing without it");
-                self.has_if_match = Some(false);
-                Ok(())
             }
-            result => Ok(result?),
+        } else if let Err(error) = self.replace_object(repository, &name, length).await {
+            if !is_conflict(&error) {
+                return Err(error.into());
+            }
+            // A write whose reply was lost, or a rollback of the location, has changed the object.
+            self.entity_tag = read_entity_tag(repository, &name).await?;
+            self.detect_rollback(repository, &name).await?;
+            self.replace_object(repository, &name, length).await?;
+        }
+        self.written_length = Some(length);
+        Ok(())
+    }
+
+    async fn detect_rollback(&mut self, repository: &Repository, name: &str) -> Result<()> {
+        if self.written_length.is_some() {
+            repository.check_mounted().await?;
+            self.has_found_rollback |= ignore_damage(repository.read_object(name).await)? < self.written_length;
+        }
+        Ok(())
+    }
+
+    /// Writes `length` with the object's current entity tag, and reports whether the store accepts that.
+    async fn probe_if_match(&mut self, repository: &Repository, name: &str, length: u64) -> Result<bool> {
+        if self.entity_tag.is_none() {
+            match self.replace_object(repository, name, length).await {
+                Err(error) if is_conflict(&error) => self.entity_tag = read_entity_tag(repository, name).await?,
+                result => result?,
+            }
+        }
+        match self.replace_object(repository, name, length).await {
+            Ok(()) => Ok(true),
+            Err(error) if is_unsupported(&error) => Ok(false),
+            // Only a store without `If-Match` refuses the tag that the object still has.
+            Err(Error::Precondition { .. }) if read_entity_tag(repository, name).await? == self.entity_tag => Ok(false),
+            Err(error) => Err(error.into()),
         }
     }
 
-    async fn replace_object(&mut self, repository: &Repository, name: &str, bytes: Bytes) -> object_store::Result<()> {
+    async fn replace_object(&mut self, repository: &Repository, name: &str, length: u64) -> object_store::Result<()> {
         let version = self.entity_tag.clone().map(|tag| UpdateVersion { e_tag: Some(tag), version: None });
-        let PutResult { e_tag, .. } =
-            repository.put_bytes(name, bytes, version.map_or(PutMode::Create, PutMode::Update)).await?;
-        if std::mem::replace(&mut self.entity_tag, e_tag).is_some() {
-            self.has_if_match = Some(true);
-        }
+        let mode = version.map_or(PutMode::Create, PutMode::Update);
+        self.entity_tag = repository.put_bytes(name, encode_object(&length), mode).await?.e_tag;
         Ok(())
     }
 }
 
-/// Reports whether a store without `If-Match` may answer `error`. `object_store` has the status only in its message.
-fn is_refusal(error: &Error) -> bool {
+async fn read_entity_tag(repository: &Repository, name: &str) -> Result<Option<String>> {
+    Ok(repository.read_metadata(name).await?.and_then(|metadata| metadata.e_tag))
+}
+
+fn is_conflict(error: &Error) -> bool {
+    matches!(error, Error::Precondition { .. } | Error::AlreadyExists { .. } | Error::NotFound { .. })
+}
+
+/// `object_store` has the status only in its message.
+fn is_unsupported(error: &Error) -> bool {
     let message = error.to_string();
-    !matches!(error, Error::Generic { .. })
-        || ["400 Bad Request", "501 Not Implemented"].iter().any(|status| message.contains(status))
+    ["400 Bad Request", "501 Not Implemented"].iter().any(|status| message.contains(status))
 }

@@ -7,7 +7,8 @@
 //!
 //! | Object under `homestate-v2/` | Holds |
 //! |---|---|
-//! | `owners/<number>` | the id of a cluster. Only the last one may write |
+//! | `register/<number>` | a [`RegisterRecord`]. The last one says which cluster archives here |
+//! | `owners/<number>` | the id of a cluster. Only the last one may back up and prune here |
 //! | `backups/<backup>` | a [`BackupSummary`]: the cluster's settings and each shard's manifest |
 //! | `archives/<archive>` | the summary that a restore uses until the first backup is complete |
 //! | `settings/<owner number>-<version>` | the cluster's settings, whenever they change |
@@ -20,15 +21,13 @@
 //! | `streams/<stream>/<sequence>` | a segment of one node's stream, or a fence |
 //! | `stream-lengths/<stream>` | the stream's length, which covers every segment that counts as archived |
 //! | `pings/<cluster>` | nothing: the cluster deletes it to show that it is running |
-//! | `replacements/<cluster>` | the id of the cluster that was restored from here in its place |
-//! | `restore-locations/<cluster>` | the other location from which the cluster was restored, and the id of its marker |
-//! | `stopped/<archive>` | nothing: the cluster went on without that archive |
+//! | `replacements/<cluster>`, `restore-locations/<cluster>` | from release 0.3.0: a restore has replaced the cluster |
+//! | `stopped/<archive>` | nothing: the register has closed that archive |
 //! | `successors/<archive>` | the location of the cluster's next archive |
 //! | `coverage/<archive>-<time>-<random>` | the shards that the stopped archive has through that Unix time |
 //!
 //! Objects are versioned, checksummed and, except for the lengths, immutable. Later backups share earlier data objects.
 
-mod archive_end;
 mod backup;
 mod catalog;
 mod collect;
@@ -43,15 +42,17 @@ mod image;
 mod layout;
 mod legacy;
 mod length;
-mod lineage;
-mod losses;
 mod mount_probe;
+pub mod procedures;
 mod prune;
+mod register;
+mod register_store;
 mod replay;
 mod repository;
 mod restore;
 mod schedule;
 mod segment;
+mod setting;
 mod shard;
 mod sorted_versions;
 mod spool;
@@ -59,19 +60,19 @@ mod stream;
 mod witness;
 
 pub use self::{
-    archive_end::ArchiveEnd,
     collect::{Collector, Flush},
     directory::FULL_LOCATION_CAUSE,
     error::{BackupError, Result},
     export::CurrentLog,
     exported_items::ExportedItems,
     layout::{BackupId, BackupSummary, ClusterId},
-    lineage::{Lineage, RestoreRecord},
+    register::{ArchiveState, LineageId, Register, RegisterRecord, RegisterRefusal, Registrant, RestoreDecision},
     replay::{ReplayOptions, VerifyReport},
     repository::Repository,
-    restore::{RestoreReport, finish_restore, restore_from_replica},
+    restore::{RestoreReport, SourceKind, finish_restore, restore_from_replica},
     schedule::FlushSchedule,
     segment::UNKNOWN_TIME_MS,
+    setting::{ArchivePhase, ArchiveSetting, ClusterArchive},
     shard::{LedShard, ShardEntry},
     stream::{StreamWriter, WriteOutcome},
 };

@@ -78,11 +78,8 @@ pub(crate) struct ReplayedHousehold {
     /// As in the [`Base`] of the replay.
     pub session: Option<ArchiveSession>,
     pub is_session_open: bool,
-    pub is_copy: bool,
     /// In a replay to a time: the Unix time at which the household was as its manifest has it.
     pub base_time_ms: u64,
-    /// A later session lists the household as deleted, and no segment connects `image` to that deletion.
-    pub is_deletion_disconnected: bool,
     /// A later backup lacks the household, because that was damaged.
     pub has_later_placeholder: bool,
     /// The first manifest that was finished after the replay's time.
@@ -326,7 +323,7 @@ impl Repository {
         let (shard, scope) =
             (household.shard, ReplayScope { household: Some(household), until_ms, adds_fences: false });
         let (mut history, mut replayed_session) = (self.open_history(shard, options).await?, None);
-        let (mut gaps, mut has_base, mut has_later_deletion) = (Vec::new(), false, false);
+        let (mut gaps, mut has_base) = (Vec::new(), false);
         // The household may have returned after a manifest that lists it as deleted, and have been deleted again.
         let is_deleted = |manifest: &Manifest| manifest.deleted_households.contains(&household);
         let is_sufficient = |manifest: &Manifest| !is_deleted(manifest) && !manifest.has_placeholder(household);
@@ -336,7 +333,6 @@ impl Repository {
             let has_unread_segments =
                 session.is_some() && *session != std::mem::replace(&mut replayed_session, *session);
             has_base = true;
-            let (is_copy, has_deletion) = (base.is_copy(), session.is_some() && is_deleted(&base.manifest));
             if has_unread_segments || households.iter().any(|backup| backup.id == household) {
                 let (session, is_session_open) = (*session, base.is_session_open);
                 let base_time_ms = match until_ms {
@@ -351,8 +347,6 @@ impl Repository {
                 if let Some(household_image) = household_image.filter(|image| !image.is_placeholder) {
                     let (image, coverage, next_manifest) = (household_image, image.coverage, history.next_manifest);
                     return Ok(ReplayedHousehold {
-                        is_deletion_disconnected: has_later_deletion && !coverage.is_deleted,
-                        is_copy,
                         has_later_placeholder,
                         image,
                         gaps,
@@ -364,7 +358,6 @@ impl Repository {
                     });
                 }
             }
-            has_later_deletion |= has_deletion;
         }
         Err(match until_ms.filter(|_| !has_base) {
             Some(time_ms) => BackupError::TooEarly { shard, time_ms },

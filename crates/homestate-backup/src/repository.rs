@@ -1,6 +1,6 @@
 //! Opens a backup location, and reads, writes, lists and deletes its objects.
 
-use std::{collections::BTreeMap, io::ErrorKind, os::unix::fs::MetadataExt, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io::ErrorKind, path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
@@ -43,7 +43,8 @@ pub struct Repository {
     /// For S3: a client without [`IDLE_TIMEOUT`].
     upload_store: Option<Arc<dyn ObjectStore>>,
     directory: Option<PathBuf>,
-    pub(crate) location: Arc<str>,
+    /// For S3: the result of [`Self::resolve_home`].
+    name: Arc<str>,
 }
 
 impl Repository {
@@ -62,7 +63,7 @@ impl Repository {
                 store: Arc::new(store.with_fsync(true)),
                 upload_store: None,
                 directory: Some(location.into()),
-                location: location.into(),
+                name: location.into(),
             });
         };
         let (bucket, prefix) = bucket_and_prefix.split_once('/').unwrap_or((bucket_and_prefix, ""));
@@ -87,9 +88,15 @@ impl Repository {
             let store = builder.with_bucket_name(bucket).build().map_err(|error| build_error(error.to_string()))?;
             Ok(Arc::new(PrefixStore::new(store, prefix)))
         };
+        // A replica of a bucket at another store may have the same name.
+        let endpoint = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint]
+            .iter()
+            .find_map(|key| builder.get_config_value(key));
+        let suffix = endpoint.map(|endpoint| format!(" at {}", endpoint.trim_end_matches('/'))).unwrap_or_default();
+        let name = format!("s3://{bucket}/{}{suffix}", Path::from(prefix)).into();
         let timeout_key = AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout);
         let store = build_store(builder.clone().with_config(timeout_key, format!("{}s", IDLE_TIMEOUT.as_secs())))?;
-        Ok(Self { store, upload_store: Some(build_store(builder)?), directory: None, location: location.into() })
+        Ok(Self { store, upload_store: Some(build_store(builder)?), directory: None, name })
     }
 
     pub(crate) fn is_directory(&self) -> bool {
@@ -151,18 +158,11 @@ impl Repository {
         })
     }
 
-    /// Reports whether `location` is this one's name, or a path to the same directory that resolves within `timeout`.
-    /// It writes nothing.
-    pub async fn has_name(&self, location: &str, timeout: Duration) -> bool {
-        if self.location.trim_end_matches('/') == location.trim_end_matches('/') {
-            return true;
-        }
-        let Some(directory) = self.directory.as_ref().filter(|_| location.starts_with('/')) else { return false };
-        match (tokio::fs::metadata(directory).await, tokio::time::timeout(timeout, tokio::fs::metadata(location)).await)
-        {
-            (Ok(own), Ok(Ok(other))) => (own.dev(), own.ino()) == (other.dev(), other.ino()),
-            _ => false,
-        }
+    /// Returns the location's canonical name: its path without symbolic links, or its URL with the store's endpoint.
+    pub async fn resolve_home(&self) -> Result<String> {
+        let Some(directory) = &self.directory else { return Ok(self.name.to_string()) };
+        let path = tokio::fs::canonicalize(directory).await;
+        Ok(path.map_err(|error| build_store_error("resolve", directory, error))?.display().to_string())
     }
 
     /// Returns the names directly under `prefix`, or `None` unless the location is a directory. A listing by

@@ -23,7 +23,7 @@ use crate::{
     error::{Gaps, ignore_damage},
     history::Base,
     image::HouseholdImage,
-    layout::{Manifest, build_unrestored_name},
+    layout::{Manifest, build_unrestored_name, locate_stopped_archives},
     replay::{ReplayScope, ReplayedHousehold, ShardImage},
     repository::run_blocking,
     segment::IncrementReader,
@@ -31,6 +31,15 @@ use crate::{
 
 /// Bounds the size of one Raft entry.
 const MAX_DELETIONS_PER_ENTRY: usize = 10_000;
+
+/// What the location of a restore is to the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SourceKind {
+    /// Its current record is the cluster's. The restore claims a generation there, and fences the earlier ones.
+    Archive,
+    /// Any other location. The restore writes nothing to it, and awaits every device.
+    Passive,
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RestoreReport {
@@ -53,14 +62,21 @@ impl RestoreReport {
 }
 
 impl Repository {
-    /// Restores the shard, unless it is serving and its newest backup is this cluster's own. If the shard is
-    /// then not in [`ShardPhase::Serving`], the caller backs it up and calls [`finish_restore`].
-    pub async fn restore_shard(&self, target: &impl LedShard, options: ReplayOptions) -> Result<RestoreReport> {
+    /// Restores the shard, unless it is serving and its newest backup in the archive is this cluster's own. If the shard
+    /// is then not in [`ShardPhase::Serving`], the caller backs it up and calls [`finish_restore`].
+    pub async fn restore_shard(
+        &self,
+        target: &impl LedShard,
+        kind: SourceKind,
+        options: ReplayOptions,
+    ) -> Result<RestoreReport> {
         let (shard, storage, cluster) = (target.get_shard(), target.get_storage(), target.get_cluster_id());
-        self.check_mounted().await?;
         target.confirm_leadership().await?;
-        let status = storage.get_shard_status(shard);
-        if status.phase == ShardPhase::Serving && self.has_own_manifest(target).await? {
+        let (status, is_archive) = (storage.get_shard_status(shard), kind == SourceKind::Archive);
+        if is_archive {
+            self.check_mounted().await?;
+        }
+        if is_archive && status.phase == ShardPhase::Serving && self.has_own_manifest(target).await? {
             let households = storage.list_households(shard).into_iter().filter(|id| !is_directory(*id));
             return Ok(RestoreReport { existing_count: households.count() as u64, ..RestoreReport::default() });
         }
@@ -69,18 +85,20 @@ impl Repository {
         let replica_index = storage.get_applied_index(shard);
         if status.phase == ShardPhase::RolledBack {
             // No generation is claimed at a location that lacks the shard, because the operator will name another.
-            self.read_restore_base(target, options, is_rolled_back).await?;
+            self.read_restore_base(target, kind, options, is_rolled_back).await?;
         }
         let generation = match status.phase {
             // An attempt at another location has not fenced the cluster that archives here.
-            ShardPhase::Restoring { .. } if self.has_own_claim(cluster, shard, status.generation).await? => {
+            ShardPhase::Restoring { .. }
+                if is_archive && self.has_own_claim(cluster, shard, status.generation).await? =>
+            {
                 status.generation
             }
-            _ => self.claim_generation(target, find_highest_generation(target).await?, None).await?,
+            _ => self.take_generation(target, kind, find_highest_generation(target).await?, None).await?,
         };
         target.commit_entry(ShardEntry::Change(ShardChange::BeginRestore(generation))).await?;
-        let scope = ReplayScope { adds_fences: true, ..ReplayScope::default() };
-        let base = self.read_restore_base(target, options, is_rolled_back).await?;
+        let scope = ReplayScope { adds_fences: is_archive, ..ReplayScope::default() };
+        let base = self.read_restore_base(target, kind, options, is_rolled_back).await?;
         let unrestored = self.read_unrestored_households(shard, &base.manifest).await?;
         let mut image = self.replay_shard(shard, base, scope, Some(storage), target.get_spool_directory()).await?;
         if is_rolled_back {
@@ -98,7 +116,21 @@ impl Repository {
                 report.skipped_households.push(id);
             }
         }
-        self.record_losses(cluster, None, &report).await.map(|()| report)
+        Ok(report)
+    }
+
+    async fn take_generation(
+        &self,
+        target: &impl LedShard,
+        kind: SourceKind,
+        known_generation: Generation,
+        household: Option<HouseholdId>,
+    ) -> Result<Generation> {
+        if kind == SourceKind::Archive {
+            return self.claim_generation(target, known_generation, household).await;
+        }
+        let generation = Generation(known_generation.max(self.find_last_generation(target.get_shard()).await?).0 + 1);
+        target.commit_entry(ShardEntry::Change(ShardChange::ReserveGeneration(generation))).await.map(|()| generation)
     }
 
     /// Fails if [`Self::restore_shard`] would find a gap in `shard`, which is serving in `storage`. It writes nothing.
@@ -112,8 +144,7 @@ impl Repository {
     ) -> Result<()> {
         let options = ReplayOptions { backup, allows_gaps: false };
         // The restore leaves an owner's own shard as it is, and its start refuses a former owner.
-        if self.read_owner().await?.1 == Some(cluster)
-            && self.find_other_writer(cluster, shard..shard + 1).await?.is_none()
+        if self.read_newest_manifest(shard).await?.is_some_and(|manifest| manifest.cluster == Some(cluster))
             || self.is_former_owner(cluster).await?
             || shard >= self.read_restore_summary(options).await?.0.shard_count
         {
@@ -143,29 +174,23 @@ impl Repository {
         Ok(households.unwrap_or_default())
     }
 
-    /// As [`Self::read_base`]. For a shard that was rolled back, it is also a gap if the archive that runs here never
-    /// had the shard, and another location may have a later state than the base.
+    /// As [`Self::read_base`]. It is also a gap if the shard's backup in the archive precedes that archive.
     async fn read_restore_base(
         &self,
         target: &impl LedShard,
+        kind: SourceKind,
         options: ReplayOptions,
         is_rolled_back: bool,
     ) -> Result<Base> {
-        let shard = target.get_shard();
-        let known_session = target.get_storage().get_established_session(shard).filter(|_| is_rolled_back);
+        let (shard, is_archive) = (target.get_shard(), kind == SourceKind::Archive);
+        let known_session =
+            target.get_storage().get_established_session(shard).filter(|_| is_rolled_back && is_archive);
         let mut base = self.read_base(shard, options, known_session).await?;
-        let has_manifest = base.manifest.finished_at_ms > 0;
-        if is_rolled_back
-            && has_manifest
-            && (base.is_copy()
-                || target.has_multiple_locations()
-                || self.has_moved_since(base.manifest.session).await?)
-            && self.find_running_archive(target.get_cluster_id()).await?
-                > base.manifest.session.map(|session| session.archive_id)
-        {
+        if is_archive && !base.is_session_open && base.manifest.finished_at_ms > 0 {
             let description = format!("the location's backup of shard {shard} is older than its running archive");
             base.gaps.tolerate_error(BackupError::OutdatedBackup(description))?;
         }
+        base.is_session_open &= is_archive;
         Ok(base)
     }
 
@@ -232,6 +257,7 @@ impl Repository {
         &self,
         target: &impl LedShard,
         household: HouseholdId,
+        kind: SourceKind,
         options: ReplayOptions,
     ) -> Result<RestoreReport> {
         let (storage, mut report) = (target.get_storage(), RestoreReport::default());
@@ -241,35 +267,42 @@ impl Repository {
         if storage.get_household(household).is_some() {
             report.existing_count = 1;
         } else {
-            let ReplayedHousehold {
-                image,
-                mut gaps,
-                session,
-                is_copy,
-                is_deletion_disconnected,
-                has_later_placeholder,
-                ..
-            } = self.replay_household(household, options, None, target.get_spool_directory()).await?;
-            if has_later_placeholder
-                || is_deletion_disconnected
-                    && (is_copy || target.has_multiple_locations() || self.has_moved_since(session).await?)
-            {
-                let description = format!("the location's backup of household {household} ends before its deletion");
+            let replayed = self.replay_household(household, options, None, target.get_spool_directory()).await?;
+            let is_complete = self.has_last_log(target, kind, &replayed).await?;
+            let ReplayedHousehold { image, mut gaps, .. } = replayed;
+            if !is_complete {
+                let description = format!("the location may lack the last changes of household {household}");
                 if !options.allows_gaps {
                     return Err(BackupError::OutdatedBackup(description));
                 }
                 gaps.push(description);
             }
             report.gaps = gaps;
-            let generation = self.claim_generation(target, get_generation_bound(target)?, Some(household)).await?;
+            let generation = self.take_generation(target, kind, get_generation_bound(target)?, Some(household)).await?;
             // A damaged log, or one without an archive, lost its last writes with the deletion, so every device is awaited.
             let restore = (generation, RestoreSource::Snapshot);
             self.rebuild_household(target, household, &image, RestoreStep::Begin, restore).await?;
             report.count_restored(household, RestoreSource::Snapshot);
-            self.record_losses(target.get_cluster_id(), Some(household), &report).await?;
         }
         let head = storage.get_household(household).map_or(0, |household| household.get_head().position);
         target.wait_until_archived(household, head).await.map(|()| report)
+    }
+
+    /// Reports whether `replayed` is known to reach the household's last deletion.
+    async fn has_last_log(
+        &self,
+        target: &impl LedShard,
+        kind: SourceKind,
+        replayed: &ReplayedHousehold,
+    ) -> Result<bool> {
+        let Some(session) = replayed.session.filter(|_| !replayed.has_later_placeholder) else { return Ok(false) };
+        // A deleted household returns only by a restore, which takes a generation.
+        let highest_generation = target.get_storage().get_shard_status(target.get_shard()).highest_generation;
+        if replayed.coverage.is_deleted && highest_generation <= session.generation {
+            return Ok(true);
+        }
+        let last_stopped_id = self.list_numbers(&locate_stopped_archives()).await?.pop();
+        Ok(kind == SourceKind::Archive && last_stopped_id < Some([session.archive_id]))
     }
 
     async fn rebuild_household(

@@ -33,11 +33,6 @@ pub trait LedShard: Sync {
         false
     }
 
-    /// Reports whether the cluster has backed up to more than one location.
-    fn has_multiple_locations(&self) -> bool {
-        false
-    }
-
     /// Resolves once this node has applied every entry that was committed before the call.
     fn confirm_leadership(&self) -> impl Future<Output = Result<()>> + Send;
 

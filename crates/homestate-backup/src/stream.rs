@@ -142,11 +142,12 @@ impl StreamWriter {
     /// Reports whether the location has the last registration, and a length that lacks at most `unrecorded_count` segments.
     pub fn check_witnesses(&self, unrecorded_count: u64) -> impl Future<Output = Result<bool>> + Send + use<> {
         let (repository, registration) = (self.repository.clone(), self.last_registration.clone());
-        let (stream, length) = (self.stream, self.next_sequence - unrecorded_count);
+        let (stream, length, writer) = (self.stream, self.next_sequence - unrecorded_count, self.length_writer.clone());
         async move {
             let Some(registration) = registration else { return Ok(true) };
             Ok(repository.has_object(&registration).await?
-                && repository.read_stream_length(stream).await? >= Some(length))
+                && repository.read_stream_length(stream).await? >= Some(length)
+                && !writer.lock().await.has_found_rollback)
         }
     }
 
@@ -156,7 +157,9 @@ impl StreamWriter {
         if self.check_witnesses(0).await? {
             return Ok(false);
         }
-        self.register_members(storage, &self.first_sequences.keys().copied().collect::<Vec<_>>()).await.map(|()| true)
+        self.register_members(storage, &self.first_sequences.keys().copied().collect::<Vec<_>>()).await?;
+        self.length_writer.lock().await.has_found_rollback = false;
+        Ok(true)
     }
 }
 

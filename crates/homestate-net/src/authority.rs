@@ -8,6 +8,7 @@ use rcgen::{
     BasicConstraints, CertificateParams, CertificateSigningRequestParams, DistinguishedName, DnType, IsCa, Issuer,
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PublicKeyData, SigningKey, SubjectPublicKeyInfo,
 };
+use ring::hkdf::{HKDF_SHA256, Salt};
 use ring::signature::{ECDSA_P256_SHA256_ASN1, UnparsedPublicKey};
 use serde::{Deserialize, Serialize};
 use time::OffsetDateTime;
@@ -56,6 +57,13 @@ impl CertificateAuthority {
     /// Returns this authority with a new key for device certificates. Node certificates stay valid.
     pub fn replace_device_issuer(self) -> Result<Self> {
         Ok(Self { device_issuer: DeviceIssuer::generate(self.trust_root().nodes.clone())?, ..self })
+    }
+
+    /// Returns a secret that only the holder of this authority has, and that differs for each `label`. It never changes.
+    pub fn derive_secret(&self, label: &[u8]) -> [u8; 32] {
+        let (key, mut secret) = (Salt::new(HKDF_SHA256, label).extract(&self.node_key.0), [0; 32]);
+        key.expand(&[], HKDF_SHA256).and_then(|output| output.fill(&mut secret)).expect("SHA-256 is 32 bytes");
+        secret
     }
 
     pub fn trust_root(&self) -> &TrustRoot {

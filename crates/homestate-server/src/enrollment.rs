@@ -34,6 +34,9 @@ async fn issue_certificate(
     request: Request,
     client: Option<(Identity, Vec<u8>)>,
 ) -> NodeResult<Issued> {
+    if node.is_drill() {
+        return Err(NodeError::from_unavailable("this cluster is a drill, and serves no device"));
+    }
     let trust = node.get_device_trust();
     let mut policy = None;
     let (household, certificate) = match (request, client) {

@@ -62,7 +62,7 @@ impl Node {
 
     /// Also true while this node's webhook targets are not the cluster's, so that it neither sends nor ends an effect.
     pub fn is_outbox_paused(&self) -> bool {
-        self.is_outbox_paused_by_operator() || self.has_different_settings()
+        self.is_outbox_paused_by_operator() || self.has_different_settings() || self.is_drill()
     }
 
     pub(crate) fn is_outbox_paused_by_operator(&self) -> bool {
@@ -70,6 +70,9 @@ impl Node {
     }
 
     pub(crate) async fn set_outbox_paused(&self, command: CommandId, is_paused: bool) -> NodeResult<()> {
+        if !is_paused {
+            self.check_outbox_resumable().await?;
+        }
         self.enforce_setting(command, OUTBOX_PAUSED_RECORD, &is_paused).await
     }
 

@@ -26,7 +26,7 @@ struct IssuerRecord(DeviceIssuer);
 impl SystemValue for IssuerRecord {}
 
 #[derive(Serialize, Deserialize)]
-struct TokensRecord(Vec<TokenHash>);
+pub(crate) struct TokensRecord(pub Vec<TokenHash>);
 
 impl SystemValue for TokensRecord {}
 

@@ -1,6 +1,6 @@
 //! Backups: increments, pruning, ownership and damage.
 
-use std::{fs, path::Path, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{fs, path::Path, sync::atomic::Ordering::Relaxed};
 
 use homestate_backup::*;
 use homestate_core::{
@@ -211,7 +211,8 @@ async fn a_restored_household_is_held_and_rejects_lost_cursors() {
     assert_eq!(node.submit_action("lost"), ActionState::Committed);
 
     let restored = Node::new(&node.repository);
-    assert_eq!(restored.try_restore(ReplayOptions::default()).await.unwrap().snapshot_count, 1);
+    assert!(matches!(restored.try_restore(ReplayOptions::default()).await, Err(BackupError::OutdatedBackup(_))));
+    assert_eq!(restored.try_restore_as(SourceKind::Passive, ReplayOptions::default()).await.unwrap().snapshot_count, 1);
     let mut restored = restored.check_restored(&original);
     assert_eq!(restored.submit_action("lost"), ActionState::Held);
     let household = restored.storage.get_household(HOUSEHOLD).unwrap();
@@ -240,7 +241,8 @@ async fn an_interrupted_restore_serves_nothing_and_can_be_repeated() {
         let report = target.try_restore(ReplayOptions::default()).await.unwrap();
         assert_eq!(report.restored_count + report.existing_count, 1);
         let target = target.check_restored(&node.expected);
-        let report = target.repository.restore_shard(&target, ReplayOptions::default()).await.unwrap();
+        let report =
+            target.repository.restore_shard(&target, SourceKind::Archive, ReplayOptions::default()).await.unwrap();
         assert_eq!(report, RestoreReport { existing_count: 1, ..RestoreReport::default() });
         let late_entry = RestoreEntry { attempt: 1, step: RestoreStep::Begin };
         assert!(!target.storage.apply_restore(target.get_next_index(), HOUSEHOLD, late_entry).unwrap());
@@ -278,19 +280,4 @@ fn an_invalid_location_is_refused() {
     {
         assert!(matches!(Repository::open(location, []), Err(BackupError::InvalidLocation { .. })), "{location}");
     }
-}
-
-#[tokio::test]
-async fn a_silent_store_is_another_location() {
-    let (directory, listener) = (TempDir::new().unwrap(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-    let endpoint = format!("http://{}", listener.local_addr().unwrap());
-    let environment =
-        [("ENDPOINT", &*endpoint), ("ALLOW_HTTP", "true"), ("ACCESS_KEY_ID", "test"), ("SECRET_ACCESS_KEY", "test")];
-    let environment = environment.map(|(name, value)| (format!("AWS_{name}"), value.to_owned()));
-    let (repository, silent) = (open_directory(&directory), Repository::open("s3://bucket", environment).unwrap());
-    repository.acquire_ownership(1).await.unwrap();
-    assert!(!repository.is_same_location(&silent, Duration::from_millis(100)).await.unwrap());
-    // Without the timeout, the client connects again before it gives up.
-    listener.set_nonblocking(true).unwrap();
-    assert!(listener.incoming().map_while(Result::ok).count() <= 1);
 }

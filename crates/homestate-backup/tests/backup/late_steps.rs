@@ -40,7 +40,13 @@ async fn a_deposed_leader_does_not_fence_the_shard_that_its_successor_restored()
             deposed.remaining_entry_count.store(0, Relaxed);
             successor.try_restore(ReplayOptions::default()).await.unwrap();
         };
-        if !run_with_pause(poll_count, repository.restore_shard(&deposed, ReplayOptions::default()), takeover).await {
+        if !run_with_pause(
+            poll_count,
+            repository.restore_shard(&deposed, SourceKind::Archive, ReplayOptions::default()),
+            takeover,
+        )
+        .await
+        {
             break;
         }
         successor = successor.check_restored(&original.expected);
@@ -56,7 +62,7 @@ async fn a_restore_does_not_fence_the_cluster_that_has_taken_its_location() {
     let repository = &original.repository;
     repository.take_ownership(replaced.cluster, repository.read_owner().await.unwrap()).await.unwrap();
     let successor = successor.restore(&original.expected).await;
-    let late_result = repository.restore_shard(&replaced, ReplayOptions::default()).await;
+    let late_result = repository.restore_shard(&replaced, SourceKind::Archive, ReplayOptions::default()).await;
     assert!(matches!(late_result, Err(BackupError::ForeignCluster(_))), "{late_result:?}");
     successor.back_up().await;
 }

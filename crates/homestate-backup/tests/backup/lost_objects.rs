@@ -72,7 +72,7 @@ async fn a_stream_that_lost_its_length_and_its_end_is_a_gap_until_the_next_backu
 #[tokio::test]
 async fn a_rollback_of_the_location_is_detected_by_whatever_outlives_it() {
     for keeps_registration in [false, true] {
-        for witness in ["writer", "next leader", "verification", "surviving replica"] {
+        for witness in ["writer", "busy writer", "next leader", "verification", "surviving replica"] {
             let directory = TempDir::new().unwrap();
             let mut node = start_archive(&directory).await;
             if keeps_registration {
@@ -84,7 +84,10 @@ async fn a_rollback_of_the_location_is_detected_by_whatever_outlives_it() {
             replace_objects(&directory, &objects);
             node.verify_backup().await.unwrap();
             let is_detected = match witness {
-                "writer" => {
+                "writer" | "busy writer" => {
+                    if witness == "busy writer" {
+                        archive_writes(&mut node).await;
+                    }
                     assert!(node.stream.get_mut().0.repair_witnesses(&node.storage).await.unwrap());
                     is_loss(node.verify_backup().await)
                 }

@@ -119,7 +119,14 @@ impl Model {
     async fn restore_household(&mut self) {
         let options = self.choose_options().await;
         let is_exportable = self.node.export_items(read_clock_ms()).await.is_ok();
-        match self.node.repository.restore_household(&self.node, HOUSEHOLD, options).await {
+        let restore =
+            |options| self.node.repository.restore_household(&self.node, HOUSEHOLD, SourceKind::Archive, options);
+        let mut result = restore(options).await;
+        // The archive has restarted since the deletion. The household has not continued, so the gap loses nothing.
+        if let Err(BackupError::OutdatedBackup(_)) = result {
+            result = restore(ReplayOptions { allows_gaps: true, ..options }).await;
+        }
+        match result {
             // A prune has deleted its last backup.
             Err(BackupError::UnknownHousehold(_)) => assert!(!is_exportable),
             result => {
@@ -180,7 +187,10 @@ impl Model {
         let mut target = Node::new(&open_directory(&copy));
         target.archive_id = read_clock_ms();
         let verification = target.repository.verify_shard(SHARD, options.backup, None, copy.path()).await;
-        let (verification, report) = match (verification, target.try_restore(options).await) {
+        // Only a continuous archive has an active record.
+        let is_passive = verification.as_ref().is_ok_and(|report| !report.is_continuous);
+        let kind = if is_passive { SourceKind::Passive } else { SourceKind::Archive };
+        let (verification, report) = match (verification, target.try_restore_as(kind, options).await) {
             (Err(_), Err(_)) if lost_path.is_some() || !self.is_archived() => {
                 return self.outcomes.push("refused restore");
             }

@@ -284,8 +284,12 @@ impl Node {
     }
 
     pub async fn try_restore(&self, options: ReplayOptions) -> Result<RestoreReport> {
+        self.try_restore_as(SourceKind::Archive, options).await
+    }
+
+    pub async fn try_restore_as(&self, kind: SourceKind, options: ReplayOptions) -> Result<RestoreReport> {
         self.repository.take_ownership(self.cluster, self.repository.read_owner().await?).await?;
-        let report = self.repository.restore_shard(self, options).await?;
+        let report = self.repository.restore_shard(self, kind, options).await?;
         self.repository.back_up_shard(self, 0, Some(self.archive_id), false).await?;
         finish_restore(self).await.map(|()| report)
     }

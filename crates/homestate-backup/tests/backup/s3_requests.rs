@@ -150,6 +150,28 @@ async fn a_length_is_written_after_its_loss_and_to_a_store_without_if_match() {
 }
 
 #[tokio::test]
+async fn conflicts_are_not_taken_for_a_store_without_if_match() {
+    for conflict_index in 0..3 {
+        let (store, repository) =
+            start_store(Store { fault_status: StatusCode::GATEWAY_TIMEOUT, ..Store::default() }).await;
+        let mut writer = StreamWriter::new(repository);
+        writer.record_length().await.unwrap();
+        for index in 0..3 {
+            write_segment(&mut writer).await.unwrap();
+            if index == conflict_index {
+                store.lock().unwrap().if_match_status = Some(StatusCode::PRECONDITION_FAILED);
+                writer.record_length().await.unwrap_err();
+                store.lock().unwrap().if_match_status = None;
+            }
+            store.lock().unwrap().fault_count = 1;
+            writer.record_length().await.unwrap();
+        }
+        let requests = std::mem::take(&mut store.lock().unwrap().delayed_requests);
+        assert!(requests.iter().all(|(_, _, headers, _)| headers.contains_key("if-match")));
+    }
+}
+
+#[tokio::test]
 async fn a_ping_waits_longer_at_a_slow_store() {
     let write_delay = Duration::from_secs(2);
     let (store, repository) = start_store(Store { write_delay, ..Store::default() }).await;

@@ -37,7 +37,14 @@ impl Node {
     }
 
     pub async fn restore_household(self, options: ReplayOptions) -> Self {
-        assert_eq!(self.repository.restore_household(&self, HOUSEHOLD, options).await.unwrap().restored_count, 1);
+        assert_eq!(
+            self.repository
+                .restore_household(&self, HOUSEHOLD, SourceKind::Archive, options)
+                .await
+                .unwrap()
+                .restored_count,
+            1
+        );
         let original = self.expected.clone();
         self.check_restored(&original)
     }
@@ -182,7 +189,7 @@ async fn a_restore_exceeds_a_household_generation_that_the_location_has_no_claim
     node.repository.complete_backup(node.cluster, 1, SHARD_COUNT, Default::default()).await.unwrap();
 
     let target = Node::new(&node.repository);
-    target.try_restore(ReplayOptions::default()).await.unwrap();
+    target.try_restore_as(SourceKind::Passive, ReplayOptions::default()).await.unwrap();
     let mut target = target.check_restored(&node.expected);
     let get_generation = |node: &mut Node| restore::get_restore_id(&mut node.expected).unwrap().generation;
     assert!(get_generation(&mut target) > get_generation(&mut node));
@@ -284,7 +291,7 @@ async fn a_restore_from_a_second_location_follows_the_generations_of_the_first()
         node = Node::new(&node.repository).restore(&node.expected).await;
     }
     let target = Node::new(&copy);
-    target.try_restore(ReplayOptions::default()).await.unwrap();
+    target.try_restore_as(SourceKind::Passive, ReplayOptions::default()).await.unwrap();
     assert!(target.storage.get_shard_status(SHARD).generation > node.storage.get_shard_status(SHARD).generation);
 }
 

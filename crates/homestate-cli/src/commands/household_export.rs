@@ -7,10 +7,7 @@ use base64::{Engine, engine::general_purpose::STANDARD};
 use homestate_core::item::{Item, LiveVersion};
 use homestate_server::admin::{ExportHousehold, ExportedItem, ExportedVersion, HouseholdExport, Method};
 
-use super::{
-    cluster::{resolve_location, send_with_archive_record},
-    household::Target,
-};
+use super::{cluster::resolve_location, household::Target};
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -34,19 +31,11 @@ fn parse_time_ms(text: &str) -> Result<u64> {
 
 pub async fn export_household(ExportArgs { target, at, with_deletions, location }: ExportArgs) -> Result<Output> {
     let (client, path) = (target.cluster.build_client()?, format!("/v1/admin/households/{}/export", target.household));
-    let mut known_archive = None;
-    if let Some(location) = &location {
-        known_archive =
-            target.cluster.open_directory()?.read_archive_record()?.filter(|known| known.has_other_location(location));
-    }
-    let (run_id, mut export) = (rand::random(), HouseholdExport::default());
-    let send = async |known_archive| {
-        let request =
-            ExportHousehold { run_id, time_ms: at, location: location.clone(), with_deletions, known_archive };
-        client.call(Method::POST, &path, &request).await
-    };
+    let lineage_id = target.cluster.open_directory()?.read_lineage_id();
+    let request = ExportHousehold { run_id: rand::random(), time_ms: at, location, with_deletions, lineage_id };
+    let mut export = HouseholdExport::default();
     while !export.done {
-        export = send_with_archive_record(known_archive.clone(), &send).await?;
+        export = client.call(Method::POST, &path, &request).await?;
     }
     let mut output = BufWriter::with_capacity(1 << 16, io::stdout());
     for ExportedItem { key, versions } in export.items {

@@ -32,10 +32,23 @@ fn interrupt_archive(fixture: &Fixture) {
     });
 }
 
+/// Makes the restore lose whatever follows. The service's writes are still confirmed, unlike in an outage.
+fn save_archive_for_rollback(fixture: &Fixture) {
+    let (archive, copy) = (fixture.get_path("archive"), fixture.get_path("unreachable"));
+    wait_until("the copy is consistent", || {
+        let _ = fs::remove_dir_all(&copy);
+        let verification = ["cluster", "verify-backup", "--cluster", "cluster", "--location", "unreachable"];
+        std::process::Command::new("cp").arg("-aT").args([&archive, &copy]).status().unwrap().success()
+            && fixture.get_device("operator").run(&verification).exit_code == Some(0)
+    });
+}
+
 fn erase_disks_and_restore(fixture: &mut Fixture) {
     (1..=3).for_each(|node| fixture.cluster.kill_node(node).unwrap());
     if fixture.get_path("unreachable").exists() {
-        fs::remove_file(fixture.get_path("archive")).unwrap();
+        fs::remove_file(fixture.get_path("archive"))
+            .or_else(|_| fs::remove_dir_all(fixture.get_path("archive")))
+            .unwrap();
         fs::rename(fixture.get_path("unreachable"), fixture.get_path("archive")).unwrap();
     }
     for node in 1..=3 {
@@ -208,7 +221,7 @@ fn retry_of_a_reported_write_needs_no_valid_token() {
     let [phone] = fixture.join_owners(["phone"]);
     run_backup_command(&fixture, "backup");
     phone.call(&["sync"]);
-    interrupt_archive(&fixture);
+    save_archive_for_rollback(&fixture);
     let client = build_client(&fixture, 0, &fixture.household);
     client.post("put", json!({ "key": "rule/seat", "value": "window" }));
     let token = client.post("list", json!({ "prefix": "rule/" }))["token"].take();
@@ -229,7 +242,7 @@ fn assert_held_submission_status(kind: &str, value_bytes: usize, expected_status
     let [phone] = fixture.join_owners(["phone"]);
     run_backup_command(&fixture, "backup");
     phone.call(&["sync"]);
-    interrupt_archive(&fixture);
+    save_archive_for_rollback(&fixture);
     let build_request = |kind: &str| {
         let writes = json!([{ "key": "ticket", "value": "x".repeat(value_bytes) }]);
         json!({ "action": { "request_id": "trip", "kind": kind, "writes": writes }, "timeout_s": 60 })
@@ -276,7 +289,8 @@ fn backup_during_the_hold_has_the_value_that_a_forbidden_write_replaced() {
     laptop.call(&["sync"]);
     erase_disks_and_restore(&mut fixture);
     for value in ["draft", "service"] {
-        build_client(&fixture, 0, &fixture.household).post("put", json!({ "key": "rule/seat", "value": value }));
+        build_client(&fixture, 0, &fixture.household)
+            .post("put", json!({ "key": "rule/seat", "value": value, "overwrite": true }));
         run_backup_command(&fixture, "backup");
     }
     erase_disks_and_restore(&mut fixture);

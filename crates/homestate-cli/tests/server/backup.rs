@@ -82,9 +82,11 @@ async fn devices_upload_what_a_restored_cloud_lost_and_no_action_runs_again() {
     laptop.run_command(&["sync"]).await;
 
     erase_every_disk(&mut cluster).await;
-    let (exit_code, restore) = cluster.run_command(&format!("cluster restore {location}")).await;
+    let archive = TempDir::new().unwrap();
+    let arguments = format!("cluster restore {location} --new-lineage --archive {}", archive.path().display());
+    let (exit_code, restore) = cluster.run_command(&arguments).await;
     assert_eq!((exit_code, &restore["restored_count"]), (0, &json!(1)), "{restore}");
-    assert_eq!(cluster.run_command(&format!("cluster restore {location}")).await.1["existing_count"], 1);
+    assert_eq!(cluster.run_command(&arguments).await.1["existing_count"], 1);
     assert_eq!(cluster.run_command(create).await.1, created);
     assert_eq!(cluster.inspect_household(household).await.restore_hold.map(|devices| devices.len()), Some(2));
 
@@ -140,7 +142,14 @@ async fn the_cloud_service_sees_a_large_recovery_upload_at_once() {
     laptop.run_command(&["put", "edge/last", "value"]).await;
     laptop.run_command(&["sync"]).await;
     erase_every_disk(&mut cluster).await;
-    assert_eq!(cluster.run_command(&format!("cluster restore {location}")).await.0, 0);
+    let archive = TempDir::new().unwrap();
+    assert_eq!(
+        cluster
+            .run_command(&format!("cluster restore {location} --new-lineage --archive {}", archive.path().display()))
+            .await
+            .0,
+        0
+    );
 
     let token = cluster.processes.get_directory().read_service_token().unwrap();
     let has_edges = async || {

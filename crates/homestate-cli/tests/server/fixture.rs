@@ -49,6 +49,21 @@ impl Cluster {
         configure(&mut options);
         let root = tempfile::tempdir().unwrap();
         let directory = ClusterDirectory::create(&root.path().join("cluster"), options).unwrap();
+        Self::start_in(directory, root).await
+    }
+
+    /// Starts an empty cluster with the nodes 4 to 6, as `cluster init --from` creates it.
+    pub async fn start_successor(&self) -> Self {
+        Self::start_successor_of(self.processes.get_directory()).await
+    }
+
+    pub async fn start_successor_of(predecessor: &ClusterDirectory) -> Self {
+        let (root, nodes) = (tempfile::tempdir().unwrap(), ClusterOptions::for_loopback(3, None).unwrap().nodes);
+        let options = ClusterOptions { nodes, ..predecessor.get_options().clone() };
+        Self::start_in(predecessor.create_successor(&root.path().join("cluster"), options).unwrap(), root).await
+    }
+
+    async fn start_in(directory: ClusterDirectory, root: TempDir) -> Self {
         let processes = LocalCluster::start(directory, Path::new(PROGRAM)).await.unwrap();
         Self { admin: processes.build_admin_client().unwrap(), processes, _root: root }
     }

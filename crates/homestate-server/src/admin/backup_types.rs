@@ -4,6 +4,8 @@ use homestate_core::{DeviceId, HouseholdId, Version};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+use crate::credentials::TokenHash;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct BackupLocation {
@@ -19,9 +21,31 @@ pub struct StartBackup {
     /// Reuses no object of an earlier backup.
     #[serde(default)]
     pub full: bool,
-    /// Stops the archive if it is elsewhere, and starts it here.
+    /// Closes the archive if it is elsewhere, and starts it here. Answers then wait until every shard is uploaded, so
+    /// back up here first.
     #[serde(default)]
     pub move_archive: bool,
+    /// As in [`StartRestore`].
+    #[serde(default)]
+    pub lineage_id: Option<u64>,
+}
+
+/// The waiver by which a cluster continues although it may lack confirmed changes, or may have been replaced. It also
+/// pauses the outbox, and ends pending webhooks as `unknown`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewLineage {
+    /// Random.
+    pub id: u64,
+    /// Of a new token, which becomes the only one that the service API accepts.
+    pub service_token_hash: TokenHash,
+}
+
+/// The operator's cluster directory, encrypted with its recovery key. Each backup holds the last one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SealedDirectory {
+    pub ciphertext_base64: String,
 }
 
 /// A backup or restore in progress. Pass it unchanged to the step of each shard.
@@ -35,7 +59,7 @@ pub struct BackupPlan {
     /// Limits a restore to one household.
     #[schemars(with = "Option<String>")]
     pub household: Option<HouseholdId>,
-    /// The id of the archive at `location`, or null if the cluster's archive is elsewhere or there is nothing to restore.
+    /// The archive that the steps write. Null in a passive backup, in a drill, and if there is nothing to restore.
     pub archive: Option<u64>,
     #[serde(default)]
     pub full: bool,
@@ -50,9 +74,9 @@ pub struct BackupPlan {
     /// With `allow_gaps`: the missing or damaged objects that belong to no shard.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub gaps: Vec<String>,
-    /// As in [`StartRestore`], for the restore of a household into a cluster that has never had an archive.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub known_archive: Option<ArchiveRecord>,
+    /// A restore writes nothing to `location`, and awaits every device.
+    #[serde(default)]
+    pub is_passive: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -98,6 +122,9 @@ pub struct CheckRestore {
     pub location: String,
     /// As in [`StartRestore`].
     pub backup: Option<u64>,
+    /// Fails if the shard has any household, unless the cluster is a drill already.
+    #[serde(default)]
+    pub drill: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -115,7 +142,17 @@ pub struct StartRestore {
     /// Takes the location even from a cluster that is running and archiving there.
     #[serde(default)]
     pub take_over: bool,
-    /// The cluster's last known archive. It is a gap if `location` is a copy of it that lacks a part.
+    /// That of the cluster directory. Null is the first lineage of its certificate authority.
+    #[serde(default)]
+    pub lineage_id: Option<u64>,
+    /// With `archive_location`: restores from a location that may lack confirmed changes, and writes nothing to it.
+    /// Without: makes the cluster a drill.
+    #[serde(default)]
+    pub new_lineage: Option<NewLineage>,
+    /// Where the new lineage archives.
+    #[serde(default)]
+    pub archive_location: Option<String>,
+    /// The last archive that the cluster directory has recorded.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub known_archive: Option<ArchiveRecord>,
 }
@@ -125,31 +162,14 @@ pub struct ArchiveRecord {
     /// As `archive` in [`BackupPlan`].
     pub id: u64,
     pub location: String,
-    /// The earlier archives, if this one began with a restore or in a new cluster, until a restore has finished.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub previous: Vec<ArchiveRecord>,
-}
-
-impl ArchiveRecord {
-    pub fn new(id: u64, location: String) -> Self {
-        Self { id, location, previous: Vec::new() }
-    }
-
-    /// Returns `previous` and this archive, oldest first.
-    pub fn into_archives(self) -> Vec<Self> {
-        self.previous.into_iter().chain([Self::new(self.id, self.location)]).collect()
-    }
-
-    pub fn has_other_location(&self, location: &str) -> bool {
-        self.location != location || !self.previous.is_empty()
-    }
+    /// False in a record of release 0.3.0 or earlier.
+    #[serde(default)]
+    pub has_register: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RestoreScope {
-    /// Null for the restores of shards from their replicas alone.
-    pub location: Option<String>,
     /// Null for the restores of the cluster and of its shards.
     #[schemars(with = "Option<String>")]
     pub household: Option<HouseholdId>,
@@ -160,8 +180,14 @@ pub struct RestoreScope {
 pub struct RecoverShard {
     /// Random, and the same in each repetition of the request. It keeps an abandoned run's result from a later run.
     pub run_id: u64,
-    /// By default, that of the archive. Without either, only the surviving replica is used.
+    /// By default, that of the archive. Only a cluster without an archive may name another.
     pub location: Option<String>,
+    /// Without a location or an archive, the surviving replica alone may be used.
+    #[serde(default)]
+    pub replica_only: bool,
+    /// That of the cluster directory, if it is not the first.
+    #[serde(default)]
+    pub lineage_id: Option<u64>,
     pub backup: Option<u64>,
     #[serde(default)]
     pub allow_gaps: bool,
@@ -188,7 +214,10 @@ pub struct VerifyShard {
     pub shard: u32,
     /// Random for each verification, and the same in its polls, so that it never gets an abandoned one's result.
     pub verification_id: u32,
-    /// As in [`StartRestore`]. The step of shard 0 compares the whole location.
+    /// As in [`StartRestore`].
+    #[serde(default)]
+    pub lineage_id: Option<u64>,
+    /// As in [`StartRestore`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub known_archive: Option<ArchiveRecord>,
 }
@@ -214,10 +243,12 @@ pub struct BackupProgress {
     #[serde(default)]
     #[schemars(with = "Vec<String>")]
     pub skipped_households: Vec<HouseholdId>,
-    /// With `allow_gaps`: the first 16 missing or damaged parts of the shard. In a verification: why a restore would
-    /// refuse the location as an outdated copy.
+    /// With `allow_gaps`: the first 16 missing or damaged parts of the shard.
     #[serde(default)]
     pub gaps: Vec<String>,
+    /// In the verification of shard 0: why a restore from the location needs a new lineage.
+    #[serde(default)]
+    pub new_lineage_cause: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -237,13 +268,20 @@ pub struct ArchiveStatus {
     /// The id of the cluster's last archive, even if that was stopped.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_archive_id: Option<u64>,
+    /// A restore has replaced the cluster, which confirms nothing further.
+    pub replaced: bool,
+    pub drill: bool,
+    /// The cluster's backups hold an encrypted copy of its cluster directory.
+    pub has_sealed_directory: bool,
+    /// A restore may have lost the enrollment of a device, which a new device issuer would lock out.
+    pub may_lack_enrollments: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct ArchiveStopped {
     /// Null if the cluster has never had an archive.
     pub location: Option<String>,
-    /// The location has a record that its archive ends early. Until the cluster has added it, do not restore from there.
+    /// The location's register has a record of the stop. After a new lineage it has none.
     pub marked: bool,
 }
 
@@ -259,9 +297,9 @@ pub struct ExportHousehold {
     /// Also lists the keys that exist now and did not then.
     #[serde(default)]
     pub with_deletions: bool,
-    /// As in [`StartRestore`], for a household that the cluster lacks.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub known_archive: Option<ArchiveRecord>,
+    /// As in [`StartRestore`].
+    #[serde(default)]
+    pub lineage_id: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]

@@ -3,7 +3,7 @@
 use axum::http::HeaderMap;
 use homestate_consensus::CommandId;
 
-use crate::{Node, NodeError, NodeResult, archive::ArchiveSetting};
+use crate::{Node, NodeError, NodeResult};
 
 /// `MAP_VERSION/ID`, in decimal.
 pub const COMMAND_HEADER: &str = "homestate-command";
@@ -31,13 +31,9 @@ pub(crate) fn parse_command(headers: &HeaderMap, current_version: u64) -> NodeRe
 }
 
 /// A change of the archive has several steps, and the first is at its location. So its command is committed before them.
-/// A backup to a running archive is no command, and needs no metadata group. Also returns the setting at that commit.
-pub(super) async fn begin_archive_command(
-    node: &Node,
-    headers: &HeaderMap,
-) -> NodeResult<(CommandId, Option<ArchiveSetting>)> {
+/// A backup to a running archive is no command, and needs no metadata group.
+pub(super) async fn begin_archive_command(node: &Node, headers: &HeaderMap) -> NodeResult<CommandId> {
     let version = if headers.contains_key(COMMAND_HEADER) { node.read_cluster_map().await?.version } else { u64::MAX };
     let command = parse_command(headers, version)?;
-    // Rewriting the setting voids a write that an earlier command still has in flight.
-    node.update_archive_setting(Some(command), Ok).await.map(|setting| (command, setting))
+    node.commit_archive_command(command).await.map(|()| command)
 }

@@ -17,10 +17,7 @@ use homestate_core::{Error, HouseholdId, item::Item, view::ItemView};
 use parking_lot::Mutex;
 use serde::Serialize;
 
-use super::{
-    backup_types::*,
-    outdated_copies::{CopyScope, find_copy_gap},
-};
+use super::backup_types::*;
 use crate::{
     Node, NodeError, NodeResult,
     archive::{open_repository, watch_location},
@@ -48,15 +45,20 @@ pub async fn export_household(
         node.consensus.read_barrier(household.shard, node.require_led_term(household.shard)?).await?;
         let head = node.storage.get_household(household).map_or(0, |handle| handle.get_head().position);
         let mut current_log = CurrentLog::from_storage(&node.storage, household);
-        let is_archive = node.get_archive_setting().is_some_and(|setting| setting.location == location);
-        if head == 0
-            && !is_archive
-            && find_copy_gap(node, &location, CopyScope::Household(household), body.known_archive).await?.is_some()
-        {
+        let repository = open_repository(&location).await?;
+        let is_archive = match node.get_archive_setting() {
+            Some(setting) => setting.has_location(&location),
+            // The cluster awaits its restore.
+            None => {
+                let lineage_id = body.lineage_id.unwrap_or(node.get_first_lineage_id());
+                repository.read_register().await?.require_restorable(lineage_id).is_ok()
+            }
+        };
+        // A household that the cluster lacks may have continued at the archive.
+        if head == 0 && !is_archive {
             current_log = CurrentLog::Ahead;
         }
         let _ = tokio::time::timeout(EXPORT_FLUSH_TIMEOUT, node.wait_until_archived(household, head)).await;
-        let repository = open_repository(&location).await?;
         let open_location = |location: String| async move { open_repository(&location).await.ok() };
         let mut items = repository
             .export_household(household, body.time_ms, current_log, &node.config.data_directory, open_location)

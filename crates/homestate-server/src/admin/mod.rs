@@ -1,6 +1,8 @@
 //! The admin API: its documents, its client and its handlers.
 
+mod archive;
 mod backup;
+mod backup_routes;
 mod backup_tasks;
 mod backup_types;
 mod change_tags;
@@ -15,13 +17,12 @@ mod households;
 mod life_cycle;
 mod mount_probe;
 mod nonces;
-mod other_locations;
-mod outdated_copies;
 mod preconditions;
 mod quota;
 mod restore;
 mod restore_losses;
 mod routes;
+mod shard_recovery;
 mod types;
 
 use std::sync::Arc;
@@ -40,7 +41,6 @@ pub(crate) use self::{
     configuration::MAX_TOKEN_COUNT,
     external_ids::{EXTERNAL_ID_COPY_COUNT, replicate_external_ids},
     nonces::{Nonces, SIGNATURE_HEADER, build_signed_message},
-    other_locations::{list_unmarked_locations, retry_restore_mark},
     preconditions::{attach_command, check_nonce, needs_command},
 };
 pub use self::{
@@ -56,15 +56,12 @@ use crate::{Node, config::NodeAddresses, test_controls::TestControls};
 /// A route with a `{household}` or `{shard}` parameter runs at that shard's leader.
 #[rustfmt::skip]
 fn build_routes() -> Routes {
-    use backup::*;
     use cluster::*;
     use configuration::*;
     use households::*;
     use life_cycle::*;
     use quota::{get_quota, set_quota};
-    use restore::*;
-    use restore_losses::*;
-    Routes::new()
+    backup_routes::build_backup_routes()
         .add::<(), ClusterStatus, _>(Method::GET, "/cluster", get_cluster_status,
             "Report the cluster's health, its stalled shards, unfinished restores, and which nodes are safe to stop.")
         .add::<(), ClusterConfiguration, _>(Method::GET, "/cluster/configuration", get_configuration,
@@ -127,48 +124,6 @@ fn build_routes() -> Routes {
             "Set a household's storage quota. Its devices learn it at their next sync.")
         .add::<(), Done, _>(Method::DELETE, "/households/{household}/restore-hold", override_restore_hold,
             "Reopen the gate after a restore without waiting for every device.")
-        .add::<StartBackup, BackupPlan, _>(Method::POST, "/backups/start", start_backup,
-            "Choose the id of a new backup. Then back up each shard, and complete it.")
-        .add::<BackupPlan, BackupProgress, _>(Method::POST, "/shards/{shard}/backup", back_up_shard,
-            "Upload what the shard has gained since the newest complete backup. Repeat until `done`.")
-        .add::<CompleteBackup, BackupProgress, _>(Method::POST, "/backups/complete", complete_backup,
-            "Make a backup restorable, and optionally delete older ones. Repeat until `done`.")
-        .add::<PruneBackups, BackupProgress, _>(Method::POST, "/backups/prune", prune_backups,
-            "Verify the newest backups, and delete the older ones, to make room at a full location. Repeat until `done`.")
-        .add::<MountProbe, Done, _>(Method::POST, "/backups/probe", mount_probe::probe_mount,
-            "Write, look for or delete an object that shows whether two nodes have the same location.")
-        .add::<BackupLocation, BackupList, _>(Method::POST, "/backups/list", list_backups,
-            "List the complete backups at a location.")
-        .add::<VerifyShard, BackupProgress, _>(Method::POST, "/backups/verify", verify_shard,
-            "Read and check everything that a restore of one shard would use. Repeat until `done`.")
-        .add::<VerifyShard, BackupProgress, _>(Method::POST, "/shards/{shard}/verify", verify_led_shard,
-            "As `/backups/verify`, and check that the archive has all that the shard's leader knows to be archived.")
-        .add::<(), ArchiveStatus, _>(Method::GET, "/archive", get_archive_status,
-            "Report where the cluster archives its log.")
-        .add::<(), ArchiveStopped, _>(Method::DELETE, "/archive", stop_archive,
-            "Stop the archive until the next backup, and release what waits for it.")
-        .add::<CheckRestore, BackupProgress, _>(Method::POST, "/shards/{shard}/check-restore", check_shard_restore,
-            "Fail if the shard serves households, and a restore would find a gap in it. Repeat until `done`.")
-        .add::<StartRestore, BackupPlan, _>(Method::POST, "/restores/start", start_restore,
-            "Prepare the cluster for a restore. Then restore each shard, then its external ids, and complete it.")
-        .add::<BackupPlan, BackupProgress, _>(Method::POST, "/shards/{shard}/restore", restore_shard,
-            "Restore the shard's missing households, each with its gate held. Repeat until `done`.")
-        .add::<BackupPlan, BackupProgress, _>(Method::POST, "/shards/{shard}/external-ids", restore_external_ids,
-            "Register the external ids of the shard's households, once every shard is restored. Repeat until `done`.")
-        .add::<BackupPlan, Done, _>(Method::POST, "/restores/complete", complete_restore,
-            "End a restore, so that backups and new households are accepted again.")
-        .add::<RestoreScope, BackupProgress, _>(Method::POST, "/restores/losses/list", list_restore_losses,
-            "List the gaps and skipped households of the cluster's restores, interrupted ones included.")
-        .add::<RestoreScope, Done, _>(Method::POST, "/restores/losses/delete", delete_restore_losses,
-            "Delete that list once the operator has it.")
-        .add::<RecoverShard, BackupProgress, _>(Method::POST, "/restores/metadata", recover_metadata,
-            "Compare a recreated metadata group with the archive, and add the settings that it lacks. Repeat until `done`.")
-        .add::<BackupLocation, BackupProgress, _>(Method::POST, "/restores/owner", check_location_owner,
-            "Fail if a location has the backups of another cluster.")
-        .add::<RecreateGroup, Done, _>(Method::POST, "/node/recreate-group", recreate_group,
-            "Make this node the only voter of a shard that has lost its quorum for good. Then recover the shard.")
-        .add::<RecoverShard, BackupProgress, _>(Method::POST, "/shards/{shard}/recover", recover_shard,
-            "Restore a shard whose group was recreated, from its replica and the archive. Repeat until `done`.")
 }
 
 pub(crate) fn build_router() -> Router<Arc<Node>> {

@@ -24,7 +24,7 @@ pub(super) fn build_precondition_failure(headers: &HeaderMap, tag: HeaderValue) 
 
 /// Whether a request for `route`, a path without its prefix, changes the cluster map.
 pub(crate) fn needs_command(method: &Method, route: &str) -> bool {
-    method != Method::GET && (route.starts_with("/cluster/") || route == "/archive")
+    method != Method::GET && (route.starts_with("/cluster/") || route.starts_with("/archive"))
 }
 
 /// Adds the request's [`homestate_consensus::CommandId`] to it, or returns the response that issues one.

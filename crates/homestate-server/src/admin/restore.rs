@@ -1,7 +1,7 @@
-//! The handlers that restore a cluster, a shard or a household. As in
-//! [`super::backup`], each step runs as a task and may be repeated.
+//! The handlers that restore a cluster or a household. As in [`super::backup`], each step runs as a task and may be
+//! repeated.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use axum::{
     Json,
@@ -9,43 +9,47 @@ use axum::{
     http::HeaderMap,
 };
 use futures::{StreamExt, TryStreamExt};
-use homestate_backup::{ClusterId, ReplayOptions, Repository, RestoreReport, finish_restore, restore_from_replica};
+use homestate_backup::{
+    ArchiveState, LineageId, Register, RegisterRecord, Registrant, ReplayOptions, Repository, RestoreReport,
+    SourceKind, finish_restore,
+    procedures::{self, is_archive_location},
+};
 use homestate_consensus::{ClusterChange, ShardId};
 use homestate_core::{
     HouseholdId,
     membership::{self, directory::is_directory},
     system,
 };
-use homestate_storage::{ShardChange, ShardPhase};
+use homestate_storage::ShardPhase;
 
 use super::{
-    ClientLease, Done, METADATA_SHARD,
-    backup::{is_archive_location, replace_archive, require_archive},
-    backup_types::*,
-    external_ids::EXTERNAL_ID_CONCURRENCY,
-    other_locations::{OtherLocations, adopt_missed_archive, has_archived_elsewhere, has_running_archive},
-    outdated_copies::{CopyScope, check_copy_current, find_copy_gap, find_replica_gap},
-    restore_losses::{record_gap, record_replica_gaps, tolerate_gap},
+    Done, backup::require_archive, backup_types::*, command::begin_archive_command,
+    external_ids::EXTERNAL_ID_CONCURRENCY, restore_losses::record_losses,
 };
 use crate::{
     Node, NodeError, NodeResult,
     archive::{
-        ArchivePhase, ArchiveSetting, ClusterState, LEASE_DURATION, NodeShard, PING_TIMEOUT, check_archive_unchanged,
-        decode_backup_locations, open_repository, open_responsive_repository, watch_location,
+        ArchivePhase, ArchiveSetting, ClusterState, LEASE_DURATION, NodeArchive, NodeShard, PING_TIMEOUT,
+        open_repository, open_responsive_repository, watch_location,
     },
     http::JsonBody,
-    settings::BACKED_UP_RECORDS,
-    state_machine::Entry,
 };
 
-/// Gives the cluster the backup's shards and, for a whole restore, the location and the settings that it lacks.
+type Records = BTreeMap<String, Vec<u8>>;
+
+/// Gives the cluster the backup's shards and, for a whole restore, an archive and the settings that it lacks.
 pub async fn start_restore(
     State(node): State<Arc<Node>>,
     headers: HeaderMap,
     JsonBody(request): JsonBody<StartRestore>,
 ) -> NodeResult<Json<BackupPlan>> {
-    let StartRestore { location, backup, household, allow_gaps, take_over, known_archive } = request;
-    let repository = open_responsive_repository(&location).await?;
+    let StartRestore { ref location, backup, household, allow_gaps, .. } = request;
+    if request.new_lineage.is_some() && household.is_some()
+        || request.archive_location.is_some() && request.new_lineage.is_none()
+    {
+        return Err(NodeError::from_invalid_input("archive_location needs new_lineage, which excludes household"));
+    }
+    let repository = open_responsive_repository(location).await?;
     let (summary, gaps) = repository.read_restore_summary(ReplayOptions { backup, allows_gaps: allow_gaps }).await?;
     let ClusterState { initial_shard_count, records } = system::decode_value(&summary.cluster_state)?;
     if initial_shard_count != node.config.cluster.initial_shard_count {
@@ -54,140 +58,129 @@ pub async fn start_restore(
             node.config.cluster.initial_shard_count
         )));
     }
-    let shard_count = summary.shard_count;
-    let (cluster, setting) = (node.get_cluster_id().await?, node.read_archive_setting().await);
-    let (previous, previous_id) = (setting.clone(), setting.as_ref().map(|setting| setting.id));
-    let setting = setting.filter(|setting| setting.phase != ArchivePhase::Stopped);
-    let ownership @ (_, mut owner) = repository.read_owner().await?;
-    let mut replaced_cluster = owner.filter(|owner| *owner != cluster);
-    // A restore that failed has taken the ownership. If the archive has left since, the restore begins again.
-    if owner == Some(cluster)
-        && household.is_none()
-        && let Some(writer) = repository.find_other_writer(cluster, 0..shard_count).await?
-    {
-        replaced_cluster = Some(writer);
-        match &setting {
-            Some(setting) if is_archive_location(setting, &location, &repository).await? => {}
-            _ => owner = Some(writer),
-        }
-    }
-    let (mut copy_gap, mut other_locations) = (None, OtherLocations::default());
-    // The replaced cluster may have continued since the last attempt.
-    let is_repeated = match replaced_cluster {
-        Some(replaced) if owner == Some(cluster) => has_archived_elsewhere(&repository, replaced).await?,
-        _ => false,
+    let (is_passive, shard_count) = (request.new_lineage.is_some(), summary.shard_count);
+    let archive = match household {
+        Some(_) => None,
+        None => begin_whole_restore(&node, &headers, &repository, &request, &records).await?,
     };
-    if (owner != Some(cluster) || is_repeated) && household.is_none() {
-        let open_others = async {
-            let stored_locations = decode_backup_locations(&records)?;
-            let others =
-                OtherLocations::open(&node, &location, known_archive.clone(), stored_locations, is_repeated).await?;
-            others.check_cluster_stopped(cluster).await.map(|()| others)
-        };
-        let (others, replaceability, gap) = tokio::join!(
-            open_others,
-            check_replaceable(&repository, cluster, owner.filter(|_| !is_repeated), take_over),
-            find_copy_gap(&node, &location, CopyScope::Cluster, known_archive.clone())
-        );
-        copy_gap = replaceability.and(gap)?;
-        if copy_gap.is_none() || allow_gaps {
-            other_locations = others?;
-        }
-    }
-    // Every refusal precedes the stop mark of an accepted gap.
-    if household.is_none() && owner != Some(cluster) && (copy_gap.is_none() || allow_gaps) {
-        node.succeed_cluster(&records).await?;
-    }
-    if let Some(gap) = copy_gap {
-        gap.accept_loss(&node, allow_gaps).await?;
-    }
-    let own_archive =
-        previous.clone().filter(|setting| setting.phase != ArchivePhase::Restoring).map(|setting| setting.location);
-    let archive = match setting {
-        _ if household.is_some() => None,
-        Some(setting)
-            if setting.phase == ArchivePhase::Restoring
-                && is_archive_location(&setting, &location, &repository).await? =>
-        {
-            Some(setting.id)
-        }
-        _ if owner == Some(cluster) => {
-            // Another copy of the request may have taken the ownership since the setting was read.
-            node.read_cluster_map().await?;
-            check_archive_unchanged(node.get_archive_setting(), previous_id)?;
-            None
-        }
-        _ => Some(replace_archive(&node, &headers, previous, &location, ArchivePhase::Restoring).await?),
-    };
-    let map = node.consensus.get_cluster_map();
-    if map.shard_count < shard_count {
+    if node.consensus.get_cluster_map().shard_count < shard_count {
         node.consensus.change_cluster(ClusterChange::SetShardCount(shard_count)).await?;
     }
-    if archive.is_some() {
-        if let Some(replaced_cluster) = replaced_cluster {
-            // That cluster may have dismissed the marker of an earlier attempt.
-            let replacement_id = repository.write_replacement(replaced_cluster).await?;
-            other_locations
-                .record_restore(&node, &location, replaced_cluster, replacement_id, own_archive.as_deref())
-                .await?;
-        }
-        repository.take_ownership(cluster, ownership).await?;
-        repository.delete_restore_location(cluster).await?;
-        if let Some(replaced_cluster) = replaced_cluster.filter(|_| other_locations.is_second_location) {
-            repository.mark_cluster_continued(replaced_cluster).await?;
-        }
-        tokio::time::sleep(LEASE_DURATION).await;
-        node.raise_directive_generation(&records).await?;
-        node.restore_outbox_pause(&records).await?;
-        for (key, value) in records.into_iter().filter(|(key, _)| BACKED_UP_RECORDS.contains(&key.as_str())) {
-            node.consensus.change_cluster(ClusterChange::InsertRecord { key, value }).await?;
-        }
+    if archive.is_some() || is_passive {
+        node.inherit_records(&records).await?;
     }
     tracing::warn!(backup = summary.id, ?household, "the operator started a restore");
-    let (is_backup_chosen, backup) = (backup.is_some(), summary.id);
     Ok(Json(BackupPlan {
-        location,
-        backup,
+        location: request.location,
+        backup: summary.id,
         shard_count,
         household,
         archive,
         full: false,
-        is_backup_chosen,
+        is_backup_chosen: backup.is_some(),
         run_id: rand::random(),
         allow_gaps,
         gaps,
-        // A cluster with an archive of its own needs no record, and its leaders may be of a release that refuses one.
-        known_archive: known_archive.filter(|_| household.is_some() && previous_id.is_none()),
+        is_passive,
     }))
 }
 
-/// Fails unless `cluster` may take the location from `owner`.
-async fn check_replaceable(
-    repository: &Repository,
-    cluster: ClusterId,
-    owner: Option<ClusterId>,
-    take_over: bool,
-) -> NodeResult<()> {
-    let Some(owner) = owner else { return Ok(()) };
-    let has_running_archive = has_running_archive(repository).await?;
-    let cause = if repository.is_former_owner(cluster).await? {
+/// Returns the id of the restore's archive. A drill has none, nor has a restore that has finished before.
+async fn begin_whole_restore(
+    node: &Node,
+    headers: &HeaderMap,
+    source: &Repository,
+    request: &StartRestore,
+    records: &Records,
+) -> NodeResult<Option<u64>> {
+    let command = begin_archive_command(node, headers).await?;
+    let host = NodeArchive::new(node, Some(command)).with_restored_records(records.clone());
+    let (cluster_id, cluster) = (node.get_cluster_id().await?, node.get_cluster_archive());
+    if source.read_owner().await?.1 != Some(cluster_id) && source.is_former_owner(cluster_id).await? {
         // A restore changes no household that the cluster has, and the next backup would supersede the newer ones.
-        "a restore has replaced this cluster, so its households may be older than the location's; empty every disk \
-         before a restore, or continue with them by `cluster move-archive`"
-    } else if take_over && !repository.read_losses(cluster, None).await?.gaps.is_empty() {
-        // An earlier attempt has passed this check, and may have marked the running archive as stopped.
-        return Ok(());
-    } else if !has_running_archive && repository.ping_cluster(owner, PING_TIMEOUT).await? {
-        "the cluster that wrote the location is running, and even --take-over would not stop its commits and webhooks, \
-         because it has no archive there; stop that cluster, or restore from its archive"
-    } else if has_running_archive && !take_over && repository.ping_cluster(owner, PING_TIMEOUT).await? {
-        "the cluster that archives to the location is running, and a restore would stop its archive, webhooks and \
-         grants; for a drill, restore from a copy of the location, and to replace that cluster, stop it or add \
-         --take-over"
-    } else {
-        return Ok(());
+        return Err(homestate_backup::RegisterRefusal::Replaced.into());
+    }
+    let Some(lineage) = &request.new_lineage else {
+        return claim_location(node, &host, source, request, records).await;
     };
-    Err(NodeError::Conflict(cause.to_owned()))
+    let Some(archive_location) = &request.archive_location else {
+        return procedures::begin_drill(&host, &request.location, lineage).await.map(|()| None);
+    };
+    // Another copy of the request has done the rest.
+    if let Some(setting) = cluster.get_running().filter(|_| cluster.lineage_id == lineage.id) {
+        return Ok(Some(setting.id));
+    }
+    let archive = open_responsive_repository(archive_location).await?;
+    if archive.resolve_home().await? == source.resolve_home().await? {
+        return Err(NodeError::from_invalid_input(
+            "--archive must name another location than --location, such as an empty one",
+        ));
+    }
+    archive.check_ownership(cluster_id).await?;
+    node.succeed_cluster(records).await?;
+    procedures::begin_lineage_restore(&host, archive_location, lineage).await.map(Some)
+}
+
+/// Continues the lineage of the archive at `source`.
+async fn claim_location(
+    node: &Node,
+    host: &NodeArchive<'_>,
+    source: &Repository,
+    request: &StartRestore,
+    records: &Records,
+) -> NodeResult<Option<u64>> {
+    let (cluster_id, lineage_id) =
+        (node.get_cluster_id().await?, request.lineage_id.unwrap_or(node.get_first_lineage_id()));
+    let (register, migration) =
+        read_restorable_register(source, &request.location, lineage_id, request.known_archive.as_ref()).await?;
+    let record = register.require_restorable(lineage_id).map_err(|refusal| {
+        NodeError::Conflict(format!(
+            "{refusal}; restore from the cluster's archive, test this location with --drill, or accept the loss of \
+             later changes with --new-lineage --archive LOCATION"
+        ))
+    })?;
+    if record.cluster_id != cluster_id {
+        // The ping only guards against an operator's error.
+        if !request.take_over && source.ping_cluster(record.cluster_id, PING_TIMEOUT).await? {
+            return Err(NodeError::Conflict(
+                "the cluster that archives to the location is running, and a restore would stop it for good; for a \
+                 test add --drill, and to replace that cluster, stop it or add --take-over"
+                    .to_owned(),
+            ));
+        }
+        node.succeed_cluster(records).await?;
+    }
+    if let Some((empty_register, record)) = migration {
+        source.append_record(&empty_register, record).await?;
+    }
+    let ownership = source.read_owner().await?;
+    let Some(id) = procedures::claim_archive(host, &request.location, &register, lineage_id).await? else {
+        return Ok(None);
+    };
+    source.take_ownership(cluster_id, ownership).await?;
+    tokio::time::sleep(LEASE_DURATION).await;
+    Ok(Some(id))
+}
+
+/// Reads the register at `location`. An archive of release 0.3.0 or earlier has none, and counts as active if `known`
+/// names it. The result then includes its record, and is followed by the append that stores that.
+pub(super) async fn read_restorable_register(
+    repository: &Repository,
+    location: &str,
+    lineage_id: LineageId,
+    known: Option<&ArchiveRecord>,
+) -> NodeResult<(Register, Option<(Register, RegisterRecord)>)> {
+    let register = repository.read_register().await?;
+    let is_named = |known: &&ArchiveRecord| known.location.trim_end_matches('/') == location.trim_end_matches('/');
+    if let Some(known) = known.filter(is_named).filter(|known| !known.has_register && register.last_number == 0)
+        && let Some((cluster_id, archive_id)) = repository.find_unregistered_archive().await?
+        && archive_id >= known.id
+        && let Some(record) =
+            register.decide_migration(Registrant { cluster_id, lineage_id }, archive_id, ArchiveState::Active)
+    {
+        return Ok((register.with_record(record.clone()), Some((register, record))));
+    }
+    Ok((register, None))
 }
 
 pub async fn check_shard_restore(
@@ -200,6 +193,11 @@ pub async fn check_shard_restore(
     let task = async move {
         let node = &task_node;
         if node.check_serving(shard).is_ok() && !list_user_households(node, shard).is_empty() {
+            if body.drill && !node.is_drill() {
+                return Err(NodeError::Conflict(
+                    "a drill needs an empty cluster, and this one has households".to_owned(),
+                ));
+            }
             let (repository, cluster) =
                 (open_responsive_repository(&body.location).await?, node.get_cluster_id().await?);
             repository
@@ -231,17 +229,23 @@ pub async fn restore_shard(
             (Some(household), _) if household.shard != shard => RestoreReport::default(),
             (Some(household), _) => {
                 node.check_household_id(household).and(node.check_serving(shard))?;
-                if node.storage.get_household(household).is_none() {
-                    let scope = CopyScope::Household(household);
-                    check_copy_current(&node, &plan.location, scope, plan.known_archive, plan.allow_gaps).await?;
+                let is_archive = is_archive_location(&node.get_cluster_archive(), &repository.read_register().await?);
+                let kind = if is_archive { SourceKind::Archive } else { SourceKind::Passive };
+                let report = repository.restore_household(&target, household, kind, options).await?;
+                record_losses(&node, shard, Some(household), &report).await.map(|()| report)?
+            }
+            (None, setting) if setting.is_some() || plan.is_passive => {
+                let phase = if setting.is_some() { ArchivePhase::Restoring } else { ArchivePhase::RestoringDrill };
+                if plan.is_passive && node.read_archive_setting().await.is_none_or(|setting| setting.phase != phase) {
+                    return Err(NodeError::Conflict("the restore has ended; start again".to_owned()));
                 }
-                repository.restore_household(&target, household, options).await?
+                let kind = if plan.is_passive { SourceKind::Passive } else { SourceKind::Archive };
+                node.end_outdated_session(shard).await?;
+                let report = repository.restore_shard(&target, kind, options).await?;
+                record_losses(&node, shard, None, &report).await?;
+                resume_shard(&node, &target, shard, setting.as_ref()).await.map(|()| report)?
             }
-            (None, Some(setting)) => {
-                let report = repository.restore_shard(&target, options).await?;
-                resume_shard(&node, &target, shard, Some(setting)).await.map(|()| report)?
-            }
-            (None, None) => {
+            (None, _) => {
                 node.check_serving(shard)?;
                 RestoreReport { existing_count: list_user_households(&node, shard).len() as u64, ..Default::default() }
             }
@@ -262,7 +266,7 @@ pub(super) async fn cancel_household_restores(node: &Node, household: HouseholdI
 }
 
 /// Starts the archive of a restored shard, and only then lets it serve.
-async fn resume_shard(
+pub(super) async fn resume_shard(
     node: &Node,
     target: &NodeShard,
     shard: ShardId,
@@ -275,28 +279,6 @@ async fn resume_shard(
         open_repository(&archive.location).await?.back_up_shard(target, 0, Some(archive.id), false).await?;
     }
     Ok(finish_restore(target).await?)
-}
-
-/// Runs `step`, and drops it once `archive` hangs, or is stopped or moved. The restore may be from another location.
-async fn watch_archive<T>(
-    node: &Node,
-    archive: Option<&ArchiveSetting>,
-    step: impl Future<Output = NodeResult<T>>,
-) -> NodeResult<T> {
-    let Some(archive) = archive else { return step.await };
-    let is_current = |setting: ArchiveSetting| setting.id == archive.id && setting.phase != ArchivePhase::Stopped;
-    let end = async {
-        let mut maps = node.consensus.watch_cluster_map();
-        while node.get_archive_setting().is_some_and(is_current) && maps.changed().await.is_ok() {}
-    };
-    tokio::select! {
-        result = watch_location(Some(archive.location.clone()), step) => result,
-        () = end => Err(NodeError::from_unavailable("the archive was stopped or moved during the restore")),
-    }
-}
-
-fn get_archive_location(node: &Node) -> Option<String> {
-    node.get_archive_setting().filter(|setting| setting.phase != ArchivePhase::Stopped).map(|setting| setting.location)
 }
 
 fn list_user_households(node: &Node, shard: ShardId) -> Vec<HouseholdId> {
@@ -350,182 +332,12 @@ pub async fn complete_restore(
     State(node): State<Arc<Node>>,
     JsonBody(plan): JsonBody<BackupPlan>,
 ) -> NodeResult<Json<Done>> {
-    if let Some(setting) = require_archive(&node, &plan).await? {
-        node.set_archive_phase(setting, ArchivePhase::Running).await?;
+    require_archive(&node, &plan).await?;
+    if plan.is_passive {
+        node.complete_lineage(None).await?;
+    }
+    if plan.archive.is_some() || plan.is_passive {
+        procedures::complete_restore(&NodeArchive::new(&node, None), plan.archive).await?;
     }
     Ok(Json(Done {}))
-}
-
-pub async fn recreate_group(
-    State(node): State<Arc<Node>>,
-    JsonBody(RecreateGroup { shard }): JsonBody<RecreateGroup>,
-) -> NodeResult<Json<Done>> {
-    require_stalled_shard(&node, shard).await?;
-    let replicas = node.consensus.get_node_report().await?.replicas;
-    if shard != METADATA_SHARD && replicas.iter().all(|replica| replica.shard != shard) {
-        let result = set_backup_required(&node, shard, true).await;
-        // `cluster restore` recreates the metadata group first, but the API does not require that order.
-        if !require_stalled_shard(&node, shard).await?.contains(&METADATA_SHARD) {
-            result?;
-        }
-    }
-    let (first_entry, lease) = (Entry::ChangeShard(ShardChange::RollBack).encode(), ClientLease::get_current());
-    node.consensus.recreate_group(shard, first_entry, move || lease.has_expired()).await?;
-    Ok(Json(Done {}))
-}
-
-/// Returns all stalled shards. Fails unless they include `shard`.
-async fn require_stalled_shard(node: &Node, shard: ShardId) -> NodeResult<Vec<ShardId>> {
-    let stalled_shards = node.consensus.get_cluster_status().await?.stalled_shards;
-    if !stalled_shards.contains(&shard) {
-        return Err(NodeError::Conflict(format!("shard {shard} has a quorum, so it needs no restore")));
-    }
-    Ok(stalled_shards)
-}
-
-/// The cluster map has this record while the shard's replica may be empty or partly replaced.
-fn format_backup_required_key(shard: ShardId) -> String {
-    format!("backup_required/{shard}")
-}
-
-async fn set_backup_required(node: &Node, shard: ShardId, is_required: bool) -> NodeResult<()> {
-    let key = format_backup_required_key(shard);
-    if node.read_cluster_map().await?.records.contains_key(&key) != is_required {
-        node.consensus.change_cluster(ClusterChange::SetRecord { key, value: is_required.then(Vec::new) }).await?;
-    }
-    Ok(())
-}
-
-/// Fails unless `repository` is this cluster's, and the cluster map has its shards. Returns the gap that was allowed.
-async fn check_recovery_location(
-    node: &Node,
-    repository: &Repository,
-    allows_gaps: bool,
-) -> NodeResult<Option<String>> {
-    let (cluster, known_count) = (node.get_cluster_id().await?, node.read_cluster_map().await?.shard_count);
-    // The new generation would fence the shard of the cluster that has the location now.
-    repository.check_ownership(cluster).await?;
-    repository.check_mounted().await?;
-    let shard_count = repository.count_shards().await?;
-    if shard_count <= known_count {
-        return Ok(None);
-    }
-    let gap = format!("the location has {shard_count} shards, and the surviving nodes know {known_count}");
-    let gap = tolerate_gap(gap, "empty every disk and restore the whole cluster", allows_gaps)?;
-    record_gap(repository, cluster, &gap).await.map(|()| Some(gap))
-}
-
-/// Nodes that have formed a new cluster on empty disks have no stalled shard, and lack the location's households.
-pub async fn check_location_owner(
-    State(node): State<Arc<Node>>,
-    JsonBody(BackupLocation { location }): JsonBody<BackupLocation>,
-) -> NodeResult<Json<BackupProgress>> {
-    open_responsive_repository(&location).await?.check_ownership(node.get_cluster_id().await?).await?;
-    Ok(Json(BackupProgress { done: true, ..BackupProgress::default() }))
-}
-
-/// A cluster map that missed the known archive continues it, for every shard: at `location` if it runs there.
-async fn check_adopted_location(node: &Node, location: &str, body: &RecoverShard) -> NodeResult<()> {
-    adopt_missed_archive(node, location, body.known_archive.as_ref()).await?;
-    let last_id = node.read_archive_setting().await.map(|setting| setting.id);
-    let Some(known) = body.known_archive.clone().filter(|known| Some(known.id) > last_id) else { return Ok(()) };
-    check_copy_current(node, location, CopyScope::Metadata, Some(known), body.allow_gaps).await
-}
-
-/// Does for the cluster map what [`recover_shard`] does, if the metadata group was the only one to be recreated.
-pub async fn recover_metadata(
-    State(node): State<Arc<Node>>,
-    JsonBody(body): JsonBody<RecoverShard>,
-) -> NodeResult<Json<BackupProgress>> {
-    let (name, task_node) = (format!("recover metadata {body:?}"), node.clone());
-    let watched_location = body.location.clone().or_else(|| get_archive_location(&node));
-    let task = async move {
-        let node = &task_node;
-        if let Some(location) = &body.location {
-            node.recover_cluster_id(location).await?;
-            check_adopted_location(node, location, &body).await?;
-        }
-        let archive = node.reconcile_archive_setting(body.location.as_deref()).await?;
-        let Some(location) = archive.as_ref().map(|archive| &archive.location).or(body.location.as_ref()) else {
-            return Ok(BackupProgress::default());
-        };
-        let recovery = async {
-            let repository = open_repository(location).await?;
-            let gap = check_recovery_location(node, &repository, body.allow_gaps).await?;
-            node.recover_settings(&repository, body.allow_gaps).await.map(|()| gap)
-        };
-        let gap = watch_archive(node, archive.as_ref(), recovery).await?;
-        Ok(BackupProgress { gaps: Vec::from_iter(gap), ..BackupProgress::default() })
-    };
-    node.backup_tasks.poll_progress(name, watch_location(watched_location, task)).await
-}
-
-/// Restores the households of a recreated shard from `location`, or else from its replica alone.
-async fn recover_households(
-    node: &Node,
-    target: &NodeShard,
-    shard: ShardId,
-    location: Option<&String>,
-    options: ReplayOptions,
-) -> NodeResult<RestoreReport> {
-    target.record_recovery_term().await?;
-    let (map, mut gaps) = (node.read_cluster_map().await?, Vec::new());
-    let mut report = if let Some(location) = location {
-        let repository = open_repository(location).await?;
-        gaps.extend(check_recovery_location(node, &repository, options.allows_gaps).await?);
-        set_backup_required(node, shard, true).await?;
-        repository.restore_shard(target, options).await?
-    } else {
-        if map.records.contains_key(&format_backup_required_key(shard)) {
-            let gap = format!("shard {shard} needs a backup, because it had no replica or its restore from one failed");
-            gaps.push(tolerate_gap(gap, "name one with --location", options.allows_gaps)?);
-        } else if let Some(gap) = find_replica_gap(node, shard).await? {
-            gaps.push(tolerate_gap(gap, "name that with --location", options.allows_gaps)?);
-        }
-        restore_from_replica(target, options.allows_gaps).await?
-    };
-    report.gaps.append(&mut gaps);
-    if location.is_none() {
-        record_replica_gaps(node, shard, &report.gaps).await?;
-    }
-    set_backup_required(node, shard, false).await.map(|()| report)
-}
-
-/// Does nothing unless the shard's group was recreated and its restore has not finished.
-pub async fn recover_shard(
-    State(node): State<Arc<Node>>,
-    Path(shard): Path<ShardId>,
-    JsonBody(body): JsonBody<RecoverShard>,
-) -> NodeResult<Json<BackupProgress>> {
-    let (name, task_node) = (format!("recover {shard} {body:?}"), node.clone());
-    let watched_location = body.location.clone().or_else(|| get_archive_location(&node));
-    let task = async move {
-        let node = &task_node;
-        let phase = node.storage.get_shard_status(shard).phase;
-        if !matches!(phase, ShardPhase::RolledBack | ShardPhase::Restoring { is_rolled_back: true }) {
-            return Ok(BackupProgress::default());
-        }
-        if let Some(location) = &body.location {
-            node.recover_cluster_id(location).await?;
-            check_adopted_location(node, location, &body).await?;
-        }
-        // It precedes the reconciliation, which may make a copy the cluster's archive, as that of another shard may have.
-        if let Some(location) = body.location.clone().or_else(|| get_archive_location(node)) {
-            check_copy_current(node, &location, CopyScope::Shard(shard), body.known_archive, body.allow_gaps).await?;
-        }
-        let target = NodeShard::acquire(node, shard).await?;
-        let archive = node.reconcile_archive_setting(body.location.as_deref()).await?;
-        let options = ReplayOptions { backup: body.backup, allows_gaps: body.allow_gaps };
-        let location = body.location.as_ref().or(archive.as_ref().map(|archive| &archive.location));
-        let report = recover_households(node, &target, shard, location, options).await?;
-        let resumption = async {
-            if let Some(location) = archive.as_ref().map(|archive| &archive.location).or(location) {
-                node.recover_settings(&open_repository(location).await?, body.allow_gaps).await?;
-            }
-            resume_shard(node, &target, shard, archive.as_ref()).await
-        };
-        watch_archive(node, archive.as_ref(), resumption).await?;
-        Ok(report.into())
-    };
-    node.backup_tasks.poll_progress(name, watch_location(watched_location, task)).await
 }

@@ -1,64 +1,78 @@
-//! What a restore has skipped. The location, or without one the cluster map, keeps it until a client has shown it, so a
-//! repeated restore lists it too.
+//! What a restore has skipped. The cluster map keeps it until a client has shown it, so a repeated restore lists it too.
 
 use std::sync::Arc;
 
 use axum::{Json, extract::State};
-use homestate_backup::{ClusterId, Repository, RestoreReport};
+use homestate_backup::RestoreReport;
 use homestate_consensus::{ClusterChange, ShardId};
-use homestate_core::system::SystemValue;
+use homestate_core::{HouseholdId, system::SystemValue};
 use serde::{Deserialize, Serialize};
 
 use super::{Done, backup_types::*};
-use crate::{Node, NodeError, NodeResult, archive::open_responsive_repository, http::JsonBody};
-
-/// Followed by a shard.
-const REPLICA_GAPS_RECORD_PREFIX: &str = "replica_gaps/";
+use crate::{Node, NodeError, NodeResult, http::JsonBody};
 
 #[derive(Default, Serialize, Deserialize)]
-struct ReplicaGaps(Vec<String>);
-
-impl SystemValue for ReplicaGaps {}
-
-fn list_replica_gap_keys(node: &Node) -> Vec<String> {
-    let map = node.consensus.get_cluster_map();
-    map.records.keys().filter(|key| key.starts_with(REPLICA_GAPS_RECORD_PREFIX)).cloned().collect()
+struct Losses {
+    gaps: Vec<String>,
+    skipped_households: Vec<HouseholdId>,
 }
 
-pub(super) async fn record_replica_gaps(node: &Node, shard: ShardId, gaps: &[String]) -> NodeResult<()> {
-    let key = format!("{REPLICA_GAPS_RECORD_PREFIX}{shard}");
-    let ReplicaGaps(mut stored) = node.get_setting(&key).unwrap_or_default();
-    stored.retain(|gap| !gaps.contains(gap));
-    if gaps.is_empty() { Ok(()) } else { node.set_setting(&key, &ReplicaGaps([&stored, gaps].concat())).await }
+impl SystemValue for Losses {}
+
+/// `household` is `None` for the restores of the cluster and of its shards. A shard follows the result.
+fn format_key_prefix(household: Option<HouseholdId>) -> String {
+    format!("restore_losses/{}/", household.map(|household| household.to_string()).unwrap_or_default())
+}
+
+async fn list_loss_keys(node: &Node, household: Option<HouseholdId>) -> NodeResult<Vec<String>> {
+    let (map, prefix) = (node.read_cluster_map().await?, format_key_prefix(household));
+    Ok(map.records.keys().filter(|key| key.starts_with(&prefix)).cloned().collect())
+}
+
+/// Call it before the households of `report` serve.
+pub(super) async fn record_losses(
+    node: &Node,
+    shard: ShardId,
+    household: Option<HouseholdId>,
+    report: &RestoreReport,
+) -> NodeResult<()> {
+    let has_losses = !report.gaps.is_empty() || !report.skipped_households.is_empty();
+    // A household that returns without a gap has its whole log.
+    if has_losses || household.is_none() && report.snapshot_count > 0 {
+        node.record_lost_enrollments().await?;
+    }
+    if !has_losses {
+        return Ok(());
+    }
+    let key = format!("{}{shard}", format_key_prefix(household));
+    let Losses { mut gaps, mut skipped_households } = node.get_setting(&key).unwrap_or_default();
+    gaps.retain(|gap| !report.gaps.contains(gap));
+    gaps.extend(report.gaps.iter().cloned());
+    skipped_households.extend(&report.skipped_households);
+    skipped_households.sort_unstable();
+    skipped_households.dedup();
+    node.set_setting(&key, &Losses { gaps, skipped_households }).await
 }
 
 pub async fn list_restore_losses(
     State(node): State<Arc<Node>>,
-    JsonBody(RestoreScope { location, household }): JsonBody<RestoreScope>,
+    JsonBody(RestoreScope { household }): JsonBody<RestoreScope>,
 ) -> NodeResult<Json<BackupProgress>> {
-    let Some(location) = location else {
-        node.read_cluster_map().await?;
-        let records = list_replica_gap_keys(&node).into_iter().filter_map(|key| node.get_setting(&key));
-        let gaps = records.flat_map(|ReplicaGaps(gaps)| gaps).collect();
-        return Ok(Json(BackupProgress { done: true, gaps, ..BackupProgress::default() }));
-    };
-    let report =
-        open_responsive_repository(&location).await?.read_losses(node.get_cluster_id().await?, household).await?;
-    Ok(Json(BackupProgress { done: true, ..report.into() }))
+    let mut total = BackupProgress { done: true, ..BackupProgress::default() };
+    for losses in list_loss_keys(&node, household).await?.iter().filter_map(|key| node.get_setting::<Losses>(key)) {
+        total.gaps.extend(losses.gaps);
+        total.skipped_households.extend(losses.skipped_households);
+    }
+    Ok(Json(total))
 }
 
 pub async fn delete_restore_losses(
     State(node): State<Arc<Node>>,
-    JsonBody(RestoreScope { location, household }): JsonBody<RestoreScope>,
+    JsonBody(RestoreScope { household }): JsonBody<RestoreScope>,
 ) -> NodeResult<Json<Done>> {
-    let Some(location) = location else {
-        node.read_cluster_map().await?;
-        for key in list_replica_gap_keys(&node) {
-            node.consensus.change_cluster(ClusterChange::SetRecord { key, value: None }).await?;
-        }
-        return Ok(Json(Done {}));
-    };
-    open_responsive_repository(&location).await?.delete_losses(node.get_cluster_id().await?, household).await?;
+    for key in list_loss_keys(&node, household).await? {
+        node.consensus.change_cluster(ClusterChange::SetRecord { key, value: None }).await?;
+    }
     Ok(Json(Done {}))
 }
 
@@ -68,9 +82,4 @@ pub(super) fn tolerate_gap(gap: String, remedy: &str, allows_gaps: bool) -> Node
         true => Ok(gap),
         false => Err(NodeError::Conflict(format!("{gap}; {remedy}, or accept the loss with --allow-gaps"))),
     }
-}
-
-pub(super) async fn record_gap(repository: &Repository, cluster: ClusterId, gap: &str) -> NodeResult<()> {
-    let report = RestoreReport { gaps: vec![gap.to_owned()], ..RestoreReport::default() };
-    Ok(repository.record_losses(cluster, None, &report).await?)
 }

@@ -20,7 +20,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{ArchiveSetting, open_repository};
+use super::{ArchivePhase, ArchiveSetting, open_repository};
 use crate::{Node, NodeError, NodeResult};
 
 /// It counts from the start of the renewal. A restore waits this long after it has taken a location.
@@ -39,10 +39,6 @@ impl LeaseExpiry {
         Self(Instant::now() + duration, SystemTime::now() + duration)
     }
 
-    pub(super) fn select_earlier(self, other: Self) -> Self {
-        Self(self.0.min(other.0), self.1.min(other.1))
-    }
-
     pub(crate) fn has_passed(self) -> bool {
         Instant::now() >= self.0 || SystemTime::now() >= self.1
     }
@@ -59,7 +55,7 @@ pub(super) struct Leases {
 impl Node {
     /// Reports whether the shard of `household` needs no lease, or has one for the time of the call.
     pub(crate) async fn acquire_archive_lease(&self, household: HouseholdId) -> bool {
-        if self.check_cluster_not_replaced().await.is_err() {
+        if !self.get_archive_phase().is_none_or(ArchivePhase::allows_confirmation) {
             return false;
         }
         let (leases, shard, requested_at) = (&self.archive.leases, household.shard, Instant::now());
@@ -77,16 +73,11 @@ impl Node {
             leases.renewal_request.notify_one();
         }
         let renewal = renewals.wait_for(|renewals| is_within(renewals, MAX_RENEWAL_AGE));
-        matches!(timeout(RENEWAL_TIMEOUT, renewal).await, Ok(Ok(_))) && self.check_cluster_not_replaced().await.is_ok()
+        matches!(timeout(RENEWAL_TIMEOUT, renewal).await, Ok(Ok(_)))
     }
 
     /// Returns `None` if the shard of `household` needs no lease, and the present if it has none.
     pub(crate) fn get_lease_expiry(&self, household: HouseholdId) -> Option<LeaseExpiry> {
-        let expiries = [self.get_renewal_expiry(household), self.get_replacement_expiry()];
-        expiries.into_iter().flatten().reduce(LeaseExpiry::select_earlier)
-    }
-
-    fn get_renewal_expiry(&self, household: HouseholdId) -> Option<LeaseExpiry> {
         if self.get_archive_progress(household) == ArchiveProgress::Disabled {
             return None;
         }
@@ -120,14 +111,12 @@ async fn renew_requested_leases(
     let leases = &node.archive.leases;
     let shards = std::mem::take(&mut *leases.requested_shards.lock());
     let repository = repository.get_or_try_init(|| open_repository(&setting.location)).await?;
-    let (cluster, expiry) = (node.get_cluster_id().await?, LeaseExpiry::compute_from_now(LEASE_DURATION));
-    repository.check_mounted().await?;
-    let ownership = repository.check_ownership(cluster).map_err(NodeError::from);
-    let ownership = &futures::future::try_join(ownership, node.record_replacement_from(repository)).shared();
+    let expiry = LeaseExpiry::compute_from_now(LEASE_DURATION);
+    let record = &node.confirm_register(repository, setting).shared();
     let checks = futures::stream::iter(shards).map(|shard| async move {
         let generation = node.storage.get_shard_status(shard).generation;
-        tokio::try_join!(ownership.clone(), repository.check_generation(shard, generation).err_into())?;
-        // An empty mount point has no other owner or generation either.
+        tokio::try_join!(record.clone(), repository.check_generation(shard, generation).err_into())?;
+        // An empty mount point has no later generation either.
         repository.check_mounted().await?;
         if expiry.has_passed() {
             return Err(NodeError::Unavailable(format!("the location did not answer within {LEASE_DURATION:?}")));

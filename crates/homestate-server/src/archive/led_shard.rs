@@ -76,10 +76,6 @@ impl LedShard for NodeShard {
         self.shard
     }
 
-    fn has_multiple_locations(&self) -> bool {
-        self.node.list_backup_locations().len() > 1
-    }
-
     fn get_cluster_id(&self) -> ClusterId {
         self.cluster
     }
@@ -130,7 +126,6 @@ impl LedShard for NodeShard {
         };
         let result = self.node.consensus.propose(self.shard, self.term, entry.encode(), Priority::Bulk).await;
         if records_progress {
-            self.node.archive.outage.overdue_shards.lock().remove(&self.shard);
             self.node.archive.progress.send_replace(());
             self.node.archive.request_flush();
         }

@@ -37,6 +37,15 @@ pub(crate) async fn open_responsive_repository(location: &str) -> NodeResult<Rep
     Ok(repository)
 }
 
+/// Reports whether `location`, which `repository` has opened, is another name of `other`, or the same one.
+pub(crate) async fn is_same_location(repository: &Repository, location: &str, other: &str) -> bool {
+    let comparison = async {
+        NodeResult::Ok(open_repository(other).await?.resolve_home().await? == repository.resolve_home().await?)
+    };
+    // A location that is silent for this long is not the one that has just been opened.
+    location == other || timeout(PROBE_INTERVAL * 3, comparison).await == Ok(Ok(true))
+}
+
 async fn check_responsive(repository: &Repository, limit: Duration) -> NodeResult<()> {
     let build_timeout = |_| NodeError::Unavailable(format!("the backup location did not answer in {limit:?}"));
     // An error is an answer too, which the caller's own request reports.

@@ -4,15 +4,14 @@
 //! record decides what is archived, so a leader with an outdated map never confirms too much.
 
 mod answers;
-mod backup_locations;
 mod commit_times;
 mod deactivation;
+mod host;
 mod lease;
 mod led_shard;
+mod lineage;
 mod location;
-mod poll_timer;
 mod predecessor;
-mod replacement;
 mod setting;
 mod supervisor;
 mod writer;
@@ -37,21 +36,20 @@ use tokio::{
     time::{Instant, timeout},
 };
 
+pub(crate) use homestate_backup::{ArchivePhase, ArchiveSetting};
+
 pub(crate) use self::{
-    backup_locations::decode_backup_locations,
+    host::NodeArchive,
     lease::{LEASE_DURATION, LeaseExpiry},
     led_shard::NodeShard,
-    location::{open_repository, open_responsive_repository, watch_location},
-    replacement::{decode_dismissed_id, decode_dismissed_location},
-    setting::{ArchivePhase, ArchiveSetting, ClusterState, check_archive_unchanged, try_write_stop_mark},
+    location::{is_same_location, open_repository, open_responsive_repository, watch_location},
+    setting::ClusterState,
     supervisor::{PING_TIMEOUT, supervise_archive},
 };
 use crate::{Node, NodeError, NodeResult};
 
 /// Bounds the delay of a segment by one shard. A leader without a quorum steps down sooner.
 const LEADERSHIP_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
-const REPLACEMENT_REMEDY: &str =
-    "use the restored cluster, or continue with this one by `cluster move-archive` or `cluster stop-archive`";
 
 #[derive(Default)]
 pub(crate) struct Archive {
@@ -68,8 +66,8 @@ pub(crate) struct Archive {
     /// Each household's unarchived heads. `None` while no writer runs.
     commit_times: Mutex<Option<FxHashMap<HouseholdId, commit_times::CommitTimes>>>,
     leases: lease::Leases,
-    outage: answers::Outage,
-    replacements: replacement::Replacements,
+    /// The start of the writer's first flush since its last successful one.
+    flush_started_at: Mutex<Option<Instant>>,
     shard_locks: Mutex<FxHashMap<ShardId, Arc<tokio::sync::Mutex<()>>>>,
 }
 
@@ -90,9 +88,12 @@ impl Archive {
 impl Node {
     /// A shard that was added later, or that the archive's first backup missed, has archived nothing until its own.
     pub(crate) fn get_archive_progress(&self, household: HouseholdId) -> ArchiveProgress {
-        let is_running = || self.get_archive_setting().is_some_and(|setting| setting.phase == ArchivePhase::Running);
         match self.storage.get_archive_progress(household) {
-            ArchiveProgress::Disabled if is_running() || self.may_be_replaced() => ArchiveProgress::Through(0),
+            ArchiveProgress::Disabled
+                if self.get_archive_phase().is_some_and(ArchivePhase::blocks_unarchived_shards) =>
+            {
+                ArchiveProgress::Through(0)
+            }
             progress => progress,
         }
     }
@@ -103,6 +104,7 @@ impl Node {
         let (mut progress, mut is_requested) = (self.archive.progress.subscribe(), false);
         while self.get_archive_progress(household).get_position() < position && !self.storage.is_deleted(household)
             || self.storage.is_deletion_unarchived(household)
+            || !self.get_archive_phase().is_none_or(ArchivePhase::allows_confirmation)
         {
             // Every flush that starts from now on continues until it has the position.
             if !std::mem::replace(&mut is_requested, true) {
@@ -136,24 +138,13 @@ impl Node {
         }
     }
 
-    /// Fails once a location has shown that a restore has replaced `shard`. No device would upload the write again.
-    pub(crate) async fn check_not_replaced(&self, shard: ShardId) -> NodeResult<()> {
-        self.check_cluster_not_replaced().await.map_err(NodeError::from_unavailable)?;
-        if !self.archive.fenced_shards.lock().contains(&shard) {
-            return Ok(());
-        }
-        Err(NodeError::Unavailable(format!(
-            "a restore has replaced shard {shard} of this cluster; {REPLACEMENT_REMEDY}"
-        )))
-    }
-
     /// Returns the name, description and value of each of the archive's gauges.
     pub(crate) fn sample_archive_metrics(&self) -> [(&'static str, &'static str, u64); 5] {
         let led_shards: Vec<_> = self.consensus.watch_led_shards().borrow().keys().copied().collect();
         let statuses: Vec<_> = led_shards.iter().map(|shard| self.storage.get_shard_status(*shard)).collect();
         let restoring_count = statuses.iter().filter(|status| status.phase != ShardPhase::Serving).count() as u64;
         let unarchived_count = led_shards.iter().filter(|shard| !self.is_shard_archived(**shard)).count() as u64;
-        let is_replaced = !self.list_replacements().is_empty();
+        let is_replaced = self.get_archive_phase() == Some(ArchivePhase::Replaced);
         let fenced_count = if is_replaced { led_shards.len() } else { self.archive.fenced_shards.lock().len() };
         let is_enabled = self.has_active_archive();
         let lag = self.archive.current_at.lock().map_or(Duration::ZERO, |time| time.elapsed());
@@ -177,6 +168,7 @@ impl From<BackupError> for NodeError {
         match error {
             InvalidLocation { .. } => Self::from_invalid_input(error),
             NotFound(_) | UnknownHousehold(_) | TooEarly { .. } => Error::NotFound(error.to_string()).into(),
+            Register(refusal) => refusal.into(),
             Interrupted { .. } => Self::from_unavailable(error),
             ForeignCluster(_) | Fenced { .. } | MissingShard(_) | InexactTime { .. } => {
                 Self::Conflict(error.to_string())

@@ -1,33 +1,35 @@
-//! The cluster's id and the location of its archive, which are records of the cluster map.
+//! The cluster's id, the location of its archive, and the other records of the cluster map that a backup holds.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use homestate_backup::{BackupError, ClusterId, Repository};
-use homestate_consensus::{Clock, ClusterChange, ClusterMap, CommandId, SystemClock};
+use homestate_backup::{BackupError, ClusterArchive, ClusterId, Repository};
+use homestate_consensus::{ClusterChange, ClusterMap, CommandId};
 use homestate_core::system::{self, SystemValue};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::{
-    backup_locations::{LOCATIONS_RECORD, decode_backup_locations, merge_locations},
+    ArchivePhase, ArchiveSetting,
+    lineage::{LINEAGE_RECORD, Lineage, WEBHOOK_SECRETS_RECORD, has_unregistered_replacement},
     open_repository,
-    replacement::is_dismissal,
 };
-use crate::{Node, NodeError, NodeResult, settings::BACKED_UP_RECORDS};
+use crate::{Node, NodeError, NodeResult, admin::SealedDirectory, settings::BACKED_UP_RECORDS};
 
 const DIRECTIVE_RECORD: &str = BACKED_UP_RECORDS[0];
-const OUTBOX_PAUSED_RECORD: &str = BACKED_UP_RECORDS[1];
+pub(super) const OUTBOX_PAUSED_RECORD: &str = BACKED_UP_RECORDS[1];
 const CLUSTER_ID_RECORD: &str = "cluster_id";
 const ARCHIVE_RECORD: &str = "archive";
 /// It has no value. It is the subject of the commands that start, stop or move the archive.
 const ARCHIVE_COMMAND_RECORD: &str = "archive_command";
+const SEALED_DIRECTORY_RECORD: &str = "sealed_directory";
+const LOST_ENROLLMENTS_RECORD: &str = "lost_enrollments";
+/// A restored cluster takes them from the backup unless it has them, as it does [`BACKED_UP_RECORDS`].
+const INHERITED_RECORDS: [&str; 3] = [WEBHOOK_SECRETS_RECORD, SEALED_DIRECTORY_RECORD, LOST_ENROLLMENTS_RECORD];
 const MAX_UPDATE_ATTEMPT_COUNT: usize = 8;
-/// Followed by the id of a stopped archive whose location has no record of the stop yet.
-const UNMARKED_RECORD_PREFIX: &str = "unmarked_archive/";
+const MAX_SEALED_DIRECTORY_BYTES: usize = 256 << 10;
 const STATE_VERSION_OFFSET_RECORD: &str = "cluster_state_version_offset";
-pub(super) const METADATA_TIMEOUT: Duration = Duration::from_secs(2);
-const STOP_MARK_TIMEOUT: Duration = Duration::from_secs(4);
+const METADATA_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Serialize, Deserialize)]
 struct ClusterIdRecord(ClusterId);
@@ -40,26 +42,13 @@ struct StateVersionOffset(u64);
 
 impl SystemValue for StateVersionOffset {}
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum ArchivePhase {
-    /// The first backup is incomplete. It starts each shard's archive. If it is interrupted, the shards do that.
-    Starting,
-    /// A restore is incomplete. It starts each shard's archive, and backups and new households are refused.
-    Restoring,
-    /// A shard without an archive, such as a new one, starts it by itself.
-    Running,
-    Stopped,
-}
+/// The fingerprint of the device issuer at a restore that may have lost enrollments.
+#[derive(Serialize, Deserialize)]
+struct LostEnrollments(String);
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ArchiveSetting {
-    /// Greater than that of every earlier archive of the cluster.
-    pub id: u64,
-    pub location: String,
-    pub phase: ArchivePhase,
-}
+impl SystemValue for LostEnrollments {}
 
-impl SystemValue for ArchiveSetting {}
+impl SystemValue for SealedDirectory {}
 
 /// What a backup holds of the cluster itself.
 #[derive(Serialize, Deserialize)]
@@ -70,18 +59,84 @@ pub(crate) struct ClusterState {
 
 impl SystemValue for ClusterState {}
 
+impl ClusterState {
+    pub fn get_archive_setting(&self) -> Option<ArchiveSetting> {
+        decode_record(&self.records, ARCHIVE_RECORD)
+    }
+
+    pub fn get_sealed_directory(&self) -> Option<SealedDirectory> {
+        decode_record(&self.records, SEALED_DIRECTORY_RECORD)
+    }
+}
+
+pub(super) fn decode_record<T: SystemValue>(records: &BTreeMap<String, Vec<u8>>, key: &str) -> Option<T> {
+    let value = system::decode_value(records.get(key)?);
+    value.inspect_err(|error| tracing::error!(key, %error, "cannot decode a cluster setting")).ok()
+}
+
 impl Node {
     /// Returns the version of this node's map, and the [`ClusterState`] in it.
     pub(crate) fn encode_cluster_state(&self) -> NodeResult<(u64, Bytes)> {
         let map = self.consensus.get_cluster_map();
         let mut state =
             ClusterState { initial_shard_count: self.config.cluster.initial_shard_count, records: map.records.clone() };
-        state.records.retain(|key, _| BACKED_UP_RECORDS.contains(&key.as_str()));
+        state.records.retain(|key, _| is_inherited(key) || key == LINEAGE_RECORD);
         state.records.extend([self.encode_deployment_record(&map)?]);
-        let fencing_records =
-            map.records.iter().filter(|(key, value)| *key == LOCATIONS_RECORD || is_dismissal(key, value));
-        state.records.extend(fencing_records.map(|(key, value)| (key.clone(), value.clone())));
+        if let Some(setting) = self.decode_archive_setting(&map) {
+            state.records.insert(ARCHIVE_RECORD.to_owned(), system::encode_value(&setting)?.into());
+        }
         Ok((map.version + get_state_version_offset(&map)?, system::encode_value(&state)?))
+    }
+
+    /// Records what a restore needs of the cluster until a backup has completed at `repository`.
+    pub(crate) async fn write_archive_summary(&self, repository: &Repository, archive_id: u64) -> NodeResult<()> {
+        let (cluster, shard_count) = (self.get_cluster_id().await?, self.consensus.get_cluster_map().shard_count);
+        Ok(repository.write_archive_summary(cluster, archive_id, shard_count, self.encode_cluster_state()?).await?)
+    }
+
+    /// Adds those of a backup's `records` that the cluster map lacks.
+    pub(crate) async fn inherit_records(&self, records: &BTreeMap<String, Vec<u8>>) -> NodeResult<()> {
+        self.raise_directive_generation(records).await?;
+        self.restore_outbox_pause(records).await?;
+        self.insert_records(records, is_inherited).await
+    }
+
+    async fn insert_records(
+        &self,
+        records: &BTreeMap<String, Vec<u8>>,
+        is_selected: impl Fn(&str) -> bool,
+    ) -> NodeResult<()> {
+        for (key, value) in records.clone().into_iter().filter(|(key, _)| is_selected(key)) {
+            self.consensus.change_cluster(ClusterChange::InsertRecord { key, value }).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn has_sealed_directory(&self) -> bool {
+        self.consensus.get_cluster_map().records.contains_key(SEALED_DIRECTORY_RECORD)
+    }
+
+    pub(crate) async fn set_sealed_directory(&self, command: CommandId, sealed: &SealedDirectory) -> NodeResult<()> {
+        if sealed.ciphertext_base64.len() > MAX_SEALED_DIRECTORY_BYTES {
+            return Err(NodeError::from_invalid_input(format!(
+                "ciphertext_base64 exceeds {MAX_SEALED_DIRECTORY_BYTES} bytes"
+            )));
+        }
+        self.change_cluster(build_command(command, SEALED_DIRECTORY_RECORD, Some(system::encode_value(sealed)?.into())))
+            .await
+    }
+
+    pub(crate) async fn record_lost_enrollments(&self) -> NodeResult<()> {
+        if self.may_lack_enrollments() {
+            return Ok(());
+        }
+        self.set_setting(LOST_ENROLLMENTS_RECORD, &LostEnrollments(self.get_device_trust().compute_fingerprint())).await
+    }
+
+    /// Reports whether a device that no household lists may have a certificate from the current issuer.
+    pub(crate) fn may_lack_enrollments(&self) -> bool {
+        let record = self.get_setting::<LostEnrollments>(LOST_ENROLLMENTS_RECORD);
+        record.is_some_and(|record| record.0 == self.get_device_trust().compute_fingerprint())
     }
 
     /// Stores the settings that commands have changed. During a restore the map may lack the others, so they are kept.
@@ -125,16 +180,7 @@ impl Node {
         {
             self.set_setting_unless_changed(map_version, OUTBOX_PAUSED_RECORD, &is_paused).await?;
         }
-        let mut locations = decode_backup_locations(&records)?;
-        if is_command_later(&map, LOCATIONS_RECORD, version)? == Some(true) {
-            locations = merge_locations(&decode_backup_locations(&map.records)?, &locations);
-        }
-        self.add_backup_locations(&locations).await?;
-        for (key, value) in records {
-            if is_dismissal(&key, &value) && map.records.get(&key) != Some(&value) {
-                self.change_cluster(ClusterChange::SetRecord { key, value: Some(value) }).await?;
-            }
-        }
+        self.insert_records(&records, |key| INHERITED_RECORDS.contains(&key) && !map.records.contains_key(key)).await?;
         if version > self.encode_cluster_state()?.0 {
             self.set_setting(STATE_VERSION_OFFSET_RECORD, &StateVersionOffset(version)).await?;
         }
@@ -164,9 +210,48 @@ impl Node {
         Ok(())
     }
 
+    pub(super) fn decode_archive_setting(&self, map: &ClusterMap) -> Option<ArchiveSetting> {
+        let mut setting: ArchiveSetting = decode_record(&map.records, ARCHIVE_RECORD)?;
+        let abandoned_id =
+            decode_record::<Lineage>(&map.records, LINEAGE_RECORD).map(|lineage| lineage.abandoned_archive_id);
+        if Some(setting.id) <= abandoned_id && !setting.phase.is_drill() {
+            setting.phase = ArchivePhase::Stopped;
+        } else if has_unregistered_replacement(map) {
+            // No register confirms it, so everything waits until a waiver.
+            setting.phase = ArchivePhase::Running;
+        }
+        Some(setting)
+    }
+
+    pub(super) fn decode_cluster_archive(&self, map: &ClusterMap) -> ClusterArchive {
+        let cluster_id = decode_record(&map.records, CLUSTER_ID_RECORD).map_or(0, |ClusterIdRecord(id)| id);
+        ClusterArchive {
+            cluster_id,
+            lineage_id: self.decode_lineage_id(&map.records),
+            setting: self.decode_archive_setting(map),
+        }
+    }
+
+    /// Returns this node's copy, which may be outdated. The cluster's id is 0 until its first use.
+    pub(crate) fn get_cluster_archive(&self) -> ClusterArchive {
+        self.decode_cluster_archive(&self.consensus.get_cluster_map())
+    }
+
     /// Returns this node's copy, which may be outdated.
     pub(crate) fn get_archive_setting(&self) -> Option<ArchiveSetting> {
-        self.get_setting(ARCHIVE_RECORD)
+        self.decode_archive_setting(&self.consensus.get_cluster_map())
+    }
+
+    pub(crate) fn get_archive_phase(&self) -> Option<ArchivePhase> {
+        self.get_archive_setting().map(|setting| setting.phase)
+    }
+
+    pub(crate) fn get_running_archive(&self) -> Option<ArchiveSetting> {
+        self.get_archive_setting().filter(|setting| setting.phase.is_archiving())
+    }
+
+    pub(crate) fn is_drill(&self) -> bool {
+        self.get_archive_phase().is_some_and(ArchivePhase::is_drill)
     }
 
     /// Returns the current setting or, while the metadata group has no leader, this node's copy.
@@ -175,160 +260,58 @@ impl Node {
         self.get_archive_setting()
     }
 
-    /// Replaces the current setting with the result of `update`, atomically, and returns that. With `command`, it fails
-    /// if another command has started, stopped or moved the archive since.
-    pub(crate) async fn update_archive_setting(
+    /// Returns a current map. With `command`, it fails if another command has started, stopped or moved the archive since.
+    pub(super) async fn read_map_for_command(&self, command: Option<CommandId>) -> NodeResult<Arc<ClusterMap>> {
+        let Some(command) = command else { return self.read_cluster_map().await };
+        Ok(self.consensus.change_cluster(build_command(command, ARCHIVE_COMMAND_RECORD, None)).await?)
+    }
+
+    /// Atomically replaces the setting with the result of `update`, unless that is `None`. Reports whether it did so.
+    pub(super) async fn update_archive_setting(
         &self,
         command: Option<CommandId>,
-        update: impl Fn(Option<ArchiveSetting>) -> NodeResult<Option<ArchiveSetting>>,
-    ) -> NodeResult<Option<ArchiveSetting>> {
-        let build_change = |command, key: &str, value| {
-            ClusterChange::Command(command, ClusterChange::SetRecord { key: key.to_owned(), value }.into())
-        };
-        let mut attempt_count = 0;
-        loop {
-            let read =
-                command.map_or(ClusterChange::Read, |command| build_change(command, ARCHIVE_COMMAND_RECORD, None));
-            let map = self.consensus.change_cluster(read).await?;
-            let setting =
-                update(map.records.get(ARCHIVE_RECORD).map(|value| system::decode_value(value)).transpose()?)?;
-            let value = setting.as_ref().map(system::encode_value).transpose()?.map(Vec::from);
+        update: impl Fn(Option<ArchiveSetting>) -> Option<ArchiveSetting>,
+    ) -> NodeResult<bool> {
+        for _ in 0..MAX_UPDATE_ATTEMPT_COUNT {
+            let map = self.read_map_for_command(command).await?;
+            let Some(setting) = update(self.decode_archive_setting(&map)) else { return Ok(false) };
             let condition = CommandId { id: rand::random(), map_version: map.version };
-            attempt_count += 1;
-            match self.change_cluster(build_change(condition, ARCHIVE_RECORD, value)).await {
-                Err(NodeError::Conflict(_)) if attempt_count < MAX_UPDATE_ATTEMPT_COUNT => {}
-                result => return result.map(|()| setting),
+            let value = Some(system::encode_value(&setting)?.into());
+            match self.change_cluster(build_command(condition, ARCHIVE_RECORD, value)).await {
+                Err(NodeError::Conflict(_)) => {}
+                result => return result.map(|()| true),
             }
+        }
+        Err(homestate_backup::RegisterRefusal::Changed.into())
+    }
+
+    /// Commits `command`, and voids any write of the setting that an earlier one still has in flight.
+    pub(crate) async fn commit_archive_command(&self, command: CommandId) -> NodeResult<()> {
+        let map = self.read_map_for_command(Some(command)).await?;
+        let condition = CommandId { id: rand::random(), map_version: map.version };
+        let rewrite = build_command(condition, ARCHIVE_RECORD, map.records.get(ARCHIVE_RECORD).cloned());
+        match self.change_cluster(rewrite).await {
+            // Another write has had the same effect.
+            Err(NodeError::Conflict(_)) => Ok(()),
+            result => result,
         }
     }
 
-    /// Fails if the archive of `setting` was replaced, or if `phase` would resume it after its stop.
+    /// Does nothing if the setting has changed since `setting` was read.
     pub(crate) async fn set_archive_phase(&self, setting: ArchiveSetting, phase: ArchivePhase) -> NodeResult<()> {
-        let is_changeable = |current: &ArchiveSetting| {
-            current.id == setting.id && (current.phase != ArchivePhase::Stopped || phase == ArchivePhase::Stopped)
-        };
-        let update = |current: Option<ArchiveSetting>| match current.filter(is_changeable) {
-            Some(current) => Ok(Some(ArchiveSetting { phase, ..current })),
-            None => Err(NodeError::Conflict("the archive was stopped or moved; start again".to_owned())),
+        let update = |current: Option<ArchiveSetting>| {
+            current.filter(|current| *current == setting).map(|_| setting.with_phase(phase))
         };
         self.update_archive_setting(None, update).await.map(drop)
     }
+}
 
-    /// Replaces the archive `previous_id`, which may be stopped, with one at `location`, and returns its id. It fails
-    /// after another copy of `command` has done that.
-    pub(crate) async fn create_archive(
-        &self,
-        command: CommandId,
-        previous_id: Option<u64>,
-        location: String,
-        phase: ArchivePhase,
-    ) -> NodeResult<u64> {
-        let update = |current: Option<ArchiveSetting>| {
-            check_archive_unchanged(current, previous_id)?;
-            let id = SystemClock.get_wall_time_ms().max(previous_id.map_or(0, |id| id + 1));
-            Ok(Some(ArchiveSetting { id, location: location.clone(), phase }))
-        };
-        let id = self.update_archive_setting(Some(command), update).await?.expect("`update` returns a setting").id;
-        tracing::info!(id, location, "starting an archive");
-        Ok(id)
-    }
+fn is_inherited(key: &str) -> bool {
+    BACKED_UP_RECORDS.contains(&key) || INHERITED_RECORDS.contains(&key)
+}
 
-    /// Returns the archive in which a recovered shard continues. The cluster map may be that of a survivor that missed a
-    /// stop or a move, so the setting is first corrected from `named_location`, or else from its own location.
-    pub(crate) async fn reconcile_archive_setting(
-        &self,
-        named_location: Option<&str>,
-    ) -> NodeResult<Option<ArchiveSetting>> {
-        let setting = self.read_archive_setting().await;
-        let active = setting.clone().filter(|setting| setting.phase != ArchivePhase::Stopped);
-        let Some(location) = named_location.or(setting.as_ref().map(|setting| setting.location.as_str())) else {
-            return Ok(None);
-        };
-        let search = async {
-            let (repository, cluster) = (open_repository(location).await?, self.get_cluster_id().await?);
-            NodeResult::Ok(repository.find_running_archive(cluster).await?)
-        };
-        let running_id = match named_location.is_some() || active.is_some() {
-            true => search.await?,
-            // The location of a stopped archive may be gone.
-            false => timeout(STOP_MARK_TIMEOUT, search).await.ok().and_then(Result::ok).flatten(),
-        };
-        if let Some(id) = running_id.filter(|id| setting.as_ref().is_none_or(|setting| *id > setting.id)) {
-            tracing::warn!(id, location, "continuing an archive that the cluster map lacked");
-            let found = ArchiveSetting { id, location: location.to_owned(), phase: ArchivePhase::Running };
-            let update = |current: Option<ArchiveSetting>| {
-                Ok(current.filter(|current| current.id >= id).or(Some(found.clone())))
-            };
-            let current = self.update_archive_setting(None, update).await?;
-            return Ok(current.filter(|current| current.phase != ArchivePhase::Stopped));
-        }
-        let Some(active) = active else { return Ok(None) };
-        let check =
-            async { NodeResult::Ok(open_repository(&active.location).await?.is_archive_stopped(active.id).await?) };
-        if named_location.is_some() {
-            return match timeout(STOP_MARK_TIMEOUT, check).await {
-                Ok(Ok(true)) => self.set_archive_phase(active, ArchivePhase::Stopped).await.map(|()| None),
-                _ => Ok(Some(active)),
-            };
-        }
-        match check.await? {
-            false => Ok(Some(active)),
-            true => Err(NodeError::Conflict(format!(
-                "the archive at {location} was stopped or moved, and the surviving nodes missed that; name the cluster's \
-                 last location with --location"
-            ))),
-        }
-    }
-
-    /// Stops the archive, even if its location is unreachable. Returns whether the location has a record of that.
-    /// Otherwise [`Self::mark_stopped_archive`] writes it later.
-    pub(crate) async fn stop_archive(&self, setting: ArchiveSetting) -> NodeResult<bool> {
-        let is_marked = self.prepare_archive_stop(&setting, None).await?;
-        self.set_archive_phase(setting, ArchivePhase::Stopped).await.map(|()| is_marked)
-    }
-
-    /// As [`Self::stop_archive`], but the caller replaces the setting, by one at `successor`. So no shard discards its
-    /// deleted logs.
-    pub(crate) async fn prepare_archive_stop(
-        &self,
-        setting: &ArchiveSetting,
-        successor: Option<&str>,
-    ) -> NodeResult<bool> {
-        // The mark precedes the stop, so it is written only if the metadata group can commit that.
-        self.consensus.change_cluster(ClusterChange::Read).await?;
-        let is_marked = try_write_stop_mark(setting, successor).await;
-        if !is_marked {
-            self.defer_stop_mark(setting).await?;
-        }
-        tracing::warn!(id = setting.id, location = setting.location, is_marked, "stopping the archive");
-        Ok(is_marked)
-    }
-
-    /// Makes [`Self::mark_stopped_archive`] run for `setting` until it succeeds.
-    pub(crate) async fn defer_stop_mark(&self, setting: &ArchiveSetting) -> NodeResult<()> {
-        self.set_setting(&format!("{UNMARKED_RECORD_PREFIX}{}", setting.id), setting).await
-    }
-
-    /// Returns the keys of the stopped archives whose locations lack a record of that.
-    pub(super) fn list_unmarked_archives(&self) -> Vec<String> {
-        let map = self.consensus.get_cluster_map();
-        map.records.keys().filter(|key| key.starts_with(UNMARKED_RECORD_PREFIX)).cloned().collect()
-    }
-
-    /// Tries to record the stop of the archive under `key`. A restore would take that archive for complete.
-    pub(super) async fn mark_stopped_archive(&self, key: String) {
-        let (Some(setting), current) = (self.get_setting::<ArchiveSetting>(&key), self.get_archive_setting()) else {
-            return;
-        };
-        // The next archive would not record itself as the successor of one whose start the cluster map has missed.
-        let is_missed = current.as_ref().is_none_or(|current| current.id < setting.id);
-        let successor = current.filter(|current| current.id > setting.id).map(|current| current.location);
-        if write_stop_mark(&setting, successor.as_deref()).await && !is_missed {
-            tracing::info!(id = setting.id, location = setting.location, "recorded the archive's stop");
-            // After a failure the mark is written again.
-            let _ = self.consensus.change_cluster(ClusterChange::SetRecord { key, value: None }).await;
-        }
-    }
+fn build_command(command: CommandId, key: &str, value: Option<Vec<u8>>) -> ClusterChange {
+    ClusterChange::Command(command, ClusterChange::SetRecord { key: key.to_owned(), value }.into())
 }
 
 fn get_state_version_offset(map: &ClusterMap) -> NodeResult<u64> {
@@ -337,36 +320,11 @@ fn get_state_version_offset(map: &ClusterMap) -> NodeResult<u64> {
 }
 
 /// Reports whether the last command for `key` in `map` is at least as recent as the value in a stored state. Returns `None`
-/// if there is none, as after a change by release fd4c218, unless the whole map precedes that state.
+/// if there is none, as after a change by release 0.2.0, unless the whole map precedes that state.
 fn is_command_later(map: &ClusterMap, key: &str, stored_version: u64) -> NodeResult<Option<bool>> {
     let offset = get_state_version_offset(map)?;
     Ok(map
         .get_command_version(key)
         .map(|version| map.is_in_current_incarnation(version) || version + offset > stored_version)
         .or(map.has_lost_version(stored_version.saturating_sub(offset)).then_some(false)))
-}
-
-/// The error is transient, because a client that is still waiting can continue with the `current` archive.
-pub(crate) fn check_archive_unchanged(current: Option<ArchiveSetting>, expected_id: Option<u64>) -> NodeResult<()> {
-    match current.map(|current| current.id) == expected_id {
-        true => Ok(()),
-        false => Err(NodeError::from_unavailable("another request has started an archive meanwhile")),
-    }
-}
-
-/// Reports whether the location of `setting` now has a record that the archive ends early, and continues at `successor`.
-async fn write_stop_mark(setting: &ArchiveSetting, successor: Option<&str>) -> bool {
-    let mark = async {
-        let repository = open_repository(&setting.location).await?;
-        if let Some(successor) = successor {
-            repository.write_successor(setting.id, successor).await?;
-        }
-        NodeResult::Ok(repository.mark_archive_stopped(setting.id).await?)
-    };
-    mark.await.is_ok()
-}
-
-/// As [`write_stop_mark`], within [`STOP_MARK_TIMEOUT`].
-pub(crate) async fn try_write_stop_mark(setting: &ArchiveSetting, successor: Option<&str>) -> bool {
-    timeout(STOP_MARK_TIMEOUT, write_stop_mark(setting, successor)).await == Ok(true)
 }

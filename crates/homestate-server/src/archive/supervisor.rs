@@ -1,7 +1,7 @@
 //! Keeps the node's writer, and the sessions of the shards that it leads, in line with the cluster's setting.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, HashMap},
     sync::Arc,
     time::Duration,
 };
@@ -9,24 +9,23 @@ use std::{
 use homestate_consensus::{Priority, ShardId};
 use homestate_storage::{ShardChange, ShardPhase};
 use tokio::{task::JoinSet, time::Instant};
-use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    ArchivePhase, ArchiveSetting, NodeShard, deactivation::deactivate_idle_stores, lease::renew_leases,
-    open_repository, replacement::poll_replacement_marker, writer::run_writer,
+    ArchivePhase, ArchiveSetting, NodeShard,
+    deactivation::deactivate_idle_stores,
+    host::poll_register,
+    lease::renew_leases,
+    lineage::{LINEAGE_RECORD, Lineage},
+    open_repository,
+    writer::run_writer,
 };
-use crate::{
-    Node, NodeResult,
-    admin::{list_unmarked_locations, retry_restore_mark},
-    state_machine::Entry,
-};
+use crate::{Node, NodeResult, state_machine::Entry};
 
 /// A change that failed is tried again after this long.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// An archive's first backup counts as interrupted once this node has had no backup step for this long.
 const FIRST_BACKUP_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
-const STOP_MARK_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const PING_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A running cluster answers a ping within this time, even across a leader change.
 pub(crate) const PING_TIMEOUT: Duration = Duration::from_secs(3);
@@ -34,42 +33,41 @@ pub(crate) const PING_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) async fn supervise_archive(node: Arc<Node>) {
     let (mut maps, mut led_shards) = (node.consensus.watch_cluster_map(), node.consensus.watch_led_shards());
     // The tasks of a set end when it is dropped.
-    let (mut writer_id, mut writer, mut starter) = (None, JoinSet::new(), JoinSet::new());
-    let (mut markers, mut ping_responders, mut writer_setting) = (HashMap::new(), HashMap::new(), None);
+    let (mut writer, mut starter, mut writer_setting, mut last_setting) = (JoinSet::new(), JoinSet::new(), None, None);
     let (mut backup_active_at, mut term_starts) = (Instant::now(), HashMap::new());
-    let (mut replacement_polls, mut was_replaced, mut archive_locations) = (HashMap::new(), false, HashSet::new());
-    let mut restore_marks = HashMap::new();
+    let identify = |setting: &Option<ArchiveSetting>| setting.clone().map(|setting| (setting.id, setting.location));
     loop {
         let setting = node.get_archive_setting();
-        let active = setting.clone().filter(|setting| setting.phase != ArchivePhase::Stopped);
-        if writer_id != active.as_ref().map(|setting| setting.id) || writer.try_join_next().is_some() {
+        let active = setting.clone().filter(|setting| setting.phase.is_archiving());
+        if identify(&writer_setting) != identify(&active) || writer.try_join_next().is_some() {
             if let Some(previous) = std::mem::replace(&mut writer_setting, active.clone()) {
                 record_coverage(&node, previous, &term_starts);
             }
             writer.shutdown().await;
             starter.shutdown().await;
-            writer_id = active.as_ref().map(|setting| setting.id);
             backup_active_at = Instant::now();
-            node.archive.progress.send_replace(());
             if let Some(setting) = &active {
                 writer.spawn(renew_leases(node.clone(), setting.clone()));
                 writer.spawn(run_writer(node.clone(), setting.clone()));
                 writer.spawn(archive_settings(node.clone(), setting.location.clone()));
+                writer.spawn(poll_register(node.clone(), setting.clone()));
+                writer.spawn(answer_pings(node.clone(), setting.location.clone()));
                 writer.spawn(deactivate_idle_stores(node.clone()));
             }
         }
-        update_tasks(&mut markers, node.list_unmarked_archives(), |key| retry_stop_mark(node.clone(), key));
-        update_tasks(&mut restore_marks, list_unmarked_locations(&node), |name| retry_restore_mark(node.clone(), name));
-        let mut locations = node.list_backup_locations();
-        locations.extend(setting.as_ref().map(|setting| setting.location.clone()));
-        update_tasks(&mut ping_responders, locations, |location| answer_pings(node.clone(), location));
-        archive_locations.extend(active.as_ref().map(|setting| setting.location.clone()));
-        let poll_marker = |location| {
-            let was_archive = archive_locations.contains(&location);
-            poll_replacement_marker(node.clone(), location, was_archive)
-        };
-        update_tasks(&mut replacement_polls, node.list_unfenced_locations(), poll_marker);
-        if std::mem::replace(&mut was_replaced, !node.list_replacements().is_empty()) {
+        if std::mem::replace(&mut last_setting, setting.clone()) != setting {
+            match &setting {
+                Some(setting) if setting.phase == ArchivePhase::Replaced => {
+                    tracing::error!(
+                        location = setting.location,
+                        "a restore has replaced this cluster; its webhooks wait for good"
+                    );
+                }
+                Some(ArchiveSetting { id, location, phase }) => {
+                    tracing::info!(id, location, ?phase, "the archive's setting")
+                }
+                None => {}
+            }
             node.archive.progress.send_replace(());
         }
         if node.backup_tasks.has_running_task() {
@@ -77,7 +75,7 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
         }
         let starts_sessions = active.as_ref().is_some_and(|setting| {
             setting.phase == ArchivePhase::Running
-                || setting.phase == ArchivePhase::Starting && backup_active_at.elapsed() >= FIRST_BACKUP_IDLE_TIMEOUT
+                || setting.phase != ArchivePhase::Restoring && backup_active_at.elapsed() >= FIRST_BACKUP_IDLE_TIMEOUT
         });
         let mut unarchived_shards = Vec::new();
         let led = led_shards.borrow_and_update().clone();
@@ -86,22 +84,16 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
             term_starts.entry((shard, term)).or_insert_with(Instant::now);
         }
         for (shard, term) in led {
-            if active.is_none() && node.storage.has_deleted_logs(shard) {
+            if !node.has_active_archive() && node.storage.has_deleted_logs(shard) {
                 let entry = Entry::ChangeShard(ShardChange::DISCARD_DELETED_LOGS).encode();
                 let _ = node.consensus.propose(shard, term, entry, Priority::Interactive).await;
                 node.archive.progress.send_replace(());
             }
-            let (status, Some(setting)) = (node.storage.get_shard_status(shard), &setting) else { break };
-            match status.session {
-                Some(session) if session.archive_id < setting.id + u64::from(active.is_none()) => {
-                    let entry = Entry::ChangeShard(ShardChange::StopArchive(session)).encode();
-                    let _ = node.consensus.propose(shard, term, entry, Priority::Interactive).await;
-                    node.archive.progress.send_replace(());
+            match node.end_outdated_session(shard).await {
+                Ok(()) => {
+                    unarchived_shards.extend((starts_sessions && needs_first_backup(&node, shard)).then_some(shard))
                 }
-                _ if starts_sessions && needs_first_backup(&node, shard) => {
-                    unarchived_shards.push(shard);
-                }
-                _ => {}
+                Err(error) => tracing::debug!(shard, %error, "cannot end the shard's archive session; retrying"),
             }
         }
         while starter.try_join_next().is_some() {}
@@ -112,20 +104,27 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
             result = maps.changed() => if result.is_err() { return },
             result = led_shards.changed() => if result.is_err() { return },
             () = tokio::time::sleep(RETRY_INTERVAL), if setting.is_some() => {}
-            () = node.archive.deletion_wait.notified(), if writer_id.is_none() => {}
+            () = node.archive.deletion_wait.notified(), if writer_setting.is_none() => {}
         }
     }
 }
 
-/// Runs one task for each of `keys`, so that a location that hangs delays no other and is never asked twice at once.
-fn update_tasks<F: Future<Output = ()> + Send + 'static>(
-    tasks: &mut HashMap<String, AbortOnDropHandle<()>>,
-    keys: Vec<String>,
-    build_task: impl Fn(String) -> F,
-) {
-    tasks.retain(|key, _| keys.contains(key));
-    for key in keys {
-        tasks.entry(key).or_insert_with_key(|key| AbortOnDropHandle::new(tokio::spawn(build_task(key.clone()))));
+impl Node {
+    /// Ends the session of `shard` if its archive was stopped, abandoned or moved.
+    pub(crate) async fn end_outdated_session(self: &Arc<Self>, shard: ShardId) -> NodeResult<()> {
+        let get_session = || self.storage.get_shard_status(shard).session;
+        let (Some(session), Some(setting)) = (get_session(), self.get_archive_setting()) else { return Ok(()) };
+        if session.archive_id >= setting.id + u64::from(setting.phase == ArchivePhase::Stopped) {
+            return Ok(());
+        }
+        let term = self.require_led_term(shard)?;
+        if session.archive_id <= self.get_setting::<Lineage>(LINEAGE_RECORD).unwrap_or_default().abandoned_archive_id {
+            self.abandon_effects(shard, || get_session() == Some(session)).await?;
+        }
+        let entry = Entry::ChangeShard(ShardChange::StopArchive(session)).encode();
+        self.consensus.propose(shard, term, entry, Priority::Interactive).await?;
+        self.archive.progress.send_replace(());
+        Ok(())
     }
 }
 
@@ -149,24 +148,13 @@ fn record_coverage(
     });
 }
 
-/// Records the stop of the archive under `key` once its location is reachable again, while this node leads shard 0.
-async fn retry_stop_mark(node: Arc<Node>, key: String) {
-    loop {
-        tokio::time::sleep(STOP_MARK_RETRY_INTERVAL).await;
-        if node.get_led_term(0).is_some() {
-            node.mark_stopped_archive(key.clone()).await;
-        }
-    }
-}
-
 /// Stores the fleet-wide settings whenever they change, while this node leads shard 0.
 async fn archive_settings(node: Arc<Node>, location: String) {
     let (mut maps, mut stored_state) = (node.consensus.watch_cluster_map(), None);
     // Opening it reads the system's root certificates.
     let repository = &tokio::sync::OnceCell::new();
     loop {
-        let phase = node.get_archive_setting().map(|setting| setting.phase);
-        let is_running = matches!(phase, Some(ArchivePhase::Starting | ArchivePhase::Running));
+        let is_running = node.get_archive_phase().is_some_and(|phase| phase.is_archiving() && !phase.is_restoring());
         let (previous_state, node, location) = (stored_state.take(), &node, &location);
         let store = async move {
             let (version, state) = node.encode_cluster_state()?;
@@ -197,7 +185,7 @@ async fn answer_pings(node: Arc<Node>, location: String) {
         }
         if let (Some(repository), Ok(cluster)) = (&repository, node.get_cluster_id().await) {
             // The writer reports an unreachable store.
-            let _ = tokio::join!(repository.answer_ping(cluster), node.record_replacement_from(repository));
+            let _ = repository.answer_ping(cluster).await;
         }
     }
 }
@@ -213,7 +201,7 @@ async fn start_sessions(node: Arc<Node>, setting: ArchiveSetting, shards: Vec<Sh
             let (repository, target) =
                 (open_repository(&setting.location).await?, NodeShard::acquire(&node, shard).await?);
             if needs_first_backup(&node, shard) {
-                repository.check_ownership(node.get_cluster_id().await?).await?;
+                node.confirm_register(&repository, &setting).await?;
                 repository.back_up_shard(&target, 0, Some(setting.id), false).await?;
             }
             NodeResult::Ok(())

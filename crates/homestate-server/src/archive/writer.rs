@@ -53,7 +53,8 @@ struct Writer {
     unreplicated: HashMap<(ShardId, ArchiveSession), ArchivedSet>,
     next_replication_at: Instant,
     next_audit_at: Instant,
-    has_checked_restore_location: bool,
+    /// The register has shown that the archive is this cluster's. From then on, a restore meets the stream's fence.
+    is_registered: bool,
 }
 
 pub(super) async fn run_writer(node: Arc<Node>, setting: ArchiveSetting) {
@@ -70,7 +71,7 @@ pub(super) async fn run_writer(node: Arc<Node>, setting: ArchiveSetting) {
         unreplicated: HashMap::new(),
         next_replication_at: origin,
         next_audit_at: origin,
-        has_checked_restore_location: false,
+        is_registered: false,
     };
     let (mut schedule, mut is_failing) = (FlushSchedule::default(), false);
     let get_time_ms = || origin.elapsed().as_millis() as u64;
@@ -82,17 +83,11 @@ pub(super) async fn run_writer(node: Arc<Node>, setting: ArchiveSetting) {
             () = archive.flush_request.notified() => continue,
         }
         let start_ms = get_time_ms();
-        archive.outage.flush_started_at.lock().get_or_insert_with(Instant::now);
+        archive.flush_started_at.lock().get_or_insert_with(Instant::now);
         let result = writer.flush_logs().await;
         match &result {
             Ok(()) => {
-                *archive.outage.flush_started_at.lock() = None;
-                schedule.record_success(start_ms);
-            }
-            // A replacement is no outage of the store, so the answers that follow its dismissal wait for the archive.
-            Err(_) if !node.list_replacements().is_empty() => {
-                *archive.outage.flush_started_at.lock() = None;
-                archive.outage.overdue_shards.lock().clear();
+                *archive.flush_started_at.lock() = None;
                 schedule.record_success(start_ms);
             }
             Err(_) => schedule.record_failure(get_time_ms()),
@@ -120,18 +115,6 @@ impl Writer {
         if let (Some(stream), None) = (&mut self.stream, pending.outcome)
             && !pending.flush.bytes.is_empty()
         {
-            if !self.has_checked_restore_location {
-                self.node.record_replacement_from(&open_repository(&self.setting.location).await?).await?;
-                self.has_checked_restore_location = true;
-            }
-            if self.node.is_awaiting_poll() {
-                // This wait does not count toward an outage of the archive.
-                let flush_started_at = &self.node.archive.outage.flush_started_at;
-                let elapsed = flush_started_at.lock().take().map(|started_at| started_at.elapsed());
-                while self.node.wait_for_polls().await.is_err() {}
-                *flush_started_at.lock() = elapsed.map(|elapsed| Instant::now() - elapsed);
-            }
-            self.node.check_cluster_not_replaced().await?;
             pending.outcome = Some(stream.write_segment(&mut pending.flush).await?);
         }
         self.finish_confirmation().await?;
@@ -160,7 +143,6 @@ impl Writer {
             length_write.await.inspect_err(|_| node.archive.request_flush())?;
             for (shard, session, archived) in &segment.archived {
                 node.storage.record_archive_progress(*shard, *session, archived);
-                node.archive.outage.overdue_shards.lock().remove(shard);
             }
             node.archive.record_current_time(segment.current_at);
             node.archive.progress.send_replace(());
@@ -233,6 +215,10 @@ impl Writer {
             self.collector = Collector::default();
             return Ok((Flush::default(), Some(started_at)));
         }
+        if !self.is_registered {
+            node.confirm_register(&open_repository(&self.setting.location).await?, &self.setting).await?;
+            self.is_registered = true;
+        }
         let stream = match &mut self.stream {
             Some(stream) => stream,
             None => self.stream.insert(StreamWriter::new(open_repository(&self.setting.location).await?)),
@@ -277,7 +263,6 @@ impl Drop for Writer {
         let archive = &self.node.archive;
         (*archive.current_at.lock(), *archive.commit_times.lock()) = (None, None);
         archive.fenced_shards.lock().clear();
-        archive.outage.overdue_shards.lock().clear();
-        *archive.outage.flush_started_at.lock() = None;
+        *archive.flush_started_at.lock() = None;
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::{
     body::to_bytes,
     extract::{Request, State},
-    http::{HeaderName, Method, StatusCode},
+    http::{HeaderName, Method},
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
@@ -56,10 +56,6 @@ async fn wait_at_node(node: &Node, leader: Leader, household: HouseholdId) -> No
     let (parts, ()) = Request::post(ARCHIVE_WAIT_PATH).body(()).expect("the path is valid").into_parts();
     let body = postcard::to_stdvec(&household).map_err(NodeError::from_unavailable)?;
     let Some(response) = send_request(node, household, leader, &parts, body.into()).await? else { return Ok(None) };
-    // A leader of release fd4c218 lacks the route.
-    if response.status() == StatusCode::NOT_FOUND {
-        return Ok(Some(()));
-    }
     let body = to_bytes(response.into_body(), MAX_MESSAGE_BYTES).await.map_err(NodeError::from_unavailable)?;
     postcard::from_bytes(&body).map_err(NodeError::from_unavailable)?
 }

@@ -91,6 +91,7 @@ pub(crate) fn restart_session(node: Arc<Node>, mut connection: Box<Connection>) 
 fn open_session(node: &Arc<Node>, identity: DeviceIdentity, connection: Box<Connection>) -> Option<Box<Connection>> {
     let household = identity.household;
     let refusal = match node.check_serving(household.shard) {
+        Ok(()) if node.is_drill() => Some(CloseReason::Unavailable),
         Ok(()) => node.storage.is_deleted(household).then_some(CloseReason::HouseholdDeleted),
         Err(_) => Some(CloseReason::Unavailable),
     };

@@ -22,6 +22,14 @@ impl ClusterDirectory {
         write_record(self.get_path(), record)
     }
 
+    pub(super) fn remove_archive_record(&self) -> Result<()> {
+        let path = self.get_path().join(ARCHIVE_RECORD_FILE);
+        if path.try_exists()? {
+            std::fs::remove_file(path)?;
+        }
+        Ok(())
+    }
+
     /// Copies the record, if there is one, to the cluster directory that is about to be created at `path`.
     pub(super) fn copy_archive_record(&self, path: &Path) -> Result<()> {
         self.read_archive_record()?.map_or(Ok(()), |record| write_record(path, &record))

@@ -15,10 +15,12 @@
 mod addresses;
 mod archive_record;
 mod bootstrap;
+mod lineage;
 mod local;
 mod nodes;
 mod pending;
 mod rotation;
+mod sealed_directory;
 mod shard_restore;
 
 use std::{
@@ -34,6 +36,7 @@ use serde::{Deserialize, Serialize};
 use self::addresses::{build_loopback_node, find_free_base_port, parse_address};
 pub use self::{
     addresses::{check_addresses, choose_loopback_addresses, parse_node_addresses},
+    lineage::PendingLineage,
     local::{LocalCluster, ProcessList, ProcessRecord},
     pending::PendingOperation,
 };

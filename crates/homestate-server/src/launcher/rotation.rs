@@ -4,7 +4,7 @@
 use anyhow::{Context, Result, ensure};
 use homestate_net::CertificateAuthority;
 
-use super::ClusterDirectory;
+use super::{ClusterDirectory, lineage::generate_successor_token};
 use crate::{
     admin::{
         AcceptedTokens, AdminClient, AdminError, ClusterConfiguration, Done, MAX_TOKEN_COUNT, Method, NewDeviceIssuer,
@@ -30,7 +30,7 @@ impl ClusterDirectory {
         if is_started {
             return self.set_accepted_tokens(&client, api, &hashes).await?.and(operation.finish());
         }
-        let token = operation.get_or_generate_successor(&current, || Ok(credentials::generate_token()))?;
+        let token = operation.get_or_generate_successor(&current, || Ok(generate_successor_token(&current)))?;
         let new_hash = TokenHash::compute(token.as_bytes());
         hashes.retain(|hash| *hash != new_hash);
         hashes.push(new_hash);
@@ -143,12 +143,14 @@ impl ClusterDirectory {
     /// Call it before a restore. Nodes that have lost every disk start from the files on their hosts, and would accept
     /// a replaced token or issuer, or a revoked node, again. It refuses in the first cases and repeats the revocations.
     /// Without `is_whole_cluster`, the cluster may be in a rotation of which this directory has no record.
-    pub async fn prepare_restore(&self, is_whole_cluster: bool) -> Result<()> {
+    /// A restore that `replaces_service_token` does not compare that token.
+    pub async fn prepare_restore(&self, is_whole_cluster: bool, replaces_service_token: bool) -> Result<()> {
         if is_whole_cluster {
             self.require_credential_files()?;
         }
         let client = self.build_admin_client()?;
         let (configuration, status) = (client.get_configuration().await?, client.get_cluster_status().await?);
+        let apis = if replaces_service_token { &[Api::Admin][..] } else { &[Api::Admin, Api::Service] };
         let members: Vec<_> = status.nodes.iter().filter(|node| !node.revoked).collect();
         for node in members.iter().filter(|node| node.up) {
             // An empty cluster lists a moved node's first address until that node has announced its current one.
@@ -156,7 +158,7 @@ impl ClusterDirectory {
                 self.get_nodes().iter().filter(|listed| listed.id == node.id).map(|listed| &listed.http_address);
             let addresses = [&node.http_address].into_iter().chain(listed).map(|address| (node.id, address.clone()));
             let own = client.with_nodes(addresses.collect()).get_configuration().await;
-            own.map_err(Into::into).and_then(|own| self.check_credentials(&own, is_whole_cluster)).with_context(|| {
+            own.map_err(Into::into).and_then(|own| self.check_secrets(&own, is_whole_cluster, apis)).with_context(|| {
                 format!(
                     "node {} may have replaced credentials; if this directory is current, create the nodes again with \
                      `cluster init --from`",
@@ -164,7 +166,7 @@ impl ClusterDirectory {
                 )
             })?;
         }
-        self.check_credentials(&configuration, is_whole_cluster)?;
+        self.check_secrets(&configuration, is_whole_cluster, apis)?;
         // The cluster map overrides the files of the nodes that could not be checked.
         if is_whole_cluster && configuration.nodes.len() > members.iter().filter(|node| node.up).count() {
             for api in [Api::Admin, Api::Service] {
@@ -199,13 +201,17 @@ impl ClusterDirectory {
 
     /// Fails if `configuration` lacks a credential of this directory, or has one that this directory has replaced.
     pub(super) fn check_credentials(&self, configuration: &ClusterConfiguration, is_whole_cluster: bool) -> Result<()> {
+        self.check_secrets(configuration, is_whole_cluster, &[Api::Admin, Api::Service])
+    }
+
+    fn check_secrets(&self, configuration: &ClusterConfiguration, is_whole_cluster: bool, apis: &[Api]) -> Result<()> {
         if let Some(authority) = self.read_authority()? {
             ensure!(
                 *authority.trust_root() == configuration.trust_root,
                 "this directory's {AUTHORITY_FILE} is not in use"
             );
         }
-        for api in [Api::Admin, Api::Service] {
+        for &api in apis {
             let (file, hashes) = (api.get_token_file(), configuration.get_token_hashes(api));
             if let Ok(token) = credentials::read_token(&self.get_path().join(file)) {
                 ensure!(
@@ -231,7 +237,7 @@ impl ClusterDirectory {
         path.exists().then(|| credentials::read_json(&path)).transpose()
     }
 
-    fn list_credentials_directories(&self) -> impl Iterator<Item = std::path::PathBuf> {
+    pub(super) fn list_credentials_directories(&self) -> impl Iterator<Item = std::path::PathBuf> {
         self.get_nodes().iter().map(|node| self.get_credentials_directory(node.id)).filter(|path| path.exists())
     }
 }

@@ -43,7 +43,7 @@ impl HouseholdBackend {
 
     async fn submit_writes(&self, write: Write) -> Result<WrittenTransaction> {
         let (id, writes) = write.decode()?;
-        self.node.check_not_replaced(self.household.shard).await?;
+        self.node.check_archive_available(self.household).await?;
         let prepare_all = |view: &mut dyn ItemView| {
             // The tokens of a stored write may be from a log that a restore has lost, so its receipt comes first.
             if let Some(id) = &id
@@ -70,7 +70,7 @@ impl HouseholdBackend {
 
     async fn submit_contract_request(&self, request: contract::Request) -> Result<ActionStatus> {
         if !matches!(request, contract::Request::GetStatus { .. }) {
-            self.node.check_not_replaced(self.household.shard).await?;
+            self.node.check_archive_available(self.household).await?;
         }
         // It is not forwarded, because only this node's map has accepted the token.
         match self.node.submit_at_leader(self.household, get_principal(), request::Request::Contract(request)).await? {

@@ -6,12 +6,13 @@ A preloaded library stops the process at the start of that call. The control pau
 """
 
 import os
+import shutil
 import signal
 import subprocess
 import time
 from pathlib import Path
 
-from common import IS_CONTROL, WEBHOOK_PORT, Cluster, WebhookTarget, check_equal, run_script, wait_until
+from common import BINARY, IS_CONTROL, WEBHOOK_PORT, Cluster, WebhookTarget, check_equal, run_cli, run_script, wait_until
 
 SOURCE = """
 #define _GNU_SOURCE
@@ -40,6 +41,12 @@ def run_scenario(root):
     subprocess.run(command, input=SOURCE, text=True, check=True)
     replaced = Cluster(root, node_count=1, webhook_target=target, env={**os.environ, "LD_PRELOAD": str(library)})
     successor = Cluster(root, "successor", base_port=22000, node_count=1)
+    # A restore needs a directory of the archive's lineage, and a cluster's first one follows from its authority.
+    successor.stop_nodes()
+    shutil.rmtree(successor.directory)
+    run_cli(BINARY, "cluster", "init", "--dir", successor.directory, "--from", replaced.directory, "--node", "a=127.0.0.1:22000")
+    successor.node_ids = [2]
+    successor.start_nodes()
     location, household = replaced.create_location("backups"), replaced.create_household()
     replaced.run("cluster", "backup", "--location", location)
     action = {"request_id": "paused", "kind": "book", "executor": "cloud"}

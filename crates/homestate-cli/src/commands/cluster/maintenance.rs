@@ -9,7 +9,11 @@ use homestate_server::{
 };
 use serde_json::json;
 
-use super::{ClusterArgs, NodeArgs, status::wait_for_status};
+use super::{
+    ClusterArgs, NodeArgs,
+    archive::{get_archive_status, try_upload_directory},
+    status::wait_for_status,
+};
 use crate::output::Output;
 
 const SHARD_START_TIMEOUT_S: u32 = 60;
@@ -28,6 +32,16 @@ pub struct RotateTokenArgs {
     /// Revoke at once the new tokens of the rotations that other copies of the cluster directory have started
     #[arg(long, conflicts_with = "finish")]
     force: bool,
+}
+
+#[derive(clap::Args)]
+pub struct ReplaceIssuerArgs {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// After a restore without a continuous archive: accept that a device whose enrollment it lost, and that has not
+    /// connected since, needs a new invite
+    #[arg(long)]
+    lock_out_unknown_devices: bool,
 }
 
 pub async fn bootstrap_cluster(cluster: ClusterArgs) -> Result<Output> {
@@ -97,11 +111,20 @@ pub async fn rotate_token(RotateTokenArgs { cluster, api, finish, force }: Rotat
         directory.start_token_rotation(api, force).await?;
         format!("The new token is in {}. Give it to its clients, then repeat this with --finish.", path.display())
     };
+    try_upload_directory(&directory).await;
     Ok(Output::new(&json!({ "token_file": path, "old_token_accepted": !finish }), text))
 }
 
-pub async fn replace_device_issuer(cluster: ClusterArgs) -> Result<Output> {
-    cluster.open_directory()?.replace_device_issuer().await?;
+pub async fn replace_device_issuer(args: ReplaceIssuerArgs) -> Result<Output> {
+    let mut directory = args.cluster.open_directory()?;
+    ensure!(
+        args.lock_out_unknown_devices
+            || !get_archive_status(&directory.build_admin_client()?).await?.may_lack_enrollments,
+        "a restore may have lost the enrollment of devices, and a new issuer locks out those that have not connected \
+         since; accept that with --lock-out-unknown-devices"
+    );
+    directory.replace_device_issuer().await?;
+    try_upload_directory(&directory).await;
     let text = "The device issuer is replaced. Each device renews when it next connects. Copy authority.json again.";
     Ok(Output::new(&Done {}, text))
 }

@@ -1,9 +1,11 @@
 //! `homestate cluster`: creates, runs and operates a cluster.
 
+mod archive;
 mod backup;
 mod maintenance;
 mod nodes;
 mod restore;
+mod shard_restore;
 mod shared_location;
 mod status;
 mod up;
@@ -18,7 +20,6 @@ use homestate_server::{
 };
 
 pub use self::backup::resolve_location;
-pub(super) use self::restore::send_with_archive_record;
 use crate::output::Output;
 
 #[derive(clap::Subcommand)]
@@ -49,7 +50,7 @@ pub enum Command {
     /// Accept a new token beside the old one, and with --finish refuse the old one. No node restarts
     RotateToken(maintenance::RotateTokenArgs),
     /// Replace the key that signs device certificates. Offline devices renew when they return
-    ReplaceDeviceIssuer(ClusterArgs),
+    ReplaceDeviceIssuer(maintenance::ReplaceIssuerArgs),
     /// Assert that this machine's clock is right, so that cluster time jumps ahead to it. It cannot be undone
     ConfirmClock(ClusterArgs),
     /// Raise the number of shards on which new households are placed
@@ -79,20 +80,8 @@ pub enum Command {
     PauseOutbox(ClusterArgs),
     /// Send webhooks again
     ResumeOutbox(ClusterArgs),
-    /// Back up what has changed since the last backup, while the cluster serves. The first backup starts the archive
-    Backup(backup::BackupArgs),
-    /// List the complete backups at a location
-    ListBackups(backup::LocationArgs),
-    /// Read and check everything that a restore would use, and change nothing
-    VerifyBackup(backup::VerifyArgs),
-    /// Restore the cluster, its stalled shards or one household. The replaced cluster can then no longer archive
-    Restore(restore::RestoreArgs),
-    /// Show where the cluster archives its log
-    ShowArchive(ClusterArgs),
-    /// Back up to another location, and archive there from now on
-    MoveArchive(backup::BackupArgs),
-    /// Stop the archive until the next backup. What waits for it proceeds, and a restore then loses more
-    StopArchive(ClusterArgs),
+    #[command(flatten)]
+    Archive(archive::Command),
 }
 
 #[derive(clap::Args)]
@@ -146,7 +135,7 @@ pub fn run_command(command: Command) -> Result<Output> {
             Command::ReissueNode(args) => nodes::reissue_node(args).await,
             Command::RevokeNode(args) => nodes::revoke_node(args).await,
             Command::RotateToken(args) => maintenance::rotate_token(args).await,
-            Command::ReplaceDeviceIssuer(cluster) => maintenance::replace_device_issuer(cluster).await,
+            Command::ReplaceDeviceIssuer(args) => maintenance::replace_device_issuer(args).await,
             Command::ConfirmClock(cluster) => maintenance::confirm_clock(&cluster.build_client()?).await,
             Command::AddShards { cluster, total } => maintenance::add_shards(cluster, total).await,
             Command::PreferLeaders { cluster, zones } => {
@@ -154,13 +143,7 @@ pub fn run_command(command: Command) -> Result<Output> {
                 cluster.put_setting("leader-zones", &LeaderZones { zones }, text).await
             }
             Command::ConfirmDisk(args) => maintenance::confirm_disk(args).await,
-            Command::Backup(args) => backup::back_up_cluster(args, false).await,
-            Command::MoveArchive(args) => backup::back_up_cluster(args, true).await,
-            Command::ShowArchive(cluster) => backup::show_archive(cluster).await,
-            Command::StopArchive(cluster) => backup::stop_archive(cluster).await,
-            Command::VerifyBackup(args) => backup::verify_backup(args).await,
-            Command::ListBackups(args) => backup::list_backups(args).await,
-            Command::Restore(args) => restore::run_restore(args).await,
+            Command::Archive(command) => archive::run_command(command).await,
             Command::RevokeEscrow(cluster) => {
                 let text = "Shares are being recalled. An offline device releases its share at its next sync.";
                 cluster.put_setting("escrow", &EscrowSetting { revoked: true }, text).await

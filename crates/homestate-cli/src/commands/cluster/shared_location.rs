@@ -21,7 +21,7 @@ pub(super) async fn check_shared_location(
     client: &AdminClient,
     status: ClusterStatus,
     location: &str,
-    moves_archive: bool,
+    always_probes: bool,
 ) -> Result<()> {
     let (request, members) = (BackupLocation { location: location.to_owned() }, client.with_members(&status));
     let count_backups = async |node| {
@@ -39,7 +39,7 @@ pub(super) async fn check_shared_location(
                 "{location} has backups on node {node} and none on node {empty_node}; every node must mount the same directory"
             )
         }
-        (_, Some((1.., _))) if !moves_archive => Ok(()),
+        (_, Some((1.., _))) if !always_probes => Ok(()),
         _ => {
             nodes.sort_by_key(|node| counts.clone().all(|(_, responsive)| responsive != *node));
             probe_location(&members, &nodes, location).await
@@ -47,7 +47,7 @@ pub(super) async fn check_shared_location(
     }
 }
 
-/// The first of `nodes` that can write a probe does so, and all look for it. Those of release fd4c218 are left out.
+/// The first of `nodes` writes a probe, and all look for it.
 async fn probe_location(client: &AdminClient, nodes: &[NodeId], location: &str) -> Result<()> {
     let id = rand::random();
     let send = async |node, operation| {
@@ -58,52 +58,24 @@ async fn probe_location(client: &AdminClient, nodes: &[NodeId], location: &str) 
         Ok(Err(error)) if is_location_error(&error) => Some((node, error)),
         _ => None,
     };
-    for &writer in nodes {
-        let failure = match send(writer, ProbeOperation::Write).await {
-            Ok(Done {}) => {
-                let failures = join_all(nodes.iter().map(|node| read(*node))).await;
-                // The node repeats that later.
-                let _ = send(writer, ProbeOperation::Delete).await;
-                failures.into_iter().flatten().next()
-            }
-            Err(error) if is_location_error(&error) => Some((writer, error)),
-            Err(AdminError::Refused { status: 404, .. }) => continue,
-            // The start of the backup reports a silent location.
-            Err(_) => None,
-        };
-        let Some((node, error)) = failure else { break };
-        bail!(
-            "node {node} cannot use {location}: {error}; every node must mount the same directory, or reach the same store"
-        );
-    }
-    Ok(())
+    let Some(&writer) = nodes.first() else { return Ok(()) };
+    let failure = match send(writer, ProbeOperation::Write).await {
+        Ok(Done {}) => {
+            let failures = join_all(nodes.iter().map(|node| read(*node))).await;
+            // The node repeats that later.
+            let _ = send(writer, ProbeOperation::Delete).await;
+            failures.into_iter().flatten().next()
+        }
+        Err(error) if is_location_error(&error) => Some((writer, error)),
+        // The start of the backup reports a silent location.
+        Err(_) => None,
+    };
+    let Some((node, error)) = failure else { return Ok(()) };
+    bail!(
+        "node {node} cannot use {location}: {error}; every node must mount the same directory, or reach the same store"
+    );
 }
 
 fn is_location_error(error: &AdminError) -> bool {
     matches!(error, AdminError::Refused { status: 400 | 500, .. })
-}
-
-#[cfg(test)]
-mod tests {
-    use axum::{Json, Router, routing::post};
-    use homestate_server::admin::NodeSummary;
-
-    use super::*;
-
-    /// A node of release fd4c218 counts no shards there, and lacks the probe's route.
-    #[tokio::test]
-    async fn location_with_an_incomplete_first_backup_is_accepted_by_mixed_releases() {
-        let (mut addresses, mut status) = (Vec::new(), ClusterStatus::default());
-        for (id, shard_count) in [(1, 1), (2, 0)] {
-            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-            addresses.push((id, listener.local_addr().unwrap().to_string()));
-            status.nodes.push(NodeSummary { id, up: true, ..Default::default() });
-            let list_backups = post(async move || Json(BackupList { backups: Vec::new(), shard_count }));
-            tokio::spawn(
-                axum::serve(listener, Router::new().route("/v1/admin/backups/list", list_backups)).into_future(),
-            );
-        }
-        let client = AdminClient::new(addresses, "token", None).unwrap();
-        check_shared_location(&client, status, "/backups", false).await.unwrap();
-    }
 }

@@ -173,40 +173,17 @@ fn cluster_continues_its_backups_without_a_cluster_id_after_it_deleted_their_hou
     fixture.run_admin_command(&["household", "delete", "--household", household.as_str().unwrap(), "--yes"]);
     let backup = fixture.run_admin_command(&["cluster", "backup", "--location", location.to_str().unwrap()]);
     assert_eq!(backup["archived"], true);
-    let restore = fixture.run_admin_command(&["cluster", "restore", "--household", household.as_str().unwrap()]);
+    let restore =
+        fixture.run_admin_command(&["cluster", "restore", "--allow-gaps", "--household", household.as_str().unwrap()]);
     assert_eq!(restore["restored_count"], 1);
 }
 
-#[test]
-fn backups_without_a_cluster_id_are_outdated_only_by_the_archive_of_their_own_cluster() {
-    let fixtures = get_fixture_directory(RELEASE);
-    for (mut fixture, is_owner) in [(start_node(&fixtures, None), false), (start_stored_node(), true)] {
-        copy_directory(&fixtures.join("backup"), &fixture.get_path("earlier"));
-        fs::create_dir(fixture.get_path("archive")).unwrap();
-        join_new_device(&fixture);
-        fixture.run_admin_command(&["cluster", "backup", "--location", "archive"]);
-        let (operator, household) = (fixture.get_device("operator"), fixture.run_admin_command(&CREATE_HOUSEHOLD));
-        let check_restore = |options: &[&str]| {
-            let mut arguments =
-                [&["cluster", "restore", "--cluster", "cluster", "--location", "earlier"], options].concat();
-            if is_owner {
-                operator.run(&arguments).expect_error("outdated copy");
-                arguments.push("--allow-gaps");
-            }
-            let report = operator.call(&arguments);
-            assert_eq!(report["gaps"].to_string().contains("outdated copy"), is_owner, "{report}");
-            assert_eq!(report["restored_count"], 1);
-        };
-        if let Some(household) = household["household"].as_str().filter(|_| is_owner) {
-            fixture.run_admin_command(&["household", "delete", "--household", household, "--yes"]);
-            check_restore(&["--household", household]);
-        }
-        fixture.cluster.kill_node(1).unwrap();
-        fs::remove_dir_all(fixture.cluster.get_directory().get_data_directory(1)).unwrap();
-        fixture.cluster.start_node(1).unwrap();
-        fixture.wait_until_healthy();
-        check_restore(&[]);
-    }
+/// Restores `location`, which has no register. The restore is refused until it begins a new lineage.
+fn restore_with_new_lineage(fixture: &Fixture, location: &str) -> serde_json::Value {
+    let arguments = ["cluster", "restore", "--cluster", "cluster", "--location", location];
+    fixture.get_device("operator").run(&arguments).expect_error("--new-lineage");
+    fs::create_dir(fixture.get_path("archive")).unwrap();
+    fixture.get_device("operator").call(&[&arguments[..], &["--new-lineage", "--archive", "archive"]].concat())
 }
 
 #[test]
@@ -215,7 +192,7 @@ fn incremental_backup_is_restored() {
     let fixture = start_node(&fixtures, None);
     let location = fixture.get_path("backup");
     copy_directory(&fixtures.join("backup"), &location);
-    let restored = fixture.run_admin_command(&["cluster", "restore", "--location", location.to_str().unwrap()]);
+    let restored = restore_with_new_lineage(&fixture, location.to_str().unwrap());
     assert_eq!(restored["restored_count"], 1);
     let household = fixture.run_admin_command(&CREATE_HOUSEHOLD)["household"].take();
     let report = fixture.run_admin_command(&["household", "inspect", "--household", household.as_str().unwrap()]);

@@ -9,10 +9,9 @@ fn backup_and_archive_are_restored() {
         let fixture = start_node(&fixtures, None);
         let location = fixture.get_path("backup");
         copy_directory(&fixtures.join("backup"), &location);
-        let run = |command| fixture.run_admin_command(&["cluster", command, "--location", location.to_str().unwrap()]);
-        assert_eq!(run("verify-backup")["household_count"], 1);
-        let restored = run("restore");
-        assert_eq!((&restored["restored_count"], &restored["snapshot_count"]), (&json!(1), &json!(0)));
+        let verification = fixture.run_admin_command(&["cluster", "verify-backup", "--location", "backup"]);
+        assert_eq!(verification["household_count"], 1);
+        assert_eq!(restore_with_new_lineage(&fixture, "backup")["restored_count"], 1);
         check_household(&join_new_device(&fixture));
     }
 }

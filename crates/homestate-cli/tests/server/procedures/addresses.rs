@@ -169,7 +169,7 @@ fn successor_keeps_the_record_of_the_archive() {
     let (root, hosts) = (tempfile::tempdir().unwrap(), ["127.0.0.1".to_owned()]);
     let [predecessor, successor] = ["predecessor", "successor"].map(|name| root.path().join(name));
     assert_eq!(init_cluster(&predecessor, &hosts, &[]).0, 0);
-    let record = ArchiveRecord::new(7, "/backups".to_owned());
+    let record = ArchiveRecord { id: 7, location: "/backups".to_owned(), has_register: true };
     ClusterDirectory::open(&predecessor).unwrap().write_archive_record(&record).unwrap();
     assert_eq!(init_cluster(&successor, &hosts, &["--from", predecessor.to_str().unwrap()]).0, 0);
     assert_eq!(ClusterDirectory::open(&successor).unwrap().read_archive_record().unwrap(), Some(record));
@@ -290,26 +290,24 @@ async fn restore_refuses_a_successor_without_the_webhook_targets_unless_its_outb
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn restore_refuses_a_second_successor_with_the_same_node_ids_and_leaves_no_stop_mark() {
+async fn restore_refuses_a_second_successor_with_the_same_node_ids_and_claims_nothing() {
     let (mut cluster, [root, backups]) = (Cluster::start().await, [(); 2].map(|()| tempfile::tempdir().unwrap()));
     let location = format!("--location {}", backups.path().display());
     expect_success(&format!("cluster backup {location}"), cluster.get_path()).await;
     (1..=3).for_each(|node| cluster.processes.kill_node(node).unwrap());
-    let [first, second, mount_point] = ["first", "second", "unmounted"].map(|name| root.path().join(name));
+    let [first, second] = ["first", "second"].map(|name| root.path().join(name));
     let _first_cluster = start_successor(cluster.get_path(), &first).await;
     for command in ["restore", "backup"] {
         expect_success(&format!("cluster {command} {location}"), &first).await;
     }
     let _second_cluster = start_successor(cluster.get_path(), &second).await;
-    // The empty directory is a gap.
-    std::fs::create_dir(&mount_point).unwrap();
-    let record = serde_json::json!({"id": u64::MAX, "location": mount_point});
-    std::fs::write(second.join("archive.json"), record.to_string()).unwrap();
+    let count_records = || std::fs::read_dir(backups.path().join("homestate-v2/register")).unwrap().count();
+    let record_count = count_records();
     let arguments = format!("cluster restore {location} --take-over --allow-gaps");
     for _ in 0..2 {
         expect_refusal(&arguments, &second, "node ids [4, 5, 6]").await;
     }
-    assert!(!backups.path().join("homestate-v2/stopped").exists());
+    assert_eq!(count_records(), record_count);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -4,14 +4,13 @@ mod confirmed_changes;
 mod damaged_households;
 mod exports;
 mod incomplete_archives;
+mod lineages;
 mod location_faults;
-mod missed_archives;
-mod outdated_locations;
+mod passive_locations;
 mod paused_steps;
 mod repeated_restores;
 mod replaced_clusters;
-mod restore_records;
-mod second_locations;
+mod survivors;
 
 use std::{
     fs,
@@ -20,7 +19,7 @@ use std::{
 
 use futures::FutureExt;
 use homestate::{CloseReason, Error, HouseholdId, action::ActionState};
-use homestate_server::admin::{AdminClient, CreateHousehold, InitialBudget, Method};
+use homestate_server::admin::{AdminClient, AdminError, CreateHousehold, InitialBudget, Method};
 use serde_json::json;
 use tempfile::TempDir;
 
@@ -101,7 +100,8 @@ pub(super) fn erase_disks(cluster: &mut Cluster, nodes: &[NodeId]) {
 }
 
 pub(super) async fn erase_cluster(cluster: &mut Cluster) {
-    erase_disks(cluster, &[1, 2, 3]);
+    let nodes = Vec::from_iter(cluster.processes.get_directory().get_nodes().iter().map(|node| node.id));
+    erase_disks(cluster, &nodes);
     cluster.processes.wait_until_healthy().await.unwrap();
 }
 
@@ -114,19 +114,31 @@ async fn sum_metric(cluster: &Cluster, nodes: &[NodeId], name: &str) -> u64 {
     futures::future::join_all(nodes.iter().map(|node| cluster.read_metric(*node, name))).await.into_iter().sum()
 }
 
-/// Starts the nodes, and returns once each has noticed that a restore has replaced the cluster.
-async fn start_until_fenced(cluster: &mut Cluster) {
-    (1..=3).for_each(|node| cluster.processes.start_node(node).unwrap());
-    cluster.processes.wait_until_healthy().await.unwrap();
-    let request = json!({"location": "/missing"});
-    for node in 1..=3 {
-        wait_until("the node is fenced", async || {
-            let result =
-                cluster.admin.call_node::<Value>(node, Method::POST, "/v1/admin/backups/start", &request).await;
-            result.is_err_and(|error| error.to_string().contains("a restore has replaced this cluster from"))
-        })
-        .await;
-    }
+async fn run_at(cluster: &Cluster, command: &str, location: &Location) -> Value {
+    expect_success(&format!("cluster {command} {}", location.option), cluster.get_path()).await
+}
+
+async fn copy_location(original: &Location, copy: &Location) {
+    let run_copy = || std::process::Command::new("cp").arg("-aT").args([&original.path, &copy.path]).status().unwrap();
+    wait_until("the location is copied", async || run_copy().success()).await;
+}
+
+/// Repeats the request until the service API answers it.
+async fn call_service(cluster: &Cluster, household: HouseholdId, operation: &str, body: &Value) -> Value {
+    let node = cluster.processes.get_directory().get_nodes().last().unwrap().id;
+    let service = build_service_client(cluster, node).with_retry_timeout(load::TIME_LIMIT);
+    service.call(Method::POST, &format!("/v1/households/{household}/{operation}"), body).await.unwrap()
+}
+
+async fn get_rule(cluster: &Cluster, household: HouseholdId) -> Value {
+    call_service(cluster, household, "get", &json!({"key": "rule"})).await["versions"][0]["value"].clone()
+}
+
+/// Replaces the webhook secret in the directory of `secret_owner`, which `cluster` uses, and resumes the outbox.
+async fn resume_with_new_secret(cluster: &Cluster, secret_owner: &Cluster) {
+    fs::write(secret_owner.get_path().join("webhook-secret"), format!("whsec_{:032x}", rand::random::<u128>()))
+        .unwrap();
+    wait_for_success(cluster, "cluster resume-outbox").await;
 }
 
 /// Acts as if the archive had been started from another copy of the cluster directory.
@@ -164,9 +176,7 @@ async fn interrupted_backups_and_archive_commands_leave_a_restorable_location_be
 
     run_interrupted(&format!("cluster move-archive {} --keep 1", second.option), &directory).await;
     assert_eq!(expect_success("cluster show-archive", &directory).await["location"], second.path.to_str().unwrap());
-    let (exit_code, report) = cluster.run_command(&format!("cluster verify-backup {}", first.option)).await;
-    assert_eq!((exit_code, &report["household_count"], &report["snapshot_count"]), (1, &json!(4), &json!(4)));
-    assert_eq!(report["gaps"], json!([format!("the location is an outdated copy of {}", second.path.display())]));
+    assert_eq!(verify(&first).await, 4);
     assert_eq!(verify(&second).await, 0);
     assert_eq!(run_interrupted("cluster stop-archive", &directory).await["marked"], true);
     assert_eq!(verify(&second).await, 4);
@@ -227,7 +237,7 @@ async fn unreachable_store_delays_no_commit_and_the_archive_catches_up_across_a_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn webhook_waits_for_the_archive_until_that_is_stopped() {
+async fn webhook_waits_until_the_archive_is_written_again() {
     let (mut cluster, location, root) = (Cluster::start().await, Location::create(), TempDir::new().unwrap());
     let (mut requests, household) = (start_receiver(&mut cluster).await, cluster.create_household().await);
     location.back_up(&cluster).await;
@@ -245,15 +255,9 @@ async fn webhook_waits_for_the_archive_until_that_is_stopped() {
     tokio::join!(submit("unarchived"), async {
         wait_until("the action says why it waits", is_waiting).await;
         assert!(requests.try_recv().is_err());
-        assert_eq!(expect_success("cluster stop-archive", cluster.get_path()).await["marked"], false);
+        location.mount();
         assert_eq!(requests.recv().await.unwrap(), "unarchived");
     });
-    location.mount();
-    let verification = format!("cluster verify-backup {}", location.option);
-    wait_until("the location says that its archive is incomplete", async || {
-        expect_success(&verification, cluster.get_path()).await["snapshot_count"] == 1
-    })
-    .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

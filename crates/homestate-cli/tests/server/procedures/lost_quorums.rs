@@ -64,7 +64,7 @@ async fn last_node_of_a_cluster_without_backups_continues_and_takes_the_others_b
     let mut cluster = Cluster::start().await;
     let (load, directory) = (Load::start(&cluster.admin).await, cluster.get_path().to_owned());
     [1, 2].into_iter().for_each(|node| cluster.processes.kill_node(node).unwrap());
-    let restore = expect_success("cluster restore --stalled-shards", &directory).await;
+    let restore = expect_success("cluster restore --stalled-shards --no-archive", &directory).await;
     assert_eq!(restore["shards"], json!([0, 1, 2, 3, 4, 5, METADATA_SHARD]));
     assert_eq!((&restore["restored_count"], &restore["snapshot_count"]), (&json!(4), &json!(4)));
     load.wait_for_progress().await;
@@ -88,5 +88,5 @@ async fn shard_restore_uses_a_survivor_whose_address_the_directory_lacks() {
         status["nodes"].as_array().is_some_and(|nodes| nodes.iter().filter(|node| node["up"] == true).count() == 3)
     })
     .await;
-    assert_eq!(expect_success("cluster restore --stalled-shards", copy.path()).await["restored_count"], 1);
+    assert_eq!(expect_success("cluster restore --stalled-shards --no-archive", copy.path()).await["restored_count"], 1);
 }

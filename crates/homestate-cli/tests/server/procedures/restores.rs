@@ -15,7 +15,8 @@ use crate::effects::join_device;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn restore_takes_a_location_from_a_running_cluster_only_on_request() {
-    let (mut production, drill) = tokio::join!(Cluster::start(), Cluster::start());
+    let mut production = Cluster::start().await;
+    let drill = production.start_successor().await;
     let (location, root) = (Location::create(), tempfile::tempdir().unwrap());
     let household = production.create_household().await;
     location.back_up(&production).await;
@@ -29,7 +30,7 @@ async fn restore_takes_a_location_from_a_running_cluster_only_on_request() {
     assert_eq!(expect_success(&format!("{restore} --take-over"), drill.get_path()).await["restored_count"], 1);
     expect_refusal(&format!("{restore} --take-over"), production.get_path(), "has replaced this cluster").await;
     [1, 2].into_iter().for_each(|node| production.processes.kill_node(node).unwrap());
-    expect_refusal("cluster restore --stalled-shards", production.get_path(), "another cluster").await;
+    expect_refusal("cluster restore --stalled-shards", production.get_path(), "has replaced this cluster").await;
     assert_eq!(location.back_up(&drill).await["household_count"], 1);
 }
 

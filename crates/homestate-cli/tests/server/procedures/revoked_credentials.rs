@@ -179,9 +179,9 @@ async fn shard_restore_from_a_node_that_missed_rotations_keeps_no_revoked_creden
     [1, 2].into_iter().for_each(|node| cluster.processes.kill_node(node).unwrap());
 
     let path = format!("/v1/households/{household}/get?key=a");
-    expect_refusal("cluster restore --stalled-shards", &directory, "--reset-credentials").await;
+    expect_refusal("cluster restore --stalled-shards --no-archive", &directory, "--reset-credentials").await;
     assert_eq!(cluster.send_http_get(3, &path, Some(&old_token)).await.0, 503);
-    expect_success("cluster restore --stalled-shards --reset-credentials", &directory).await;
+    expect_success("cluster restore --stalled-shards --no-archive --reset-credentials", &directory).await;
     reload_directory(&mut cluster);
     let (configuration, secrets) =
         (cluster.admin.get_configuration().await.unwrap(), ClusterSecrets::load(&directory).unwrap());
@@ -208,9 +208,9 @@ async fn repeated_shard_restore_refuses_a_node_that_missed_only_the_end_of_a_rot
     [1, 2].into_iter().for_each(|node| cluster.processes.kill_node(node).unwrap());
     let copy = copy_operator_files(&cluster);
     for directory in [&directory, &directory, copy.path()] {
-        expect_refusal("cluster restore --stalled-shards", directory, "--reset-credentials").await;
+        expect_refusal("cluster restore --stalled-shards --no-archive", directory, "--reset-credentials").await;
     }
-    expect_success("cluster restore --stalled-shards --reset-credentials", &directory).await;
+    expect_success("cluster restore --stalled-shards --no-archive --reset-credentials", &directory).await;
     let expected = [TokenHash::compute(read_token(&directory, "service").as_bytes())];
     assert_eq!(cluster.admin.get_configuration().await.unwrap().service_tokens, expected);
 }

@@ -79,7 +79,7 @@ async fn prune_keeps_the_last_backup_of_a_damaged_household() {
     expect_skipped(&cluster, &format!("cluster backup {} --full --keep 1", location.option), damaged).await;
     wait_for_success(&cluster, &format!("household delete --household {damaged} --yes")).await;
     let arguments = format!("cluster restore --household {damaged}");
-    expect_refusal(&arguments, cluster.get_path(), "ends before its deletion").await;
+    expect_refusal(&arguments, cluster.get_path(), "may lack the last changes").await;
     expect_success(&format!("{arguments} --allow-gaps"), cluster.get_path()).await;
     assert_eq!(cluster.list_keys(cluster.inspect_household(damaged).await.leader, damaged).await.unwrap(), ["rule"]);
 }
@@ -149,7 +149,10 @@ async fn backup_skips_a_damaged_household_with_unarchived_writes_and_keeps_its_a
     let value: String = (0..1024).map(|_| format!("{:016x}", rand::random::<u64>())).collect();
     let (path, body) = (format!("/v1/households/{damaged}/put"), json!({"key": "photo", "value": value}));
     let service = build_service_client(&cluster, 1);
-    wait_until("the put is confirmed", async || service.call::<Value>(Method::POST, &path, &body).await.is_ok()).await;
+    wait_until("the put is stored", async || {
+        service.call::<Value>(Method::POST, &path, &body).await.unwrap_err().to_string().contains("the archive lacks")
+    })
+    .await;
     cluster.processes.wait_until_healthy().await.unwrap();
     flip_log_bit(&mut cluster, damaged).await;
     location.mount();
@@ -185,7 +188,7 @@ async fn shard_restore_skips_a_household_without_an_intact_copy_only_if_gaps_are
 
         let expected =
             if has_archive { "missing or damaged".to_owned() } else { format!("household {damaged} is damaged") };
-        expect_refusal("cluster restore --stalled-shards", cluster.get_path(), &expected).await;
+        expect_refusal("cluster restore --stalled-shards --no-archive", cluster.get_path(), &expected).await;
         let restore = expect_success("cluster restore --stalled-shards --allow-gaps", cluster.get_path()).await;
         assert_eq!((&restore["skipped_households"], &restore["restored_count"]), (&json!([damaged]), &json!(1)));
         assert_eq!(cluster.list_keys(cluster.inspect_household(intact).await.leader, intact).await.unwrap(), ["rule"]);

@@ -301,7 +301,7 @@ async fn export_of_a_household_that_the_cluster_lacks_refuses_an_outdated_copy()
             put_rule(&cluster, 1, household, value).await;
         }
         if value == "earlier" {
-            super::missed_archives::copy_location(&archive, &copy).await;
+            copy_location(&archive, &copy).await;
         }
     }
     let time_ms = jiff::Timestamp::now().as_millisecond() + 600_000;

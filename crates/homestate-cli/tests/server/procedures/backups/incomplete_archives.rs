@@ -6,7 +6,8 @@ use super::*;
 
 /// Runs `move-archive` as far as the upload of `shard`.
 pub(super) async fn start_partial_archive(cluster: &Cluster, location: &Location, shard: u32) -> BackupPlan {
-    let request = StartBackup { location: location.path.display().to_string(), full: false, move_archive: true };
+    let request =
+        StartBackup { location: location.path.display().to_string(), move_archive: true, ..StartBackup::default() };
     let plan: BackupPlan = cluster.admin.call(Method::POST, "/v1/admin/backups/start", &request).await.unwrap();
     let path = format!("/v1/admin/shards/{shard}/backup");
     while !cluster.admin.call::<BackupProgress>(Method::POST, &path, &plan).await.unwrap().done {}
@@ -23,7 +24,7 @@ async fn backup_refuses_the_empty_mount_point_of_its_archive_under_any_name() {
         expect_refusal(&arguments, cluster.get_path(), "must mount").await;
     }
     location.assert_mount_point_empty();
-    expect_success("cluster stop-archive", cluster.get_path()).await;
+    expect_success("cluster stop-archive --new-lineage", cluster.get_path()).await;
     assert_eq!(location.back_up(&cluster).await["archived"], true);
 }
 
@@ -49,6 +50,8 @@ async fn restores_use_the_archive_of_an_interrupted_first_backup() {
     let mut cluster = Cluster::start_with(|options| options.shard_count = Some(1)).await;
     let (location, _) = (Location::create(), cluster.create_household().await);
     start_partial_archive(&cluster, &location, 0).await;
+    let verification = format!("cluster verify-backup {}", location.option);
+    wait_for_success(&cluster, &verification).await;
     // It returns once every node has the cluster map, and so the archive's setting.
     expect_success("cluster resume-outbox", cluster.get_path()).await;
     erase_disks(&mut cluster, &[1, 2]);
@@ -56,8 +59,7 @@ async fn restores_use_the_archive_of_an_interrupted_first_backup() {
     assert_eq!((&restore["restored_count"], &restore["snapshot_count"]), (&json!(1), &json!(0)));
 
     erase_cluster(&mut cluster).await;
-    let verification = expect_success(&format!("cluster verify-backup {}", location.option), cluster.get_path()).await;
-    assert_eq!(verification["household_count"], 1);
+    assert_eq!(expect_success(&verification, cluster.get_path()).await["household_count"], 1);
     let restore = expect_success(&format!("cluster restore {}", location.option), cluster.get_path()).await;
     assert_eq!((&restore["restored_count"], &restore["snapshot_count"]), (&json!(1), &json!(0)));
 }
@@ -75,57 +77,6 @@ async fn restore_names_a_shard_without_a_backup_and_allow_gaps_lists_it() {
     let restore = expect_success(&format!("{arguments} --allow-gaps"), cluster.get_path()).await;
     assert!(restore["gaps"][0].as_str().unwrap().contains("no backup of shard 2"), "{restore}");
     cluster.inspect_household(household).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn replaced_cluster_does_not_send_a_webhook_that_it_had_archived() {
-    let (mut replaced, successor) = tokio::join!(Cluster::start(), Cluster::start());
-    let (location, root) = (Location::create(), TempDir::new().unwrap());
-    let (mut requests, household) = (start_receiver(&mut replaced).await, replaced.create_household().await);
-    let device = join_device(&replaced.admin, household, root.path()).await;
-    expect_success("cluster pause-outbox", replaced.get_path()).await;
-    let action = json!({"request_id": "pending", "kind": "book", "executor": "cloud"}).to_string();
-    device.submit_action(serde_json::from_str(&action).unwrap()).unwrap();
-    wait_until("the action is committed", async || {
-        device.sync().await.is_ok() && format!("{:?}", device.get_action_status("pending")).contains("Committed")
-    })
-    .await;
-    location.back_up(&replaced).await;
-
-    expect_success(&format!("cluster restore {} --take-over", location.option), successor.get_path()).await;
-    expect_success("cluster resume-outbox", replaced.get_path()).await;
-    wait_until("the replaced cluster holds the webhook", async || {
-        assert!(requests.try_recv().is_err(), "the replaced cluster sent the webhook");
-        (1..=3).any(|node| read_log(&replaced, node).contains("webhooks wait"))
-    })
-    .await;
-    assert!(requests.try_recv().is_err());
-    expect_success("cluster stop-archive", replaced.get_path()).await;
-    assert_eq!(requests.recv().await.unwrap(), "pending");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn shard_restore_continues_at_the_location_whose_move_the_survivor_missed() {
-    let mut cluster = Cluster::start_with(|options| options.shard_count = Some(1)).await;
-    let [former, current] = [(); 2].map(|()| Location::create());
-    former.back_up(&cluster).await;
-    cluster.processes.kill_node(3).unwrap();
-    let arguments = format!("cluster move-archive {}", current.option);
-    wait_until("the archive has moved", async || cluster.run_command(&arguments).await.0 == 0).await;
-    cluster.create_household().await;
-    current.back_up(&cluster).await;
-    erase_disks(&mut cluster, &[1, 2]);
-    cluster.processes.start_node(3).unwrap();
-    wait_until("node 3 answers", async || cluster.admin.get_node_status(3).await.is_ok()).await;
-
-    expect_refusal("cluster restore --stalled-shards", cluster.get_path(), "do not know of the archive").await;
-    remove_archive_record(&cluster);
-    expect_refusal("cluster restore --stalled-shards", cluster.get_path(), "was stopped or moved").await;
-    let restore =
-        expect_success(&format!("cluster restore --stalled-shards {}", current.option), cluster.get_path()).await;
-    assert_eq!((&restore["restored_count"], &restore["snapshot_count"]), (&json!(1), &json!(0)));
-    let archive = expect_success("cluster show-archive", cluster.get_path()).await;
-    assert_eq!(archive["location"], current.path.to_str().unwrap());
 }
 
 #[cfg(target_os = "linux")]
@@ -165,6 +116,7 @@ async fn household_restore_lets_the_first_upload_of_its_shard_run() {
     let manifests = current.path.join(format!("homestate-v2/shards/{}/manifests", household.shard));
     fs::create_dir_all(manifests.parent().unwrap()).unwrap();
     std::os::unix::fs::symlink("missing", &manifests).unwrap();
+    expect_success("cluster stop-archive", cluster.get_path()).await;
     let plan = start_partial_archive(&cluster, &current, 1 - household.shard).await;
     let completion = json!({"plan": plan});
     while !cluster

@@ -75,20 +75,32 @@ async fn check_added_shard_awaits_archive(is_backup_interrupted: bool) {
     let blocker = location.path.join("homestate-v2/shards/1");
     fs::write(&blocker, "").unwrap();
     expect_success("cluster add-shards --total 2", cluster.get_path()).await;
-    let mut household = cluster.create_household().await;
+    let mut household = cluster.admin.choose_household_id().await.unwrap();
     while household.shard != 1 {
-        household = cluster.create_household().await;
+        household = cluster.admin.choose_household_id().await.unwrap();
     }
-    let token = cluster.processes.get_directory().read_service_token().unwrap();
-    let service = AdminClient::new(vec![(1, cluster.get_node(1).http_address.clone())], &token, None).unwrap();
-    let body = json!({"action": {"request_id": "pending", "kind": "book", "executor": "cloud"}, "timeout_s": 1});
-    wait_until("the action says why it waits", async || {
-        assert!(requests.try_recv().is_err(), "the shard sent the webhook");
-        let path = format!("/v1/households/{household}/action/submit");
-        service.call::<Value>(Method::POST, &path, &body).await.unwrap().to_string().contains("awaiting_archive")
+    let (admin, creation) = (
+        cluster.admin.clone().with_retry_timeout(Duration::ZERO),
+        CreateHousehold { name: "home".into(), ..Default::default() },
+    );
+    wait_until("the creation is stored and not confirmed", async || {
+        admin
+            .create_household_with_id(household, &creation)
+            .await
+            .unwrap_err()
+            .to_string()
+            .contains("the archive lacks")
     })
     .await;
+    let (service, path) = (build_service_client(&cluster, 1), format!("/v1/households/{household}/action/submit"));
+    let body = json!({"action": {"request_id": "pending", "kind": "book", "executor": "cloud"}, "timeout_s": 1});
+    wait_until("the action is refused", async || {
+        service.call::<Value>(Method::POST, &path, &body).await.unwrap_err().to_string().contains("was not run")
+    })
+    .await;
+    assert!(requests.try_recv().is_err(), "the shard sent the webhook");
     fs::remove_file(blocker).unwrap();
+    call_service(&cluster, household, "action/submit", &body).await;
     assert_eq!(requests.recv().await.unwrap(), "pending");
 }
 
@@ -116,22 +128,7 @@ async fn stop_without_a_quorum_leaves_no_mark() {
     location.back_up(&cluster).await;
     [1, 2].into_iter().for_each(|node| cluster.processes.kill_node(node).unwrap());
     cluster.admin.call_node::<Value>(3, Method::DELETE, "/v1/admin/archive", &()).await.unwrap_err();
-    assert!(!location.path.join("homestate-v2/stopped").exists());
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn cluster_answers_pings_at_a_second_location() {
-    let (cluster, locations) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
-    for location in &locations {
-        location.back_up(&cluster).await;
-    }
-    // The owner record is a header, the cluster's id as a variable-length integer, and a checksum.
-    let (root, owner_name) = (locations[1].path.join("homestate-v2"), "owners/0000000000000001");
-    let record = fs::read(root.join(owner_name)).unwrap();
-    let id = record[8..record.len() - 4].iter().rfold(0, |id, byte| id << 7 | u64::from(byte & 0x7f));
-    let ping = root.join(format!("pings/{id:016x}"));
-    fs::create_dir_all(root.join("pings")).and_then(|()| fs::write(&ping, "")).unwrap();
-    wait_until("the cluster deletes the ping", async || !ping.exists()).await;
+    assert_eq!(list_files(&location.path.join("homestate-v2/register")).len(), 2);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -160,8 +157,8 @@ async fn deletion_during_an_outage_ends_with_a_move_or_a_stop_of_the_archive() {
     let (cluster, [first, second]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
     first.back_up(&cluster).await;
     for (location, remedy) in [(&first, format!("move-archive {}", second.option)), (&second, "stop-archive".into())] {
-        location.unmount();
         let household = cluster.create_household().await;
+        location.unmount();
         let (client, path) =
             (cluster.admin.clone().with_retry_timeout(Duration::ZERO), format!("/v1/admin/households/{household}"));
         wait_until("the deletion applies and its command fails", async || {
@@ -173,11 +170,8 @@ async fn deletion_during_an_outage_ends_with_a_move_or_a_stop_of_the_archive() {
                 .contains("the archive lacks")
         })
         .await;
-        expect_success(&format!("cluster {remedy}"), cluster.get_path()).await;
+        expect_success(&format!("cluster {remedy} --new-lineage"), cluster.get_path()).await;
         wait_for_success(&cluster, &format!("household delete --household {household} --yes")).await;
-        if remedy != "stop-archive" {
-            expect_success(&format!("cluster restore --household {household}"), cluster.get_path()).await;
-        }
     }
 }
 

@@ -141,6 +141,21 @@ async fn segment_of_a_deposed_leader_does_not_hide_a_write_from_an_export() {
     put_rule(&cluster, 1, household, "earlier").await;
     location.back_up(&cluster).await;
     put_rule(&cluster, 1, other_household, "earlier").await;
+    // Only active devices write while the archive is stalled.
+    let roots = [(); 2].map(|()| TempDir::new().unwrap());
+    let device = join_device(&cluster.admin, household, roots[0].path()).await;
+    let other_device = join_device(&cluster.admin, other_household, roots[1].path()).await;
+    let write_item = async |device: &homestate::Device, value: &str| {
+        device.put("note", value).unwrap();
+        wait_until("the device has synchronized", async || device.sync().await.is_ok()).await;
+    };
+    tokio::join!(write_item(&device, "earlier"), write_item(&other_device, "earlier"));
+    let written_at = std::time::Instant::now();
+    wait_until("the followers know that the activations are archived", async || {
+        let lag_ms = sum_metric(&cluster, &[1, 2, 3], "archive_lag_milliseconds").await;
+        written_at.elapsed() > Duration::from_millis(3_000 + lag_ms)
+    })
+    .await;
     let root = location.path.join("homestate-v2");
     let count_registrations = || list_files(&root.join("shards/0/streams")).len();
 
@@ -152,12 +167,12 @@ async fn segment_of_a_deposed_leader_does_not_hide_a_write_from_an_export() {
     cluster.processes.wait_until_healthy().await.unwrap();
     wait_until("the leader has registered", async || count_registrations() > registration_count).await;
     let (deposed, follower) = cluster.find_leader_and_follower(household).await;
-    put_rule(&cluster, deposed, other_household, "unarchived").await;
+    write_item(&other_device, "unarchived").await;
     let others: Vec<_> = (1..=3).filter(|node| *node != deposed).collect();
     let isolation = TestControls { blocked_peers: others.clone(), ..Default::default() };
     cluster.admin.set_test_controls(deposed, &isolation).await.unwrap();
     wait_until("another node leads", async || sum_metric(&cluster, &others, "led_shards").await == 1).await;
-    put_rule(&cluster, follower, household, "later").await;
+    write_item(&device, "later").await;
     let time_ms = jiff::Timestamp::now().as_millisecond() + 500;
     others.iter().for_each(|node| cluster.processes.kill_node(*node).unwrap());
     wait_until("that time has passed", async || jiff::Timestamp::now().as_millisecond() > time_ms + 500).await;
@@ -283,7 +298,7 @@ async fn shard_restore_that_hangs_at_the_archive_ends_with_its_stop() {
     second.back_up(&cluster).await;
     (2..=3).for_each(|node| cluster.processes.kill_node(node).unwrap());
     recreate_groups(&cluster, 1).await;
-    let request = build_command(&cluster, "shards/0/recover", json!({"run_id": 1, "location": second.path})).await;
+    let request = build_command(&cluster, "shards/0/recover", json!({"run_id": 1})).await;
     let settings_path = list_files(&archive.path.join("homestate-v2/settings")).into_iter().max().unwrap();
     let _recovery = PausedRequest::start(&cluster, &request, &settings_path).await;
     expect_success("cluster stop-archive", cluster.get_path()).await;

@@ -18,7 +18,7 @@ async fn shard_restore_that_needed_the_location_does_not_finish_without_it() {
     expect_refusal(RESTORE, cluster.get_path(), "damaged").await;
     let stop = async || cluster.admin.call_node::<Value>(3, Method::DELETE, "/v1/admin/archive", &()).await.is_ok();
     wait_until("the archive is stopped", stop).await;
-    expect_refusal(RESTORE, cluster.get_path(), "needs a backup").await;
+    expect_refusal(&format!("{RESTORE} --no-archive"), cluster.get_path(), "needs a backup").await;
     expect_success(&format!("{RESTORE} --allow-gaps"), cluster.get_path()).await;
 }
 
@@ -145,8 +145,10 @@ async fn shard_restore_keeps_the_later_of_a_pause_and_a_resumption() {
         if is_pause_later {
             expect_success("cluster resume-outbox", cluster.get_path()).await;
             location.unmount();
+            expect_refusal("cluster pause-outbox", cluster.get_path(), "the archive lacks").await;
+        } else {
+            expect_success("cluster pause-outbox", cluster.get_path()).await;
         }
-        expect_success("cluster pause-outbox", cluster.get_path()).await;
         if is_pause_restored {
             erase_cluster(&mut cluster).await;
             expect_success(&format!("cluster restore {}", location.option), cluster.get_path()).await;
@@ -222,15 +224,16 @@ async fn repeated_restore_from_a_replica_lists_the_gap_of_the_interrupted_one() 
     let (mut cluster, location) = (start_single_shard().await, Location::create());
     cluster.create_household().await;
     location.back_up(&cluster).await;
-    expect_success("cluster stop-archive", cluster.get_path()).await;
     erase_disks(&mut cluster, &[1, 2]);
-    location.unmount();
-    expect_refusal(RESTORE, cluster.get_path(), "cannot be compared").await;
-    let (path, request) = ("/v1/admin/shards/0/recover", json!({"run_id": 1, "allow_gaps": true}));
+    super::location_faults::damage_objects(&location, "shards");
+    expect_refusal(RESTORE, cluster.get_path(), "damaged").await;
+    wait_for_success(&cluster, "cluster stop-archive").await;
+    let (path, request) =
+        ("/v1/admin/shards/0/recover", json!({"run_id": 1, "allow_gaps": true, "replica_only": true}));
     while !cluster.admin.call::<BackupProgress>(Method::POST, path, &request).await.unwrap().done {}
     for is_listed in [true, false] {
         let restore = expect_success(&format!("{RESTORE} --allow-gaps"), cluster.get_path()).await;
-        assert_eq!(restore["gaps"].to_string().contains("cannot be compared"), is_listed, "{restore}");
+        assert_eq!(restore["gaps"].to_string().contains("needs a backup"), is_listed, "{restore}");
     }
 }
 

@@ -1,0 +1,177 @@
+//! The commands that show, move and stop the archive, and those for the cluster directory's copy in the backups.
+
+use std::{num::NonZeroUsize, path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use homestate_server::{
+    admin::{AdminClient, ArchiveStatus, ArchiveStopped, Done, Method},
+    launcher::ClusterDirectory,
+};
+use serde_json::json;
+
+use super::{
+    ClusterArgs,
+    backup::{self, BackupArgs, resolve_location, run_shard_steps, run_step},
+    restore,
+    shared_location::check_shared_location,
+};
+use crate::output::Output;
+
+/// A backup also runs while the metadata group, which stores the copy, has no leader.
+const SEALED_COPY_TIMEOUT: Duration = Duration::from_secs(15);
+const ABANDON_CONCURRENCY: NonZeroUsize = NonZeroUsize::new(16).unwrap();
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Back up what has changed since the last backup, while the cluster serves. The first backup starts the archive
+    Backup(BackupArgs),
+    /// List the complete backups at a location
+    ListBackups(backup::LocationArgs),
+    /// Read and check everything that a restore would use, and change nothing
+    VerifyBackup(backup::VerifyArgs),
+    /// Restore the cluster, its stalled shards or one household. The replaced cluster then confirms nothing further
+    Restore(restore::RestoreArgs),
+    /// Show where the cluster archives its log
+    ShowArchive(ClusterArgs),
+    /// Back up to another location, and archive there from now on
+    MoveArchive {
+        #[command(flatten)]
+        backup: BackupArgs,
+        #[command(flatten)]
+        waiver: WaiverArgs,
+    },
+    /// Stop the archive until the next backup. What waits for it proceeds, and a restore then loses more
+    StopArchive {
+        #[command(flatten)]
+        cluster: ClusterArgs,
+        #[command(flatten)]
+        waiver: WaiverArgs,
+    },
+    /// Print the key that decrypts the cluster directory in the backups. Store it apart from the directory
+    ShowRecoveryKey(ClusterArgs),
+    /// Write a lost cluster directory again, from the backups and the recovery key
+    RecoverDirectory(RecoverArgs),
+}
+
+#[derive(clap::Args)]
+pub struct WaiverArgs {
+    /// Continue although the archive is unreachable. This replaces the service token, pauses the outbox until the
+    /// webhook secrets are new, and ends pending webhooks as unknown
+    #[arg(long)]
+    new_lineage: bool,
+}
+
+#[derive(clap::Args)]
+pub struct RecoverArgs {
+    /// The directory to create
+    #[arg(long)]
+    dir: PathBuf,
+    /// s3://BUCKET/PREFIX, or a directory. This machine reads it
+    #[arg(long, value_parser = resolve_location)]
+    location: String,
+    /// A file with the output of `cluster show-recovery-key`
+    #[arg(long, value_name = "FILE")]
+    recovery_key_file: PathBuf,
+}
+
+pub async fn run_command(command: Command) -> Result<Output> {
+    match command {
+        Command::Backup(args) => backup::back_up_cluster(&args, false).await,
+        Command::ListBackups(args) => backup::list_backups(args).await,
+        Command::VerifyBackup(args) => backup::verify_backup(args).await,
+        Command::Restore(args) => restore::run_restore(args).await,
+        Command::ShowArchive(cluster) => show_archive(cluster).await,
+        Command::MoveArchive { backup, waiver } => move_archive(backup, waiver.new_lineage).await,
+        Command::StopArchive { cluster, waiver } => stop_archive(cluster, waiver.new_lineage).await,
+        Command::ShowRecoveryKey(cluster) => {
+            let key = cluster.open_directory()?.derive_recovery_key()?;
+            Ok(Output::new(&json!({ "recovery_key": key }), key))
+        }
+        Command::RecoverDirectory(args) => recover_directory(args).await,
+    }
+}
+
+pub(super) async fn get_archive_status(client: &AdminClient) -> Result<ArchiveStatus> {
+    Ok(client.call(Method::GET, "/v1/admin/archive", &()).await?)
+}
+
+async fn show_archive(cluster: ClusterArgs) -> Result<Output> {
+    let status = get_archive_status(&cluster.build_client()?).await?;
+    let text = match &status.location {
+        _ if status.replaced => "A restore has replaced this cluster. It confirms nothing further.".to_owned(),
+        _ if status.drill => "This cluster is a drill. It refuses devices, webhooks and backups.".to_owned(),
+        Some(location) if status.restoring => format!("A restore that archives to {location} has not finished."),
+        Some(location) => format!("The cluster archives its log to {location}."),
+        None => "The cluster has no archive. The next backup starts one.".to_owned(),
+    };
+    Ok(Output::new(&status, text))
+}
+
+async fn move_archive(args: BackupArgs, new_lineage: bool) -> Result<Output> {
+    let (directory, location) = (args.target.cluster.open_directory()?, &args.target.location);
+    let client = directory.build_admin_client()?;
+    check_shared_location(&client, client.get_cluster_status().await?, location, true).await?;
+    if new_lineage {
+        abandon_archive(&directory, &client).await?;
+    } else if get_archive_status(&client).await?.location.is_some_and(|current| current != *location) {
+        // Answers wait during the move, whose upload this makes incremental.
+        let missed_shards = backup::back_up_passively(&args).await?;
+        ensure!(missed_shards.is_empty(), "shards {missed_shards:?} are unavailable, so the archive was not moved");
+    }
+    backup::back_up_cluster(&args, true).await
+}
+
+async fn stop_archive(cluster: ClusterArgs, new_lineage: bool) -> Result<Output> {
+    let directory = cluster.open_directory()?;
+    let client = directory.build_admin_client()?;
+    let stopped = match new_lineage {
+        true => abandon_archive(&directory, &client).await?,
+        false => {
+            client.begin_command().await?.with_adaptive_timeout().call(Method::DELETE, "/v1/admin/archive", &()).await?
+        }
+    };
+    Ok(Output::new(&stopped, "The cluster has no archive now. The next backup starts one."))
+}
+
+/// Begins a new lineage in a running cluster.
+pub(super) async fn abandon_archive(directory: &ClusterDirectory, client: &AdminClient) -> Result<ArchiveStopped> {
+    let (pending, command) = (directory.draw_lineage()?, client.begin_command().await?.with_adaptive_timeout());
+    let stopped = command.call(Method::POST, "/v1/admin/archive/abandon", &pending.lineage).await?;
+    report_new_lineage(pending.commit(false)?);
+    let status = client.get_cluster_status().await?;
+    let shards = (0..status.shard_count).filter(|shard| !status.stalled_shards.contains(shard));
+    let run = async |shard| run_step(client, &format!("/v1/admin/shards/{shard}/abandon"), &pending.lineage).await;
+    run_shard_steps(shards, "change of lineage", ABANDON_CONCURRENCY, run).await?;
+    command.call::<Done>(Method::POST, "/v1/admin/archive/abandon/complete", &pending.lineage).await?;
+    Ok(stopped)
+}
+
+pub(super) fn report_new_lineage(token_file: &str) {
+    eprintln!(
+        "A new lineage has begun. Give the cloud service the new {token_file}, and update every copy of the cluster \
+         directory. The outbox is paused: replace each webhook secret, remove the old one at its target, and run \
+         `cluster resume-outbox`."
+    );
+}
+
+/// Updates the directory's copy in the backups, and reports whether it did so. A partial copy of a directory cannot.
+pub(super) async fn try_upload_directory(directory: &ClusterDirectory) -> bool {
+    let upload = tokio::time::timeout(SEALED_COPY_TIMEOUT, directory.upload_sealed_copy()).await;
+    let result = upload.context("the metadata group did not answer").flatten();
+    result
+        .inspect_err(|error| {
+            eprintln!("warning: the backups' copy of the cluster directory was not updated: {error:#}")
+        })
+        .is_ok()
+}
+
+async fn recover_directory(RecoverArgs { dir, location, recovery_key_file }: RecoverArgs) -> Result<Output> {
+    let key = std::fs::read_to_string(&recovery_key_file);
+    let key = key.with_context(|| format!("cannot read {}", recovery_key_file.display()))?;
+    let directory = ClusterDirectory::recover_from_backup(&dir, &location, key.trim_start_matches('\u{feff}')).await?;
+    let text = format!(
+        "{} is a cluster directory again. For new hosts, run `cluster init --from` with it.",
+        directory.get_path().display()
+    );
+    Ok(Output::new(&json!({ "directory": directory.get_path() }), text))
+}

@@ -1,0 +1,183 @@
+//! The handlers that show, start, stop and move the archive.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    Extension, Json,
+    extract::{Path, State},
+    http::HeaderMap,
+};
+use homestate_backup::{
+    ArchiveState, RegisterRefusal, Repository,
+    procedures::{self, is_archive_location},
+};
+use homestate_consensus::{CommandId, ShardId};
+use tokio::time::timeout;
+
+use super::{Done, backup_types::*, command::begin_archive_command};
+use crate::{
+    Node, NodeError, NodeResult,
+    archive::{ArchivePhase, NodeArchive, is_same_location, open_repository, watch_location},
+    http::JsonBody,
+};
+
+/// An archive that is silent for this long counts as unreachable. It is within one attempt of a client.
+const REACHABILITY_TIMEOUT: Duration = Duration::from_secs(6);
+/// A waiver is the remedy for a silent archive, so it waits only briefly for that.
+const WAIVER_READ_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub async fn get_archive_status(State(node): State<Arc<Node>>) -> NodeResult<Json<ArchiveStatus>> {
+    let setting = node.read_archive_setting().await;
+    let phase = setting.as_ref().map(|setting| setting.phase);
+    Ok(Json(ArchiveStatus {
+        last_archive_id: setting.as_ref().map(|setting| setting.id),
+        location: setting.filter(|setting| setting.phase.is_archiving()).map(|setting| setting.location),
+        restoring: phase.is_some_and(ArchivePhase::is_restoring),
+        replaced: phase == Some(ArchivePhase::Replaced),
+        drill: phase.is_some_and(ArchivePhase::is_drill),
+        has_sealed_directory: node.has_sealed_directory(),
+        may_lack_enrollments: node.may_lack_enrollments(),
+    }))
+}
+
+/// Returns the id of the archive that a backup to `repository` continues, starts or moves there. `None` is a passive backup.
+pub(super) async fn select_backup_archive(
+    node: &Node,
+    headers: &HeaderMap,
+    repository: &Repository,
+    request: &StartBackup,
+) -> NodeResult<Option<u64>> {
+    node.read_archive_setting().await;
+    let (cluster, mut location) = (node.get_cluster_archive(), &request.location);
+    if !matches!(cluster.check_not_final(), Err(RegisterRefusal::Replaced)) {
+        cluster.check_changeable()?;
+    }
+    let running = cluster.get_running();
+    if let Some(setting) = running
+        && is_same_location(repository, location, &setting.location).await
+    {
+        location = if request.move_archive { location } else { &setting.location };
+        let remedy = "if the archive is lost for good, run `cluster stop-archive --new-lineage` first";
+        repository
+            .check_mounted()
+            .await
+            .map_err(|error| NodeError::from_invalid_input(format!("{error}; {remedy}")))?;
+    }
+    // A backup that changes no archive needs no metadata group.
+    if let Some(setting) = running.filter(|_| !request.move_archive) {
+        if setting.has_location(location) && !node.has_lineage_record() {
+            node.confirm_register(repository, setting).await?;
+        }
+        let register = repository.read_register().await?;
+        if is_archive_location(&cluster, &register) {
+            return Ok(Some(setting.id));
+        }
+        if register.get_open().is_none() && !setting.has_location(location) {
+            return Ok(repository.acquire_ownership(cluster.cluster_id).await.map(|()| None)?);
+        }
+    }
+    let host = NodeArchive::new(node, Some(begin_archive_command(node, headers).await?));
+    if cluster.setting.is_none() {
+        // Emptied disks have lost a later lineage, which the cluster directory still has.
+        node.insert_lineage_record(request.lineage_id.unwrap_or(cluster.lineage_id)).await?;
+    }
+    node.record_webhook_secrets().await?;
+    if !request.move_archive {
+        return procedures::begin_backup(&host, location).await;
+    }
+    check_archive_reachable(node).await?;
+    procedures::move_archive(&host, location).await.map(Some)
+}
+
+/// Fails unless the cluster can close its archive, if it has one.
+pub(super) async fn check_archive_reachable(node: &Node) -> NodeResult<()> {
+    let Some(setting) = node.get_running_archive() else { return Ok(()) };
+    let opening = async {
+        let repository = open_repository(&setting.location).await?;
+        repository.check_mounted().await?;
+        repository.is_archive_stopped(setting.id).await?;
+        NodeResult::Ok(repository)
+    };
+    let cause = match timeout(REACHABILITY_TIMEOUT, opening).await {
+        Ok(Ok(repository)) if !node.has_lineage_record() => {
+            return node.confirm_register(&repository, &setting).await.map(drop);
+        }
+        Ok(Ok(_)) => return Ok(()),
+        Ok(Err(error)) => error.to_string(),
+        Err(_) => format!("it did not answer in {REACHABILITY_TIMEOUT:?}"),
+    };
+    Err(NodeError::Conflict(format!(
+        "the archive at {} is unreachable ({cause}), so a restore from there may have replaced this cluster; make it \
+         reachable, or continue without it by --new-lineage",
+        setting.location
+    )))
+}
+
+pub async fn stop_archive(State(node): State<Arc<Node>>, headers: HeaderMap) -> NodeResult<Json<ArchiveStopped>> {
+    let host = NodeArchive::new(&node, Some(begin_archive_command(&node, &headers).await?));
+    let location = node.get_archive_setting().map(|setting| setting.location);
+    check_archive_reachable(&node).await?;
+    procedures::stop_archive(&host).await?;
+    Ok(Json(ArchiveStopped { location, marked: true }))
+}
+
+pub async fn abandon_archive(
+    State(node): State<Arc<Node>>,
+    headers: HeaderMap,
+    JsonBody(lineage): JsonBody<NewLineage>,
+) -> NodeResult<Json<ArchiveStopped>> {
+    let host = NodeArchive::new(&node, Some(begin_archive_command(&node, &headers).await?));
+    let location = node.get_archive_setting().map(|setting| setting.location);
+    // It only shows the operator a claim that the cluster has not read yet.
+    let _ = timeout(WAIVER_READ_TIMEOUT, procedures::follow_register(&host)).await;
+    procedures::abandon_archive(&host, &lineage).await?;
+    Ok(Json(ArchiveStopped { location, marked: false }))
+}
+
+/// The shard's leader does the same by itself if it has archived. The step also covers the other shards, and tells the
+/// client that later effects are not affected.
+pub async fn abandon_shard_effects(
+    State(node): State<Arc<Node>>,
+    Path(shard): Path<ShardId>,
+    JsonBody(lineage): JsonBody<NewLineage>,
+) -> NodeResult<Json<BackupProgress>> {
+    let (name, task_node) = (format!("abandon {shard} {}", lineage.id), node.clone());
+    let task = async move {
+        let node = &task_node;
+        if node.decode_lineage_id(&node.read_cluster_map().await?.records) != lineage.id {
+            return Err(NodeError::Conflict("another command has begun a lineage".to_owned()));
+        }
+        node.abandon_effects(shard, || true).await?;
+        node.end_outdated_session(shard).await.map(|()| BackupProgress::default())
+    };
+    node.backup_tasks.poll_progress(name, task).await
+}
+
+pub async fn complete_lineage(
+    State(node): State<Arc<Node>>,
+    JsonBody(lineage): JsonBody<NewLineage>,
+) -> NodeResult<Json<Done>> {
+    node.complete_lineage(Some(lineage.id)).await.map(|()| Json(Done {}))
+}
+
+pub async fn set_sealed_directory(
+    State(node): State<Arc<Node>>,
+    Extension(command): Extension<CommandId>,
+    JsonBody(sealed): JsonBody<SealedDirectory>,
+) -> NodeResult<Json<Done>> {
+    node.set_sealed_directory(command, &sealed).await.map(|()| Json(Done {}))
+}
+
+/// Activates the archive of `plan` if every shard is uploaded. Otherwise the missing ones upload themselves.
+pub(super) async fn complete_archive_start(node: &Node, repository: &Repository, plan: &BackupPlan) -> NodeResult<()> {
+    let Some(setting) = super::backup::require_archive(node, plan).await? else { return Ok(()) };
+    let is_prepared = node.confirm_register(repository, &setting).await?.state == ArchiveState::Prepared;
+    if is_prepared || setting.phase != ArchivePhase::Running {
+        let host = NodeArchive::new(node, None);
+        let cluster = watch_location(Some(setting.location), procedures::follow_register(&host)).await?;
+        if let Some(setting) = cluster.setting.filter(|setting| setting.phase == ArchivePhase::Starting) {
+            node.set_archive_phase(setting, ArchivePhase::Running).await?;
+        }
+    }
+    Ok(())
+}

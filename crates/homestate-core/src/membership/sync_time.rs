@@ -29,6 +29,9 @@ pub fn write_sync_time(transaction: &mut dyn Transaction, device: DeviceId, now_
 /// The store of a device that has this holder, or any of its stores.
 pub type SyncTarget = (DeviceId, Option<HolderId>);
 
+/// As the holder of a [`SyncTarget`], selects the store that is no copy and has never lost its guard.
+pub const ORIGINAL_STORE: HolderId = HolderId(0);
+
 fn build_request_key(target: SyncTarget) -> String {
     match target {
         (device, None) => format!("\0sync-request/{device}"),

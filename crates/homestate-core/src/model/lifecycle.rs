@@ -114,7 +114,6 @@ pub enum Transition {
     },
     /// The ledger now reflects this value of [`Charge::credited`], on the day of this [`Charge::funding`].
     Credit(i64, Funding),
-    Contest,
     MarkContested(ContestedCause),
     /// Sets [`Commit::is_awaiting_archive`].
     AwaitArchive(bool),
@@ -172,9 +171,6 @@ impl Decision {
                     charge.funding = funding;
                     (charge.credit_count, charge.credited) = (charge.credit_count.saturating_add(1), credited);
                 }
-            }
-            (Self::Committed(commit), Transition::Contest) => {
-                commit.contest = commit.contest.max(ContestState::ContestedWithoutCause)
             }
             (Self::Committed(commit), Transition::MarkContested(cause)) => {
                 commit.contest = commit.contest.max(cause.into())

@@ -59,8 +59,8 @@ mod watch_index;
 
 pub use homestate_core::{
     contract::{
-        Action, ActionId, ActionState, ActionStatus, ActionWrite, Consistency, Effect, EffectResult, Executor,
-        JsonText, KindPolicy, OnUnavailable, Outcome, Policy, Reason, Report, Spend, Writers,
+        Action, ActionId, ActionState, ActionStatus, ActionWrite, Consistency, ContestedCause, Effect, EffectResult,
+        Executor, JsonText, KindPolicy, OnUnavailable, Outcome, Policy, Reason, Report, Spend, Writers,
     },
     escrow::{BudgetChange, BudgetDefinition, BudgetStatus, GuardState, HolderId, PeriodLength, ShareStatus},
 };

@@ -8,7 +8,7 @@ use homestate_core::{
         Transition,
     },
     escrow,
-    membership::{sync_time::answer_sync_request, synced_position},
+    membership::synced_position,
     restore,
     view::ItemView,
 };
@@ -62,9 +62,7 @@ pub(super) fn advance_actions(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>)
     step.output.has_recall = !step.holder.is_restored && escrow::has_recalls(step.transaction, step.process.holder)?;
     // A connected store may download its replacement, and be offline before its next confirmation.
     step.output.needs_session |= !step.holder.is_restored && step.holder.record_store_sync(step.transaction)?;
-    for holder in [None, Some(step.process.holder)] {
-        step.output.needs_session |= answer_sync_request(step.transaction, (step.principal.device, holder))?;
-    }
+    step.output.needs_session |= step.transaction.answer_sync_requests(Some(step.process.holder))?;
     step.output.needs_session |=
         !step.transaction.is_reuploading() && synced_position::answer_request(step.transaction, step.principal.device)?;
     step.transaction.end_local_transaction()?;

@@ -23,6 +23,7 @@ use homestate::{
 use homestate_authority::{Authority, Round};
 use homestate_core::system::is_reupload_running;
 
+const OVERRIDE_SESSION: u64 = u64::MAX;
 const NOW_MS: i64 = 1_800_000_000_000;
 
 /// One end of a connection. The cloud's end has no store and no exchange.
@@ -53,6 +54,8 @@ pub struct Coverage {
     pub required_batch_count: u64,
     pub rewind_count: u64,
     pub interrupted_reupload_count: u64,
+    /// The rounds of reuploads outside a restore hold.
+    pub unheld_reupload_count: u64,
     pub delivered_bytes: u64,
     /// Every byte that has crossed a connection.
     pub frame_bytes: usize,
@@ -61,6 +64,8 @@ pub struct Coverage {
 }
 
 pub struct Network {
+    /// The operator overrides each restore hold as soon as it begins.
+    pub overrides_holds: bool,
     pub log: MemoryLog,
     pub stores: Vec<Store>,
     pub connections: Vec<Connection>,
@@ -84,6 +89,7 @@ impl Network {
         let (log, stores, connections, coverage, withholds_last_preview, withheld_preview) = Default::default();
         let authority = Authority::new(EpochId(1));
         let mut network = Self {
+            overrides_holds: false,
             log,
             stores,
             connections,
@@ -255,7 +261,14 @@ impl Network {
                 assert!(self.log.apply(&append).unwrap());
             }
             self.authority.finish_round(&mut self.log).unwrap();
+            let is_held = restore::get_awaited_devices(&mut self.log).unwrap().is_some();
+            if self.overrides_holds && is_held {
+                self.authority.open_session(OVERRIDE_SESSION, Principal::for_cloud(Role::Owner));
+                let request = Request::Restore(restore::Request::OverrideHold);
+                self.authority.receive(OVERRIDE_SESSION, Message::Request { id: 0, request });
+            }
             if is_reupload_running(&mut self.log).unwrap() {
+                self.coverage.unheld_reupload_count += u64::from(!is_held);
                 break;
             }
         }

@@ -26,6 +26,8 @@ struct Faults {
     purges: bool,
     restores_stores: bool,
     restores_cloud: bool,
+    /// Every reupload follows the end of its hold.
+    overrides_holds: bool,
     /// Every value is large enough for fragments and elision.
     has_bulk_values: bool,
     /// Each replica has a caller whose reads are remembered, and whose writes have no token.
@@ -378,6 +380,7 @@ fn run_seeds(faults: Faults) -> Vec<(Coverage, u64)> {
     let seeds = default_seeds.filter(|_| traced_seed.is_none()).chain(traced_seed);
     let run_seed = |seed| {
         let mut history = History::new(seed, faults, traced_seed.is_some());
+        history.network.overrides_holds = faults.overrides_holds;
         (0..STEP_COUNT).for_each(|_| history.run_operation());
         history.check_convergence();
         (history.network.coverage, history.marker_count)
@@ -413,6 +416,14 @@ fn a_restored_cloud_gets_back_what_it_lost() {
     let results = run_seeds(Faults { restores_cloud: true, ..Faults::default() });
     assert!(results.iter().any(|(coverage, _)| coverage.rewind_count > 0));
     assert!(results.iter().any(|(coverage, _)| coverage.interrupted_reupload_count > 0));
+}
+
+#[test]
+fn reuploads_after_an_override_match_the_reference() {
+    let faults = Faults { restores_cloud: true, overrides_holds: true, ..Faults::default() };
+    for faults in [faults, Faults { purges: true, restores_stores: true, enrolls: true, ..faults }] {
+        assert!(run_seeds(faults).iter().any(|(coverage, _)| coverage.unheld_reupload_count > 0));
+    }
 }
 
 #[test]

@@ -11,10 +11,11 @@ use std::{
 use homestate_core::{
     ActorId, DeviceId, Position, Version,
     batch::WriteHeader,
+    escrow::HolderId,
     knowledge::VersionVector,
     membership::{
         self,
-        sync_time::{self, SyncTarget},
+        sync_time::{self, ORIGINAL_STORE, SyncTarget},
     },
     restore::may_be_copy_version,
     view::ItemView,
@@ -156,11 +157,24 @@ impl StoreTransaction<'_> {
         Ok(())
     }
 
+    /// Answers the other stores' requests to this device, and to its store `holder`. Returns whether there was one.
+    pub(crate) fn answer_sync_requests(&mut self, holder: Option<HolderId>) -> Result<bool> {
+        let is_original = holder.map_or(Ok(false), |holder| self.is_first_holder(holder))?;
+        let (device, mut has_answered) = (self.store.get_principal().device, false);
+        for holder in [holder, is_original.then_some(ORIGINAL_STORE)].into_iter().filter(Option::is_some).chain([None])
+        {
+            has_answered |= sync_time::answer_sync_request(self, (device, holder))?;
+        }
+        Ok(has_answered)
+    }
+
     /// Returns the stores of `device` that may have a write which this store lacks, and have yet to answer the repair's
-    /// request. A copy of such a store may lack that write, so no answer counts for a store that named no holder.
+    /// request. A copy of such a store may lack that write. So no answer counts for a store that named no holder, and only
+    /// the original store's if the recipients are unknown.
     fn list_awaited_stores(&mut self, arrivals: &Arrivals, device: DeviceId) -> Result<Vec<SyncTarget>> {
         let mut stores = Vec::new();
-        for (&target @ (peer, holder), copies) in &arrivals.peer_copies {
+        for (&target, copies) in &arrivals.peer_copies {
+            let target @ (peer, holder) = if target.0 == ANY_PEER { (device, Some(ORIGINAL_STORE)) } else { target };
             if peer != device || self.read_sequences(copies.iter())?.contains_all(copies) {
                 continue;
             }
@@ -179,21 +193,10 @@ impl StoreTransaction<'_> {
         Ok((version.sequence <= self.get_highest_sequence(version.actor)?).then_some(version))
     }
 
-    /// Reports whether `device` has saved a write after it received the repair's request.
+    /// Reports whether a store of `device` has answered the repair's request.
     fn has_followed_request(&mut self, arrivals: &Arrivals, device: DeviceId) -> Result<bool> {
         let Some(version) = self.find_request_version(arrivals, (device, None))? else { return Ok(false) };
-        let Some(request) = sync_time::find_sync_request(self, (device, None), version)? else { return Ok(true) };
-        let (Some(position), mut has_later_write) = (request.position, false) else { return Ok(false) };
-        // An earlier release does not answer.
-        self.scan_headers(
-            position,
-            &self.state.unpositioned,
-            |_| true,
-            |header, _| {
-                has_later_write |= header.device == device && header.read_position >= position;
-            },
-        )?;
-        Ok(has_later_write)
+        Ok(sync_time::find_sync_request(self, (device, None), version)?.is_none())
     }
 
     /// Returns the devices from which no lost write can be expected: this one, the cloud, the removed ones, and those

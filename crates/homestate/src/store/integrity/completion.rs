@@ -57,8 +57,7 @@ impl StoreTransaction<'_> {
     pub(super) fn advance_repair(&mut self, is_cloud_session: bool) -> Result<RepairProgress> {
         let Some(mut salvage) = self.read_document::<Salvage>(salvage::DOCUMENT_NAME)? else {
             // A store's actions answer too, but only while its guard is available.
-            let device = self.store.get_principal().device;
-            sync_time::answer_sync_request(self, (device, None))?;
+            self.answer_sync_requests(None)?;
             return Ok(RepairProgress::Idle);
         };
         let arrivals: Option<Arrivals> = self.read_document(arrivals::DOCUMENT_NAME)?;
@@ -168,7 +167,7 @@ impl StoreTransaction<'_> {
         if losses.write_count > 0 || losses.is_incomplete {
             self.write_sync_time()?;
         }
-        self.answer_sync_requests()?;
+        self.answer_sync_requests(self.read_guarded_holder_id()?)?;
         former_log::delete_documents(self.connection)?;
         self.delete_document(AWAITED_DOCUMENT)?;
         self.write_document(LOSSES_DOCUMENT, &losses)?;
@@ -197,18 +196,10 @@ impl StoreTransaction<'_> {
             self.write_sync_time()?;
         }
         // Two damaged stores may wait for each other.
-        self.answer_sync_requests()?;
+        self.answer_sync_requests(self.read_guarded_holder_id()?)?;
         self.request_syncs(devices, &mut arrivals)?;
         self.update_document(arrivals::DOCUMENT_NAME, &arrivals)?;
         self.update_document(AWAITED_DOCUMENT, devices).map(|()| RepairProgress::Waiting)
-    }
-
-    fn answer_sync_requests(&mut self) -> Result<()> {
-        let device = self.store.get_principal().device;
-        for holder in [None, self.read_guarded_holder_id()?] {
-            sync_time::answer_sync_request(self, (device, holder))?;
-        }
-        Ok(())
     }
 
     /// Saves a new write, which ends the wait of another damaged store for what this one cannot deliver.

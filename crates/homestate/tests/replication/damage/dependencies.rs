@@ -232,6 +232,37 @@ fn a_copy_of_a_store_that_has_the_damaged_write_does_not_end_the_wait() {
 }
 
 #[test]
+fn without_a_record_of_the_recipients_only_an_original_store_or_a_removal_ends_the_wait() {
+    for is_removed in [false, true] {
+        let mut network = Network::new(4);
+        network.enroll_devices();
+        network.sync_all();
+        let copy = network.copy_store(HUB);
+        network.stores[PHONE].put("document", "max=1000").unwrap();
+        network.try_sync(PHONE, Some(HUB)).unwrap();
+        // Release 0.2.0 wrote neither document.
+        for name in ["repair/peer-copies", "repair/relayed-actors"] {
+            network.stores[PHONE].write(|transaction| transaction.delete_document(name)).unwrap();
+        }
+        network.stores[PHONE].put("reference", "document").unwrap();
+        damage_text(&mut network, PHONE, "max=1000");
+        let original = std::mem::replace(&mut network.stores[HUB], copy);
+        for index in [PHONE, LAPTOP, HUB, HUB] {
+            assert!(sync_and_list_keys(&mut network, [index, PHONE]).is_empty());
+        }
+        let error = network.stores[PHONE].get("reference").unwrap_err().to_string();
+        assert!(error.ends_with(&format!(": {}", build_principal(HUB).device)), "{error}");
+        if is_removed {
+            network.remove_device(HUB);
+            assert_eq!(sync_and_list_keys(&mut network, [PHONE, PHONE]), ["reference"]);
+        } else {
+            network.replace_store(HUB, original);
+            assert_eq!(sync_and_list_keys(&mut network, [HUB, PHONE]), ["document", "reference"]);
+        }
+    }
+}
+
+#[test]
 fn a_peer_that_named_no_holder_is_awaited_until_it_delivers_or_is_removed() {
     for is_removed in [false, true] {
         let mut network = Network::new(4);

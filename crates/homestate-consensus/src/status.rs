@@ -34,6 +34,12 @@ pub struct ReplicaStatus {
     pub log_bytes: u64,
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
+    /// The voters and learners that store only the log.
+    pub witnesses: Vec<NodeId>,
+    /// This replica is one of `witnesses`.
+    pub is_witness: bool,
+    /// The number of full replicas that the placement asks for.
+    pub target_count: usize,
     /// The voters before the last change, for as long as a recovery may have to query them.
     pub previous_voters: Vec<NodeId>,
     /// On the leader: the voters, itself included, that are reachable, recovered and caught up.
@@ -49,6 +55,12 @@ pub struct ReplicaStatus {
 }
 
 impl ReplicaStatus {
+    /// On the leader: a voter is not ready, or fewer than `target_count` ready voters store the state.
+    pub fn is_under_replicated(&self) -> bool {
+        let copy_count = self.ready_voters.iter().filter(|voter| !self.witnesses.contains(voter)).count();
+        self.ready_voters.len() < self.voters.len() || copy_count < self.target_count
+    }
+
     /// Reports whether the group was ever recreated. That raises its term to Unix milliseconds, which elections never reach.
     pub fn is_recreated(&self) -> bool {
         self.term > u64::from(u32::MAX)
@@ -75,14 +87,17 @@ pub struct NodeStatus {
     pub up: bool,
     pub state: NodeState,
     pub leader_count: usize,
+    /// Without witnesses.
     pub replica_count: usize,
+    pub witness_count: usize,
     /// As in [`NodeReport`].
     pub clock_error_ms: Option<i64>,
     /// The version of the node's durable map, or 0 if it is down.
     pub map_version: u64,
     /// As in [`NodeReport`].
     pub sync_latency_ms: u64,
-    /// Every group of which the node may be a voter is known to keep a ready quorum without it.
+    /// Every group of which the node may be a voter is known to keep a ready quorum without it, and a majority of its
+    /// full replicas.
     pub safe_to_stop: bool,
     /// The groups that list the node as a member, or that have no leader to say otherwise.
     pub dependent_group_count: usize,
@@ -160,6 +175,13 @@ impl ClusterStatus {
         };
         let keeps_quorum =
             |leader: &ReplicaStatus, stopped| count_ready_voters(leader, stopped) > leader.voters.len() / 2;
+        // A witness or a demotion keeps a quorum, but replaces no copy of the state.
+        let keeps_copies = |leader: &ReplicaStatus, stopped: NodeId| {
+            let is_full = |voter: &&NodeId| !leader.witnesses.contains(voter);
+            let is_voting = |voter: &&NodeId| voting_replicas.contains(&(**voter, leader.shard)) && **voter != stopped;
+            leader.voters.iter().filter(is_full).all(|voter| *voter != stopped)
+                || leader.ready_voters.iter().filter(is_full).filter(is_voting).count() > leader.target_count / 2
+        };
         // Only the leader may know that the last change of voters is committed.
         let keeps_previous_quorum = |leader: &ReplicaStatus, stopped: NodeId| {
             let is_voting = |voter: &&NodeId| voting_replicas.contains(&(**voter, leader.shard)) && **voter != stopped;
@@ -208,12 +230,14 @@ impl ClusterStatus {
                 clock_error_ms: report.and_then(|report| report.clock_error_ms),
                 state: record.state,
                 leader_count: data_replicas().filter(|replica| replica.role == ReplicaRole::Leader).count(),
-                replica_count: data_replicas().count(),
+                replica_count: data_replicas().filter(|replica| !replica.is_witness).count(),
+                witness_count: data_replicas().filter(|replica| replica.is_witness).count(),
                 map_version: report.map_or(0, |report| report.map_version),
                 sync_latency_ms: report.map_or(0, |report| report.sync_latency_ms),
                 safe_to_stop: !may_be_in_leaderless_group
                     && groups.iter().all(|leader| {
                         keeps_quorum(leader, Some(id))
+                            && keeps_copies(leader, id)
                             && keeps_previous_quorum(leader, id)
                             && keeps_next_quorum(leader, id)
                     }),

@@ -145,11 +145,12 @@ impl Replica {
         if !(1..=MAX_ENTRY_BYTES).contains(&length) {
             return Err(Error::InvalidEntryLength { length, limit: MAX_ENTRY_BYTES });
         }
+        let is_log_full = self.leadership.as_ref().is_some_and(|leadership| leadership.is_log_full);
         let requests = self.get_requests(term)?;
         let is_bulk = priority == Priority::Bulk;
         // Interactive proposals have headroom above the limit for bulk.
         let limit = context.options.max_queued_bytes.saturating_add(if is_bulk { 0 } else { MAX_ENTRY_BYTES });
-        if requests.total_bytes > 0 && requests.total_bytes + length > limit {
+        if is_log_full || requests.total_bytes > 0 && requests.total_bytes + length > limit {
             return Err(Error::Overloaded { shard });
         }
         requests.total_bytes += length;
@@ -176,7 +177,7 @@ impl Replica {
     pub fn submit_requests(&mut self, context: &mut Context) {
         // No entry follows a voter change until that is applied. So every replica that holds an entry which was
         // committed by the new voters knows that they are the voters, and recovery can rely on its log.
-        let is_changing_membership = self.has_pending_membership();
+        let is_changing_membership = self.raft.has_pending_membership();
         let Some(leadership) = &mut self.leadership else { return };
         let requests = &mut leadership.requests;
         if !requests.admitted.is_empty() && !is_changing_membership && leadership.transfer.is_none() {
@@ -226,7 +227,8 @@ impl Replica {
     /// Announces a leader that has become ready, and answers the requests that are complete.
     pub fn complete_requests(&mut self, context: &mut Context) {
         let is_unready = self.leadership.as_ref().is_some_and(|leadership| leadership.ready_since_ms.is_none());
-        let becomes_ready = is_unready && self.raft.has_applied_in_term() && self.has_quorum_map(context);
+        let becomes_ready =
+            is_unready && !self.is_witness && self.raft.has_applied_in_term() && self.has_quorum_map(context);
         let Some(leadership) = &mut self.leadership else { return };
         if becomes_ready {
             leadership.ready_since_ms = Some(context.get_now_ms());

@@ -12,7 +12,7 @@ use super::{
     WalOperation, admission::BulkBudget, clock::MemberClocks, fencing::ForeignPeer, peers::Peers,
 };
 use crate::{
-    ClusterMap, Leader, METADATA_SHARD, NodeId, NodeState, Options, Result, ShardId, StateMachineHealth,
+    ClusterMap, DiskIdentity, Leader, METADATA_SHARD, NodeId, NodeState, Options, Result, ShardId, StateMachineHealth,
     map_records::VoterRegistration, peer_filter::PeerFilter, placement::Placement,
 };
 
@@ -201,6 +201,12 @@ impl Context {
             && !self.peers.is_own_port_closed
             && !self.health.is_disk_full
             && !self.map.has_different_settings(self.node)
+    }
+
+    /// Whether this node's map has `shard`, and is of the history to which `peer` belongs.
+    pub fn knows_shard(&self, shard: ShardId, peer: NodeId) -> bool {
+        let is_unidentified = self.filter.disk == DiskIdentity::Empty && self.peers.get_header(peer).map_version > 0;
+        !is_unidentified && self.map.contains_shard(shard)
     }
 
     pub fn has_full_disk(&self, node: NodeId) -> bool {

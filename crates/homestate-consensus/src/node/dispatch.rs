@@ -2,7 +2,7 @@
 
 use super::{
     Header, Message, Node, Packet, RaftMessage, RaftMessageKind, Reply, Request, RequestId, context::Context,
-    replica::Replica,
+    replica::Replica, successor::select_successor,
 };
 use crate::{Error, NodeId, Result, ShardId, peer_filter::PeerClass};
 
@@ -66,7 +66,10 @@ impl Node {
             Message::ConfirmReply { shard, replica, term, round } if is_for_this_boot && replica.get_node() == from => {
                 self.update_replica(shard, |local, _| local.receive_confirmation(replica, term, round));
             }
-            Message::Raft(_) | Message::Absent { .. } | Message::ConfirmReply { .. } => {}
+            Message::Abstention(request) if is_for_this_boot && request.to.get_node() == from => {
+                self.update_replica(request.shard, |local, context| local.receive_abstention(request, context));
+            }
+            Message::Raft(_) | Message::Absent { .. } | Message::ConfirmReply { .. } | Message::Abstention(_) => {}
             Message::ConfirmRequest { shard, replica, term, round } => {
                 let local = self.replicas.get(&shard).filter(|local| local.id == replica);
                 if local.is_none() || self.get_local_term(shard) > term {
@@ -83,6 +86,12 @@ impl Node {
             Message::LeaderReplaced(node) => self.spread_replacement(node),
             Message::SnapshotChunk { header, offset, data } => self.receive_snapshot_chunk(from, *header, offset, data),
             Message::SnapshotReply { transfer_id, progress, .. } => self.receive_snapshot_reply(transfer_id, progress),
+            Message::StartWitness(header) => self.receive_witness_start(from, *header),
+            Message::TruncateWitness { shard, witness, index } => {
+                if let Some(local) = self.replicas.get_mut(&shard).filter(|local| local.id == witness) {
+                    local.copied_index = local.copied_index.max(index);
+                }
+            }
             Message::RepairRequest(request) => self.receive_repair_request(from, request),
             Message::RepairChunk(chunk) => self.receive_repair_chunk(from, chunk),
             Message::RepairRefusal { transfer_id } => self.receive_repair_refusal(from, transfer_id),
@@ -106,6 +115,11 @@ impl Node {
         } else if message.kind == RaftMessageKind::Append && !self.join_added_shard(shard, replica) {
             self.send_state(from, shard, 0);
             self.context.send(from, Message::Absent { shard, replica, commit_index: message.commit.index });
+        } else if matches!(message.kind, RaftMessageKind::PreVote | RaftMessageKind::Vote)
+            && self.context.knows_shard(shard, from)
+            && !self.bootstraps.get(&shard).is_some_and(|bootstrap| bootstrap.creates_replica())
+        {
+            self.context.send(from, Message::Abstention(message));
         }
     }
 
@@ -196,7 +210,7 @@ impl Node {
         }
         let context = &mut self.context;
         let can_transfer =
-            |replica: &Replica| replica.leadership.is_some() && replica.select_successor(&[], context).is_some();
+            |replica: &Replica| replica.leadership.is_some() && select_successor(replica, &[], context).is_some();
         let (now_ms, is_done) = (context.get_now_ms(), !self.replicas.values().any(can_transfer));
         for (request_id, _) in self.resignations.extract_if(.., |(_, deadline_ms)| is_done || now_ms >= *deadline_ms) {
             context.reply(request_id, Ok(Reply::Done));

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use super::{Header, HeaderExtension, Lane, Message, Node, Output};
 use crate::{
-    Error, NodeId, Result,
+    Error, METADATA_SHARD, NodeId, Result,
     incarnation::{DiskIdentity, DiskRelation},
     peer_filter::PeerClass,
 };
@@ -143,11 +143,14 @@ impl Node {
     }
 
     /// An empty disk adopts any map, so it gets none from a node that may be superseded: one that knows no leader, and
-    /// has heard a foreign member or has not heard all its peers.
+    /// has heard a foreign member or has not heard all its peers, apart from the metadata group's demoted voters.
     pub(super) fn receive_map_request(&mut self, from: NodeId) {
         let is_empty = self.context.peers.get_header(from).extension.disk == DiskIdentity::Empty;
-        let mut peers = self.context.peers.table.values().filter(|peer| peer.is_monitored());
-        let is_unopposed = self.check_no_foreign_member().is_ok() && peers.all(|peer| peer.header.boot_id != 0);
+        let learners = self.replicas.get(&METADATA_SHARD).map_or(&[][..], |replica| &replica.membership.learners);
+        let is_demoted = |node: NodeId| learners.iter().any(|learner| learner.get_node() == node);
+        let mut peers =
+            self.context.peers.table.iter().filter(|(node, peer)| peer.is_monitored() && !is_demoted(**node));
+        let is_unopposed = self.check_no_foreign_member().is_ok() && peers.all(|(_, peer)| peer.header.boot_id != 0);
         if !is_empty || !self.context.leaders.is_empty() || is_unopposed {
             self.context.send(from, Message::Map(self.context.map.clone()));
         }

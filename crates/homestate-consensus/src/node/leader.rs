@@ -40,6 +40,10 @@ pub(super) struct Follower {
     is_live: bool,
     /// The node says that it does not have this replica.
     pub is_absent: bool,
+    /// It has answered an append since it last restarted or was unreachable.
+    pub has_replied: bool,
+    /// For a witness: when its starting position may be sent again.
+    pub next_start_ms: u64,
     pub confirmed_round: u64,
     /// While entries are unacknowledged: the matched index, and when it was first observed.
     stall: Option<(u64, u64)>,
@@ -57,6 +61,10 @@ pub(super) struct Leadership {
     pub requests: Requests,
     pub transfer: Option<Transfer>,
     pub next_transfer_ms: u64,
+    /// Until then, the next response to an outage does not wait for a tick.
+    pub urgent_until_ms: u64,
+    /// The witnesses retain too much log, so proposals are refused.
+    pub is_log_full: bool,
     /// While work is outstanding: the applied index and confirmed round, and when they were first observed.
     stall: Option<((u64, u64), u64)>,
 }
@@ -86,6 +94,8 @@ impl Replica {
             requests: Requests::default(),
             transfer: None,
             next_transfer_ms: 0,
+            urgent_until_ms: 0,
+            is_log_full: false,
             stall: None,
         }));
         context.has_leadership_change = true;
@@ -107,6 +117,7 @@ impl Replica {
                 Follower::default()
             });
         }
+        self.update_commit_rule();
     }
 
     fn get_follower_mut(&mut self, id: ReplicaId) -> Option<(&mut Follower, Progress)> {
@@ -163,13 +174,15 @@ impl Replica {
         live.map(|(_, _, progress)| progress.next_index - 1).min().unwrap_or(u64::MAX)
     }
 
-    /// `raft` ends probing only when the matched index grows, which it cannot in an idle group.
-    pub fn end_probing(&mut self, id: ReplicaId, acknowledged_index: u64) {
+    /// Call it after `raft` has received a reply of this term. `acknowledged_index` is `None` for a rejection.
+    pub fn record_reply(&mut self, id: ReplicaId, acknowledged_index: Option<u64>) {
         let last_index = self.raft.get_last_index();
-        if let Some((_, progress)) = self.get_follower_mut(id)
-            && progress.state == ReplicationState::Probe
-            && acknowledged_index == progress.matched_index
-            && acknowledged_index == last_index
+        let Some((follower, progress)) = self.get_follower_mut(id) else { return };
+        follower.has_replied = true;
+        // `raft` ends probing only when the matched index grows, which it cannot in an idle group.
+        if progress.state == ReplicationState::Probe
+            && acknowledged_index == Some(progress.matched_index)
+            && acknowledged_index == Some(last_index)
         {
             self.raft.start_replication(id);
         }
@@ -190,7 +203,8 @@ impl Replica {
     /// Forgets what the follower has acknowledged: its disk may have been rolled back.
     pub fn reset_follower(&mut self, id: ReplicaId, is_absent: bool) {
         let Some((follower, _)) = self.get_follower_mut(id) else { return };
-        *follower = Follower { is_absent, retention: follower.retention, ..Follower::default() };
+        let Follower { retention, next_start_ms, .. } = *follower;
+        *follower = Follower { is_absent, retention, next_start_ms, ..Follower::default() };
         self.raft.reset_progress(id);
     }
 
@@ -254,7 +268,7 @@ impl Replica {
     /// Assumes that the appends in flight are lost.
     fn suspend_follower(&mut self, id: ReplicaId) {
         let Some((follower, _)) = self.get_follower_mut(id) else { return };
-        follower.stall = None;
+        (follower.stall, follower.has_replied) = (None, false);
         self.raft.suspend_replication(id);
         self.update_follower_window(id);
     }

@@ -50,6 +50,13 @@ pub(super) struct Bootstrap {
     is_empty: bool,
 }
 
+impl Bootstrap {
+    /// Whether the node creates its initial replica even if the group has started without it.
+    pub fn creates_replica(&self) -> bool {
+        matches!(self.origin, Origin::Unregistered | Origin::AddedInThisBoot | Origin::AddedEarlier { .. })
+    }
+}
+
 impl Node {
     /// Call it when the map has changed.
     pub(super) fn plan_bootstraps(&mut self) {
@@ -199,7 +206,7 @@ impl Node {
         if let Origin::AddedEarlier { has_started } = &mut bootstrap.origin {
             *has_started = true;
         }
-        matches!(bootstrap.origin, Origin::Unregistered | Origin::AddedInThisBoot | Origin::AddedEarlier { .. })
+        bootstrap.creates_replica()
     }
 
     /// Reports whether a snapshot for `recipient` must wait until this node has created that replica durably. A crash in the
@@ -238,13 +245,14 @@ impl Node {
             leadership.fail_requests(shard, &mut self.context);
         }
         let commit_position = replica.raft.get_commit_position().max(membership.position);
+        let has_state = shard != METADATA_SHARD && !replica.is_witness;
         let tombstone = Tombstone { term: replica.get_term().max(commit_position.term), commit_position, membership };
         let write_sequence =
             self.context.wal.push_operation(WalOperation::Remove { shard, tombstone: tombstone.clone() });
         self.context.has_membership_change = true;
         self.tombstones.insert(shard, tombstone);
         self.cancel_incoming(shard);
-        if shard != METADATA_SHARD {
+        if has_state {
             self.pending_removals.insert(shard, write_sequence);
         }
     }
@@ -269,7 +277,7 @@ impl Node {
         let shard_count = self.context.map.shard_count;
         let unscanned = std::mem::replace(&mut self.scanned_shard_count, shard_count)..shard_count;
         self.orphans.extend(unscanned.filter(|shard| get_durable_index(*shard) > 0));
-        self.orphans.retain(|shard| !self.replicas.contains_key(shard));
+        self.orphans.retain(|shard| self.replicas.get(shard).is_none_or(|replica| replica.is_witness));
         for &shard in &self.orphans {
             for node in self.context.get_targets(shard) {
                 self.context.send(node, Message::Query { shard, nonce: 1 });
@@ -278,8 +286,8 @@ impl Node {
     }
 
     fn remove_orphan(&mut self, shard: ShardId, membership: &Membership) {
-        let is_unneeded = membership.find_member(self.context.node).is_none()
-            && !self.replicas.contains_key(&shard)
+        let is_unneeded = membership.find_member(self.context.node).is_none_or(|member| membership.is_witness(member))
+            && !self.has_full_replica(shard)
             && !self.snapshots.is_receiving(shard);
         if is_unneeded && self.orphans.remove(&shard) {
             self.context.outputs.push(Output::Task(Task::RemoveShard { shard }));

@@ -43,10 +43,13 @@ impl From<LegacyMembership> for Membership {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum MembershipChange {
     AddLearner(NodeId),
+    /// Adds them as learners.
+    AddWitnesses(Vec<NodeId>),
     Promote(ReplicaId),
+    Demote(ReplicaId),
     Remove(ReplicaId),
     ClearPreviousVoters,
 }
@@ -72,6 +75,22 @@ impl Membership {
         self.voters.iter().chain(&self.learners).copied()
     }
 
+    pub(super) fn is_witness(&self, replica: ReplicaId) -> bool {
+        self.witnesses.contains(&replica)
+    }
+
+    pub(super) fn iter_full_voters(&self) -> impl Iterator<Item = ReplicaId> + '_ {
+        self.voters.iter().copied().filter(|voter| !self.is_witness(*voter))
+    }
+
+    pub(super) fn matches_targets(&self, targets: &[NodeId]) -> bool {
+        self.learners.is_empty()
+            && self.previous_voters.is_empty()
+            && self.witnesses.is_empty()
+            && self.voters.len() == targets.len()
+            && self.voters.iter().all(|voter| targets.contains(&voter.get_node()))
+    }
+
     pub(super) fn find_member(&self, node: NodeId) -> Option<ReplicaId> {
         self.iter_members().find(|member| member.get_node() == node)
     }
@@ -89,6 +108,15 @@ impl Membership {
         let mut next = Self { version: self.version + 1, position, previous_voters: Vec::new(), ..self.clone() };
         match change {
             MembershipChange::AddLearner(node) => next.learners.push(ReplicaId::new(node, next.version)),
+            MembershipChange::AddWitnesses(nodes) => {
+                let witnesses = nodes.into_iter().map(|node| ReplicaId::new(node, next.version));
+                next.learners.extend(witnesses.clone());
+                next.witnesses.extend(witnesses);
+            }
+            MembershipChange::Demote(replica) => {
+                next.voters.retain(|voter| *voter != replica);
+                next.learners.push(replica);
+            }
             MembershipChange::Promote(replica) => {
                 next.learners.retain(|learner| *learner != replica);
                 next.voters.push(replica);
@@ -96,6 +124,7 @@ impl Membership {
             MembershipChange::Remove(replica) => {
                 next.learners.retain(|learner| *learner != replica);
                 next.voters.retain(|voter| *voter != replica);
+                next.witnesses.retain(|witness| *witness != replica);
             }
             MembershipChange::ClearPreviousVoters => {}
         }

@@ -125,6 +125,16 @@ pub enum Message {
         transfer_id: u64,
         progress: SnapshotProgress,
     },
+    /// Creates a witness, or restarts its log, at the header's position.
+    StartWitness(Box<SnapshotHeader>),
+    /// The witness may drop its entries through `index`, which is committed.
+    TruncateWitness {
+        shard: ShardId,
+        witness: ReplicaId,
+        index: u64,
+    },
+    /// Echoes a vote request to a replica that the sender does not have.
+    Abstention(RaftMessage),
     RepairRequest(RepairRequest),
     RepairChunk(RepairChunk),
     /// The sender has no intact copy that is new enough, or no longer has the transfer.
@@ -189,6 +199,8 @@ pub struct SnapshotHeader {
     pub position: LogPosition,
     pub membership: Membership,
     pub length: u64,
+    /// The group cannot commit without the recipient, so a damaged voter is replaced under its id.
+    pub rebuilds_voter: bool,
     /// The whole snapshot of the metadata group.
     pub map: Option<Arc<ClusterMap>>,
 }

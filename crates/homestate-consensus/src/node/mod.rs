@@ -20,6 +20,7 @@ mod membership;
 mod message;
 mod metadata;
 mod peers;
+mod planner;
 mod reconfiguration;
 mod recovery;
 mod recreation;
@@ -30,8 +31,10 @@ mod round_trip;
 mod routing;
 mod shard_set;
 mod snapshot;
+mod successor;
 mod task;
 mod truncation;
+mod witness;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -170,10 +173,11 @@ impl Node {
             tick_count: 0,
         };
         for (shard, stored) in stored.replicas {
-            let durable_index = match shard {
-                METADATA_SHARD => stored.record.truncated.index,
-                _ => state_machine.get_durable_index(shard),
-            };
+            let durable_index =
+                match shard == METADATA_SHARD || stored.record.membership.is_witness(stored.record.replica) {
+                    true => stored.record.truncated.index,
+                    false => state_machine.get_durable_index(shard),
+                };
             let replica = Replica::load(shard, stored, durable_index, &mut node.context)?;
             node.insert_replica(replica);
         }
@@ -266,7 +270,8 @@ impl Node {
     /// The state machine's copy of `shard` is unusable.
     pub fn report_corruption(&mut self, shard: ShardId) {
         self.update_replica(shard, |replica, context| {
-            if !replica.is_frozen {
+            // The state beside a witness is an orphan.
+            if !replica.is_frozen && (shard == METADATA_SHARD || !replica.is_witness) {
                 replica.mark_damaged(context);
             }
         });
@@ -280,6 +285,8 @@ impl Node {
     }
 
     fn handle_peer_change(&mut self, node: NodeId, has_restarted: bool) {
+        // The spare nodes that a leader monitors depend on its members' reachability.
+        self.context.has_membership_change = true;
         if has_restarted || !self.context.peers.is_reachable(node) {
             self.forget_hints(node, |_| false);
         }
@@ -327,6 +334,10 @@ impl Node {
         std::mem::take(&mut self.context.outputs)
     }
 
+    fn has_full_replica(&self, shard: ShardId) -> bool {
+        self.replicas.get(&shard).is_some_and(|replica| !replica.is_witness)
+    }
+
     fn update_replica<T>(&mut self, shard: ShardId, update: impl FnOnce(&mut Replica, &mut Context) -> T) -> Option<T> {
         let replica = self.replicas.get_mut(&shard)?;
         self.dirty_shards.insert(shard);
@@ -365,7 +376,7 @@ impl Node {
     fn process_replica(&mut self, shard: ShardId) {
         let Some(replica) = self.replicas.get_mut(&shard) else { return };
         replica.process_ready(&mut self.context);
-        if !replica.membership.has_retired(replica.id) && replica.advance_transfer(&self.context) {
+        if !replica.membership.has_retired(replica.id) && replica.advance_reconfiguration(&mut self.context) {
             replica.process_ready(&mut self.context);
         }
         if replica.has_unpersisted_state() {
@@ -392,7 +403,9 @@ impl Node {
         for replica in self.replicas.values() {
             needed.extend(replica.membership.iter_members().map(ReplicaId::get_node));
             if replica.leadership.is_some() {
-                needed.extend(context.get_targets(replica.shard));
+                let targets = context.get_targets(replica.shard);
+                needed.extend(witness::list_spare_nodes(replica, &targets, context));
+                needed.extend(targets);
             }
         }
         needed.extend(self.bootstraps.values().flat_map(|bootstrap| &bootstrap.unanswered));

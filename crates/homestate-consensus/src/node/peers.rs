@@ -23,6 +23,8 @@ pub(super) struct Peer {
     pub header: Header,
     /// Advanced by ticks, so it excludes time in which this node was itself paused.
     pub silence_ms: u64,
+    /// For how long it has been unreachable, counted likewise.
+    unreachable_ms: u64,
     /// For how long its headers have reported a full disk.
     pub disk_full_ms: u64,
     /// The peer's wall clock minus this node's monotonic clock.
@@ -77,6 +79,10 @@ impl Peers {
     /// True for this node itself, and for a node that is not monitored.
     pub fn is_reachable(&self, node: NodeId) -> bool {
         self.table.get(&node).is_none_or(|peer| !peer.is_unreachable)
+    }
+
+    pub fn get_unreachable_ms(&self, node: NodeId) -> u64 {
+        self.table.get(&node).filter(|peer| peer.is_unreachable).map_or(0, |peer| peer.unreachable_ms)
     }
 
     /// How long `node` has been reachable in its current boot, or `None` if it has not been heard.
@@ -177,6 +183,7 @@ impl Peers {
         let mut timed_out = Vec::new();
         self.table.retain(|node, peer| {
             peer.silence_ms += elapsed_ms;
+            peer.unreachable_ms = if peer.is_unreachable { peer.unreachable_ms + elapsed_ms } else { 0 };
             peer.disk_full_ms = if peer.header.extension.is_disk_full { peer.disk_full_ms + elapsed_ms } else { 0 };
             if peer.is_monitored() && peer.silence_ms >= self.timeout_ms && !peer.is_unreachable {
                 peer.is_unreachable = true;

@@ -115,8 +115,9 @@ impl QueryRound {
             let other_count = voters.iter().filter(|voter| voter.get_node() != own_node).count();
             return empty_count == 0 && replies().count() == other_count;
         }
-        // An empty disk answers for its retired replica, but only a minority of disks can be empty.
-        let counted = replies().count() - empty_count + empty_count.min((voters.len() - 1) / 2);
+        // An empty disk answers for its retired replica, but only one disk or a minority can be empty.
+        let max_empty_count = if voters.len() == 2 { 1 } else { (voters.len() - 1) / 2 };
+        let counted = replies().count() - empty_count + empty_count.min(max_empty_count);
         let is_only_voter = matches!(voters, [voter] if voter.get_node() == own_node);
         voters.len() - counted <= voters.len() / 2 || is_only_voter
     }
@@ -142,7 +143,8 @@ impl Replica {
         if let Some(round) = self.recovery.round.as_mut().filter(|round| round.nonce == nonce) {
             // A reordered reply must not hide a later one.
             let reply = round.replies.entry(from).or_default();
-            if reply.as_ref().map(|known| known.term) < state.as_ref().map(|new| new.term) {
+            let get_order = |state: &ReplicaState| (state.term, state.membership.version);
+            if reply.as_ref().map(get_order) < state.as_ref().map(get_order) {
                 *reply = state;
             }
             if self.has_usable_state() {
@@ -157,15 +159,13 @@ impl Replica {
         let states: Vec<_> = round.replies.values().flatten().chain([&own_state]).collect();
         let term = states.iter().map(|state| state.term).max().unwrap_or(0);
         let voter_sets = list_voter_sets(&states);
-        let mut unanswered: BTreeSet<_> = voter_sets.concat().iter().map(|voter| voter.get_node()).collect();
+        let mut queried: BTreeSet<_> = voter_sets.concat().iter().map(|voter| voter.get_node()).collect();
         let is_sole_voter =
             !self.recovery.is_recreated && voter_sets[0] == [self.id] && context.map.replication_factor > 1;
         let possible_voters =
             if is_sole_voter { list_possible_voters(self.shard, &own_state, context) } else { Vec::new() };
-        unanswered.extend(&possible_voters);
-        // A reply from before the first election may be outdated, so it is requested again.
-        let has_answered = |node: &NodeId| matches!(round.replies.get(node), Some(Some(state)) if state.term > 0);
-        unanswered.retain(|node| *node != context.node && !has_answered(node));
+        queried.extend(&possible_voters);
+        queried.remove(&context.node);
 
         let has_replied = |voter: &ReplicaId| *voter == self.id || round.replies.contains_key(&voter.get_node());
         let has_all_replies = |voters: &&[ReplicaId]| !voters.contains(&self.id) || voters.iter().all(has_replied);
@@ -176,7 +176,7 @@ impl Replica {
         // A former voter may not be monitored, so a node counts as silent unless it has been heard.
         let is_silent = |node: NodeId| context.peers.get_uptime_ms(node, context.get_now_ms()).is_none();
         let is_overridden = self.recovery.is_disk_confirmed
-            && unanswered.iter().all(|node| round.replies.contains_key(node) || is_silent(*node));
+            && queried.iter().all(|node| round.replies.contains_key(node) || is_silent(*node));
         if is_covered || is_overridden {
             // The whole log of a replica that cannot campaign would block every election. Its committed entries count,
             // because a leader that has committed its own removal may be their only remaining copy.
@@ -187,10 +187,11 @@ impl Replica {
         }
         if is_retry_due {
             if round.attempt_count > 0 {
-                unanswered.extend(self.recovery.contact.into_iter().chain(context.get_targets(self.shard)));
-                unanswered.remove(&context.node);
+                queried.extend(self.recovery.contact.into_iter().chain(context.get_targets(self.shard)));
+                queried.remove(&context.node);
             }
-            for node in unanswered {
+            // A voter that has answered may have demoted a silent one since.
+            for node in queried {
                 context.send(node, Message::Query { shard: self.shard, nonce: round.nonce });
             }
             let interval_ms = context.options.tick_interval_ms << round.attempt_count.min(8);

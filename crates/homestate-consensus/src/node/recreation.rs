@@ -25,7 +25,8 @@ impl Node {
             return Err(Error::UnknownShard { shard });
         }
         self.check_no_foreign_member()?;
-        let replica = self.replicas.get(&shard);
+        // A witness has no state to continue from. Each node has the metadata group's state.
+        let replica = self.replicas.get(&shard).filter(|replica| shard == METADATA_SHARD || !replica.is_witness);
         let has_unusable_data = replica.is_some_and(|replica| !replica.has_usable_state())
             || replica.is_none() && (self.orphans.contains(&shard) || self.pending_removals.contains_key(&shard))
             || self.snapshots.is_receiving(shard);
@@ -37,7 +38,7 @@ impl Node {
         let wall_ms = self.context.time.wall_ms.max(cluster_time_ms.unwrap_or(0));
         let (reported_term, reported_version) = self.context.map.get_group_counters();
         let term = wall_ms.max(self.get_local_term(shard).max(reported_term) + u64::from(UNKNOWN_CHANGE_COUNT));
-        let known_membership = replica.map(|replica| &replica.membership);
+        let known_membership = self.replicas.get(&shard).map(|replica| &replica.membership);
         let known_membership = known_membership.or(self.tombstones.get(&shard).map(|tombstone| &tombstone.membership));
         let version =
             known_membership.map_or(0, |membership| membership.version).max(reported_version) + UNKNOWN_CHANGE_COUNT;
@@ -52,6 +53,7 @@ impl Node {
                 truncated: LogPosition::default(),
                 membership: Membership { version, voters: vec![id], ..Membership::new(&[]) },
             };
+            self.update_replica(shard, |witness, context| witness.step_down(witness.get_term(), context));
             self.tombstones.remove(&shard);
             self.bootstraps.remove(&shard);
             self.replicas.insert(shard, Replica::create(shard, record, &mut self.context));
@@ -96,7 +98,7 @@ impl Replica {
         let position = self.membership.position;
         let membership = Membership { version, position, voters: vec![self.id], ..Membership::new(&[]) };
         self.raft.change_members(&self.membership, &membership);
-        self.membership = membership;
+        (self.membership, self.is_witness) = (membership, false);
         let position = self.raft.get_next_position();
         let data =
             if self.shard == METADATA_SHARD { encode_payload(&self.build_recreated_map(context)) } else { first_entry };

@@ -74,9 +74,13 @@ pub(super) struct Repairs {
     attempts: BTreeMap<(ShardId, u64), Attempts>,
 }
 
+fn can_repair(replica: &&Replica) -> bool {
+    replica.has_usable_state() && !replica.is_witness
+}
+
 fn list_sources(replica: &Replica, context: &Context) -> Vec<NodeId> {
-    let members = replica.membership.iter_members().map(ReplicaId::get_node);
-    members.filter(|node| *node != context.node && context.peers.is_reachable(*node)).collect()
+    let members = replica.membership.iter_members().filter(|member| !replica.membership.is_witness(*member));
+    members.map(ReplicaId::get_node).filter(|node| *node != context.node && context.peers.is_reachable(*node)).collect()
 }
 
 impl Node {
@@ -124,7 +128,7 @@ impl Node {
         self.context.health.is_disk_full || ended_count >= FAILED_ROUND_COUNT * source_count
     }
 
-    /// Returns the damaged parts of a led shard, unless a voter may have one of them intact. A snapshot with that
+    /// Returns the damaged parts of a led shard, unless a member may have one of them intact. A snapshot with that
     /// damage could replace or remove the only intact copy.
     pub(super) fn list_unrepairable_parts(&self, shard: ShardId) -> Option<Vec<u64>> {
         let (context, replica) = (&self.context, self.replicas.get(&shard)?);
@@ -142,9 +146,9 @@ impl Node {
                     (attempts.and_then(|attempts| attempts.damaged_sources.get(&node)), context.get_now_ms());
                 answer_ms.is_some_and(|answer_ms| context.peers.get_uptime_ms(node, now_ms) >= Some(now_ms - answer_ms))
             };
-            let mut voters = replica.iter_followers().filter(|(id, ..)| replica.membership.voters.contains(id));
+            let mut followers = replica.iter_followers().filter(|(id, ..)| !replica.membership.is_witness(*id));
             !context.health.unreadable_parts.contains(&(shard, part))
-                && voters.all(|(id, follower, _)| {
+                && followers.all(|(id, follower, _)| {
                     follower.is_absent || is_damaged(id.get_node()) || is_abandoned(id.get_node())
                 })
         };
@@ -161,7 +165,7 @@ impl Node {
             }
             let attempts = attempts.entry((shard, part)).or_default();
             let is_running = incoming.values().any(|running| (running.shard, running.part) == (shard, part));
-            let Some(replica) = self.replicas.get(&shard).filter(|replica| replica.has_usable_state()) else {
+            let Some(replica) = self.replicas.get(&shard).filter(can_repair) else {
                 continue;
             };
             let sources = list_sources(replica, context);
@@ -186,7 +190,7 @@ impl Node {
     fn advance_repair(&mut self, transfer_id: u64) {
         let incoming = self.repairs.incoming.get_mut(&transfer_id).expect("checked by the caller");
         let Incoming { shard, part, min_index, offset, .. } = *incoming;
-        let Some(replica) = self.replicas.get(&shard).filter(|replica| replica.has_usable_state()) else {
+        let Some(replica) = self.replicas.get(&shard).filter(can_repair) else {
             return self.close_repair(transfer_id);
         };
         match &mut incoming.phase {
@@ -230,7 +234,7 @@ impl Node {
             return;
         }
         let is_usable =
-            |replica: &&Replica| replica.membership.find_member(from) == Some(recipient) && replica.has_usable_state();
+            |replica: &&Replica| replica.membership.find_member(from) == Some(recipient) && can_repair(replica);
         let state_index = self.replicas.get(&shard).filter(is_usable).map(Replica::get_state_index);
         let is_damaged = self.context.health.damaged_parts.contains(&(shard, part));
         if is_damaged && !self.context.health.unreadable_parts.contains(&(shard, part)) {

@@ -24,12 +24,16 @@ const MAX_WAL_QUEUE_BYTES: usize = 64 << 20;
 pub(super) struct Replica {
     pub shard: ShardId,
     pub id: ReplicaId,
+    /// The replica stores only the log, and applies nothing to the state machine.
+    pub is_witness: bool,
     pub raft: RaftGroup,
     /// The newest applied membership, which `raft` uses.
     pub membership: Membership,
     pub applied_index: u64,
     /// The state machine already includes the entries up to this index. It can exceed the stored commit index.
     pub skip_index: u64,
+    /// The highest committed index that two full voters are known to have held. It advances only beside witnesses.
+    pub copied_index: u64,
     /// The replica takes no part in Raft, and its stored data is left alone until a snapshot replaces it.
     pub is_damaged: bool,
     /// A snapshot is being installed, so nothing may change.
@@ -79,10 +83,12 @@ impl Replica {
         Ok(Self {
             shard,
             id: record.replica,
+            is_witness: record.membership.is_witness(record.replica),
             raft: RaftGroup::new(log, &record, applied_index, context.options.max_message_bytes, LIVE_WINDOW),
             membership: record.membership,
             applied_index,
             skip_index: durable_index,
+            copied_index: 0,
             is_damaged,
             is_frozen: false,
             recovery: Recovery::new(context),
@@ -184,16 +190,17 @@ impl Replica {
                 self.update_follower_window(from)
             }
             RaftMessageKind::AppendReply => {
-                let is_acknowledgement = message.rejection.is_none() && message.term == self.get_term();
-                let index = message.position.index;
+                let is_current = message.term == self.get_term();
+                let acknowledged_index = message.rejection.is_none().then_some(message.position.index);
                 self.step_raft(message, context);
-                if is_acknowledgement {
-                    self.end_probing(from, index);
+                if is_current {
+                    self.record_reply(from, acknowledged_index);
                 }
                 self.update_follower_window(from);
             }
             RaftMessageKind::PreVote | RaftMessageKind::Vote => self.receive_vote_request(message, context),
-            RaftMessageKind::TimeoutNow if !self.may_campaign() || !context.accepts_leadership() => {}
+            RaftMessageKind::TimeoutNow if !self.may_campaign() => {}
+            RaftMessageKind::TimeoutNow if !context.accepts_leadership() && !self.membership.is_witness(from) => {}
             RaftMessageKind::TimeoutNow | RaftMessageKind::PreVoteReply | RaftMessageKind::VoteReply => {
                 self.step_raft(message, context);
             }
@@ -319,7 +326,7 @@ impl Replica {
             }
             if self.shard == METADATA_SHARD {
                 self.applied_map = Some(data).filter(|data| !data.is_empty()).or(self.applied_map.take());
-            } else if index > self.skip_index {
+            } else if index > self.skip_index && !self.is_witness {
                 context.applied_bytes += data.len() as u64 + ENTRY_OVERHEAD_BYTES;
                 entries.push(CommittedEntry { index, data });
             }
@@ -341,14 +348,19 @@ impl Replica {
             return;
         }
         self.raft.change_members(&previous, &self.membership);
+        // A leader may inherit its own demotion, after which `raft` leaves it the leader.
+        if self.leadership.is_some() && !self.raft.is_voter() {
+            self.step_down(self.get_term(), context);
+        }
         self.synchronize_followers(context);
     }
 
-    /// A follower names its leader once an entry of the leader's term is committed.
+    /// A follower names its leader once an entry of the leader's term is committed, unless that is a witness.
     fn publish_followed_leader(&self, context: &mut Context) {
         if let Some(node) = self.get_followed_node()
             && context.leaders.get(&self.shard).is_none_or(|known| known.term < self.get_term())
             && self.raft.has_committed_in_term()
+            && self.membership.iter_full_voters().any(|voter| voter.get_node() == node)
         {
             context.set_leader(self.shard, Some(Leader { node, term: self.get_term() }));
         }

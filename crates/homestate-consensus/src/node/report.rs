@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, btree_map::Entry};
 
-use super::{Message, Node, Reply, RequestId, context::Context, replica::Replica};
+use super::{Message, Node, Reply, RequestId, context::Context, replica::Replica, successor::select_successor};
 use crate::{ClusterStatus, NodeId, NodeReport, ReplicaId, ReplicaRole, ReplicaStatus};
 
 const COLLECTION_TIMEOUT_MS: u64 = 1_000;
@@ -54,16 +54,18 @@ impl Replica {
             log_bytes: self.raft.get_log().total_bytes,
             voters: list_nodes(&self.membership.voters),
             learners: list_nodes(&self.membership.learners),
+            witnesses: list_nodes(&self.membership.witnesses),
+            is_witness: self.is_witness,
+            target_count: targets.len(),
             previous_voters: list_nodes(&self.membership.previous_voters),
             ready_voters: ready.map(|voter| voter.get_node()).collect(),
             is_changing_membership: is_leader
-                && (self.has_pending_membership()
-                    || !self.matches_targets(&targets)
+                && (self.raft.has_pending_membership()
+                    || !self.membership.matches_targets(&targets)
                     || !self.is_membership_durable(context)),
-            damaged_part_count: context.health.count_damaged_parts(self.shard),
+            damaged_part_count: if self.is_witness { 0 } else { context.health.count_damaged_parts(self.shard) },
             is_restoring: context.health.restoring_shards.contains(&self.shard),
-            is_moving_leadership: is_leader
-                && self.select_successor(&self.list_preferred_leaders(&targets, context), context).is_some(),
+            is_moving_leadership: is_leader && select_successor(self, &targets, context).is_some(),
         }
     }
 }

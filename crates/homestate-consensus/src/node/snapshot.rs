@@ -96,6 +96,35 @@ impl Snapshots {
     }
 }
 
+/// The map goes to the disk first, because it says which history a replica belongs to. The sender retries.
+fn may_install(header: &SnapshotHeader, sender: NodeId, context: &Context) -> bool {
+    header.membership.find_member(context.node) == Some(header.recipient)
+        && (header.map.is_some() || context.knows_shard(header.shard, sender))
+}
+
+impl SnapshotHeader {
+    pub(super) fn new(
+        leader: &Replica,
+        transfer_id: u64,
+        recipient: ReplicaId,
+        position: LogPosition,
+        length: u64,
+        context: &Context,
+    ) -> Self {
+        Self {
+            shard: leader.shard,
+            transfer_id,
+            recipient,
+            leader_term: leader.get_term(),
+            position,
+            membership: leader.membership.clone(),
+            length,
+            rebuilds_voter: leader.rebuilds_absent_voter(),
+            map: (leader.shard == METADATA_SHARD).then(|| context.map.clone()),
+        }
+    }
+}
+
 impl Replica {
     fn find_snapshot_recipient(&self, snapshots: &Snapshots, context: &Context) -> Option<ReplicaId> {
         let needs_snapshot = |(id, follower, progress): &(ReplicaId, &Follower, Progress)| {
@@ -103,12 +132,13 @@ impl Replica {
             // A follower that was unreachable has not yet had the time to take the log.
             let uptime_ms = context.peers.get_uptime_ms(id.get_node(), context.get_now_ms());
             let refuses_log = offer_ms.is_some() && uptime_ms >= Some(OFFER_INTERVAL_MS);
-            // An absent voter is replaced by a learner first.
+            // An absent voter is replaced by a learner first, if the others can commit that.
             let is_missing = match follower.is_absent {
-                true => self.membership.learners.contains(id),
+                true => self.membership.learners.contains(id) || self.rebuilds_absent_voter(),
                 false => progress.next_index <= self.raft.get_log().truncated.index || refuses_log,
             };
             is_missing
+                && !self.membership.is_witness(*id)
                 && progress.state != ReplicationState::Snapshot
                 && context.peers.is_reachable(id.get_node())
                 && offer_ms.is_none_or(|offer_ms| context.get_now_ms() >= offer_ms)
@@ -155,7 +185,7 @@ impl Node {
         // A transfer to an unreachable node is kept for resumption, but does not occupy a slot.
         let is_running = |outgoing: &&Outgoing| context.peers.is_reachable(outgoing.recipient.get_node());
         let has_slot = self.snapshots.outgoing.values().filter(is_running).count() < context.options.max_snapshot_count;
-        let Some(replica) = self.replicas.get_mut(&shard) else { return };
+        let Some(replica) = self.replicas.get_mut(&shard).filter(|replica| !replica.is_witness) else { return };
         self.snapshots.update_offers(replica, context);
         let recipient = replica.find_snapshot_recipient(&self.snapshots, context);
         let Some((recipient, damaged_parts)) = recipient.filter(|_| has_slot).zip(damaged_parts) else { return };
@@ -270,7 +300,7 @@ impl Node {
                 self.context.send(incoming.sender, Message::SnapshotReply { shard, transfer_id, progress });
                 self.fail_incoming(transfer_id);
                 // No replica uses an orphan, and the sender has an intact copy.
-                if would_fit_alone && !self.replicas.contains_key(&shard) && self.orphans.remove(&shard) {
+                if would_fit_alone && !self.has_full_replica(shard) && self.orphans.remove(&shard) {
                     self.context.outputs.push(Output::Task(Task::RemoveShard { shard }));
                 }
             }
@@ -288,16 +318,11 @@ impl Node {
         let outgoing = self.snapshots.outgoing.get(&transfer_id)?;
         let replica = self.replicas.get(&outgoing.shard)?;
         let term = replica.raft.get_log().find_term(index)?;
-        (replica.membership.position.index..=replica.applied_index).contains(&index).then(|| SnapshotHeader {
-            shard: outgoing.shard,
-            transfer_id,
-            recipient: outgoing.recipient,
-            leader_term: outgoing.term,
-            position: LogPosition { term, index },
-            membership: replica.membership.clone(),
-            length,
-            map: (outgoing.shard == METADATA_SHARD).then(|| self.context.map.clone()),
-        })
+        let is_current = (replica.membership.position.index..=replica.applied_index).contains(&index)
+            && replica.get_term() == outgoing.term;
+        let position = LogPosition { term, index };
+        is_current
+            .then(|| SnapshotHeader::new(replica, transfer_id, outgoing.recipient, position, length, &self.context))
     }
 
     /// `Some(true)` if the snapshot is needed, `Some(false)` if the log has it, and `None` if it is obsolete.
@@ -314,7 +339,9 @@ impl Node {
         let (raft, position) = (&replica.raft, header.position);
         if replica.id == header.recipient && replica.is_damaged {
             // A damaged voter must not lose its acknowledged entries under the same id.
-            return (!replica.get_state().membership.voters.contains(&replica.id)).then_some(true);
+            let local = replica.get_state().membership;
+            let latest = if header.membership.version > local.version { &header.membership } else { &local };
+            return (!latest.voters.contains(&replica.id) || header.rebuilds_voter).then_some(true);
         }
         Some(
             replica.id < header.recipient
@@ -324,18 +351,12 @@ impl Node {
 
     pub(super) fn receive_snapshot_chunk(&mut self, sender: NodeId, header: SnapshotHeader, offset: u64, data: Bytes) {
         let (shard, transfer_id, now_ms) = (header.shard, header.transfer_id, self.context.get_now_ms());
-        let is_valid = header.membership.find_member(self.context.node) == Some(header.recipient)
+        let is_valid = !header.membership.is_witness(header.recipient)
             && offset.checked_add(data.len() as u64).is_some_and(|end| end <= header.length);
         if !is_valid || self.snapshots.incoming.get(&shard).is_some_and(|incoming| incoming.is_task_running) {
             return;
         }
-        // The map goes to the disk first, because it says which history a replica belongs to. The sender retries.
-        let is_unidentified =
-            self.context.filter.disk == DiskIdentity::Empty && self.context.peers.get_header(sender).map_version > 0;
-        if header.map.is_none() && (is_unidentified || !self.context.map.contains_shard(shard)) {
-            return;
-        }
-        if self.awaits_initial_replica(shard, header.recipient) {
+        if !may_install(&header, sender, &self.context) || self.awaits_initial_replica(shard, header.recipient) {
             return;
         }
         let build_reply = |progress| Message::SnapshotReply { shard, transfer_id, progress };
@@ -366,8 +387,9 @@ impl Node {
         }
         let end = offset + data.len() as u64;
         let is_last = end == header.length;
-        // A voter's copy may have been repaired since it told the sender that it was damaged.
-        let keeps_intact_parts = header.membership.voters.contains(&header.recipient);
+        // A member's copy may have been repaired since it told the sender that it was damaged.
+        let keeps_intact_parts =
+            self.replicas.get(&shard).is_some_and(|local| local.id == header.recipient && !local.is_damaged);
         let incoming = Incoming {
             sender,
             header,
@@ -389,6 +411,27 @@ impl Node {
         } else {
             let task = Task::WriteChunk { transfer_id, shard, offset, data, is_last, keeps_intact_parts };
             self.context.outputs.push(Output::Task(task));
+        }
+    }
+
+    /// A witness has no state to transfer, so it takes no slot.
+    pub(super) fn receive_witness_start(&mut self, sender: NodeId, header: SnapshotHeader) {
+        let is_writing = self.snapshots.incoming.get(&header.shard).is_some_and(|incoming| incoming.is_task_running);
+        if is_writing || !header.membership.is_witness(header.recipient) || !may_install(&header, sender, &self.context)
+        {
+            return;
+        }
+        match self.evaluate_snapshot(&header) {
+            None => self.send_state(sender, header.shard, 0),
+            Some(false) => {}
+            Some(true) => {
+                if header.shard != METADATA_SHARD && self.has_full_replica(header.shard) {
+                    self.orphans.insert(header.shard);
+                }
+                self.cancel_incoming(header.shard);
+                self.update_replica(header.shard, |replica, context| replica.step_down(replica.get_term(), context));
+                self.install_replica(header);
+            }
         }
     }
 

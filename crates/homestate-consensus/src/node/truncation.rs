@@ -1,6 +1,6 @@
 //! Log truncation behind the state machine's durable index.
 
-use super::{Node, Output, Task, context::Context, replica::Replica};
+use super::{Node, Output, Task, context::Context, replica::Replica, witness::update_retention};
 use crate::{METADATA_SHARD, ShardId};
 
 /// A node that has applied nothing for this long requests a checkpoint, so that its log empties.
@@ -22,6 +22,9 @@ impl Replica {
                 peer.silence_ms > MAX_ABSENCE_MS || (peer.disk_full_ms > MAX_ABSENCE_MS && self.shard != METADATA_SHARD)
             })
         };
+        if self.is_witness {
+            return self.copied_index;
+        }
         if self.leadership.is_none() {
             let has_returned = |node| context.peers.get_uptime_ms(node, context.get_now_ms()) >= Some(RETURN_GRACE_MS);
             let mut others = self.membership.iter_members().filter(|member| *member != self.id);
@@ -37,7 +40,9 @@ impl Replica {
             let is_retained = node_log_bytes <= retained_bytes.saturating_mul(factor) && !is_gone(id.get_node());
             is_retained.then_some(progress.matched_index)
         });
-        needed.min().unwrap_or(u64::MAX)
+        // A witness starts at the copied index.
+        let is_pinned = !self.membership.witnesses.is_empty() && !context.health.is_disk_full;
+        needed.chain(is_pinned.then_some(self.copied_index)).min().unwrap_or(u64::MAX)
     }
 }
 
@@ -45,6 +50,7 @@ impl Node {
     pub(super) fn truncate_logs(&mut self, get_durable_index: &dyn Fn(ShardId) -> u64) {
         self.complete_durable_installations(get_durable_index);
         let context = &mut self.context;
+        update_retention(&mut self.replicas, context);
         let node_log_bytes = self.replicas.values().map(|replica| replica.raft.get_log().total_bytes).sum();
         let mut has_volatile_entries = false;
         let damaged_entries = context.log_reader.take_damaged_entries();
@@ -55,7 +61,8 @@ impl Node {
                 continue;
             }
             // An applied map precedes the truncation in the WAL.
-            let durable_index = if shard == METADATA_SHARD { u64::MAX } else { get_durable_index(shard) };
+            let durable_index =
+                if shard == METADATA_SHARD || replica.is_witness { u64::MAX } else { get_durable_index(shard) };
             has_volatile_entries |= durable_index < replica.applied_index;
             // A follower that needs a damaged entry gets a snapshot instead.
             let damaged_index =

@@ -25,6 +25,8 @@ const LAYER_SALTS: [u64; 4] = [280, 479, 201, 221];
 const MAX_SEARCHED_NODE_COUNT: usize = 8;
 /// A quarter of the seeds separate a third zone of two nodes from the other two.
 const RANK_SEED_COUNT: u8 = 32;
+/// The candidates for a witness beside each target. Leaders monitor them during an outage.
+const SPARE_NODE_COUNT: usize = 2;
 
 /// The finalizer of SplitMix64. The order of a stored line depends on it, so it must never change.
 fn mix_bits(mut value: u64) -> u64 {
@@ -109,6 +111,8 @@ pub(crate) struct Placement {
     /// By node: the shards that it should lead.
     led_shards: BTreeMap<NodeId, Vec<ShardId>>,
     ring_successors: Option<[NodeId; 2]>,
+    /// By node: the first active nodes that follow it by id, those of its own zone first.
+    zone_successors: BTreeMap<NodeId, Vec<NodeId>>,
 }
 
 impl Placement {
@@ -147,6 +151,23 @@ impl Placement {
             others.min_by_key(|other| get_key(*other).wrapping_sub(get_key(node))).unwrap_or(node)
         };
         *self.ring_successors.get_or_insert_with(|| [|id| id, mix_bits].map(find_successor))
+    }
+
+    /// Returns the nodes that may host witnesses beside `targets`: a few for each target, in its zone where possible. Each
+    /// node is the first choice for one other, which spreads the witnesses as evenly as the replicas.
+    pub fn list_spare_nodes(&mut self, map: &ClusterMap, targets: &[NodeId]) -> Vec<NodeId> {
+        let mut spare_nodes = Vec::new();
+        for target in targets.iter().filter_map(|target| map.get_node(*target)) {
+            let successors = self.zone_successors.entry(target.id).or_insert_with(|| {
+                let active = map.nodes.values().filter(|record| record.state == NodeState::Active);
+                let mut nodes: Vec<_> = active.map(|record| &record.info).collect();
+                nodes.sort_by_key(|info| (info.zone != target.zone, info.id.wrapping_sub(target.id)));
+                let max_count = usize::from(map.replication_factor) + SPARE_NODE_COUNT;
+                nodes.into_iter().take(max_count).map(|info| info.id).collect()
+            });
+            spare_nodes.extend(successors.iter().filter(|node| !targets.contains(node)).take(SPARE_NODE_COUNT));
+        }
+        spare_nodes
     }
 
     /// Returns up to `count` nodes that may hold `shard`: the neighbors of its targets on their line, from which it

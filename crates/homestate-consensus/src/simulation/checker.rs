@@ -26,11 +26,15 @@ pub struct Checker {
     settled_payloads: BTreeSet<Bytes>,
     pub commit_count: u64,
     pub barrier_count: u64,
+    pub witness_start_count: u64,
+    pub abstention_count: u64,
 }
 
 impl Checker {
     pub fn check_packet(&mut self, packet: &Packet) {
         for message in &packet.messages {
+            self.witness_start_count += u64::from(matches!(message, Message::StartWitness(_)));
+            self.abstention_count += u64::from(matches!(message, Message::Abstention(_)));
             if let Message::Raft(message) = message
                 && message.kind == RaftMessageKind::Append
             {

@@ -119,7 +119,7 @@ impl World {
             let pairs =
                 world.list_nodes().into_iter().flat_map(|node| (0..world.map.shard_count).map(move |s| (node, s)));
             pairs.collect::<Vec<_>>().into_iter().all(|(node, shard)| {
-                let is_member = world.get_replica(node, shard).is_some();
+                let is_member = world.get_replica(node, shard).is_some_and(|replica| !replica.is_witness);
                 // A shard that was added after the cluster settled has no log yet.
                 let Some(log) = world.checker.logs.get(&shard) else { return false };
                 let machine = &world.machines[&node];

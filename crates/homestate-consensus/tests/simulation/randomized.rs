@@ -6,11 +6,13 @@
 use std::{collections::BTreeMap, hash::Hasher, ops::Range, panic};
 
 use homestate_consensus::{
-    Priority,
+    ClusterMap, Options, Priority,
     node::Request,
-    simulation::{World, degrade_network, end_faults, generate_world, inject_fault},
+    simulation::{
+        Checker, Disk, Network, World, build_node_info, degrade_network, end_faults, generate_world, inject_fault,
+    },
 };
-use rand::{Rng, seq::IndexedRandom};
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
 fn submit_load(world: &mut World) {
     let shard = world.random.random_range(0..world.map.shard_count);
@@ -51,19 +53,78 @@ fn run_seed(seed: u64) -> World {
     world
 }
 
-fn get_seeds() -> Range<u64> {
-    let Ok(text) = std::env::var("CONSENSUS_SEEDS") else { return 0..100 };
+pub fn get_seeds(default: Range<u64>) -> Range<u64> {
+    let Ok(text) = std::env::var("CONSENSUS_SEEDS") else { return default };
     let (first, end) = text.split_once("..").expect("CONSENSUS_SEEDS has the form first..end");
     first.parse().unwrap()..end.parse().unwrap()
 }
 
+/// One node or zone is lost for the whole run. The survivors have every other fault, and one after another gets an old or
+/// empty disk, each as soon as the previous one has caught up.
+fn run_outage_seed(seed: u64) -> World {
+    let mut random = SmallRng::seed_from_u64(seed);
+    let (node_count, replication_factor) = *[(3, 3), (4, 3), (6, 3), (6, 3), (5, 5)].choose(&mut random).unwrap();
+    let map = ClusterMap::new((1..=node_count).map(build_node_info).collect(), 2, replication_factor).unwrap();
+    let options = Options { repair_delay_ms: u64::MAX, ..generate_world(seed).options };
+    let mut world = World::new(seed, map, options);
+    world.wait_until_settled();
+    let (lost_nodes, survivors): (Vec<_>, Vec<_>) = (1..=node_count).partition(|node| node % 3 == 2);
+    let mut backups: BTreeMap<_, _> = survivors.iter().map(|node| (*node, vec![Disk::default()])).collect();
+    lost_nodes.iter().for_each(|node| world.cut_power(*node));
+    world.run_for(2_000);
+    for _ in 0..6 {
+        let victim = *survivors.choose(&mut random).unwrap();
+        degrade_network(&mut world);
+        for _ in 0..400 {
+            submit_load(&mut world);
+            let [node, other] = [(); 2].map(|()| *survivors.choose(&mut random).unwrap());
+            match random.random_range(0..200) {
+                0 => world.kill_node(node),
+                1 => world.cut_power(node),
+                2 => drop(world.network.blocked.insert((node, other))),
+                3 => world.network.blocked.clear(),
+                4 => world.restart_with_disk(victim, backups[&victim].choose(&mut random).unwrap()),
+                5..=7 => backups.get_mut(&node).unwrap().push(world.machines[&node].disk.copy_durable_state()),
+                8..=12 => world.start_node(node),
+                _ => {}
+            }
+            world.run_for(random.random_range(0..20));
+        }
+        world.network = Network::default();
+        survivors.iter().for_each(|node| world.start_node(*node));
+        // Faults that overlap a change of voters may stall a group until the lost nodes return.
+        let has_caught_up = |_| {
+            world.run_for(100);
+            crate::outages::has_caught_up(&mut world, &lost_nodes)
+        };
+        if !(0..100).any(has_caught_up) {
+            break;
+        }
+    }
+    end_faults(&mut world);
+    world.wait_until_settled();
+    (0..2).for_each(|shard| _ = world.commit_entry(shard, 8));
+    world.check_convergence();
+    world
+}
+
+#[test]
+fn successive_rollbacks_during_an_outage_lose_nothing_and_heal() {
+    check_seeds(run_outage_seed, 0..50);
+}
+
 #[test]
 fn random_faults_lose_nothing_and_heal() {
-    let (mut failed_seeds, mut totals) = (Vec::new(), [0; 3]);
-    for seed in get_seeds() {
+    check_seeds(run_seed, 0..100);
+}
+
+fn check_seeds(run_seed: fn(u64) -> World, default_seeds: Range<u64>) {
+    let (mut failed_seeds, mut totals) = (Vec::new(), [0; 5]);
+    for seed in get_seeds(default_seeds) {
         match panic::catch_unwind(|| run_seed(seed)) {
             Ok(world) => {
-                let counts = [world.checker.commit_count, world.checker.barrier_count, world.snapshot_bytes];
+                let Checker { commit_count, barrier_count, witness_start_count, abstention_count, .. } = world.checker;
+                let counts = [commit_count, barrier_count, world.snapshot_bytes, witness_start_count, abstention_count];
                 totals.iter_mut().zip(counts).for_each(|(total, count)| *total += count);
             }
             Err(_) => {
@@ -72,7 +133,7 @@ fn random_faults_lose_nothing_and_heal() {
             }
         }
     }
-    println!("commits, barriers, snapshot bytes: {totals:?}");
+    println!("commits, barriers, snapshot bytes, witness starts, abstentions: {totals:?}");
     assert_eq!(failed_seeds, [0; 0], "these seeds failed");
     assert!(totals.iter().all(|total| *total > 0));
 }

@@ -131,10 +131,10 @@ fn empty_or_corrupt_replica_rejoins_under_a_new_id() {
 }
 
 #[test]
-fn restart_with_a_dead_node_stalls_until_the_disk_is_confirmed() {
+fn restart_before_the_demotion_of_a_dead_node_stalls_until_the_disk_is_confirmed() {
     let (mut world, [leader, restarted, dead]) = start_world();
     world.kill_node(dead);
-    world.run_for(1_000);
+    world.run_for(500);
     assert!(!world.get_status().nodes[restarted as usize - 1].safe_to_stop);
     world.kill_node(restarted);
     world.start_node(restarted);

@@ -90,6 +90,10 @@ impl Log {
         raft::Storage::term(self, index).ok()
     }
 
+    pub fn count_bytes_after(&self, index: u64) -> u64 {
+        self.summaries.iter().skip(index.saturating_sub(self.truncated.index) as usize).map(compute_size).sum()
+    }
+
     pub fn get_first_cached_index(&self) -> u64 {
         self.get_last_index() + 1 - self.payloads.len() as u64
     }

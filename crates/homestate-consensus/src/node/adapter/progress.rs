@@ -72,8 +72,24 @@ impl RaftGroup {
     /// As [`Self::suspend_replication`], and forgets what the follower has acknowledged.
     pub fn reset_progress(&mut self, id: ReplicaId) {
         let next_index = self.get_last_index() + 1;
-        self.update_progress(id, |progress| *progress = raft::Progress::new(next_index, 1));
+        self.update_progress(id, |progress| {
+            *progress =
+                raft::Progress { commit_group_id: progress.commit_group_id, ..raft::Progress::new(next_index, 1) };
+        });
         self.suspend_replication(id);
+    }
+
+    /// While `pair` is set, an entry commits only once a quorum and both of these voters hold it.
+    pub fn require_acknowledgements(&mut self, pair: Option<[ReplicaId; 2]>) {
+        self.call_library(|raw| {
+            raw.raft.clear_commit_group();
+            if let Some([first, second]) = pair {
+                raw.raft.assign_commit_groups(&[(first.0, 1), (second.0, 2)]);
+            }
+            if raw.raft.group_commit() != pair.is_some() {
+                raw.raft.enable_group_commit(pair.is_some());
+            }
+        });
     }
 
     pub fn send_probe(&mut self, id: ReplicaId) {

@@ -1,0 +1,87 @@
+//! Which voter should lead: the preferred node, unless it has a slow or full disk, a slow or lossy network, or a cut link.
+
+use super::{context::Context, peers::get_peer_bit, planner::MembershipPlanner, replica::Replica};
+use crate::{NodeId, ReplicaId};
+
+/// A leader's sync latency or round trip must be this many times a peer's to count as slow.
+const SLOWNESS_RATIO: u64 = 4;
+
+pub(super) struct Successor {
+    pub voter: ReplicaId,
+    /// The current leader is unfit to lead.
+    pub is_urgent: bool,
+}
+
+/// The nodes of the preferred zones come first. A voter that is no target counts if it is in such a zone and cannot
+/// leave yet, or if `leader` is the one that must leave.
+fn list_preferred_leaders(leader: &Replica, targets: &[NodeId], context: &Context) -> Vec<NodeId> {
+    let surplus = MembershipPlanner::new(leader, targets, context).list_surplus_voters();
+    let zones = context.map.get_leader_zones();
+    let is_preferred = |node: &NodeId| context.map.get_node(*node).is_some_and(|info| zones.contains(&info.zone));
+    let remaining = leader.membership.iter_full_voters().filter(|voter| !surplus.contains(voter));
+    let others = remaining.map(ReplicaId::get_node).filter(|node| surplus == [leader.id] || is_preferred(node));
+    let mut nodes: Vec<_> = targets.iter().copied().chain(others).collect();
+    nodes.sort_by_key(|node| !is_preferred(node));
+    nodes
+}
+
+/// The full voter that should lead instead of `leader`.
+pub(super) fn select_successor(leader: &Replica, targets: &[NodeId], context: &Context) -> Option<Successor> {
+    let preferred_nodes = list_preferred_leaders(leader, targets, context);
+    let get_rank =
+        |voter: ReplicaId| preferred_nodes.iter().position(|node| *node == voter.get_node()).unwrap_or(usize::MAX);
+    let accepts_leadership = |voter: ReplicaId| context.peers.get_header(voter.get_node()).accepts_leadership;
+    let ready =
+        leader.membership.iter_full_voters().filter(|voter| *voter != leader.id && leader.is_member_ready(*voter));
+    if leader.is_witness {
+        let voter = ready.min_by_key(|voter| (!accepts_leadership(*voter), get_rank(*voter)))?;
+        return Some(Successor { voter, is_urgent: true });
+    }
+    let evaluate = |voter: ReplicaId| {
+        let Comparison { is_healthy, is_urgent } = compare_health(leader, voter.get_node(), context);
+        (is_urgent || is_healthy && get_rank(voter) < get_rank(leader.id)).then_some(Successor { voter, is_urgent })
+    };
+    ready.filter(|voter| accepts_leadership(*voter)).filter_map(evaluate).min_by_key(|next| get_rank(next.voter))
+}
+
+/// The gap between the thresholds of the two fields prevents leadership from oscillating.
+struct Comparison {
+    /// The peer is not much worse than this node.
+    is_healthy: bool,
+    /// This node is much worse than the peer.
+    is_urgent: bool,
+}
+
+fn compare_health(leader: &Replica, node: NodeId, context: &Context) -> Comparison {
+    let (peers, header) = (&context.peers, context.peers.get_header(node));
+    let (slow_ms, slow_round_trip_ms) = (context.options.slow_sync_ms, context.options.slow_round_trip_ms);
+    let is_slower =
+        |own_ms: u64, other_ms: u64, slow_ms: u64| own_ms > slow_ms.max(other_ms.saturating_mul(SLOWNESS_RATIO));
+    let is_fast_enough = |own_ms: u64, other_ms: u64, slow_ms: u64| other_ms <= (slow_ms / 2).max(2 * own_ms);
+
+    // Learners count, so that leadership does not return to a node whose cut link has caused a demotion.
+    let members = || leader.membership.iter_members().map(ReplicaId::get_node);
+    let count_lost_members = |bits: u64| members().filter(|member| bits & get_peer_bit(*member) != 0).count();
+    let (lost_count, own_lost_count) =
+        (count_lost_members(header.lost_peer_bits), count_lost_members(peers.lost_peer_bits));
+    // By now every voter would have reported a dead node as lost.
+    let is_link_cut = members().any(|member| {
+        peers.table.get(&member).is_some_and(|peer| peer.silence_ms >= 3 * context.options.peer_timeout_ms)
+    });
+    let own_round_trip_ms = peers.round_trip_ms.or(header.round_trip_ms).unwrap_or(0);
+    let round_trip_ms = header.round_trip_ms.unwrap_or(own_round_trip_ms);
+    let has_good_network =
+        is_fast_enough(own_round_trip_ms, round_trip_ms, slow_round_trip_ms) && lost_count <= own_lost_count;
+    let has_better_network = is_slower(peers.get_sustained_round_trip_ms(), round_trip_ms, slow_round_trip_ms)
+        || lost_count < own_lost_count && is_link_cut;
+
+    let own_latency_ms = context.wal.get_latency_ms(context.get_now_ms());
+    let (has_space, is_full) = (header.disk_allowance_bytes != Some(0), context.disk_allowance_bytes == Some(0));
+    let is_healthy =
+        is_fast_enough(own_latency_ms, header.sync_latency_ms, slow_ms) && has_good_network && (has_space || is_full);
+    let is_urgent = is_slower(own_latency_ms, header.last_sync_ms, slow_ms)
+        || has_better_network && is_healthy
+        || context.usable_disk_bytes == 0 && is_full && has_space
+        || !context.accepts_leadership();
+    Comparison { is_healthy, is_urgent }
+}

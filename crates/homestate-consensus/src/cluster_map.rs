@@ -118,22 +118,6 @@ pub enum ClusterChange {
     },
 }
 
-impl ClusterChange {
-    /// The first version of the Raft protocol that has this change. It is never sent to a metadata leader that speaks
-    /// an earlier one, so its request then times out.
-    pub fn get_protocol_version(&self) -> u16 {
-        match self {
-            Self::ReportMarkedDisk(_)
-            | Self::RaiseGeneration(..)
-            | Self::RaiseGroupCounters { .. }
-            | Self::Command(..)
-            | Self::MarkReplicated(_)
-            | Self::RegisterVoter { .. } => 3,
-            _ => 2,
-        }
-    }
-}
-
 impl ClusterMap {
     /// Builds version 0. Every node of a cluster must pass the same arguments, at every start.
     pub fn new(nodes: Vec<NodeInfo>, shard_count: u32, replication_factor: u8) -> Result<Self> {

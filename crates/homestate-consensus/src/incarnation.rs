@@ -4,11 +4,11 @@
 //! random id from the cluster's first map, and one more from each recreation of the metadata group. A cluster that is
 //! restored from empty disks has a lineage of its own. No clock takes part.
 //!
-//! A map of Raft protocol 2 has no lineage, and a disk with such a map is *unmarked*. The metadata leader adds one,
+//! A map of a release before 0.3.0 has no lineage, and a disk with such a map is *unmarked*. The metadata leader adds one,
 //! with the list of the members. Each leaves the list once it has stored that map, and is then refused with an
 //! unmarked disk.
 //!
-//! A cluster that was restored under protocol 2 has a cluster id, which identifies its disks. A disk without that id
+//! A cluster that was restored by such a release has a cluster id, which identifies its disks. A disk without that id
 //! may be the lost cluster's, so it is refused from the upgrade on.
 
 use std::collections::BTreeSet;
@@ -28,10 +28,8 @@ const VERSIONS_PER_INCARNATION: u64 = 1 << 32;
 /// What a node tells its peers about its map.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DiskIdentity {
-    /// The node speaks Raft protocol 2.
-    #[default]
-    Unknown,
     /// The node has only the map of its configuration file.
+    #[default]
     Empty,
     Unmarked {
         map_version: u64,
@@ -65,7 +63,7 @@ struct Incarnation {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Lineage {
     incarnations: Vec<Incarnation>,
-    /// The members that may have an unmarked disk, or speak Raft protocol 2.
+    /// The members that may have an unmarked disk.
     pub unmarked_nodes: BTreeSet<NodeId>,
     max_unmarked_version: u64,
 }
@@ -87,7 +85,6 @@ impl Lineage {
         let is_listed = self.unmarked_nodes.contains(&node);
         match disk {
             DiskIdentity::Empty => Compatible,
-            DiskIdentity::Unknown if is_listed => Compatible,
             DiskIdentity::Unmarked { map_version } if is_listed && map_version <= self.max_unmarked_version => {
                 MapNeeded
             }
@@ -160,7 +157,7 @@ impl ClusterMap {
             lineage.refuse_unmarked_disks();
         }
         self.write_record(LINEAGE_RECORD, &lineage);
-        // A recreation under Raft protocol 2 may have left a lost node with a higher version.
+        // A recreation by a release before 0.3.0 may have left a lost node with a higher version.
         self.version = self.version.next_multiple_of(VERSIONS_PER_INCARNATION);
     }
 
@@ -185,13 +182,6 @@ impl ClusterMap {
     /// Reports whether the metadata group has not been recreated since it had `version`.
     pub fn is_in_current_incarnation(&self, version: u64) -> bool {
         version / VERSIONS_PER_INCARNATION == self.version / VERSIONS_PER_INCARNATION
-    }
-
-    /// Admits the `nodes` of a new cluster as speakers of Raft protocol 2.
-    pub(crate) fn add_unmarked_nodes(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
-        let mut lineage: Lineage = self.read_record(LINEAGE_RECORD);
-        lineage.unmarked_nodes.extend(nodes);
-        self.write_record(LINEAGE_RECORD, &lineage);
     }
 
     pub(crate) fn remove_unmarked_node(&mut self, node: NodeId) {
@@ -235,12 +225,10 @@ mod tests {
     fn member_may_be_unmarked_only_until_it_has_stored_the_lineage() {
         let (lagging, mut map) = (build_unmarked_map(4, None), build_unmarked_map(5, None));
         map.create_lineage(7);
-        let compare = |map: &ClusterMap| {
-            (compare_maps(map, 3, &lagging), map.get_lineage().compare_disk(3, DiskIdentity::Unknown))
-        };
-        assert_eq!((compare(&map), map.is_successor_of(&lagging, 3)), ((MapNeeded, Compatible), true));
+        let compare = |map: &ClusterMap| compare_maps(map, 3, &lagging);
+        assert_eq!((compare(&map), map.is_successor_of(&lagging, 3)), (MapNeeded, true));
         map.remove_unmarked_node(3);
-        assert_eq!((compare(&map), map.is_successor_of(&lagging, 3)), ((Foreign, Foreign), false));
+        assert_eq!((compare(&map), map.is_successor_of(&lagging, 3)), (Foreign, false));
     }
 
     #[test]

@@ -8,11 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{ClusterChange, ClusterMap, NodeId, ShardId, placement::Layout};
+use crate::{ClusterMap, NodeId, ShardId, placement::Layout};
 
 pub(crate) const LAYOUT_RECORD: &str = "layout";
 pub(crate) const ADDED_SHARDS_RECORD: &str = "added_shards";
-/// Followed by a node id. See [`build_registration_record_change`].
+/// Followed by a node id. Only release 0.3.0 wrote it, to complete all pending registrations of that node.
 const REGISTRATION_RECORD_PREFIX: &str = "voter_registration/";
 const LEADER_ZONES_RECORD: &str = "leader_zones";
 const REVOKED_NODES_RECORD: &str = "revoked_nodes";
@@ -34,8 +34,8 @@ pub(crate) type InitialVoters = Vec<(NodeId, VoterRegistration)>;
 /// Where an initial voter of an added shard may have created its replica.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) enum VoterRegistration {
-    /// Nowhere, unless it speaks Raft protocol 2, which has no registration.
-    Pending { may_speak_protocol_2: bool },
+    /// Nowhere, unless release 0.3.0 found that it might run an earlier release, which has no registration.
+    Pending { may_have_replica: bool },
     /// Only on that disk, and in no boot before `boot_id`. That is 0 if no such boot is known.
     Complete { disk_id: u64, boot_id: u64 },
     /// On any disk: a lost metadata group may have committed a registration.
@@ -45,17 +45,10 @@ pub(crate) enum VoterRegistration {
 impl VoterRegistration {
     /// Changes only a pending registration.
     fn mark_complete(&mut self, disk_id: u64, boot_id: u64) {
-        if let Self::Pending { may_speak_protocol_2 } = *self {
-            *self = Self::Complete { disk_id, boot_id: if may_speak_protocol_2 { 0 } else { boot_id } };
+        if let Self::Pending { may_have_replica } = *self {
+            *self = Self::Complete { disk_id, boot_id: if may_have_replica { 0 } else { boot_id } };
         }
     }
-}
-
-/// Replaces [`ClusterChange::RegisterVoter`] for a metadata leader of Raft protocol 2. The record completes all pending
-/// registrations of `node`. Such a leader adds none, and any other removes the record before it adds one.
-pub(crate) fn build_registration_record_change(node: NodeId, disk_id: u64, boot_id: u64) -> ClusterChange {
-    let value = postcard::to_stdvec(&Some((disk_id, boot_id))).expect("a record is serializable");
-    ClusterChange::InsertRecord { key: format_registration_key(node), value }
 }
 
 fn format_registration_key(node: NodeId) -> String {
@@ -102,14 +95,11 @@ impl ClusterMap {
     }
 
     /// Records the shards from `first_shard` on, which no committed map may have.
-    pub(crate) fn record_added_shards(
-        &mut self,
-        first_shard: ShardId,
-        get_registration: impl Fn(NodeId) -> VoterRegistration,
-    ) {
+    pub(crate) fn record_added_shards(&mut self, first_shard: ShardId) {
+        let registration = VoterRegistration::Pending { may_have_replica: false };
         let mut added_shards = self.list_added_shards();
         for (shard, voters) in self.new_shards.range(first_shard..self.shard_count) {
-            added_shards.insert(*shard, voters.iter().map(|node| (*node, get_registration(*node))).collect());
+            added_shards.insert(*shard, voters.iter().map(|node| (*node, registration)).collect());
         }
         self.set_added_shards(&added_shards);
     }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use crate::{
     ClusterMap, NodeId,
     incarnation::{DiskIdentity, DiskRelation, Lineage},
-    node::HeaderExtension,
+    node::PeerIdentity,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,23 +67,23 @@ impl PeerFilter {
     }
 
     /// Also records the generation of a peer that is not foreign.
-    pub fn classify_peer(&mut self, node: NodeId, extension: &HeaderExtension) -> PeerClass {
+    pub fn classify_peer(&mut self, node: NodeId, identity: &PeerIdentity) -> PeerClass {
         let relation = match self.disk {
             DiskIdentity::Empty => DiskRelation::Compatible,
-            _ => self.lineage.compare_disk(node, extension.disk),
+            _ => self.lineage.compare_disk(node, identity.disk),
         };
         let class = match relation {
             DiskRelation::Foreign => return PeerClass::Foreign,
-            _ if extension.generation < self.get_generation(node) => return PeerClass::Superseded,
+            _ if identity.generation < self.get_generation(node) => return PeerClass::Superseded,
             DiskRelation::MapNeeded => PeerClass::MapNeeded,
             DiskRelation::Compatible => PeerClass::Current,
         };
-        self.raise_generation(node, extension.generation);
+        self.raise_generation(node, identity.generation);
         class
     }
 
-    pub fn build_extension(&self, recipient: NodeId) -> HeaderExtension {
+    pub fn build_identity(&self, recipient: NodeId) -> PeerIdentity {
         let (disk, generation, recipient_generation) = (self.disk, self.generation, self.get_generation(recipient));
-        HeaderExtension { disk, generation, recipient_generation, ..HeaderExtension::default() }
+        PeerIdentity { disk, generation, recipient_generation, ..PeerIdentity::default() }
     }
 }

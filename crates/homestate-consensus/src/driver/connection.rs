@@ -14,7 +14,7 @@ use tokio::{
 use super::{event_loop::Event, shared::Shared};
 use crate::{
     NodeId,
-    node::{HeaderExtension, Packet},
+    node::{Packet, PeerIdentity},
     peer_filter::PeerClass,
 };
 
@@ -22,20 +22,18 @@ use crate::{
 const MAX_WRITE_BYTES: usize = 64 << 10;
 /// A connection that takes longer for one write is replaced.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The first version of the Raft protocol with a [`HeaderExtension`].
-const EXTENSION_VERSION: u16 = 3;
 
 pub(super) type ConnectionError = Box<dyn std::error::Error + Send + Sync>;
 
 #[derive(Serialize, Deserialize)]
 enum Frame {
+    /// The first frame of the node that connects, after the hello.
+    Identity(PeerIdentity),
     Packet(Packet),
     /// Tells the other node that it is revoked.
-    Revoked,
-    /// Applies to the frames after it, and precedes the first of them.
-    Extension(HeaderExtension),
+    Revoked(PeerIdentity),
     /// Tells the node that has connected that it is foreign or superseded.
-    Refused,
+    Refused(PeerIdentity),
 }
 
 pub(super) struct QueuedPacket {
@@ -46,9 +44,6 @@ pub(super) struct QueuedPacket {
 pub(super) struct Connection<S = TlsStream<TcpStream>> {
     frames: Framed<S>,
     node: NodeId,
-    protocol_version: u16,
-    sent_extension: Option<HeaderExtension>,
-    received_extension: HeaderExtension,
     shared: Arc<Shared>,
     events: mpsc::Sender<Event>,
     /// Present while there is unsent output.
@@ -58,70 +53,45 @@ pub(super) struct Connection<S = TlsStream<TcpStream>> {
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
-    pub fn new(
-        frames: Framed<S>,
-        node: NodeId,
-        protocol_version: u16,
-        shared: Arc<Shared>,
-        events: mpsc::Sender<Event>,
-    ) -> Self {
-        Self {
-            frames,
-            node,
-            protocol_version,
-            sent_extension: None,
-            received_extension: HeaderExtension::default(),
-            shared,
-            events,
-            write_deadline: None,
-            has_sent_refusal: false,
-            has_received_packet: false,
-        }
+    pub fn new(frames: Framed<S>, node: NodeId, shared: Arc<Shared>, events: mpsc::Sender<Event>) -> Self {
+        Self { frames, node, shared, events, write_deadline: None, has_sent_refusal: false, has_received_packet: false }
     }
 
-    pub fn queue_packet(&mut self, queued: QueuedPacket) -> Result<(), ConnectionError> {
-        let mut packet = queued.packet;
-        packet.messages.retain(|message| message.get_protocol_version() <= self.protocol_version);
-        self.queue_frame(packet.header.extension, &Frame::Packet(packet))
+    /// Starts a connection that this node has opened.
+    pub fn queue_first_packet(&mut self, queued: QueuedPacket) -> Result<(), ConnectionError> {
+        self.frames.queue(&Frame::Identity(queued.packet.header.identity))?;
+        self.queue_packet(queued)
     }
 
-    fn queue_frame(&mut self, extension: HeaderExtension, frame: &Frame) -> Result<(), ConnectionError> {
-        if self.protocol_version >= EXTENSION_VERSION && self.sent_extension.replace(extension) != Some(extension) {
-            self.frames.queue(&Frame::Extension(extension))?;
-        }
-        Ok(self.frames.queue(frame)?)
+    fn queue_packet(&mut self, queued: QueuedPacket) -> Result<(), ConnectionError> {
+        Ok(self.frames.queue(&Frame::Packet(queued.packet))?)
     }
 
-    fn classify_peer(&self) -> PeerClass {
-        self.shared.filter.lock().classify_peer(self.node, &self.received_extension)
+    fn classify_peer(&self, identity: &PeerIdentity) -> PeerClass {
+        self.shared.filter.lock().classify_peer(self.node, identity)
     }
 
     /// Fails if the node that has connected is foreign or superseded, after telling both nodes.
     pub async fn admit_peer(&mut self) -> Result<(), ConnectionError> {
-        if self.protocol_version >= EXTENSION_VERSION {
-            let Frame::Extension(extension) = self.frames.receive().await? else {
-                return Err("expected a header extension after the hello".into());
-            };
-            self.received_extension = extension;
-        }
-        let class = self.classify_peer();
+        let Frame::Identity(identity) = self.frames.receive().await? else {
+            return Err("expected an identity after the hello".into());
+        };
+        let class = self.classify_peer(&identity);
         if matches!(class, PeerClass::Current | PeerClass::MapNeeded) {
             return Ok(());
         }
-        self.report_refusal().await;
-        if self.protocol_version >= EXTENSION_VERSION {
-            let is_recipient_foreign = class == PeerClass::Foreign;
-            let extension = HeaderExtension { is_recipient_foreign, ..self.shared.build_extension(self.node) };
-            self.queue_frame(extension, &Frame::Refused)?;
-            // The peer closes the connection once it has read the refusal.
-            while self.receive_or_flush().await.is_ok() {}
-        }
+        self.report_refusal(identity).await;
+        let is_recipient_foreign = class == PeerClass::Foreign;
+        let own_identity = PeerIdentity { is_recipient_foreign, ..self.shared.build_identity(self.node) };
+        self.frames.queue(&Frame::Refused(own_identity))?;
+        // The peer closes the connection once it has read the refusal.
+        while self.receive_or_flush().await.is_ok() {}
         Err(format!("node {} is refused: {class:?}", self.node).into())
     }
 
-    async fn report_refusal(&mut self) {
+    async fn report_refusal(&mut self, identity: PeerIdentity) {
         if !self.shared.is_blocked(self.node) {
-            let _ = self.events.send(Event::Refusal(self.node, self.received_extension)).await;
+            let _ = self.events.send(Event::Refusal(self.node, identity)).await;
         }
     }
 
@@ -147,25 +117,26 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             // Closing with unread input would reset the connection, and the refusal could be lost.
             Some(_) if self.shared.is_revoked(self.node) => {
                 if !std::mem::replace(&mut self.has_sent_refusal, true) {
-                    self.queue_frame(self.shared.build_extension(self.node), &Frame::Revoked)?;
+                    self.frames.queue(&Frame::Revoked(self.shared.build_identity(self.node)))?;
                 }
             }
-            Some(Frame::Extension(extension)) => self.received_extension = extension,
-            Some(Frame::Refused) => {
-                self.report_refusal().await;
+            Some(Frame::Identity(_)) => return Err("expected a packet, found a second identity".into()),
+            Some(Frame::Refused(identity)) => {
+                self.report_refusal(identity).await;
                 return Err("this node is refused as foreign or superseded".into());
             }
-            Some(Frame::Revoked) if matches!(self.classify_peer(), PeerClass::Foreign | PeerClass::Superseded) => {
+            Some(Frame::Revoked(identity))
+                if matches!(self.classify_peer(&identity), PeerClass::Foreign | PeerClass::Superseded) =>
+            {
                 return Err("a node that is foreign or superseded has revoked this one".into());
             }
-            Some(Frame::Revoked) => {
+            Some(Frame::Revoked(_)) => {
                 self.shared.revoke_nodes([self.shared.node]);
                 return Err("this node is revoked".into());
             }
             Some(Frame::Packet(_)) if self.shared.is_blocked(self.node) || self.shared.faults.read().drops_received => {
             }
-            Some(Frame::Packet(mut packet)) => {
-                packet.header.extension = self.received_extension;
+            Some(Frame::Packet(packet)) => {
                 self.has_received_packet = true;
                 self.events.send(Event::Packet(self.node, packet)).await.map_err(|_| "the node has stopped")?;
             }
@@ -192,7 +163,7 @@ mod tests {
     };
 
     use super::*;
-    use crate::{ClusterChange, ClusterMap, Config, NodeInfo, SystemClock, node::Message};
+    use crate::{ClusterMap, Config, NodeInfo, SystemClock};
 
     fn create_shared() -> Arc<Shared> {
         let node = NodeInfo {
@@ -219,20 +190,6 @@ mod tests {
         Arc::new(Shared::new(&config, Arc::new(config.initial_map.clone())))
     }
 
-    #[tokio::test]
-    async fn peer_of_protocol_2_gets_no_frame_or_change_that_it_cannot_decode() {
-        let ((local, remote), (events, _receiver)) = (tokio::io::duplex(1024), mpsc::channel(1));
-        let mut connection = Connection::new(Framed::new(local, 1024), 2, 2, create_shared(), events);
-        let messages = [ClusterChange::Read, ClusterChange::RaiseGeneration(1, 1)]
-            .map(|change| Message::ChangeRequest { change_id: 1, change });
-        let packet = Packet { header: Default::default(), messages: messages.to_vec() };
-        let permit = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
-        connection.queue_packet(QueuedPacket { packet, _permit: permit }).unwrap();
-        connection.receive_or_flush().await.unwrap();
-        let frame = Framed::new(remote, 1024).receive().await.unwrap();
-        assert!(matches!(frame, Frame::Packet(packet) if packet.messages == messages[..1]));
-    }
-
     #[tokio::test(start_paused = true)]
     async fn a_saturated_connection_times_out_only_after_the_peer_stops_reading() {
         const READ_DURATION: Duration = WRITE_TIMEOUT.saturating_mul(2);
@@ -242,7 +199,7 @@ mod tests {
             assert!(sender.send(QueuedPacket { packet: build_heartbeat(), _permit: permit }).is_ok());
         }
         let ((local, remote), (events, _receiver)) = (tokio::io::duplex(1024), mpsc::channel(1024));
-        let mut connection = Connection::new(Framed::new(local, 1024), 2, EXTENSION_VERSION, create_shared(), events);
+        let mut connection = Connection::new(Framed::new(local, 1024), 2, create_shared(), events);
         let ((mut reader, writer), start) = (tokio::io::split(remote), Instant::now());
         let run_peer = async {
             let mut writer = Framed::new(writer, 1024);

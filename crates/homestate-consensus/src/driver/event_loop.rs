@@ -27,7 +27,7 @@ use super::{
 };
 use crate::{
     Error, NodeId, Result, StateMachine,
-    node::{HeaderExtension, Node, NodeConfig, Output, Packet, Reply, Request, RequestId, TaskResult},
+    node::{Node, NodeConfig, Output, Packet, PeerIdentity, Reply, Request, RequestId, TaskResult},
 };
 
 /// Received packets that wait for the node. When it is full, the sockets are not read.
@@ -42,7 +42,7 @@ pub(super) enum Event {
     ExpiringRequest(Request, Box<dyn Fn() -> bool + Send>, oneshot::Sender<Result<Reply>>),
     Packet(NodeId, Packet),
     Disconnected(NodeId),
-    Refusal(NodeId, HeaderExtension),
+    Refusal(NodeId, PeerIdentity),
     WriteCompleted,
     TaskCompleted(TaskResult),
     Stop,
@@ -233,7 +233,7 @@ impl EventLoop {
                 self.node.receive_packet(from, packet);
             }
             Event::Disconnected(from) => self.node.handle_disconnect(from),
-            Event::Refusal(from, extension) => self.node.handle_refusal(from, &extension),
+            Event::Refusal(from, identity) => self.node.handle_refusal(from, &identity),
             Event::WriteCompleted => self.node.complete_write(),
             Event::TaskCompleted(result) => self.node.complete_task(result),
             Event::Stop => {}

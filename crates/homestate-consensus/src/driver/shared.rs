@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use super::{Clock, Config, FaultInjection};
 use crate::{
     ClusterMap, Leader, METADATA_SHARD, NodeId, ShardId,
-    node::{ClusterClock, HeaderExtension, Time},
+    node::{ClusterClock, PeerIdentity, Time},
     peer_filter::PeerFilter,
 };
 
@@ -78,9 +78,9 @@ impl Shared {
     }
 
     /// For the frames that the transport sends without the node.
-    pub fn build_extension(&self, recipient: NodeId) -> HeaderExtension {
+    pub fn build_identity(&self, recipient: NodeId) -> PeerIdentity {
         let knows_leader = self.leaders.read().values().any(|leader| leader.borrow().is_some());
-        HeaderExtension { knows_leader, ..self.filter.lock().build_extension(recipient) }
+        PeerIdentity { knows_leader, ..self.filter.lock().build_identity(recipient) }
     }
 
     pub fn get_leader(&self, shard: ShardId) -> Option<Leader> {

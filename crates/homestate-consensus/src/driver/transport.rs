@@ -253,8 +253,8 @@ impl Endpoint {
         }
         let mut frames = Framed::new(connected.stream, MAX_FRAME_BYTES);
         frames.queue(hello)?;
-        let mut connection = Connection::new(frames, node, connected.version, self.shared.clone(), self.events.clone());
-        connection.queue_packet(first)?;
+        let mut connection = Connection::new(frames, node, self.shared.clone(), self.events.clone());
+        connection.queue_first_packet(first)?;
         Ok(connection)
     }
 
@@ -291,7 +291,7 @@ impl Endpoint {
         let mut frames = Framed::new(accepted.stream, MAX_FRAME_BYTES);
         let frame = frames.receive_frame().await?;
         let Hello { lane, peer_address } = decode_frame(&frame)?;
-        let mut connection = Connection::new(frames, node, accepted.version, self.shared.clone(), self.events.clone());
+        let mut connection = Connection::new(frames, node, self.shared.clone(), self.events.clone());
         connection.admit_peer().await?;
         if let Some(address) = peer_address.filter(|_| !self.shared.is_revoked(node)) {
             self.addresses.lock().insert(node, address);

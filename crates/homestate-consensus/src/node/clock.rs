@@ -175,10 +175,10 @@ impl ClusterClock {
     pub(super) fn receive_time(&mut self, time_ms: u64, header: &Header, monotonic_ms: u64) {
         let was_downtime_open = self.is_downtime_open();
         self.has_partial_step |=
-            self.source != Source::Median && header.has_followed_median && header.extension.has_partial_clock_step;
-        self.has_partial_step &= !header.has_followed_median || header.extension.has_partial_clock_step;
+            self.source != Source::Median && header.has_followed_median && header.has_partial_clock_step;
+        self.has_partial_step &= !header.has_followed_median || header.has_partial_clock_step;
         self.raise_time(time_ms, header.has_followed_median, monotonic_ms);
-        if was_downtime_open && !self.is_downtime_open() && header.extension.is_downtime_recent {
+        if was_downtime_open && !self.is_downtime_open() && header.is_downtime_recent {
             self.synchronization_end_ms = monotonic_ms + SYNCHRONIZATION_PERIOD_MS;
         }
     }

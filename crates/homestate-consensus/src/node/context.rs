@@ -8,8 +8,8 @@ use std::{
 use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
 
 use super::{
-    ClusterClock, Header, HeaderExtension, Lane, LogReader, Message, Output, Packet, Reply, RequestId, Time,
-    WalOperation, admission::BulkBudget, clock::MemberClocks, fencing::ForeignPeer, peers::Peers,
+    ClusterClock, Header, Lane, LogReader, Message, Output, Packet, PeerIdentity, Reply, RequestId, Time, WalOperation,
+    admission::BulkBudget, clock::MemberClocks, fencing::ForeignPeer, peers::Peers,
 };
 use crate::{
     ClusterMap, DiskIdentity, Leader, METADATA_SHARD, NodeId, NodeState, Options, Result, ShardId, StateMachineHealth,
@@ -100,7 +100,7 @@ pub(super) struct Context {
     pub peers: Peers,
     pub filter: PeerFilter,
     pub has_booted_empty: bool,
-    /// Identifies this disk in a [`VoterRegistration`]. It is 0 until one needs it, and so on a disk of Raft protocol 2.
+    /// Identifies this disk in a [`VoterRegistration`]. It is 0 until one needs it.
     pub disk_id: u64,
     pub foreign_peers: BTreeMap<NodeId, ForeignPeer>,
     pub wal: WalQueue,
@@ -210,7 +210,7 @@ impl Context {
     }
 
     pub fn has_full_disk(&self, node: NodeId) -> bool {
-        if node == self.node { self.health.is_disk_full } else { self.peers.get_header(node).extension.is_disk_full }
+        if node == self.node { self.health.is_disk_full } else { self.peers.get_header(node).is_disk_full }
     }
 
     pub fn reply(&mut self, request_id: RequestId, result: Result<Reply>) {
@@ -272,19 +272,18 @@ impl Context {
             lost_peer_bits: self.peers.lost_peer_bits,
             accepts_leadership: self.accepts_leadership(),
             disk_allowance_bytes: self.disk_allowance_bytes,
+            has_partial_clock_step: self.clock.has_partial_step(),
+            is_downtime_recent: self.clock.is_downtime_recent(now_ms),
+            is_disk_full: self.health.is_disk_full,
             ..Header::default()
         };
         for ((to, lane), mut messages) in std::mem::take(&mut self.outbox) {
-            let extension = HeaderExtension {
+            let identity = PeerIdentity {
                 is_recipient_foreign: self.foreign_peers.contains_key(&to),
                 knows_leader: !self.leaders.is_empty(),
-                has_partial_clock_step: self.clock.has_partial_step(),
-                is_disk_full: self.health.is_disk_full,
-                is_recipient_port_closed: self.peers.closed_port_nodes.contains(&to),
-                is_downtime_recent: self.clock.is_downtime_recent(now_ms),
-                ..self.filter.build_extension(to)
+                ..self.filter.build_identity(to)
             };
-            let header = self.peers.address_header(to, Header { extension, ..header });
+            let header = self.peers.address_header(to, Header { identity, ..header });
             loop {
                 let rest = messages.split_off(count_packet_messages(&messages, self.options.max_message_bytes));
                 self.outputs.push(Output::Send { to, lane, packet: Packet { header, messages } });

@@ -17,13 +17,10 @@ impl Node {
         if from == self.context.node {
             return;
         }
-        match self.check_peer(from, &header.extension) {
+        match self.check_peer(from, &header.identity) {
             PeerClass::Current => {}
             PeerClass::MapNeeded => return self.exchange_maps(from, &header, messages),
             PeerClass::Foreign | PeerClass::Superseded => return,
-        }
-        if !self.verify_protocol_2_disk(from, &header, &messages) {
-            return;
         }
         let known_boot_id = self.context.peers.get_header(from).boot_id;
         let has_restarted = known_boot_id != header.boot_id && known_boot_id != 0;

@@ -5,12 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use super::{Header, HeaderExtension, Lane, Message, Node, Output};
-use crate::{
-    Error, METADATA_SHARD, NodeId, Result,
-    incarnation::{DiskIdentity, DiskRelation},
-    peer_filter::PeerClass,
-};
+use super::{Header, Lane, Message, Node, Output, PeerIdentity};
+use crate::{Error, METADATA_SHARD, NodeId, Result, incarnation::DiskIdentity, peer_filter::PeerClass};
 
 /// A foreign peer is forgotten after this many peer timeouts of silence, and stops this node after as many in which it
 /// was heard.
@@ -25,9 +21,6 @@ pub(super) struct ForeignPeer {
 pub(super) struct Fencing {
     /// By node: the write that stores the generation which was last heard from it.
     generation_write_sequences: BTreeMap<NodeId, u64>,
-    /// By peer of Raft protocol 2: the boot whose disk is not foreign, and the time of the next map request.
-    verified_boot_ids: BTreeMap<NodeId, u64>,
-    next_map_requests_ms: BTreeMap<NodeId, u64>,
 }
 
 impl Fencing {
@@ -38,60 +31,26 @@ impl Fencing {
 
 impl Node {
     /// The transport of `from` has refused this node's connection, or this node's transport one of `from`.
-    pub fn handle_refusal(&mut self, from: NodeId, extension: &HeaderExtension) {
-        self.check_peer(from, extension);
+    pub fn handle_refusal(&mut self, from: NodeId, identity: &PeerIdentity) {
+        self.check_peer(from, identity);
     }
 
-    pub(super) fn check_peer(&mut self, from: NodeId, extension: &HeaderExtension) -> PeerClass {
+    pub(super) fn check_peer(&mut self, from: NodeId, identity: &PeerIdentity) -> PeerClass {
         let known_generation = self.context.filter.get_generation(from);
-        let class = self.context.filter.classify_peer(from, extension);
+        let class = self.context.filter.classify_peer(from, identity);
         // An empty disk stores the generation with its first map.
         if self.context.filter.get_generation(from) > known_generation && self.context.map.version > 0 {
             let map = self.context.map.clone();
             self.fencing.generation_write_sequences.insert(from, self.context.store_map(&map));
         }
         // Only the node with the longer lineage can tell that the other's is no part of it.
-        if class == PeerClass::Foreign || class == PeerClass::MapNeeded && extension.is_recipient_foreign {
-            self.record_foreign_peer(from, extension.knows_leader);
+        if class == PeerClass::Foreign || class == PeerClass::MapNeeded && identity.is_recipient_foreign {
+            self.record_foreign_peer(from, identity.knows_leader);
         } else if class != PeerClass::Superseded {
-            if extension.disk != DiskIdentity::Unknown {
-                self.context.foreign_peers.remove(&from);
-            }
-            self.check_own_generation(extension.recipient_generation);
+            self.context.foreign_peers.remove(&from);
+            self.check_own_generation(identity.recipient_generation);
         }
         class
-    }
-
-    /// Returns whether the packet counts. A peer of Raft protocol 2 sends no disk identity, so its map is requested
-    /// once in each of its boots.
-    pub(super) fn verify_protocol_2_disk(&mut self, from: NodeId, header: &Header, messages: &[Message]) -> bool {
-        let (now_ms, context, fencing) = (self.context.get_now_ms(), &mut self.context, &mut self.fencing);
-        if header.extension.disk != DiskIdentity::Unknown
-            || fencing.verified_boot_ids.get(&from) == Some(&header.boot_id)
-        {
-            return true;
-        }
-        let relation = match messages.iter().find(|message| matches!(message, Message::Map(_))) {
-            _ if header.map_version == 0 || !matches!(context.filter.disk, DiskIdentity::Marked { .. }) => {
-                Some(DiskRelation::Compatible)
-            }
-            Some(Message::Map(map)) => Some(context.filter.lineage.compare_disk(from, map.get_disk_identity())),
-            _ => None,
-        };
-        match relation {
-            Some(DiskRelation::Compatible | DiskRelation::MapNeeded) => {
-                fencing.verified_boot_ids.insert(from, header.boot_id);
-                context.foreign_peers.remove(&from);
-                return true;
-            }
-            Some(DiskRelation::Foreign) => self.record_foreign_peer(from, false),
-            None if fencing.next_map_requests_ms.get(&from).is_none_or(|due_ms| now_ms >= *due_ms) => {
-                fencing.next_map_requests_ms.insert(from, now_ms + context.options.tick_interval_ms);
-                context.send(from, Message::MapRequest);
-            }
-            None => {}
-        }
-        false
     }
 
     pub(super) fn check_own_generation(&mut self, highest_generation: u64) {
@@ -109,7 +68,7 @@ impl Node {
         let peer = context.foreign_peers.entry(node).or_insert_with(|| {
             tracing::error!(
                 peer = node,
-                "refusing a peer whose disk or release is from another incarnation of the cluster; empty the \
+                "refusing a peer whose disk is from another incarnation of the cluster; empty the \
                  data_directory of the node that missed the restore"
             );
             ForeignPeer { first_heard_ms: now_ms, last_heard_ms: now_ms }
@@ -145,7 +104,8 @@ impl Node {
     /// An empty disk adopts any map, so it gets none from a node that may be superseded: one that knows no leader, and
     /// has heard a foreign member or has not heard all its peers, apart from the metadata group's demoted voters.
     pub(super) fn receive_map_request(&mut self, from: NodeId) {
-        let is_empty = self.context.peers.get_header(from).extension.disk == DiskIdentity::Empty;
+        let header = self.context.peers.get_header(from);
+        let is_empty = header.boot_id != 0 && header.identity.disk == DiskIdentity::Empty;
         let learners = self.replicas.get(&METADATA_SHARD).map_or(&[][..], |replica| &replica.membership.learners);
         let is_demoted = |node: NodeId| learners.iter().any(|learner| learner.get_node() == node);
         let mut peers =

@@ -20,13 +20,12 @@ use super::{
     adapter::Role, context::Context, replica::Replica,
 };
 use crate::{
-    ClusterChange, ClusterMap, Leader, METADATA_SHARD, NodeId, ReplicaId, ShardId,
-    map_records::{VoterRegistration, build_registration_record_change},
+    ClusterChange, ClusterMap, Leader, METADATA_SHARD, NodeId, ReplicaId, ShardId, map_records::VoterRegistration,
 };
 
 #[derive(Clone, Copy, PartialEq)]
 enum Origin {
-    /// The group is from the initial map, or from a metadata leader of Raft protocol 2.
+    /// The group is from the initial map, or was added by a release before 0.3.0.
     Unrecorded,
     /// The node creates no replica before it is registered.
     Unregistered,
@@ -102,12 +101,7 @@ impl Node {
         if self.is_map_durable() && self.bootstraps.values().any(|bootstrap| bootstrap.origin == Origin::Unregistered) {
             let Context { node, disk_id, boot_id, .. } = self.context;
             let shard_count = self.context.map.shard_count;
-            let leader = self.context.leaders.get(&METADATA_SHARD);
-            let change = match leader.is_some_and(|leader| self.context.peers.speaks_protocol_2(leader.node)) {
-                true => build_registration_record_change(node, disk_id, boot_id),
-                false => ClusterChange::RegisterVoter { node, shard_count, disk_id, boot_id },
-            };
-            self.request_change_once(change);
+            self.request_change_once(ClusterChange::RegisterVoter { node, shard_count, disk_id, boot_id });
         }
     }
 

@@ -50,14 +50,20 @@ pub struct Header {
     pub accepts_leadership: bool,
     /// See [`crate::StateMachine::get_disk_allowance`].
     pub disk_allowance_bytes: Option<u64>,
-    #[serde(skip)]
-    pub extension: HeaderExtension,
+    /// After a stop of all nodes, cluster time has followed some clocks, and fewer than half of all members agree.
+    pub has_partial_clock_step: bool,
+    /// A stop of all nodes has ended so recently that their clocks may not be synchronized yet.
+    pub is_downtime_recent: bool,
+    /// The sender drops the entries and snapshots of data shards.
+    pub is_disk_full: bool,
+    /// The sender cannot connect to the address on which the recipient serves clients.
+    pub is_recipient_port_closed: bool,
+    pub identity: PeerIdentity,
 }
 
-/// The fields of Raft protocol 3. They rarely change, so a connection sends them in a frame of their own at each
-/// change. A peer that speaks protocol 2 has the default.
+/// What decides whether two nodes accept each other's connections and packets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HeaderExtension {
+pub struct PeerIdentity {
     pub disk: DiskIdentity,
     /// That of the sender's credentials.
     pub generation: u64,
@@ -67,14 +73,6 @@ pub struct HeaderExtension {
     pub is_recipient_foreign: bool,
     /// The sender knows the leader of at least one group.
     pub knows_leader: bool,
-    /// After a stop of all nodes, cluster time has followed some clocks, and fewer than half of all members agree.
-    pub has_partial_clock_step: bool,
-    /// The sender drops the entries and snapshots of data shards.
-    pub is_disk_full: bool,
-    /// A stop of all nodes has ended so recently that their clocks may not be synchronized yet.
-    pub is_downtime_recent: bool,
-    /// The sender cannot connect to the address on which the recipient serves clients.
-    pub is_recipient_port_closed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -210,6 +208,10 @@ pub enum SnapshotProgress {
     /// The offset that the recipient needs next.
     Offset(u64),
     Installed,
+    /// It does not fit, or would replace an intact part with a damaged one.
+    Refused,
+    /// It would fit without the recipient's copy.
+    RebuildNeeded,
 }
 
 /// Asks for the bytes from `offset` of a copy of one part that includes the entries through `min_index`.
@@ -288,15 +290,6 @@ impl Packet {
 }
 
 impl Message {
-    /// The first version of the Raft protocol that has this message. A connection with an earlier one drops it.
-    pub fn get_protocol_version(&self) -> u16 {
-        match self {
-            Self::ChangeRequest { change, .. } => change.get_protocol_version(),
-            Self::RepairSourceDamaged { .. } => 3,
-            _ => 2,
-        }
-    }
-
     pub(super) fn get_payload_bytes(&self) -> usize {
         match self {
             Self::Raft(message) => message.get_payload_bytes(),

@@ -10,10 +10,7 @@ use std::{
 };
 
 use super::{Message, Node, Output, Reply, RequestId, durable::encode_payload};
-use crate::{
-    ClusterChange, ClusterMap, DiskIdentity, Error, METADATA_SHARD, NodeId, NodeState, Priority, Result,
-    map_records::VoterRegistration,
-};
+use crate::{ClusterChange, ClusterMap, Error, METADATA_SHARD, NodeId, NodeState, Priority, Result};
 
 const CHANGE_TIMEOUT_MS: u64 = 10_000;
 const MAX_QUEUED_CHANGE_COUNT: usize = 4_096;
@@ -136,11 +133,7 @@ impl Node {
                 needs_lookup |= leader.is_none() || pending.next_attempt_ms > 0;
                 if let Some(leader) = leader {
                     pending.next_attempt_ms = now_ms + 2 * context.options.peer_timeout_ms;
-                    let change = match &pending.change {
-                        ClusterChange::Command(_, change) if context.peers.speaks_protocol_2(leader.node) => change,
-                        change => change,
-                    };
-                    context.send(leader.node, Message::ChangeRequest { change_id, change: change.clone() });
+                    context.send(leader.node, Message::ChangeRequest { change_id, change: pending.change.clone() });
                 }
             }
             true
@@ -200,10 +193,6 @@ impl Node {
         let (mut map, mut requesters) = (ClusterMap::clone(&context.map), Vec::new());
         if !map.has_lineage() {
             map.create_lineage(context.generate_nonce());
-            let may_speak_protocol_2 = |node: &NodeId| {
-                *node != context.node && context.peers.get_header(*node).extension.disk == DiskIdentity::Unknown
-            };
-            map.add_unmarked_nodes(context.map.nodes.keys().copied().filter(may_speak_protocol_2));
         }
         for (node, change_id, change) in self.metadata.queued.drain(..) {
             match map.apply_request(&change, |node| !context.peers.is_reachable(node)) {
@@ -212,17 +201,7 @@ impl Node {
             }
         }
         map.update_layout(&context.map);
-        let unmarked_nodes = map.get_lineage().unmarked_nodes;
-        map.record_added_shards(context.map.shard_count, |node| {
-            let header = context.peers.get_header(node);
-            let may_speak_protocol_2 = node != context.node
-                && unmarked_nodes.contains(&node)
-                && header.extension.disk == DiskIdentity::Unknown;
-            match may_speak_protocol_2 && context.peers.speaks_protocol_2(node) {
-                true => VoterRegistration::Complete { disk_id: 0, boot_id: 0 },
-                false => VoterRegistration::Pending { may_speak_protocol_2 },
-            }
-        });
+        map.record_added_shards(context.map.shard_count);
         // An unchanged map is proposed too: its commit proves that this node still leads.
         map.version += u64::from(map != *context.map);
         if !requesters.is_empty()
@@ -261,8 +240,9 @@ impl Node {
         let (map, context) = (self.context.map.clone(), &mut self.context);
         let now_ms = context.get_now_ms();
         context.has_membership_change |= self.metadata.suspects.extract_if(.., |_, until| now_ms >= *until).count() > 0;
-        // A later protocol's change stays pending for as long as the metadata leader is not upgraded.
-        if self.metadata.iter_automatic_changes().any(|change| change.get_protocol_version() == 2) {
+        if self.metadata.iter_automatic_changes().any(|change| {
+            matches!(change, ClusterChange::MarkUp(_) | ClusterChange::MarkStarted(_) | ClusterChange::MarkDown(_))
+        }) {
             return;
         }
         let mut changes = Vec::new();

@@ -50,7 +50,7 @@ pub use self::{
     io::{Output, Reply, Request, RequestId, Time},
     membership::{LogPosition, Membership},
     message::{
-        Header, HeaderExtension, Lane, LedShard, Message, Packet, RaftMessage, RaftMessageKind, RepairChunk,
+        Header, Lane, LedShard, Message, Packet, PeerIdentity, RaftMessage, RaftMessageKind, RepairChunk,
         RepairRequest, ReplicaState, SnapshotHeader, SnapshotProgress,
     },
     task::{Task, TaskResult, TaskRunner},

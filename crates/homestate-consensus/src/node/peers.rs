@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Header, Time, round_trip::RoundTrip};
-use crate::{ClusterMap, DiskIdentity, NodeId, options::RECONNECT_TIMEOUT_COUNT};
+use crate::{ClusterMap, NodeId, options::RECONNECT_TIMEOUT_COUNT};
 
 /// A peer that is not needed is forgotten after this many peer timeouts of silence.
 const EXPIRY_TIMEOUT_COUNT: u64 = 10;
@@ -99,12 +99,6 @@ impl Peers {
         self.table.get(&node).map(|peer| peer.header).unwrap_or_default()
     }
 
-    /// False for a node that has not been heard.
-    pub fn speaks_protocol_2(&self, node: NodeId) -> bool {
-        let header = self.get_header(node);
-        header.boot_id != 0 && header.extension.disk == DiskIdentity::Unknown
-    }
-
     /// The clock offset of each member that is not revoked, or `None` if it has not been heard.
     pub fn list_member_clocks(&self, map: &ClusterMap) -> BTreeMap<NodeId, Option<i64>> {
         let revoked_nodes = map.list_revoked_nodes();
@@ -184,7 +178,7 @@ impl Peers {
         self.table.retain(|node, peer| {
             peer.silence_ms += elapsed_ms;
             peer.unreachable_ms = if peer.is_unreachable { peer.unreachable_ms + elapsed_ms } else { 0 };
-            peer.disk_full_ms = if peer.header.extension.is_disk_full { peer.disk_full_ms + elapsed_ms } else { 0 };
+            peer.disk_full_ms = if peer.header.is_disk_full { peer.disk_full_ms + elapsed_ms } else { 0 };
             if peer.is_monitored() && peer.silence_ms >= self.timeout_ms && !peer.is_unreachable {
                 peer.is_unreachable = true;
                 tracing::warn!(peer = node, cause = "peer_timeout_ms has passed", "lost a peer");
@@ -210,7 +204,7 @@ impl Peers {
         let lost = monitored().filter(|(_, peer)| peer.silence_ms >= LOST_TIMEOUT_COUNT * self.timeout_ms);
         self.lost_peer_bits = lost.fold(0, |bits, (node, _)| bits | get_peer_bit(*node));
         let mut heard = self.table.values().filter(|peer| peer.silence_ms < self.timeout_ms);
-        self.is_own_port_closed = heard.any(|peer| peer.header.extension.is_recipient_port_closed);
+        self.is_own_port_closed = heard.any(|peer| peer.header.is_recipient_port_closed);
     }
 
     /// Returns the peers whose connections should be replaced now.
@@ -234,6 +228,7 @@ impl Peers {
             recipient_boot_id: peer.map_or(0, |peer| peer.header.boot_id),
             is_receiving: peer.is_none_or(|peer| !peer.is_monitored() || peer.silence_ms < self.timeout_ms),
             echo_ms: peer.and_then(|peer| peer.round_trip.get_echo_ms(header.sent_ms)),
+            is_recipient_port_closed: self.closed_port_nodes.contains(&node),
             requests_heartbeats: peer.is_some_and(|peer| peer.is_needed),
             ..header
         }

@@ -19,16 +19,12 @@ use super::{
     leader::Follower,
     replica::Replica,
 };
-use crate::{DiskIdentity, METADATA_SHARD, NodeId, ReplicaId, ShardId};
+use crate::{METADATA_SHARD, NodeId, ReplicaId, ShardId};
 
 /// A transfer with no progress for this long is abandoned, and its staged data is dropped.
 const TRANSFER_TIMEOUT_MS: u64 = 60_000;
 /// The time between two offers to a follower that is short of disk space.
 const OFFER_INTERVAL_MS: u64 = 10_000;
-/// The offset in a reply that refuses the snapshot. A sender with protocol version 2 lets the transfer time out.
-const REFUSAL_OFFSET: u64 = u64::MAX;
-/// As [`REFUSAL_OFFSET`], for a snapshot that would fit without the recipient's copy.
-const REBUILD_OFFSET: u64 = u64::MAX - 1;
 
 struct Outgoing {
     shard: ShardId,
@@ -189,12 +185,6 @@ impl Node {
         self.snapshots.update_offers(replica, context);
         let recipient = replica.find_snapshot_recipient(&self.snapshots, context);
         let Some((recipient, damaged_parts)) = recipient.filter(|_| has_slot).zip(damaged_parts) else { return };
-        // A node of Raft protocol 2 refuses damage.
-        if !damaged_parts.is_empty()
-            && context.peers.get_header(recipient.get_node()).extension.disk == DiskIdentity::Unknown
-        {
-            return;
-        }
         tracing::info!(shard, recipient = recipient.get_node(), "sending a snapshot");
         replica.begin_snapshot(recipient, context.get_now_ms());
         let (transfer_id, term, now_ms) = (context.generate_nonce(), replica.get_term(), context.get_now_ms());
@@ -255,11 +245,11 @@ impl Node {
         let Some(outgoing) = self.snapshots.outgoing.get_mut(&transfer_id) else { return };
         match progress {
             SnapshotProgress::Installed => self.close_outgoing(transfer_id),
-            SnapshotProgress::Offset(offset @ (REFUSAL_OFFSET | REBUILD_OFFSET)) => {
+            SnapshotProgress::Refused | SnapshotProgress::RebuildNeeded => {
                 let (shard, recipient) = (outgoing.shard, outgoing.recipient);
                 self.snapshots.offers.insert((shard, recipient), (0, self.context.get_now_ms() + OFFER_INTERVAL_MS));
                 self.close_outgoing(transfer_id);
-                if offset == REBUILD_OFFSET && self.list_unrepairable_parts(shard).is_some() {
+                if progress == SnapshotProgress::RebuildNeeded && self.list_unrepairable_parts(shard).is_some() {
                     self.update_replica(shard, |replica, context| replica.remove_outdated_member(recipient, context));
                 }
             }
@@ -296,7 +286,8 @@ impl Node {
             }
             TaskResult::TransferRefused { transfer_id, would_fit_alone } => {
                 let Some((shard, incoming)) = self.snapshots.find_incoming(transfer_id) else { return };
-                let progress = SnapshotProgress::Offset(if would_fit_alone { REBUILD_OFFSET } else { REFUSAL_OFFSET });
+                let progress =
+                    if would_fit_alone { SnapshotProgress::RebuildNeeded } else { SnapshotProgress::Refused };
                 self.context.send(incoming.sender, Message::SnapshotReply { shard, transfer_id, progress });
                 self.fail_incoming(transfer_id);
                 // No replica uses an orphan, and the sender has an intact copy.

@@ -58,8 +58,6 @@ pub struct Machine {
     pub generation: u64,
     /// Replaces the cluster's initial map, as the map of an empty disk.
     pub initial_map: Option<Arc<ClusterMap>>,
-    /// The node's packets have only the fields and messages of Raft protocol 2, and it gets no other message.
-    pub sends_protocol_2: bool,
     /// Why the last start failed, or why the node has stopped by itself.
     pub start_error: Option<String>,
     pub sent_packet_count: u64,
@@ -318,12 +316,6 @@ impl World {
     }
 
     fn send_packet(&mut self, from: NodeId, to: NodeId, lane: Lane, mut packet: Packet) {
-        if self.machines[&from].sends_protocol_2 {
-            packet.header.extension = HeaderExtension::default();
-        }
-        if [from, to].iter().any(|node| self.machines.get(node).is_some_and(|machine| machine.sends_protocol_2)) {
-            packet.messages.retain(|message| message.get_protocol_version() == 2);
-        }
         self.checker.check_packet(&packet);
         let length = postcard::experimental::serialized_size(&packet).unwrap() as u64;
         (self.now_ms, from, to, length).hash(&mut self.trace);

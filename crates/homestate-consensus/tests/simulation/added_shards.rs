@@ -190,32 +190,3 @@ fn shard_starts_although_a_majority_restarted_or_was_emptied_before_its_addition
     world.wait_until_settled();
     world.commit_entry(1, 8);
 }
-
-#[test]
-fn voters_register_with_a_metadata_leader_of_protocol_2() {
-    let map = ClusterMap::new((1..=5).map(build_node_info).collect(), 1, 3).unwrap();
-    let old = map.get_layout().get_targets(METADATA_SHARD)[2];
-    // `old` retries `ReportMarkedDisk` after two peer timeouts. As the leader it commits that, and is then refused.
-    let mut world = World::new(1, map, Options { peer_timeout_ms: 5_000, ..Options::default() });
-    world.get_machine(old).sends_protocol_2 = true;
-    world.run_for(60_000);
-    let late_voters = list_next_voters(&mut world).split_off(1);
-    late_voters.iter().for_each(|node| world.kill_node(*node));
-    propose_second_shard(&mut world);
-    let zones = vec![build_node_info(old).zone];
-    world.call(old, Request::ChangeCluster(ClusterChange::SetLeaderZones(zones))).unwrap();
-    let is_led_by_old =
-        |world: &mut World| world.list_leaders(METADATA_SHARD).iter().map(|leader| leader.node).eq([old]);
-    world.wait_until("the leader change", 10, is_led_by_old);
-    late_voters.iter().for_each(|node| world.start_node(*node));
-    world.wait_until("the added shard's leader", 10, |world| {
-        assert!(is_led_by_old(world), "the shard has waited for a metadata leader of protocol 3");
-        !world.list_leaders(1).is_empty()
-    });
-
-    world.get_machine(old).sends_protocol_2 = false;
-    world.commit_entry(1, 8);
-    world.wait_until("the records' removal", 100, |world| {
-        world.map.records.keys().all(|key| key != "added_shards" && !key.starts_with("voter_registration/"))
-    });
-}

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use homestate_consensus::{
     ClusterChange, ClusterMap, METADATA_SHARD, NodeId, Options, ShardId,
-    node::{Reply, Request},
+    node::{Message, Reply, Request},
     simulation::{Disk, World, build_node_info},
 };
 
@@ -182,7 +182,7 @@ fn former_host_stops_also_after_its_peers_have_restarted() {
 
 #[test]
 fn upgraded_cluster_admits_an_unmarked_disk_only_until_its_node_has_had_the_lineage() {
-    // An empty disk gets this map, which is that of a cluster of Raft protocol 2.
+    // An empty disk gets this map, which is that of a cluster of release 0.2.0.
     let map = ClusterMap { version: 5, ..ClusterMap::new((1..=3).map(build_node_info).collect(), 1, 3).unwrap() };
     let mut world = World::new(1, map, Options::default());
     world.run_for(5_000);
@@ -191,7 +191,7 @@ fn upgraded_cluster_admits_an_unmarked_disk_only_until_its_node_has_had_the_line
     assert_stopped(&world, 3, "another incarnation");
 }
 
-/// Returns a map of Raft protocol 2.
+/// Returns a map of release 0.2.0.
 fn build_unmarked_map(version: u64, cluster_id: Option<u8>) -> ClusterMap {
     let mut map = ClusterMap { version, ..ClusterMap::new((1..=3).map(build_node_info).collect(), 1, 3).unwrap() };
     map.records.extend(cluster_id.map(|id| ("cluster_id".to_owned(), vec![id])));
@@ -204,16 +204,17 @@ fn get_map_version(world: &mut World, node: NodeId) -> Option<u64> {
 
 #[test]
 fn member_that_missed_the_upgrade_is_refused_without_the_cluster_id() {
-    for (sends_protocol_2, cluster_id) in [(false, None), (true, None), (true, Some(2)), (true, Some(1))] {
+    for cluster_id in [None, Some(2), Some(1)] {
         let mut world = World::new(1, build_unmarked_map(5, Some(1)), Options::default());
-        // The metadata leader would report its own disk as marked.
         let node = world.map.get_layout().get_targets(METADATA_SHARD)[2];
-        world.get_machine(node).sends_protocol_2 = true;
+        // Its disk stays unmarked, because its report never reaches the metadata leader.
+        world.network.message_filter =
+            Some(Box::new(move |from, _, message| from != node || !matches!(message, Message::ChangeRequest { .. })));
         world.run_for(5_000);
         world.wait_until_settled();
         let machine = world.get_machine(node);
         let is_foreign = cluster_id != Some(1);
-        (machine.sends_protocol_2, machine.has_foreign_disk) = (sends_protocol_2, is_foreign);
+        machine.has_foreign_disk = is_foreign;
         machine.initial_map = Some(build_unmarked_map(3, cluster_id).into());
         world.restart_with_disk(node, &Disk::default());
         world.run_for(1_500);
@@ -222,7 +223,7 @@ fn member_that_missed_the_upgrade_is_refused_without_the_cluster_id() {
             Reply::ClusterStatus(status) => status.nodes[node as usize - 1].up,
             _ => false,
         });
-        assert_eq!(is_accepted, !is_foreign, "sends_protocol_2: {sends_protocol_2}, cluster_id: {cluster_id:?}");
+        assert_eq!(is_accepted, !is_foreign, "cluster_id: {cluster_id:?}");
     }
 }
 
@@ -267,14 +268,4 @@ fn peers_remember_a_generation_that_is_not_committed_across_their_restart() {
     (2..=3).for_each(|node| world.start_node(node));
     world.run_for(1_000);
     assert_stopped(&world, 1, "reissued credentials");
-}
-
-#[test]
-fn new_cluster_keeps_its_members_of_protocol_2() {
-    let map = ClusterMap::new((1..=3).map(build_node_info).collect(), 1, 3).unwrap();
-    let node = map.get_layout().get_targets(METADATA_SHARD)[2];
-    let mut world = World::new(1, map, Options::default());
-    world.get_machine(node).sends_protocol_2 = true;
-    world.run_for(5_000);
-    world.wait_until_settled();
 }

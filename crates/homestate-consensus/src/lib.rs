@@ -16,6 +16,7 @@ pub mod node;
 mod options;
 mod peer_filter;
 pub mod placement;
+mod repair_policy;
 pub mod simulation;
 mod state_machine;
 mod status;
@@ -28,6 +29,7 @@ pub use incarnation::DiskIdentity;
 pub use map_commands::CommandId;
 pub use map_records::SettingsDigest;
 pub use options::Options;
+pub use repair_policy::RepairDeferral;
 pub use state_machine::{
     CommittedEntry, SnapshotSink, SnapshotSource, StateMachine, StateMachineError, StateMachineHealth,
 };

@@ -159,10 +159,13 @@ impl StateMachine for MemoryStateMachine {
     }
 
     fn get_usable_disk_bytes(&self) -> u64 {
+        let capacity_bytes = self.0.lock().capacity_bytes;
+        capacity_bytes.map_or(u64::MAX, |capacity_bytes| capacity_bytes.saturating_sub(self.get_stored_bytes()))
+    }
+
+    fn get_stored_bytes(&self) -> u64 {
         let contents = self.0.lock();
-        let payloads = contents.shards.values().flat_map(|shard| &shard.payloads);
-        let lengths = payloads.map(|payload| payload.len() as u64);
-        contents.capacity_bytes.map_or(u64::MAX, |capacity_bytes| capacity_bytes.saturating_sub(lengths.sum()))
+        contents.shards.values().flat_map(|shard| &shard.payloads).map(|payload| payload.len() as u64).sum()
     }
 
     fn checkpoint(&self) -> Result<(), StateMachineError> {

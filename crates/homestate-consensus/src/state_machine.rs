@@ -75,7 +75,7 @@ pub trait StateMachine: Send + Sync + 'static {
         u64::MAX
     }
 
-    /// *Non-blocking.* The size of all shards, which sizes the WAL's spare files.
+    /// *Non-blocking.* The size of all shards, which sizes the WAL's spare files and an automatic repair.
     fn get_stored_bytes(&self) -> u64 {
         0
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, METADATA_SHARD, NodeId, NodeState, ShardId};
+use crate::{ClusterMap, METADATA_SHARD, NodeId, NodeState, RepairDeferral, ShardId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -26,9 +26,8 @@ pub struct ReplicaStatus {
     pub term: u64,
     pub leader: Option<NodeId>,
     pub last_index: u64,
-    /// That of the entry at `last_index`. It is not serialized, because peers of release fd4c218 decode this type.
-    #[serde(skip)]
-    pub last_term: Option<u64>,
+    /// That of the entry at `last_index`.
+    pub last_term: u64,
     pub applied_index: u64,
     /// The payload bytes in the log that are not yet truncated.
     pub log_bytes: u64,
@@ -78,6 +77,11 @@ pub struct NodeReport {
     /// The shortest of the recent WAL syncs.
     pub sync_latency_ms: u64,
     pub replicas: Vec<ReplicaStatus>,
+    /// The size of its shards. It is sampled only while a peer has been silent for half the repair delay.
+    pub stored_bytes: Option<u64>,
+    pub usable_disk_bytes: u64,
+    /// On the metadata leader: the silent nodes that it has not marked down.
+    pub repair_deferrals: BTreeMap<NodeId, RepairDeferral>,
 }
 
 /// The counts exclude the metadata group.
@@ -90,6 +94,7 @@ pub struct NodeStatus {
     /// Without witnesses.
     pub replica_count: usize,
     pub witness_count: usize,
+    pub repair_deferral: Option<RepairDeferral>,
     /// As in [`NodeReport`].
     pub clock_error_ms: Option<i64>,
     /// The version of the node's durable map, or 0 if it is down.
@@ -214,6 +219,7 @@ impl ClusterStatus {
                 memberships.entry(*member).or_default().push(leader);
             }
         }
+        let deferrals: BTreeMap<_, _> = reports.values().flat_map(|report| &report.repair_deferrals).collect();
         let build_node_status = |(&id, record): (&NodeId, &crate::NodeRecord)| {
             let (report, groups) = (reports.get(&id), memberships.get(&id).map_or(&[][..], Vec::as_slice));
             let replicas = report.map_or(&[][..], |report| &report.replicas);
@@ -232,6 +238,7 @@ impl ClusterStatus {
                 leader_count: data_replicas().filter(|replica| replica.role == ReplicaRole::Leader).count(),
                 replica_count: data_replicas().filter(|replica| !replica.is_witness).count(),
                 witness_count: data_replicas().filter(|replica| replica.is_witness).count(),
+                repair_deferral: deferrals.get(&id).filter(|_| report.is_none()).map(|deferral| (*deferral).clone()),
                 map_version: report.map_or(0, |report| report.map_version),
                 sync_latency_ms: report.map_or(0, |report| report.sync_latency_ms),
                 safe_to_stop: !may_be_in_leaderless_group

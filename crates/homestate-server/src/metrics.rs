@@ -110,16 +110,15 @@ pub(crate) async fn serve_metrics(State(node): State<Arc<Node>>) -> NodeResult<i
     let data_replicas = || report.replicas.iter().filter(|replica| replica.shard != METADATA_SHARD);
     let count =
         |is_match: fn(&ReplicaStatus) -> bool| data_replicas().filter(|replica| is_match(replica)).count() as u64;
-    let is_degraded = |replica: &ReplicaStatus| {
-        replica.role == ReplicaRole::Leader && replica.ready_voters.len() < replica.voters.len()
-    };
+    let is_degraded = |replica: &ReplicaStatus| replica.role == ReplicaRole::Leader && replica.is_under_replicated();
     let metadata_replica = report.replicas.iter().find(|replica| replica.shard == METADATA_SHARD);
     let metadata_log_index = metadata_replica.map_or(0, |replica| replica.last_index);
     let connections = node.connections.get_status();
     let samples = [
         ("connections", "Devices' sockets on this node, relayed or not", connections.count as u64),
         ("connection_limit", "The connections at which devices take turns", connections.max_count as u64),
-        ("replicas", "Shard replicas on this node", count(|_| true)),
+        ("replicas", "Shard replicas on this node, without witnesses", count(|replica| !replica.is_witness)),
+        ("witnesses", "Log-only replicas that vote in place of a silent node", count(|replica| replica.is_witness)),
         ("led_shards", "Shards that this node leads", count(|replica| replica.role == ReplicaRole::Leader)),
         ("leaderless_replicas", "Replicas that know no leader", count(|replica| replica.leader.is_none())),
         (
@@ -138,7 +137,7 @@ pub(crate) async fn serve_metrics(State(node): State<Arc<Node>>) -> NodeResult<i
             "How far the median wall clock is from cluster time, while that does not follow it",
             report.clock_error_ms.map_or(0, |error_ms| error_ms.unsigned_abs() / 1_000),
         ),
-        ("degraded_shards", "Led shards with a voter that is not caught up", count(is_degraded)),
+        ("degraded_shards", "Led shards with a missing or lagging replica", count(is_degraded)),
         ("raft_log_bytes", "Entries not yet truncated", data_replicas().map(|replica| replica.log_bytes).sum()),
         ("metadata_log_index", "Entries ever appended to the metadata group, on its replicas", metadata_log_index),
         ("wal_sync_milliseconds", "The shortest recent sync of the Raft log", report.sync_latency_ms),

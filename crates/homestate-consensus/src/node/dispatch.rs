@@ -150,7 +150,7 @@ impl Node {
                 let has_failed = self.has_repair_failed(shard, part);
                 self.context.reply(request_id, Ok(Reply::RepairFailed(has_failed)));
             }
-            Request::GetClusterStatus => self.start_collection(request_id),
+            Request::GetClusterStatus => self.start_collection(Some(request_id)),
             Request::RecreateGroup { shard, first_entry } => {
                 let result = self.recreate_group(shard, first_entry);
                 self.context.has_recreated_group |= result.is_ok();

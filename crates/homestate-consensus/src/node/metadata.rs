@@ -9,13 +9,11 @@ use std::{
     sync::Arc,
 };
 
-use super::{Message, Node, Output, Reply, RequestId, durable::encode_payload};
-use crate::{ClusterChange, ClusterMap, Error, METADATA_SHARD, NodeId, NodeState, Priority, Result};
+use super::{Message, Node, Output, Reply, RequestId, dead_nodes::Readiness, durable::encode_payload};
+use crate::{ClusterChange, ClusterMap, Error, METADATA_SHARD, NodeId, NodeState, Priority, Result, StateMachine};
 
 const CHANGE_TIMEOUT_MS: u64 = 10_000;
 const MAX_QUEUED_CHANGE_COUNT: usize = 4_096;
-/// The metadata leader marks a node down only after it has itself heard nothing for this many peer timeouts.
-const VERIFICATION_TIMEOUT_COUNT: u64 = 4;
 
 struct PendingChange {
     /// `None` for a change of the node's own.
@@ -33,8 +31,6 @@ pub(super) struct Metadata {
     queued: Vec<(NodeId, u64, ClusterChange)>,
     /// On the leader: the term and the requesters of the uncommitted entry.
     proposed: Option<(u64, Vec<(NodeId, u64)>)>,
-    /// On the leader: nodes that others report as silent, with the time until which each is monitored.
-    pub suspects: BTreeMap<NodeId, u64>,
     next_map_request_ms: u64,
     /// The peers that have not answered a map request.
     queried_peers: BTreeSet<NodeId>,
@@ -158,12 +154,10 @@ impl Node {
             return;
         }
         if let ClusterChange::MarkDown(node) = change {
-            let timeout_ms = VERIFICATION_TIMEOUT_COUNT * self.context.options.peer_timeout_ms;
-            let is_new = self.metadata.suspects.insert(node, self.context.get_now_ms() + 2 * timeout_ms).is_none();
-            self.context.has_membership_change |= is_new;
-            let peer = self.context.peers.table.get(&node);
-            if !peer.is_some_and(|peer| peer.is_monitored() && peer.silence_ms >= timeout_ms) {
-                return;
+            match self.dead_nodes.add_suspect(node, &mut self.context) {
+                Readiness::Unverified => return,
+                Readiness::NeedsSurvey => return self.start_collection(None),
+                Readiness::Ready => {}
             }
         }
         self.metadata.queued.push((from, change_id, change));
@@ -195,7 +189,11 @@ impl Node {
             map.create_lineage(context.generate_nonce());
         }
         for (node, change_id, change) in self.metadata.queued.drain(..) {
-            match map.apply_request(&change, |node| !context.peers.is_reachable(node)) {
+            let admission = match change {
+                ClusterChange::MarkDown(silent_node) => self.dead_nodes.check_repair(silent_node, &map, context),
+                _ => Ok(()),
+            };
+            match admission.and_then(|()| map.apply_request(&change, |node| !context.peers.is_reachable(node))) {
                 Ok(()) => requesters.push((node, change_id)),
                 Err(error) => context.send(node, Message::ChangeReply { change_id, result: Err(error) }),
             }
@@ -236,36 +234,18 @@ impl Node {
     }
 
     /// Requests the changes that nodes make by themselves.
-    pub(super) fn request_automatic_changes(&mut self) {
-        let (map, context) = (self.context.map.clone(), &mut self.context);
-        let now_ms = context.get_now_ms();
-        context.has_membership_change |= self.metadata.suspects.extract_if(.., |_, until| now_ms >= *until).count() > 0;
-        if self.metadata.iter_automatic_changes().any(|change| {
-            matches!(change, ClusterChange::MarkUp(_) | ClusterChange::MarkStarted(_) | ClusterChange::MarkDown(_))
-        }) {
-            return;
-        }
-        let mut changes = Vec::new();
-        if map.get_node_state(context.node) == Some(NodeState::Down) {
-            changes.push(ClusterChange::MarkUp(context.node));
+    pub(super) fn request_automatic_changes(&mut self, state_machine: &dyn StateMachine) {
+        let map = self.context.map.clone();
+        if map.get_node_state(self.context.node) == Some(NodeState::Down) {
+            self.request_change_once(ClusterChange::MarkUp(self.context.node));
         }
         let led = self.replicas.values().filter(|replica| replica.is_ready_leader()).map(|replica| replica.shard);
         let started: Vec<_> = led.filter(|shard| map.new_shards.contains_key(shard)).collect();
         if !started.is_empty() {
-            changes.push(ClusterChange::MarkStarted(started));
+            self.request_change_once(ClusterChange::MarkStarted(started));
         }
-        let has_spare_node = || {
-            let active = map.nodes.values().filter(|record| record.state == NodeState::Active);
-            active.count() > usize::from(map.replication_factor)
-        };
-        for (&node, peer) in &context.peers.table {
-            let is_silent = peer.is_monitored() && peer.silence_ms >= context.options.repair_delay_ms;
-            if is_silent && map.get_node_state(node) == Some(NodeState::Active) && has_spare_node() {
-                changes.push(ClusterChange::MarkDown(node));
-            }
-        }
-        for change in changes {
-            self.request_change(None, change);
+        for node in self.dead_nodes.tick(state_machine, &mut self.context) {
+            self.request_change(None, ClusterChange::MarkDown(node));
         }
     }
 }

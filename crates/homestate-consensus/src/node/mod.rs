@@ -8,6 +8,7 @@ mod adapter;
 mod admission;
 mod clock;
 mod context;
+mod dead_nodes;
 mod disk_space;
 mod dispatch;
 mod durable;
@@ -94,6 +95,7 @@ pub struct Node {
     repairs: repair::Repairs,
     fencing: fencing::Fencing,
     metadata: metadata::Metadata,
+    dead_nodes: dead_nodes::DeadNodes,
     lookups: BTreeMap<ShardId, routing::Lookup>,
     /// When each node's replacement as a leader was last passed on.
     replacements_ms: BTreeMap<NodeId, u64>,
@@ -163,6 +165,7 @@ impl Node {
             repairs: Default::default(),
             fencing: Default::default(),
             metadata: Default::default(),
+            dead_nodes: Default::default(),
             lookups: BTreeMap::new(),
             replacements_ms: BTreeMap::new(),
             collections: Default::default(),
@@ -233,7 +236,7 @@ impl Node {
             self.broadcast_leader_list();
             self.truncate_logs(&get_durable_index);
             self.query_orphans(&get_durable_index);
-            self.request_automatic_changes();
+            self.request_automatic_changes(state_machine);
             self.request_fencing_changes();
             self.report_replicated_shards();
             self.expire_foreign_peers();
@@ -399,7 +402,7 @@ impl Node {
 
     fn update_needed_peers(&mut self) {
         let context = &mut self.context;
-        let mut needed: BTreeSet<_> = self.metadata.suspects.keys().copied().collect();
+        let mut needed: BTreeSet<_> = self.dead_nodes.iter_suspects().collect();
         for replica in self.replicas.values() {
             needed.extend(replica.membership.iter_members().map(ReplicaId::get_node));
             if replica.leadership.is_some() {

@@ -21,7 +21,8 @@ pub(super) struct Collections {
 }
 
 struct Collection {
-    request_id: RequestId,
+    /// `None` for the survey that precedes an automatic repair.
+    request_id: Option<RequestId>,
     /// One for each attempt.
     nonces: Vec<u64>,
     reports: BTreeMap<NodeId, NodeReport>,
@@ -49,7 +50,7 @@ impl Replica {
             term: self.get_term(),
             leader: context.leaders.get(&self.shard).map(|leader| leader.node),
             last_index: self.get_last_position().index,
-            last_term: Some(self.get_last_position().term),
+            last_term: self.get_last_position().term,
             applied_index: self.applied_index,
             log_bytes: self.raft.get_log().total_bytes,
             voters: list_nodes(&self.membership.voters),
@@ -79,10 +80,16 @@ impl Node {
             clock_error_ms: context.clock.get_error_ms(),
             sync_latency_ms: context.wal.get_latency_ms(context.get_now_ms()),
             replicas: self.replicas.values().map(|replica| replica.build_status(context)).collect(),
+            stored_bytes: self.dead_nodes.get_stored_bytes(),
+            usable_disk_bytes: context.usable_disk_bytes,
+            repair_deferrals: self.dead_nodes.list_deferrals(),
         }
     }
 
-    pub(super) fn start_collection(&mut self, request_id: RequestId) {
+    pub(super) fn start_collection(&mut self, request_id: Option<RequestId>) {
+        if request_id.is_none() && self.collections.own.iter().any(|collection| collection.request_id.is_none()) {
+            return;
+        }
         let deadline_ms = self.context.get_now_ms() + COLLECTION_TIMEOUT_MS;
         let collection =
             Collection { request_id, nonces: Vec::new(), reports: BTreeMap::new(), next_attempt_ms: 0, deadline_ms };
@@ -135,12 +142,16 @@ impl Node {
             let nodes: Vec<_> =
                 map.nodes.keys().copied().filter(|node| !collection.reports.contains_key(node)).collect();
             if now_ms >= collection.deadline_ms || !nodes.iter().any(|node| context.peers.is_reachable(*node)) {
-                let mut reports: Vec<_> = std::mem::take(&mut collection.reports).into_values().collect();
+                let mut reports = std::mem::take(&mut collection.reports);
                 // A peer with an older map still passes on the report of a revoked node.
                 let revoked_nodes = map.list_revoked_nodes();
-                reports.retain(|report| !revoked_nodes.contains(&report.node));
-                let status = ClusterStatus::from_reports(&map, &reports);
-                context.reply(collection.request_id, Ok(Reply::ClusterStatus(status)));
+                reports.retain(|node, _| !revoked_nodes.contains(node));
+                if let Some(request_id) = collection.request_id {
+                    let status = ClusterStatus::from_reports(&map, &Vec::from_iter(reports.into_values()));
+                    context.reply(request_id, Ok(Reply::ClusterStatus(status)));
+                } else {
+                    self.dead_nodes.record_survey(reports, now_ms);
+                }
                 return false;
             }
             if now_ms >= collection.next_attempt_ms {

@@ -1,6 +1,7 @@
 //! The sans-I/O node under a seeded network, clocks and disks. All times are simulated.
 
 mod added_shards;
+mod automatic_repair;
 mod clock;
 mod damage;
 mod elasticity;

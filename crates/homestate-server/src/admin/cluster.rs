@@ -20,6 +20,8 @@ pub async fn get_cluster_status(State(node): State<Arc<Node>>) -> NodeResult<Jso
         up: status.up,
         leader_count: status.leader_count,
         replica_count: status.replica_count,
+        witness_count: status.witness_count,
+        repair_deferral: status.repair_deferral.map(|deferral| deferral.to_string()),
         zone: map.get_node(status.id).map(|info| info.zone.clone()).unwrap_or_default(),
         draining: status.state == NodeState::Draining,
         safe_to_stop: status.safe_to_stop,
@@ -81,7 +83,6 @@ pub async fn get_node_status(State(node): State<Arc<Node>>) -> NodeResult<Json<N
         active_household_count: node.households.count_active(),
         connection_count: connections.count,
         connections,
-        last_terms: replicas.iter().filter_map(|replica| replica.last_term).collect(),
         replicas,
     }))
 }

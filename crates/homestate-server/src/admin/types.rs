@@ -64,9 +64,13 @@ pub struct NodeSummary {
     pub up: bool,
     pub leader_count: usize,
     pub replica_count: usize,
+    /// The replicas that vote in place of a silent node, and store only the log. `replica_count` excludes them.
+    pub witness_count: usize,
+    /// Why the replicas of a silent node are not rebuilt on other nodes, although `repair_delay_ms` has passed.
+    pub repair_deferral: Option<String>,
     pub zone: String,
     pub draining: bool,
-    /// Every shard of the node is known to keep a quorum of caught-up voters without it.
+    /// Every shard of the node is known to keep a quorum of caught-up voters, and a majority of its copies, without it.
     pub safe_to_stop: bool,
     pub weight: u32,
     pub http_address: String,
@@ -108,9 +112,6 @@ pub struct NodeStatus {
     pub connections: ConnectionStatus,
     #[schemars(with = "Vec<serde_json::Map<String, serde_json::Value>>")]
     pub replicas: Vec<ReplicaStatus>,
-    /// For each of `replicas`, the term of its last entry.
-    #[serde(default)]
-    pub last_terms: Vec<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]

@@ -46,15 +46,15 @@ pub(super) async fn restore_stalled_shards(directory: &ClusterDirectory, args: &
     let reports = futures::future::join_all(nodes.iter().map(|(node, _)| client.get_node_status(*node))).await;
     let (mut up_nodes, mut replicas) = (Vec::new(), BTreeMap::<u32, Vec<(NodeId, ReplicaStatus)>>::new());
     for ((node, is_up), report) in nodes.into_iter().zip(reports) {
-        let mut report = match report {
+        let report = match report {
             Err(_) if !is_up || stalled_shards.is_empty() => continue,
             result => result.with_context(|| {
                 format!("node {node} is up and may have the most advanced replicas; make it reachable, or stop it")
             })?,
         };
         up_nodes.push(report.id);
-        report.replicas.iter_mut().zip(report.last_terms).for_each(|(replica, term)| replica.last_term = Some(term));
-        for replica in report.replicas.into_iter().filter(|replica| replica.role != ReplicaRole::Damaged) {
+        let has_state = |replica: &ReplicaStatus| replica.role != ReplicaRole::Damaged && !replica.is_witness;
+        for replica in report.replicas.into_iter().filter(has_state) {
             let has_quorum = replica.ready_voters.len() > replica.voters.len() / 2;
             stalled_shards.retain(|shard| *shard != replica.shard || !has_quorum);
             replicas.entry(replica.shard).or_default().push((report.id, replica));
@@ -184,19 +184,20 @@ mod tests {
 
     #[test]
     fn survivor_with_the_latest_log_is_selected() {
-        let select = |logs: [(Option<u64>, u64, u64); 2]| {
+        let select = |logs: [(u64, u64, u64); 2]| {
             let replicas = logs.map(|(last_term, last_index, applied_index)| {
                 let status = json!({
                     "shard": 0, "role": ReplicaRole::Follower, "term": 3, "last_index": last_index,
                     "applied_index": applied_index, "log_bytes": 0, "voters": [], "learners": [], "previous_voters": [],
                     "ready_voters": [], "is_changing_membership": false, "damaged_part_count": 0, "is_restoring": false,
-                    "is_moving_leadership": false,
+                    "is_moving_leadership": false, "witnesses": [], "is_witness": false, "target_count": 3,
+                    "last_term": last_term,
                 });
-                ReplicaStatus { last_term, ..serde_json::from_value(status).unwrap() }
+                serde_json::from_value::<ReplicaStatus>(status).unwrap()
             });
             select_survivor(&Vec::from_iter((1..).zip(replicas)))
         };
-        assert_eq!(select([(Some(2), 11, 9), (Some(2), 10, 10)]), Some(1));
-        assert_eq!(select([(Some(3), 10, 9), (Some(2), 20, 9)]), Some(1));
+        assert_eq!(select([(2, 11, 9), (2, 10, 10)]), Some(1));
+        assert_eq!(select([(3, 10, 9), (2, 20, 9)]), Some(1));
     }
 }

@@ -70,6 +70,17 @@ pub async fn show_status(cluster: ClusterArgs) -> Result<Output> {
                 "node {id} is at its connection limit: {evicted_count} evicted, {refused_count} refused since its start"
             )
         }));
+        lines.extend((node.witness_count > 0).then(|| {
+            format!(
+                "node {id} has {} witnesses, which vote in place of silent nodes and hold no data",
+                node.witness_count
+            )
+        }));
+        lines.extend(node.repair_deferral.as_ref().map(|reason| {
+            format!(
+                "the replicas of node {id} are not being rebuilt, because {reason}; draining the node rebuilds them"
+            )
+        }));
         lines.extend(node.different_settings.then(|| {
             format!("node {id} has other [webhooks] than the cluster, and sends none for the shards that it leads")
         }));

@@ -269,6 +269,7 @@ impl Context {
             last_sync_ms: self.wal.get_last_latency_ms(now_ms),
             sent_ms: now_ms,
             round_trip_ms: self.peers.round_trip_ms,
+            loss_count: self.peers.loss_count,
             lost_peer_bits: self.peers.lost_peer_bits,
             accepts_leadership: self.accepts_leadership(),
             disk_allowance_bytes: self.disk_allowance_bytes,
@@ -283,8 +284,8 @@ impl Context {
                 knows_leader: !self.leaders.is_empty(),
                 ..self.filter.build_identity(to)
             };
-            let header = self.peers.address_header(to, Header { identity, ..header });
             loop {
+                let header = self.peers.address_header(to, lane, Header { identity, ..header });
                 let rest = messages.split_off(count_packet_messages(&messages, self.options.max_message_bytes));
                 self.outputs.push(Output::Send { to, lane, packet: Packet { header, messages } });
                 messages = rest;

@@ -44,6 +44,12 @@ pub struct Header {
     pub echo_ms: Option<u64>,
     /// The median round trip to the sender's peers, once it is known.
     pub round_trip_ms: Option<u64>,
+    /// Counts the sender's live packets to the recipient from 1. It is 0 on another lane, and to a peer that is not known.
+    pub packet_number: u64,
+    /// How often the recipient's packets were recently lost on their way to the sender.
+    pub recipient_loss_count: u64,
+    /// The median of what the sender's peers report as its `recipient_loss_count`.
+    pub loss_count: u64,
     /// Bit `id % 64` is set for each peer that has been unreachable from the sender for a while.
     pub lost_peer_bits: u64,
     pub requests_heartbeats: bool,

@@ -20,6 +20,7 @@ mod lifecycle;
 mod membership;
 mod message;
 mod metadata;
+mod packet_loss;
 mod peers;
 mod planner;
 mod reconfiguration;
@@ -213,7 +214,7 @@ impl Node {
         self.update_health(state_machine);
         self.update_disk_allowances(state_machine);
         self.update_clock();
-        self.context.peers.update_network_health();
+        self.context.peers.update_network_health(now_ms);
         let mut active_shards = std::mem::take(&mut self.active_shards);
         while let Some(shard) = active_shards.pop_first() {
             if let Some(replica) = self.replicas.get_mut(&shard) {
@@ -262,6 +263,7 @@ impl Node {
         let is_slow = self.context.wal.get_latency_ms(self.context.get_now_ms()) > self.context.options.slow_sync_ms;
         let peers = &self.context.peers;
         let has_bad_network = peers.round_trip_ms > Some(self.context.options.slow_round_trip_ms)
+            || peers.loss_count > successor::MAX_LOSS_COUNT
             || peers.lost_peer_bits != 0
             || peers.is_own_port_closed;
         if is_slow || has_bad_network || health.is_disk_full || self.context.has_refused_repair {

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Header, Time, round_trip::RoundTrip};
+use super::{Header, Lane, Time, packet_loss::PacketLoss, round_trip::RoundTrip};
 use crate::{ClusterMap, NodeId, options::RECONNECT_TIMEOUT_COUNT};
 
 /// A peer that is not needed is forgotten after this many peer timeouts of silence.
@@ -30,6 +30,8 @@ pub(super) struct Peer {
     /// The peer's wall clock minus this node's monotonic clock.
     pub clock_offset_ms: Option<i64>,
     round_trip: RoundTrip,
+    packet_loss: PacketLoss,
+    sent_packet_count: u64,
     is_needed: bool,
     /// A peer is presumed reachable when monitoring begins.
     is_unreachable: bool,
@@ -47,6 +49,13 @@ pub(super) fn get_peer_bit(node: NodeId) -> u64 {
     1 << (node % 64)
 }
 
+/// One bad link of two says nothing about this node.
+fn find_lower_median(values: impl Iterator<Item = u64>) -> Option<u64> {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable();
+    values.get(values.len().saturating_sub(1) / 2).copied()
+}
+
 pub(super) struct Peers {
     pub table: BTreeMap<NodeId, Peer>,
     /// The last [`Peer::clock_offset_ms`] of this node and its peers, and of earlier peers while a step needs them.
@@ -58,6 +67,7 @@ pub(super) struct Peers {
     timeout_ms: u64,
     /// As in [`Header`], at the last tick.
     pub round_trip_ms: Option<u64>,
+    pub loss_count: u64,
     pub lost_peer_bits: u64,
     recent_round_trips_ms: [u64; SUSTAINED_TICK_COUNT],
 }
@@ -71,6 +81,7 @@ impl Peers {
             is_own_port_closed: false,
             timeout_ms,
             round_trip_ms: None,
+            loss_count: 0,
             lost_peer_bits: 0,
             recent_round_trips_ms: Default::default(),
         }
@@ -130,6 +141,11 @@ impl Peers {
         if peer.header.boot_id == header.boot_id {
             // A reordered packet must not hide a later map.
             header.map_version = header.map_version.max(peer.header.map_version);
+        } else {
+            peer.packet_loss = PacketLoss::default();
+        }
+        if header.packet_number > 0 {
+            peer.packet_loss.record_packet(header.packet_number, header.sent_ms, time.monotonic_ms);
         }
         let was_reachable = !peer.is_unreachable;
         if !was_reachable || peer.header.boot_id != header.boot_id {
@@ -193,12 +209,12 @@ impl Peers {
         self.recent_round_trips_ms.into_iter().min().unwrap_or(0)
     }
 
-    pub fn update_network_health(&mut self) {
+    pub fn update_network_health(&mut self, now_ms: u64) {
+        self.table.values_mut().for_each(|peer| peer.packet_loss.expire_losses(now_ms));
         let monitored = || self.table.iter().filter(|(_, peer)| peer.is_monitored());
-        let reachable = monitored().filter(|(_, peer)| !peer.is_unreachable);
-        let mut round_trips_ms: Vec<_> = reachable.filter_map(|(_, peer)| peer.round_trip.get_estimate_ms()).collect();
-        round_trips_ms.sort_unstable();
-        self.round_trip_ms = round_trips_ms.get(round_trips_ms.len().saturating_sub(1) / 2).copied();
+        let reachable = || monitored().map(|(_, peer)| peer).filter(|peer| !peer.is_unreachable);
+        self.round_trip_ms = find_lower_median(reachable().filter_map(|peer| peer.round_trip.get_estimate_ms()));
+        self.loss_count = find_lower_median(reachable().map(|peer| peer.header.recipient_loss_count)).unwrap_or(0);
         self.recent_round_trips_ms.rotate_right(1);
         self.recent_round_trips_ms[0] = self.round_trip_ms.unwrap_or(0);
         let lost = monitored().filter(|(_, peer)| peer.silence_ms >= LOST_TIMEOUT_COUNT * self.timeout_ms);
@@ -222,9 +238,15 @@ impl Peers {
     }
 
     /// Completes `header` with the fields that depend on the recipient.
-    pub fn address_header(&self, node: NodeId, header: Header) -> Header {
+    pub fn address_header(&mut self, node: NodeId, lane: Lane, header: Header) -> Header {
+        let packet_number = self.table.get_mut(&node).filter(|_| lane == Lane::Live).map_or(0, |peer| {
+            peer.sent_packet_count += 1;
+            peer.sent_packet_count
+        });
         let peer = self.table.get(&node);
         Header {
+            packet_number,
+            recipient_loss_count: peer.map_or(0, |peer| peer.packet_loss.get_count()),
             recipient_boot_id: peer.map_or(0, |peer| peer.header.boot_id),
             is_receiving: peer.is_none_or(|peer| !peer.is_monitored() || peer.silence_ms < self.timeout_ms),
             echo_ms: peer.and_then(|peer| peer.round_trip.get_echo_ms(header.sent_ms)),

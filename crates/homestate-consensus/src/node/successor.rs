@@ -3,8 +3,10 @@
 use super::{context::Context, peers::get_peer_bit, planner::MembershipPlanner, replica::Replica};
 use crate::{NodeId, ReplicaId};
 
-/// A leader's sync latency or round trip must be this many times a peer's to count as slow.
+/// A leader's sync latency, round trip or loss count must be this many times a peer's to count as slow.
 const SLOWNESS_RATIO: u64 = 4;
+/// A node with more recent [losses](super::packet_loss) is lossy.
+pub(super) const MAX_LOSS_COUNT: u64 = 6;
 
 pub(super) struct Successor {
     pub voter: ReplicaId,
@@ -55,9 +57,8 @@ struct Comparison {
 fn compare_health(leader: &Replica, node: NodeId, context: &Context) -> Comparison {
     let (peers, header) = (&context.peers, context.peers.get_header(node));
     let (slow_ms, slow_round_trip_ms) = (context.options.slow_sync_ms, context.options.slow_round_trip_ms);
-    let is_slower =
-        |own_ms: u64, other_ms: u64, slow_ms: u64| own_ms > slow_ms.max(other_ms.saturating_mul(SLOWNESS_RATIO));
-    let is_fast_enough = |own_ms: u64, other_ms: u64, slow_ms: u64| other_ms <= (slow_ms / 2).max(2 * own_ms);
+    let is_worse = |own: u64, other: u64, threshold: u64| own > threshold.max(other.saturating_mul(SLOWNESS_RATIO));
+    let is_good_enough = |own: u64, other: u64, threshold: u64| other <= (threshold / 2).max(2 * own);
 
     // Learners count, so that leadership does not return to a node whose cut link has caused a demotion.
     let members = || leader.membership.iter_members().map(ReplicaId::get_node);
@@ -70,16 +71,18 @@ fn compare_health(leader: &Replica, node: NodeId, context: &Context) -> Comparis
     });
     let own_round_trip_ms = peers.round_trip_ms.or(header.round_trip_ms).unwrap_or(0);
     let round_trip_ms = header.round_trip_ms.unwrap_or(own_round_trip_ms);
-    let has_good_network =
-        is_fast_enough(own_round_trip_ms, round_trip_ms, slow_round_trip_ms) && lost_count <= own_lost_count;
-    let has_better_network = is_slower(peers.get_sustained_round_trip_ms(), round_trip_ms, slow_round_trip_ms)
+    let has_good_network = is_good_enough(own_round_trip_ms, round_trip_ms, slow_round_trip_ms)
+        && is_good_enough(peers.loss_count, header.loss_count, MAX_LOSS_COUNT / 2)
+        && lost_count <= own_lost_count;
+    let has_better_network = is_worse(peers.get_sustained_round_trip_ms(), round_trip_ms, slow_round_trip_ms)
+        || is_worse(peers.loss_count, header.loss_count, MAX_LOSS_COUNT)
         || lost_count < own_lost_count && is_link_cut;
 
     let own_latency_ms = context.wal.get_latency_ms(context.get_now_ms());
     let (has_space, is_full) = (header.disk_allowance_bytes != Some(0), context.disk_allowance_bytes == Some(0));
     let is_healthy =
-        is_fast_enough(own_latency_ms, header.sync_latency_ms, slow_ms) && has_good_network && (has_space || is_full);
-    let is_urgent = is_slower(own_latency_ms, header.last_sync_ms, slow_ms)
+        is_good_enough(own_latency_ms, header.sync_latency_ms, slow_ms) && has_good_network && (has_space || is_full);
+    let is_urgent = is_worse(own_latency_ms, header.last_sync_ms, slow_ms)
         || has_better_network && is_healthy
         || context.usable_disk_bytes == 0 && is_full && has_space
         || !context.accepts_leadership();

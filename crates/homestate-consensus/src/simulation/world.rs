@@ -77,6 +77,10 @@ pub struct Network {
     pub lane_bytes_per_ms: Option<u64>,
     lanes_busy_until_ms: BTreeMap<(NodeId, NodeId, Lane), u64>,
     pub loss_share: f64,
+    /// The share of each node's packets that are lost, in addition.
+    pub node_loss_shares: BTreeMap<NodeId, f64>,
+    /// A packet that `node_loss_shares` selects arrives after this time instead, and its lane waits for it, as over TCP.
+    pub retransmission_delay_ms: Option<u64>,
     /// The share of packets of which a second copy arrives up to 3 s later.
     pub duplicate_share: f64,
     /// Links on which only queries and their replies arrive.
@@ -331,6 +335,11 @@ impl World {
         if self.network.blocked.contains(&(from, to)) || self.random.random_bool(self.network.loss_share) {
             return;
         }
+        if self.network.node_loss_shares.get(&from).is_some_and(|share| self.random.random_bool(*share)) {
+            let Some(delay_ms) = self.network.retransmission_delay_ms else { return };
+            let busy_until_ms = self.network.lanes_busy_until_ms.entry((from, to, lane)).or_default();
+            *busy_until_ms = (self.now_ms + delay_ms).max(*busy_until_ms);
+        }
         if let Some(packets) = self.network.delayed.get_mut(&(from, to)) {
             return packets.push(packet);
         }
@@ -346,11 +355,10 @@ impl World {
         }
         let node_delay_ms = self.network.node_delays_ms.get(&from).unwrap_or(&0);
         let delay_ms = 1 + node_delay_ms + self.random.random_range(0..=self.network.max_extra_delay_ms);
-        let transmission_ms = self.network.lane_bytes_per_ms.map_or(0, |bytes_per_ms| {
-            let busy_until_ms = self.network.lanes_busy_until_ms.entry((from, to, lane)).or_default();
-            *busy_until_ms = self.now_ms.max(*busy_until_ms) + length / bytes_per_ms;
-            *busy_until_ms - self.now_ms
-        });
+        let busy_until_ms = self.network.lanes_busy_until_ms.entry((from, to, lane)).or_default();
+        *busy_until_ms = self.now_ms.max(*busy_until_ms)
+            + self.network.lane_bytes_per_ms.map_or(0, |bytes_per_ms| length / bytes_per_ms);
+        let transmission_ms = *busy_until_ms - self.now_ms;
         self.schedule(delay_ms + transmission_ms, to, None, Event::Packet(from, packet));
     }
 

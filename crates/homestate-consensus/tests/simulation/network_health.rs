@@ -1,4 +1,4 @@
-//! Leadership leaves a node whose network is slow or cut, and hints follow a failover.
+//! Leadership leaves a node whose network is slow, lossy or cut, and hints follow a failover.
 
 use homestate_consensus::{
     ClusterChange, NodeId, Options, Priority,
@@ -12,14 +12,14 @@ fn list_leaders(world: &World) -> Vec<(NodeId, u64)> {
     (0..SHARD_COUNT).map(|shard| world.get_leader(shard)).map(|leader| (leader.node, leader.term)).collect()
 }
 
-/// Checks that `unhealthy` nodes lead nothing within 3 s, that no leader changes after that, and that the original
+/// Checks that `unhealthy` nodes lead nothing after `handover_ms`, that no leader changes after that, and that the original
 /// leaders return after the fault.
-fn check_handover(unhealthy: &[NodeId], start_fault: impl FnOnce(&mut World)) {
+fn check_handover(unhealthy: &[NodeId], handover_ms: u64, start_fault: impl FnOnce(&mut World)) {
     let mut world = World::start(1, 6, SHARD_COUNT, Options::default());
     let list_nodes = |world: &World| list_leaders(world).into_iter().map(|(node, _)| node).collect::<Vec<_>>();
     let original = list_nodes(&world);
     start_fault(&mut world);
-    world.run_for(3_000);
+    world.run_for(handover_ms);
     let leaders = list_leaders(&world);
     assert!(leaders.iter().all(|(node, _)| !unhealthy.contains(node)), "{leaders:?}");
     assert!((0..SHARD_COUNT).all(|shard| world.commit_entry(shard, 8) < 20));
@@ -27,22 +27,53 @@ fn check_handover(unhealthy: &[NodeId], start_fault: impl FnOnce(&mut World)) {
     assert_eq!(list_leaders(&world), leaders);
 
     world.network = Default::default();
-    world.run_for(2_000);
+    world.run_for(handover_ms + 2_000);
     world.wait_until_settled();
     assert_eq!(list_nodes(&world), original);
 }
 
 #[test]
 fn leadership_leaves_a_zone_whose_packets_are_delayed() {
-    check_handover(&[1, 4], |world| world.network.node_delays_ms.extend([(1, 200), (4, 200)]));
+    check_handover(&[1, 4], 3_000, |world| world.network.node_delays_ms.extend([(1, 200), (4, 200)]));
 }
 
 #[test]
 fn leadership_moves_to_the_zone_that_reaches_both_ends_of_a_cut_link() {
-    check_handover(&[1, 2, 4, 5], |world| {
+    check_handover(&[1, 2, 4, 5], 3_000, |world| {
         let links = [1, 4].into_iter().flat_map(|left| [2, 5].map(|right| [(left, right), (right, left)]));
         world.network.blocked.extend(links.flatten());
     });
+}
+
+#[test]
+fn leadership_leaves_a_node_that_is_cut_in_one_direction() {
+    for is_inbound in [false, true] {
+        let get_link = |peer| if is_inbound { (peer, 1) } else { (1, peer) };
+        check_handover(&[1], 3_000, |world| world.network.blocked.extend((2..=6).map(get_link)));
+    }
+    check_handover(&[1, 2], 3_000, |world| world.network.blocked.extend([(1, 2), (1, 5), (4, 2)]));
+}
+
+#[test]
+fn leadership_leaves_a_node_whose_packets_are_lost_or_retransmitted() {
+    for (loss_share, retransmission_delay_ms) in [(0.2, None), (0.5, None), (0.2, Some(200))] {
+        check_handover(&[1], 10_000, |world| {
+            world.network.node_loss_shares.insert(1, loss_share);
+            world.network.retransmission_delay_ms = retransmission_delay_ms;
+        });
+    }
+}
+
+#[test]
+fn uniformly_lossy_network_moves_no_leader() {
+    for loss_share in [0.02, 0.06, 0.15] {
+        let mut world = World::start(1, 6, SHARD_COUNT, Options::default());
+        let original = list_leaders(&world);
+        world.network.node_loss_shares.extend((1..=6).map(|node| (node, loss_share)));
+        world.network.retransmission_delay_ms = Some(200);
+        world.run_for(120_000);
+        assert_eq!(list_leaders(&world), original, "loss_share {loss_share}");
+    }
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use homestate_consensus::{
-    ClusterMap, METADATA_SHARD, NodeId, Options, Priority, ReplicaStatus, ShardId,
+    ClusterChange, ClusterMap, Leader, METADATA_SHARD, NodeId, Options, Priority, ReplicaStatus, ShardId,
     node::{Request, RequestId},
     simulation::{Disk, World, build_node_info},
 };
@@ -13,7 +13,7 @@ use rand::{Rng, seq::SliceRandom};
 #[derive(Default)]
 pub struct Load {
     /// By shard: when the wait began, and the requests that may end it.
-    waits: BTreeMap<ShardId, (u64, Vec<(NodeId, u64, RequestId)>)>,
+    waits: BTreeMap<ShardId, (u64, Vec<(Leader, RequestId)>)>,
     pub max_wait_ms: u64,
 }
 
@@ -29,12 +29,8 @@ impl Load {
                     (*since_ms, *attempts) = (world.now_ms, Vec::new());
                 }
                 for leader in world.list_leaders(shard) {
-                    if attempts.iter().all(|(node, term, _)| (*node, *term) != (leader.node, leader.term)) {
-                        attempts.push((
-                            leader.node,
-                            leader.term,
-                            world.propose(shard, leader, 8, Priority::Interactive),
-                        ));
+                    if attempts.iter().all(|(tried, _)| *tried != leader) {
+                        attempts.push((leader, world.propose(shard, leader, 8, Priority::Interactive)));
                     }
                 }
             }
@@ -167,7 +163,7 @@ fn survivors_of_a_zone_loss_recover_from_a_power_loss_of_all() {
         [1, 3, 4, 6].into_iter().for_each(|node| world.start_node(node));
         load.run_for(&mut world, 4_000);
         assert!(load.max_wait_ms <= 2_000, "seed {seed}: {} ms", load.max_wait_ms);
-        world.call(1, Request::ChangeCluster(homestate_consensus::ClusterChange::Read)).unwrap();
+        world.call(1, Request::ChangeCluster(ClusterChange::Read)).unwrap();
     }
 }
 

@@ -219,7 +219,7 @@ impl Consensus {
         *self.shared.faults.write() = faults;
     }
 
-    /// Hands over every leadership, for at most 2 seconds, and then stops.
+    /// Hands over every leadership and awaits the demotion of silent voters, for at most 2 seconds, and then stops.
     pub async fn shut_down(&self) {
         // An error means that the node has already stopped.
         let _ = self.submit_request(Request::Resign).await;

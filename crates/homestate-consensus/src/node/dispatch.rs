@@ -1,10 +1,10 @@
 //! Routes packets and requests to the module that handles them.
 
 use super::{
-    Header, Message, Node, Packet, RaftMessage, RaftMessageKind, Reply, Request, RequestId, context::Context,
-    replica::Replica, successor::select_successor,
+    Header, Membership, Message, Node, Packet, RaftMessage, RaftMessageKind, Reply, Request, RequestId,
+    context::Context, replica::Replica, successor::select_successor,
 };
-use crate::{Error, NodeId, Result, ShardId, peer_filter::PeerClass};
+use crate::{Error, NodeId, ReplicaId, Result, ShardId, peer_filter::PeerClass};
 
 const RESIGN_TIMEOUT_MS: u64 = 2_000;
 /// The end of the year 9999.
@@ -200,7 +200,8 @@ impl Node {
         }
     }
 
-    /// A resignation is complete when no led group has a voter that could take over.
+    /// A resignation is complete when no led group has a voter that could take over, and no group is about to demote a
+    /// silent voter, for which this node's next start would wait.
     pub(super) fn complete_resignations(&mut self) {
         if self.resignations.is_empty() {
             return;
@@ -208,7 +209,14 @@ impl Node {
         let context = &mut self.context;
         let can_transfer =
             |replica: &Replica| replica.leadership.is_some() && select_successor(replica, &[], context).is_some();
-        let (now_ms, is_done) = (context.get_now_ms(), !self.replicas.values().any(can_transfer));
+        let awaits_demotion = |replica: &Replica| {
+            let Membership { voters, previous_voters, .. } = &replica.membership;
+            let is_reachable = |voter: ReplicaId| context.peers.is_reachable(voter.get_node());
+            replica.membership.has_quorum(is_reachable)
+                && !voters.iter().chain(previous_voters).copied().all(is_reachable)
+        };
+        let is_done = !self.replicas.values().any(|replica| can_transfer(replica) || awaits_demotion(replica));
+        let now_ms = context.get_now_ms();
         for (request_id, _) in self.resignations.extract_if(.., |(_, deadline_ms)| is_done || now_ms >= *deadline_ms) {
             context.reply(request_id, Ok(Reply::Done));
         }

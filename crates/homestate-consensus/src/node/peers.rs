@@ -217,7 +217,11 @@ impl Peers {
         self.loss_count = find_lower_median(reachable().map(|peer| peer.header.recipient_loss_count)).unwrap_or(0);
         self.recent_round_trips_ms.rotate_right(1);
         self.recent_round_trips_ms[0] = self.round_trip_ms.unwrap_or(0);
-        let lost = monitored().filter(|(_, peer)| peer.silence_ms >= LOST_TIMEOUT_COUNT * self.timeout_ms);
+        let lost = monitored().filter(|(_, peer)| {
+            // A peer that receives nothing says so after one timeout.
+            peer.silence_ms >= LOST_TIMEOUT_COUNT * self.timeout_ms
+                || peer.is_unreachable && peer.unreachable_ms >= (LOST_TIMEOUT_COUNT - 1) * self.timeout_ms
+        });
         self.lost_peer_bits = lost.fold(0, |bits, (node, _)| bits | get_peer_bit(*node));
         let mut heard = self.table.values().filter(|peer| peer.silence_ms < self.timeout_ms);
         self.is_own_port_closed = heard.any(|peer| peer.header.is_recipient_port_closed);

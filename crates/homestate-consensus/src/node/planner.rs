@@ -4,7 +4,7 @@
 //! leaves two voters, the leader adds [witnesses](super::witness) if it has spare nodes. Otherwise the group moves toward
 //! its targets in the cluster map.
 
-use super::{Membership, context::Context, membership::MembershipChange, replica::Replica};
+use super::{Membership, context::Context, membership::MembershipChange, peers::get_peer_bit, replica::Replica};
 use crate::{NodeId, ReplicaId};
 
 /// A member is silent once it has been unreachable for this many peer timeouts.
@@ -27,7 +27,16 @@ impl<'a> MembershipPlanner<'a> {
     }
 
     fn is_unreachable_for(&self, node: NodeId, timeout_count: u64) -> bool {
-        self.context.peers.get_unreachable_ms(node) >= timeout_count * self.context.options.peer_timeout_ms
+        let (peers, replica) = (&self.context.peers, self.replica);
+        // A voter that another one reaches can still form a quorum with it.
+        let reaches_node = |voter: ReplicaId| {
+            voter != replica.id
+                && replica.is_member_ready(voter)
+                && peers.get_header(voter.get_node()).lost_peer_bits & get_peer_bit(node) == 0
+        };
+        let is_voter = || self.membership.voters.iter().any(|voter| voter.get_node() == node);
+        peers.get_unreachable_ms(node) >= timeout_count * self.context.options.peer_timeout_ms
+            && !(is_voter() && self.membership.iter_full_voters().any(reaches_node))
     }
 
     fn is_silent(&self, member: ReplicaId) -> bool {

@@ -65,10 +65,10 @@ fn compare_health(leader: &Replica, node: NodeId, context: &Context) -> Comparis
     let count_lost_members = |bits: u64| members().filter(|member| bits & get_peer_bit(*member) != 0).count();
     let (lost_count, own_lost_count) =
         (count_lost_members(header.lost_peer_bits), count_lost_members(peers.lost_peer_bits));
-    // By now every voter would have reported a dead node as lost.
-    let is_link_cut = members().any(|member| {
-        peers.table.get(&member).is_some_and(|peer| peer.silence_ms >= 3 * context.options.peer_timeout_ms)
-    });
+    // By now every voter would have reported a dead node as lost. A lossy node's links fail at random.
+    let is_link_cut = members()
+        .filter_map(|member| peers.table.get(&member))
+        .any(|peer| peer.silence_ms >= 3 * context.options.peer_timeout_ms && peer.header.loss_count <= MAX_LOSS_COUNT);
     let own_round_trip_ms = peers.round_trip_ms.or(header.round_trip_ms).unwrap_or(0);
     let round_trip_ms = header.round_trip_ms.unwrap_or(own_round_trip_ms);
     let has_good_network = is_good_enough(own_round_trip_ms, round_trip_ms, slow_round_trip_ms)

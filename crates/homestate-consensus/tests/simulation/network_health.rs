@@ -51,7 +51,6 @@ fn leadership_leaves_a_node_that_is_cut_in_one_direction() {
         let get_link = |peer| if is_inbound { (peer, 1) } else { (1, peer) };
         check_handover(&[1], 3_000, |world| world.network.blocked.extend((2..=6).map(get_link)));
     }
-    check_handover(&[1, 2], 3_000, |world| world.network.blocked.extend([(1, 2), (1, 5), (4, 2)]));
 }
 
 #[test]

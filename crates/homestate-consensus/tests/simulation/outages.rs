@@ -212,3 +212,17 @@ fn thousands_of_shards_reconfigure_at_once() {
     assert_eq!(protected.count(), SHARD_COUNT as usize + 1);
     assert!(entry_count <= 6 * u64::from(SHARD_COUNT) && write_count <= 1_000);
 }
+
+#[test]
+fn graceful_restart_right_after_a_loss_waits_for_the_demotion() {
+    for (node_count, restarted) in [3, 4].into_iter().flat_map(|count| [(count, 1), (count, 3)]) {
+        let mut world = start_world(1, node_count, 6, 3, 8);
+        world.kill_node(2);
+        world.run_for(2);
+        world.call(restarted, Request::Resign).unwrap();
+        world.kill_node(restarted);
+        world.start_node(restarted);
+        world.run_for(3_000);
+        assert_eq!(world.get_status().stalled_shards, [0; 0], "node {restarted} of {node_count}");
+    }
+}

@@ -300,3 +300,12 @@ fn group_that_is_recreated_on_a_witness_starts_empty() {
     state_machine.checkpoint().unwrap();
     assert_eq!(state_machine.get_payloads(0)[0], "restored");
 }
+
+#[test]
+fn voter_that_another_voter_reaches_is_not_demoted() {
+    let (mut world, [leader, follower, _]) = start_world(3, Options::default());
+    world.network.blocked.insert((leader, follower));
+    world.run_for(10_000);
+    world.cut_power(leader);
+    assert!(world.commit_entry(0, 8) < 1_000);
+}

@@ -17,7 +17,12 @@ use tokio::time::timeout;
 use super::{Done, backup_types::*, command::begin_archive_command};
 use crate::{
     Node, NodeError, NodeResult,
-    archive::{ArchivePhase, NodeArchive, is_same_location, open_repository, watch_location},
+    archive::{
+        ArchivePhase, NodeArchive, abandon_effects, complete_lineage, confirm_register, decode_lineage_id,
+        end_outdated_session, get_cluster_archive, get_running_archive, has_lineage_record, has_sealed_directory,
+        insert_lineage_record, is_same_location, may_lack_enrollments, open_repository, read_archive_setting,
+        record_webhook_secrets, set_sealed_directory, watch_location,
+    },
     http::JsonBody,
 };
 
@@ -27,7 +32,7 @@ const REACHABILITY_TIMEOUT: Duration = Duration::from_secs(6);
 const WAIVER_READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub async fn get_archive_status(State(node): State<Arc<Node>>) -> NodeResult<Json<ArchiveStatus>> {
-    let setting = node.read_archive_setting().await;
+    let setting = read_archive_setting(&node).await;
     let phase = setting.as_ref().map(|setting| setting.phase);
     Ok(Json(ArchiveStatus {
         last_archive_id: setting.as_ref().map(|setting| setting.id),
@@ -35,8 +40,8 @@ pub async fn get_archive_status(State(node): State<Arc<Node>>) -> NodeResult<Jso
         restoring: phase.is_some_and(ArchivePhase::is_restoring),
         replaced: phase == Some(ArchivePhase::Replaced),
         drill: phase.is_some_and(ArchivePhase::is_drill),
-        has_sealed_directory: node.has_sealed_directory(),
-        may_lack_enrollments: node.may_lack_enrollments(),
+        has_sealed_directory: has_sealed_directory(&node),
+        may_lack_enrollments: may_lack_enrollments(&node),
     }))
 }
 
@@ -47,8 +52,8 @@ pub(super) async fn select_backup_archive(
     repository: &Repository,
     request: &StartBackup,
 ) -> NodeResult<Option<u64>> {
-    node.read_archive_setting().await;
-    let (cluster, mut location) = (node.get_cluster_archive(), &request.location);
+    read_archive_setting(node).await;
+    let (cluster, mut location) = (get_cluster_archive(node), &request.location);
     if !matches!(cluster.check_not_final(), Err(RegisterRefusal::Replaced)) {
         cluster.check_changeable()?;
     }
@@ -65,8 +70,8 @@ pub(super) async fn select_backup_archive(
     }
     // A backup that changes no archive needs no metadata group.
     if let Some(setting) = running.filter(|_| !request.move_archive) {
-        if setting.has_location(location) && !node.has_lineage_record() {
-            node.confirm_register(repository, setting).await?;
+        if setting.has_location(location) && !has_lineage_record(node) {
+            confirm_register(node, repository, setting).await?;
         }
         let register = repository.read_register().await?;
         if is_archive_location(&cluster, &register) {
@@ -79,9 +84,9 @@ pub(super) async fn select_backup_archive(
     let host = NodeArchive::new(node, Some(begin_archive_command(node, headers).await?));
     if cluster.setting.is_none() {
         // Emptied disks have lost a later lineage, which the cluster directory still has.
-        node.insert_lineage_record(request.lineage_id.unwrap_or(cluster.lineage_id)).await?;
+        insert_lineage_record(node, request.lineage_id.unwrap_or(cluster.lineage_id)).await?;
     }
-    node.record_webhook_secrets().await?;
+    record_webhook_secrets(node).await?;
     if !request.move_archive {
         return procedures::begin_backup(&host, location).await;
     }
@@ -91,7 +96,7 @@ pub(super) async fn select_backup_archive(
 
 /// Fails unless the cluster can close its archive, if it has one.
 pub(super) async fn check_archive_reachable(node: &Node) -> NodeResult<()> {
-    let Some(setting) = node.get_running_archive() else { return Ok(()) };
+    let Some(setting) = get_running_archive(node) else { return Ok(()) };
     let opening = async {
         let repository = open_repository(&setting.location).await?;
         repository.check_mounted().await?;
@@ -99,8 +104,8 @@ pub(super) async fn check_archive_reachable(node: &Node) -> NodeResult<()> {
         NodeResult::Ok(repository)
     };
     let cause = match timeout(REACHABILITY_TIMEOUT, opening).await {
-        Ok(Ok(repository)) if !node.has_lineage_record() => {
-            return node.confirm_register(&repository, &setting).await.map(drop);
+        Ok(Ok(repository)) if !has_lineage_record(node) => {
+            return confirm_register(node, &repository, &setting).await.map(drop);
         }
         Ok(Ok(_)) => return Ok(()),
         Ok(Err(error)) => error.to_string(),
@@ -144,34 +149,34 @@ pub async fn abandon_shard_effects(
     let (name, task_node) = (format!("abandon {shard} {}", lineage.id), node.clone());
     let task = async move {
         let node = &task_node;
-        if node.decode_lineage_id(&node.read_cluster_map().await?.records) != lineage.id {
+        if decode_lineage_id(node, &node.read_cluster_map().await?.records) != lineage.id {
             return Err(NodeError::Conflict("another command has begun a lineage".to_owned()));
         }
-        node.abandon_effects(shard, || true).await?;
-        node.end_outdated_session(shard).await.map(|()| BackupProgress::default())
+        abandon_effects(node, shard, || true).await?;
+        end_outdated_session(node, shard).await.map(|()| BackupProgress::default())
     };
     node.backup_tasks.poll_progress(name, task).await
 }
 
-pub async fn complete_lineage(
+pub async fn complete_abandonment(
     State(node): State<Arc<Node>>,
     JsonBody(lineage): JsonBody<NewLineage>,
 ) -> NodeResult<Json<Done>> {
-    node.complete_lineage(Some(lineage.id)).await.map(|()| Json(Done {}))
+    complete_lineage(&node, Some(lineage.id)).await.map(|()| Json(Done {}))
 }
 
-pub async fn set_sealed_directory(
+pub async fn put_sealed_directory(
     State(node): State<Arc<Node>>,
     Extension(command): Extension<CommandId>,
     JsonBody(sealed): JsonBody<SealedDirectory>,
 ) -> NodeResult<Json<Done>> {
-    node.set_sealed_directory(command, &sealed).await.map(|()| Json(Done {}))
+    set_sealed_directory(&node, command, &sealed).await.map(|()| Json(Done {}))
 }
 
 /// Activates the archive of `plan` if every shard is uploaded. Otherwise the missing ones upload themselves.
 pub(super) async fn complete_archive_start(node: &Node, repository: &Repository, plan: &BackupPlan) -> NodeResult<()> {
     let Some(setting) = super::backup::require_archive(node, plan).await? else { return Ok(()) };
-    let is_prepared = node.confirm_register(repository, &setting).await?.state == ArchiveState::Prepared;
+    let is_prepared = confirm_register(node, repository, &setting).await?.state == ArchiveState::Prepared;
     if is_prepared || setting.phase != ArchivePhase::Running {
         let host = NodeArchive::new(node, None);
         let cluster = watch_location(Some(setting.location), procedures::follow_register(&host)).await?;

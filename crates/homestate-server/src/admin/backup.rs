@@ -22,7 +22,9 @@ use super::{
 use crate::{
     Node, NodeError, NodeResult,
     archive::{
-        ArchiveSetting, NodeShard, is_same_location, open_repository, open_responsive_repository, watch_location,
+        ArchiveSetting, NodeShard, encode_cluster_state, end_outdated_session, get_cluster_archive, get_cluster_id,
+        get_first_lineage_id, is_same_location, open_repository, open_responsive_repository, read_archive_setting,
+        watch_location, write_archive_summary,
     },
     http::JsonBody,
 };
@@ -40,7 +42,7 @@ pub async fn start_backup(
     let archive = select_backup_archive(&node, &headers, &repository, &request).await?;
     let backup = repository.allocate_backup_id(SystemClock.get_wall_time_ms()).await?;
     if let Some(archive_id) = archive {
-        node.write_archive_summary(&repository, archive_id).await?;
+        write_archive_summary(&node, &repository, archive_id).await?;
     }
     let (StartBackup { location, full, .. }, shard_count) = (request, node.consensus.get_cluster_map().shard_count);
     Ok(Json(BackupPlan { location, backup, shard_count, archive, full, ..BackupPlan::default() }))
@@ -79,7 +81,7 @@ pub async fn back_up_shard(
             (open_repository(&plan.location).await?, NodeShard::acquire(&task_node, shard).await?);
         task_node.check_serving(shard)?;
         match require_archive(&task_node, &plan).await? {
-            Some(_) => task_node.end_outdated_session(shard).await?,
+            Some(_) => end_outdated_session(&task_node, shard).await?,
             // A manifest without a session would end the replay of an archive that has started here since.
             None if repository.read_register().await?.get_open().is_some() => {
                 return Err(NodeError::Conflict("an archive has started at the location; start again".to_owned()));
@@ -96,7 +98,7 @@ pub async fn back_up_shard(
 pub(super) async fn require_archive(node: &Node, plan: &BackupPlan) -> NodeResult<Option<ArchiveSetting>> {
     let Some(id) = plan.archive else { return Ok(None) };
     let setting = match node.get_archive_setting().filter(|setting| setting.id >= id) {
-        None => node.read_archive_setting().await,
+        None => read_archive_setting(node).await,
         current => current,
     };
     let setting = setting.filter(|setting| setting.id == id && setting.phase.is_archiving());
@@ -115,7 +117,7 @@ pub async fn complete_backup(
     let watched_location = Some(plan.location.clone());
     let task = async move {
         let (node, repository) = (task_node, open_repository(&plan.location).await?);
-        let (cluster, (version, state)) = (node.get_cluster_id().await?, node.encode_cluster_state()?);
+        let (cluster, (version, state)) = (get_cluster_id(&node).await?, encode_cluster_state(&node)?);
         repository.write_cluster_state(cluster, version, state.clone()).await?;
         let summary = repository.complete_backup(cluster, plan.backup, plan.shard_count, state).await?;
         let BackupSummary { household_count, missed_shards, damaged_households: mut skipped_households, .. } = summary;
@@ -142,7 +144,7 @@ pub async fn prune_backups(
     let (name, task_node) = (format!("prune {body:?}"), node.clone());
     let watched_location = Some(body.location.clone());
     let task = async move {
-        let (repository, cluster) = (open_repository(&body.location).await?, task_node.get_cluster_id().await?);
+        let (repository, cluster) = (open_repository(&body.location).await?, get_cluster_id(&task_node).await?);
         repository.prune_verified_backups(cluster, body.keep_count, &task_node.config.data_directory).await?;
         Ok(BackupProgress::default())
     };
@@ -170,7 +172,7 @@ pub async fn verify_shard(
             repository.read_restore_summary(ReplayOptions { backup: body.backup, allows_gaps: false }).await?;
             repository.read_owner().await?;
         }
-        let cluster = node.get_cluster_archive();
+        let cluster = get_cluster_archive(&node);
         let is_archive = match &cluster.setting {
             Some(setting) => {
                 !setting.phase.is_drill() && is_same_location(&repository, &body.location, &setting.location).await
@@ -180,7 +182,7 @@ pub async fn verify_shard(
         let replica = is_archive.then_some(&node.storage);
         let report = repository.verify_shard(body.shard, body.backup, replica, &node.config.data_directory).await?;
         let lineage_id =
-            body.lineage_id.unwrap_or(if is_archive { cluster.lineage_id } else { node.get_first_lineage_id() });
+            body.lineage_id.unwrap_or(if is_archive { cluster.lineage_id } else { get_first_lineage_id(&node) });
         let (register, _) =
             read_restorable_register(&repository, &body.location, lineage_id, body.known_archive.as_ref()).await?;
         let cause = register.require_restorable(lineage_id).err().map(|refusal| refusal.to_string());

@@ -20,7 +20,7 @@ use serde::Serialize;
 use super::backup_types::*;
 use crate::{
     Node, NodeError, NodeResult,
-    archive::{open_repository, watch_location},
+    archive::{get_first_lineage_id, open_repository, watch_location},
     http::JsonBody,
 };
 
@@ -50,7 +50,7 @@ pub async fn export_household(
             Some(setting) => setting.has_location(&location),
             // The cluster awaits its restore.
             None => {
-                let lineage_id = body.lineage_id.unwrap_or(node.get_first_lineage_id());
+                let lineage_id = body.lineage_id.unwrap_or(get_first_lineage_id(node));
                 repository.read_register().await?.require_restorable(lineage_id).is_ok()
             }
         };

@@ -30,7 +30,9 @@ use crate::{
     Node, NodeError, NodeResult,
     archive::{
         ArchivePhase, ArchiveSetting, ClusterState, LEASE_DURATION, NodeArchive, NodeShard, PING_TIMEOUT,
-        open_repository, open_responsive_repository, watch_location,
+        complete_lineage, end_outdated_session, get_cluster_archive, get_cluster_id, get_first_lineage_id,
+        inherit_records, open_repository, open_responsive_repository, read_archive_setting, succeed_cluster,
+        watch_location,
     },
     http::JsonBody,
 };
@@ -67,7 +69,7 @@ pub async fn start_restore(
         node.consensus.change_cluster(ClusterChange::SetShardCount(shard_count)).await?;
     }
     if archive.is_some() || is_passive {
-        node.inherit_records(&records).await?;
+        inherit_records(&node, &records).await?;
     }
     tracing::warn!(backup = summary.id, ?household, "the operator started a restore");
     Ok(Json(BackupPlan {
@@ -95,7 +97,7 @@ async fn begin_whole_restore(
 ) -> NodeResult<Option<u64>> {
     let command = begin_archive_command(node, headers).await?;
     let host = NodeArchive::new(node, Some(command)).with_restored_records(records.clone());
-    let (cluster_id, cluster) = (node.get_cluster_id().await?, node.get_cluster_archive());
+    let (cluster_id, cluster) = (get_cluster_id(node).await?, get_cluster_archive(node));
     if source.read_owner().await?.1 != Some(cluster_id) && source.is_former_owner(cluster_id).await? {
         // A restore changes no household that the cluster has, and the next backup would supersede the newer ones.
         return Err(homestate_backup::RegisterRefusal::Replaced.into());
@@ -117,7 +119,7 @@ async fn begin_whole_restore(
         ));
     }
     archive.check_ownership(cluster_id).await?;
-    node.succeed_cluster(records).await?;
+    succeed_cluster(node, records).await?;
     procedures::begin_lineage_restore(&host, archive_location, lineage).await.map(Some)
 }
 
@@ -130,7 +132,7 @@ async fn claim_location(
     records: &Records,
 ) -> NodeResult<Option<u64>> {
     let (cluster_id, lineage_id) =
-        (node.get_cluster_id().await?, request.lineage_id.unwrap_or(node.get_first_lineage_id()));
+        (get_cluster_id(node).await?, request.lineage_id.unwrap_or(get_first_lineage_id(node)));
     let (register, migration) =
         read_restorable_register(source, &request.location, lineage_id, request.known_archive.as_ref()).await?;
     let record = register.require_restorable(lineage_id).map_err(|refusal| {
@@ -148,7 +150,7 @@ async fn claim_location(
                     .to_owned(),
             ));
         }
-        node.succeed_cluster(records).await?;
+        succeed_cluster(node, records).await?;
     }
     if let Some((empty_register, record)) = migration {
         source.append_record(&empty_register, record).await?;
@@ -199,7 +201,7 @@ pub async fn check_shard_restore(
                 ));
             }
             let (repository, cluster) =
-                (open_responsive_repository(&body.location).await?, node.get_cluster_id().await?);
+                (open_responsive_repository(&body.location).await?, get_cluster_id(node).await?);
             repository
                 .check_shard_restore(cluster, shard, body.backup, &node.storage, &node.config.data_directory)
                 .await?;
@@ -229,18 +231,18 @@ pub async fn restore_shard(
             (Some(household), _) if household.shard != shard => RestoreReport::default(),
             (Some(household), _) => {
                 node.check_household_id(household).and(node.check_serving(shard))?;
-                let is_archive = is_archive_location(&node.get_cluster_archive(), &repository.read_register().await?);
+                let is_archive = is_archive_location(&get_cluster_archive(&node), &repository.read_register().await?);
                 let kind = if is_archive { SourceKind::Archive } else { SourceKind::Passive };
                 let report = repository.restore_household(&target, household, kind, options).await?;
                 record_losses(&node, shard, Some(household), &report).await.map(|()| report)?
             }
             (None, setting) if setting.is_some() || plan.is_passive => {
                 let phase = if setting.is_some() { ArchivePhase::Restoring } else { ArchivePhase::RestoringDrill };
-                if plan.is_passive && node.read_archive_setting().await.is_none_or(|setting| setting.phase != phase) {
+                if plan.is_passive && read_archive_setting(&node).await.is_none_or(|setting| setting.phase != phase) {
                     return Err(NodeError::Conflict("the restore has ended; start again".to_owned()));
                 }
                 let kind = if plan.is_passive { SourceKind::Passive } else { SourceKind::Archive };
-                node.end_outdated_session(shard).await?;
+                end_outdated_session(&node, shard).await?;
                 let report = repository.restore_shard(&target, kind, options).await?;
                 record_losses(&node, shard, None, &report).await?;
                 resume_shard(&node, &target, shard, setting.as_ref()).await.map(|()| report)?
@@ -334,7 +336,7 @@ pub async fn complete_restore(
 ) -> NodeResult<Json<Done>> {
     require_archive(&node, &plan).await?;
     if plan.is_passive {
-        node.complete_lineage(None).await?;
+        complete_lineage(&node, None).await?;
     }
     if plan.archive.is_some() || plan.is_passive {
         procedures::complete_restore(&NodeArchive::new(&node, None), plan.archive).await?;

@@ -9,7 +9,7 @@ use homestate_core::{HouseholdId, system::SystemValue};
 use serde::{Deserialize, Serialize};
 
 use super::{Done, backup_types::*};
-use crate::{Node, NodeError, NodeResult, http::JsonBody};
+use crate::{Node, NodeError, NodeResult, archive::record_lost_enrollments, http::JsonBody};
 
 #[derive(Default, Serialize, Deserialize)]
 struct Losses {
@@ -39,7 +39,7 @@ pub(super) async fn record_losses(
     let has_losses = !report.gaps.is_empty() || !report.skipped_households.is_empty();
     // A household that returns without a gap has its whole log.
     if has_losses || household.is_none() && report.snapshot_count > 0 {
-        node.record_lost_enrollments().await?;
+        record_lost_enrollments(node).await?;
     }
     if !has_losses {
         return Ok(());

@@ -25,7 +25,8 @@ use super::{
 use crate::{
     Node, NodeError, NodeResult,
     archive::{
-        ArchiveSetting, ClusterState, NodeArchive, NodeShard, open_repository, open_responsive_repository,
+        ArchiveSetting, ClusterState, NodeArchive, NodeShard, decode_lineage_id, get_cluster_id, get_running_archive,
+        join_lineage, open_repository, open_responsive_repository, recover_cluster_id, recover_settings,
         watch_location,
     },
     http::JsonBody,
@@ -78,7 +79,7 @@ async fn check_recovery_location(
     repository: &Repository,
     allows_gaps: bool,
 ) -> NodeResult<Option<String>> {
-    let (cluster, known_count) = (node.get_cluster_id().await?, node.read_cluster_map().await?.shard_count);
+    let (cluster, known_count) = (get_cluster_id(node).await?, node.read_cluster_map().await?.shard_count);
     // The new generation would fence the shard of the cluster that has the location now.
     repository.check_ownership(cluster).await?;
     let shard_count = repository.count_shards().await?;
@@ -94,7 +95,7 @@ pub async fn check_location_owner(
     State(node): State<Arc<Node>>,
     JsonBody(BackupLocation { location }): JsonBody<BackupLocation>,
 ) -> NodeResult<Json<BackupProgress>> {
-    open_responsive_repository(&location).await?.check_ownership(node.get_cluster_id().await?).await?;
+    open_responsive_repository(&location).await?.check_ownership(get_cluster_id(&node).await?).await?;
     Ok(Json(BackupProgress { done: true, ..BackupProgress::default() }))
 }
 
@@ -103,7 +104,7 @@ pub async fn check_location_owner(
 async fn reconcile_archive(node: &Node, body: &RecoverShard) -> NodeResult<Option<ArchiveSetting>> {
     let (host, mut known) = (NodeArchive::new(node, None), Vec::from_iter(body.known_archive.clone()));
     if let Some(location) = &body.location {
-        node.recover_cluster_id(location).await?;
+        recover_cluster_id(node, location).await?;
         known.extend(adopt_missed_archive(node, &host, location, body).await?);
     }
     node.read_cluster_map().await?;
@@ -158,9 +159,9 @@ async fn adopt_missed_archive(
     match missed {
         Some(record) if record.home == register.home => {
             // A shard that serves would otherwise overwrite the archive's settings with those of the surviving map.
-            node.recover_settings(&repository, body.allow_gaps).await?;
+            recover_settings(node, &repository, body.allow_gaps).await?;
             if cluster.lineage_id != lineage_id {
-                node.join_lineage(lineage_id, &state.map(|state| state.records).unwrap_or_default()).await?;
+                join_lineage(node, lineage_id, &state.map(|state| state.records).unwrap_or_default()).await?;
                 cluster = host.read_cluster().await?;
             }
             let setting = procedures::adopt_record(&cluster, record, location)?;
@@ -171,7 +172,7 @@ async fn adopt_missed_archive(
         }
         Some(record) if record.state != ArchiveState::Closed => Err(RegisterRefusal::Copy(record.home.clone()).into()),
         _ => {
-            let state = state.filter(|state| node.decode_lineage_id(&state.records) == lineage_id);
+            let state = state.filter(|state| decode_lineage_id(node, &state.records) == lineage_id);
             let stored =
                 state.and_then(|state| state.get_archive_setting()).filter(|stored| stored.phase.is_archiving());
             Ok(stored.map(|stored| ArchiveRecord { id: stored.id, location: stored.location, has_register: true }))
@@ -185,7 +186,7 @@ pub async fn recover_metadata(
     JsonBody(body): JsonBody<RecoverShard>,
 ) -> NodeResult<Json<BackupProgress>> {
     let (name, task_node) = (format!("recover metadata {body:?}"), node.clone());
-    let watched_location = body.location.clone().or_else(|| Some(node.get_running_archive()?.location));
+    let watched_location = body.location.clone().or_else(|| Some(get_running_archive(&node)?.location));
     let task = async move {
         let node = &task_node;
         let archive = reconcile_archive(node, &body).await?;
@@ -195,7 +196,7 @@ pub async fn recover_metadata(
         let recovery = async {
             let repository = open_repository(location).await?;
             let gap = check_recovery_location(node, &repository, body.allow_gaps).await?;
-            node.recover_settings(&repository, body.allow_gaps).await.map(|()| gap)
+            recover_settings(node, &repository, body.allow_gaps).await.map(|()| gap)
         };
         let gap = watch_archive(node, archive.as_ref(), recovery).await?;
         Ok(BackupProgress { gaps: Vec::from_iter(gap), ..BackupProgress::default() })
@@ -237,7 +238,7 @@ pub async fn recover_shard(
     JsonBody(body): JsonBody<RecoverShard>,
 ) -> NodeResult<Json<BackupProgress>> {
     let (name, task_node) = (format!("recover {shard} {body:?}"), node.clone());
-    let watched_location = body.location.clone().or_else(|| Some(node.get_running_archive()?.location));
+    let watched_location = body.location.clone().or_else(|| Some(get_running_archive(&node)?.location));
     let task = async move {
         let node = &task_node;
         let phase = node.storage.get_shard_status(shard).phase;
@@ -253,7 +254,7 @@ pub async fn recover_shard(
             recover_households(node, &target, shard, location.map(|location| (location, kind)), options).await?;
         let resumption = async {
             if let Some(location) = archive.as_ref().map(|archive| &archive.location).or(location) {
-                node.recover_settings(&open_repository(location).await?, body.allow_gaps).await?;
+                recover_settings(node, &open_repository(location).await?, body.allow_gaps).await?;
             }
             resume_shard(node, &target, shard, archive.as_ref()).await
         };

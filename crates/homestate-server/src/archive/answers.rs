@@ -10,7 +10,10 @@ use homestate_consensus::ShardId;
 use homestate_core::{HouseholdId, restore::ArchiveProgress};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::ArchivePhase;
+use super::{
+    ArchivePhase, is_shard_archived,
+    setting::{get_archive_phase, get_running_archive, write_commanded_settings},
+};
 use crate::{Node, NodeError, NodeResult};
 
 /// Below the timeout of a client's attempt.
@@ -33,21 +36,12 @@ fn build_outage_error() -> NodeError {
 impl Node {
     /// Reports whether answers wait for an archive, by this node's cluster map.
     pub(crate) fn has_active_archive(&self) -> bool {
-        self.get_archive_phase().is_some_and(|phase| phase.is_archiving() || phase == ArchivePhase::Replaced)
-    }
-
-    fn check_not_replaced(&self) -> NodeResult<()> {
-        match self.get_archive_phase() {
-            Some(ArchivePhase::Replaced) => {
-                Err(NodeError::from_unavailable(NodeError::from(RegisterRefusal::Replaced)))
-            }
-            _ => Ok(()),
-        }
+        get_archive_phase(self).is_some_and(|phase| phase.is_archiving() || phase == ArchivePhase::Replaced)
     }
 
     /// Fails if this node's writer has had no success for as long as an answer waits.
     pub(crate) fn check_no_archive_outage(&self) -> NodeResult<()> {
-        self.check_not_replaced()?;
+        check_not_replaced(self)?;
         let is_failing = self.archive.flush_started_at.lock().is_some_and(|time| time.elapsed() >= ANSWER_TIMEOUT);
         if is_failing { Err(build_outage_error()) } else { Ok(()) }
     }
@@ -59,20 +53,13 @@ impl Node {
         let deadline = Instant::now() + ANSWER_TIMEOUT;
         loop {
             self.check_no_archive_outage()?;
-            self.check_not_fenced(shard)?;
-            if self.get_archive_phase().is_none_or(ArchivePhase::allows_confirmation)
-                && (self.is_shard_archived(shard) || self.get_archive_progress(household) == ArchiveProgress::Disabled)
+            check_not_fenced(self, shard)?;
+            if get_archive_phase(self).is_none_or(ArchivePhase::allows_confirmation)
+                && (is_shard_archived(self, shard) || self.get_archive_progress(household) == ArchiveProgress::Disabled)
             {
                 return Ok(());
             }
             let _ = timeout_at(deadline, progress.changed()).await.map_err(|_| build_outage_error())?;
-        }
-    }
-
-    fn check_not_fenced(&self, shard: ShardId) -> NodeResult<()> {
-        match self.archive.fenced_shards.lock().contains(&shard) {
-            true => Err(NodeError::Unavailable(format!("a restore has replaced shard {shard} of this cluster"))),
-            false => Ok(()),
         }
     }
 
@@ -81,8 +68,8 @@ impl Node {
         let command_deadline = Instant::now() + SETTING_COMMAND_TIMEOUT;
         change.await?;
         let write = async {
-            while let Some(setting) = self.get_running_archive() {
-                match self.write_commanded_settings(&setting).await {
+            while let Some(setting) = get_running_archive(self) {
+                match write_commanded_settings(self, &setting).await {
                     Ok(()) if setting.phase.allows_confirmation() => break,
                     _ => sleep(SETTING_RETRY_INTERVAL).await,
                 }
@@ -90,25 +77,39 @@ impl Node {
         };
         let deadline = command_deadline.min(Instant::now() + ANSWER_TIMEOUT);
         timeout_at(deadline, write).await.map_err(|_| build_unarchived_error())?;
-        self.check_not_replaced().map_err(|_| RegisterRefusal::Replaced.into())
+        check_not_replaced(self).map_err(|_| RegisterRefusal::Replaced.into())
     }
+}
 
-    /// Resolves once the archive has what `household` had committed before the call. Only at the leader, and it fails if
-    /// that changes first.
-    pub(crate) async fn wait_for_archived_head(&self, household: HouseholdId) -> NodeResult<()> {
-        self.check_not_replaced()?;
-        let shard = household.shard;
-        let (mut led_shards, term) = (self.consensus.watch_led_shards(), self.require_led_term(shard)?);
-        self.consensus.read_barrier(shard, term).await?;
-        let head = self.storage.get_household(household).map_or(0, |handle| handle.get_head().position);
-        tokio::select! {
-            biased;
-            result = timeout(ANSWER_TIMEOUT, self.wait_until_archived(household, head)) => {
-                result.map_err(|_| build_unarchived_error())
-            }
-            _ = led_shards.wait_for(|led| led.get(&shard) != Some(&term)) => {
-                Err(NodeError::Unavailable(format!("the leader of shard {shard} has changed")))
-            }
+fn check_not_replaced(node: &Node) -> NodeResult<()> {
+    match get_archive_phase(node) {
+        Some(ArchivePhase::Replaced) => Err(NodeError::from_unavailable(NodeError::from(RegisterRefusal::Replaced))),
+        _ => Ok(()),
+    }
+}
+
+fn check_not_fenced(node: &Node, shard: ShardId) -> NodeResult<()> {
+    match node.archive.fenced_shards.lock().contains(&shard) {
+        true => Err(NodeError::Unavailable(format!("a restore has replaced shard {shard} of this cluster"))),
+        false => Ok(()),
+    }
+}
+
+/// Resolves once the archive has what `household` had committed before the call. Only at the leader, and it fails if
+/// that changes first.
+pub(crate) async fn wait_for_archived_head(node: &Node, household: HouseholdId) -> NodeResult<()> {
+    check_not_replaced(node)?;
+    let shard = household.shard;
+    let (mut led_shards, term) = (node.consensus.watch_led_shards(), node.require_led_term(shard)?);
+    node.consensus.read_barrier(shard, term).await?;
+    let head = node.storage.get_household(household).map_or(0, |handle| handle.get_head().position);
+    tokio::select! {
+        biased;
+        result = timeout(ANSWER_TIMEOUT, node.wait_until_archived(household, head)) => {
+            result.map_err(|_| build_unarchived_error())
+        }
+        _ = led_shards.wait_for(|led| led.get(&shard) != Some(&term)) => {
+            Err(NodeError::Unavailable(format!("the leader of shard {shard} has changed")))
         }
     }
 }

@@ -44,12 +44,6 @@ impl CommitTimes {
 }
 
 impl Node {
-    /// Returns cluster time, or [`UNKNOWN_TIME_MS`] while that may lack a downtime.
-    pub(super) fn get_archive_time_ms(&self) -> u64 {
-        let may_be_behind = self.consensus.may_cluster_time_be_behind();
-        self.consensus.get_cluster_time_ms().filter(|_| !may_be_behind).unwrap_or(UNKNOWN_TIME_MS)
-    }
-
     /// Records `append` when it is proposed, because a segment may have it before the driver learns of its commit.
     pub(crate) fn record_proposal_time(&self, household: HouseholdId, append: &Append) {
         if let Some(table) = self.archive.commit_times.lock().as_mut()
@@ -59,7 +53,7 @@ impl Node {
             if times.term != term {
                 *times = CommitTimes { term, entries: Vec::new() };
             }
-            times.add_round(first.positions.get_first() - 1, last.positions.get_last(), self.get_archive_time_ms());
+            times.add_round(first.positions.get_first() - 1, last.positions.get_last(), get_archive_time_ms(self));
         }
     }
 
@@ -69,15 +63,21 @@ impl Node {
             && let [_, .., (last_head, time_ms)] = &mut times.entries[..]
             && *last_head == head
         {
-            *time_ms = self.get_archive_time_ms();
+            *time_ms = get_archive_time_ms(self);
         }
     }
+}
 
-    pub(super) fn take_commit_times(&self, household: HouseholdId, head: Position) -> Vec<(Position, u64)> {
-        let (term, mut table) = (self.get_led_term(household.shard), self.archive.commit_times.lock());
-        let times = table.as_mut().and_then(|table| table.get_mut(&household)).filter(|times| times.term == term);
-        times.map(|times| times.take_entries(head)).unwrap_or_default()
-    }
+/// Returns cluster time, or [`UNKNOWN_TIME_MS`] while that may lack a downtime.
+pub(super) fn get_archive_time_ms(node: &Node) -> u64 {
+    let may_be_behind = node.consensus.may_cluster_time_be_behind();
+    node.consensus.get_cluster_time_ms().filter(|_| !may_be_behind).unwrap_or(UNKNOWN_TIME_MS)
+}
+
+pub(super) fn take_commit_times(node: &Node, household: HouseholdId, head: Position) -> Vec<(Position, u64)> {
+    let (term, mut table) = (node.get_led_term(household.shard), node.archive.commit_times.lock());
+    let times = table.as_mut().and_then(|table| table.get_mut(&household)).filter(|times| times.term == term);
+    times.map(|times| times.take_entries(head)).unwrap_or_default()
 }
 
 #[cfg(test)]

@@ -16,7 +16,18 @@ use homestate_backup::{
 use homestate_consensus::{Clock, CommandId, SystemClock};
 use tokio::time::sleep;
 
-use super::{ArchivePhase, ArchiveSetting, open_repository};
+use super::{
+    ArchivePhase, ArchiveSetting,
+    lineage::{
+        begin_lineage, has_lineage_record, has_unregistered_replacement, insert_lineage_record, join_lineage,
+        record_webhook_secrets,
+    },
+    open_repository,
+    setting::{
+        decode_cluster_archive, get_cluster_archive, get_cluster_id, read_map_for_command, update_archive_setting,
+        write_archive_summary,
+    },
+};
 use crate::{Node, NodeError, NodeResult, admin::NewLineage};
 
 const REGISTER_POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -50,26 +61,26 @@ impl ArchiveHost for NodeArchive<'_> {
     }
 
     async fn read_cluster(&self) -> NodeResult<ClusterArchive> {
-        self.node.get_cluster_id().await?;
-        let map = self.node.read_map_for_command(self.command).await?;
-        Ok(self.node.decode_cluster_archive(&map))
+        get_cluster_id(self.node).await?;
+        let map = read_map_for_command(self.node, self.command).await?;
+        Ok(decode_cluster_archive(self.node, &map))
     }
 
     async fn replace_setting(&self, expected: Option<&ArchiveSetting>, setting: ArchiveSetting) -> NodeResult<bool> {
         let update = |current: Option<ArchiveSetting>| (current.as_ref() == expected).then(|| setting.clone());
-        self.node.update_archive_setting(self.command, update).await
+        update_archive_setting(self.node, self.command, update).await
     }
 
     async fn begin_lineage(&self, lineage: &NewLineage) -> NodeResult<()> {
-        self.node.begin_lineage(self.command, lineage, &self.restored_records).await
+        begin_lineage(self.node, self.command, lineage, &self.restored_records).await
     }
 
     async fn join_lineage(&self, lineage_id: LineageId) -> NodeResult<()> {
-        self.node.join_lineage(lineage_id, &self.restored_records).await
+        join_lineage(self.node, lineage_id, &self.restored_records).await
     }
 
     async fn acquire_location(&self, location: &str) -> NodeResult<()> {
-        Ok(open_repository(location).await?.acquire_ownership(self.node.get_cluster_id().await?).await?)
+        Ok(open_repository(location).await?.acquire_ownership(get_cluster_id(self.node).await?).await?)
     }
 
     async fn read_register(&self, location: &str) -> NodeResult<Register> {
@@ -92,39 +103,36 @@ impl ArchiveHost for NodeArchive<'_> {
             }
             self.uploaded_shard_count.store(shard + 1, Relaxed);
         }
-        self.node.write_archive_summary(&repository, setting.id).await.map(|()| true)
+        write_archive_summary(self.node, &repository, setting.id).await.map(|()| true)
     }
 }
 
-impl Node {
-    /// Fails unless the current record at `repository` is that of `setting`, which it returns.
-    pub(crate) async fn confirm_register(
-        &self,
-        repository: &Repository,
-        setting: &ArchiveSetting,
-    ) -> NodeResult<RegisterRecord> {
-        let (cluster, mut register) = (self.get_cluster_archive(), repository.read_register().await?);
-        // Release 0.3.0 and the earlier ones wrote no register.
-        let state =
-            if setting.phase == ArchivePhase::Restoring { ArchiveState::Active } else { ArchiveState::Prepared };
-        if let Some(record) = register.decide_migration(cluster.get_registrant(), setting.id, state)
-            && !self.has_lineage_record()
+/// Fails unless the current record at `repository` is that of `setting`, which it returns.
+pub(crate) async fn confirm_register(
+    node: &Node,
+    repository: &Repository,
+    setting: &ArchiveSetting,
+) -> NodeResult<RegisterRecord> {
+    let (cluster, mut register) = (get_cluster_archive(node), repository.read_register().await?);
+    // Release 0.3.0 and the earlier ones wrote no register.
+    let state = if setting.phase == ArchivePhase::Restoring { ArchiveState::Active } else { ArchiveState::Prepared };
+    if let Some(record) = register.decide_migration(cluster.get_registrant(), setting.id, state)
+        && !has_lineage_record(node)
+    {
+        let found = repository.find_unregistered_archive().await?;
+        if has_unregistered_replacement(&node.consensus.get_cluster_map())
+            || found.is_none_or(|(owner, id)| owner != cluster.cluster_id || id > setting.id)
         {
-            let found = repository.find_unregistered_archive().await?;
-            if self.has_unregistered_replacement()
-                || found.is_none_or(|(owner, id)| owner != cluster.cluster_id || id > setting.id)
-            {
-                return Err(NodeError::Conflict(format!(
-                    "{} does not show that this cluster was its last before the upgrade; mount it, use the restored \
-                     cluster, or continue by `cluster stop-archive --new-lineage`",
-                    setting.location
-                )));
-            }
-            register = repository.append_record(&register, record).await?;
+            return Err(NodeError::Conflict(format!(
+                "{} does not show that this cluster was its last before the upgrade; mount it, use the restored \
+                 cluster, or continue by `cluster stop-archive --new-lineage`",
+                setting.location
+            )));
         }
-        register.check_writer(cluster.cluster_id, setting.id)?;
-        Ok(register.get_current().expect("`check_writer` has found it").clone())
+        register = repository.append_record(&register, record).await?;
     }
+    register.check_writer(cluster.cluster_id, setting.id)?;
+    Ok(register.get_current().expect("`check_writer` has found it").clone())
 }
 
 /// While this node leads shard 0: notices another cluster's claim, and completes an interrupted start, stop or move.
@@ -134,9 +142,9 @@ pub(super) async fn poll_register(node: Arc<Node>, setting: ArchiveSetting) {
     loop {
         let poll = async {
             let repository = repository.get_or_try_init(|| open_repository(&setting.location)).await?;
-            let record = node.confirm_register(repository, &setting).await;
+            let record = confirm_register(&node, repository, &setting).await;
             if let Ok(record) = &record {
-                node.insert_lineage_record(record.lineage_id).await?;
+                insert_lineage_record(&node, record.lineage_id).await?;
             }
             let phase = node.get_archive_setting().map(|setting| setting.phase);
             let is_settled = matches!(phase, Some(ArchivePhase::Running | ArchivePhase::Restoring));
@@ -145,7 +153,7 @@ pub(super) async fn poll_register(node: Arc<Node>, setting: ArchiveSetting) {
             }
             let digest = Some(*node.settings_digest.borrow());
             if recorded_digest != digest {
-                node.record_webhook_secrets().await?;
+                record_webhook_secrets(&node).await?;
                 recorded_digest = digest;
             }
             NodeResult::Ok(())

@@ -20,7 +20,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{ArchivePhase, ArchiveSetting, open_repository};
+use super::{ArchivePhase, ArchiveSetting, host::confirm_register, open_repository, setting::get_archive_phase};
 use crate::{Node, NodeError, NodeResult};
 
 /// It counts from the start of the renewal. A restore waits this long after it has taken a location.
@@ -55,7 +55,7 @@ pub(super) struct Leases {
 impl Node {
     /// Reports whether the shard of `household` needs no lease, or has one for the time of the call.
     pub(crate) async fn acquire_archive_lease(&self, household: HouseholdId) -> bool {
-        if !self.get_archive_phase().is_none_or(ArchivePhase::allows_confirmation) {
+        if !get_archive_phase(self).is_none_or(ArchivePhase::allows_confirmation) {
             return false;
         }
         let (leases, shard, requested_at) = (&self.archive.leases, household.shard, Instant::now());
@@ -112,7 +112,7 @@ async fn renew_requested_leases(
     let shards = std::mem::take(&mut *leases.requested_shards.lock());
     let repository = repository.get_or_try_init(|| open_repository(&setting.location)).await?;
     let expiry = LeaseExpiry::compute_from_now(LEASE_DURATION);
-    let record = &node.confirm_register(repository, setting).shared();
+    let record = &confirm_register(node, repository, setting).shared();
     let checks = futures::stream::iter(shards).map(|shard| async move {
         let generation = node.storage.get_shard_status(shard).generation;
         tokio::try_join!(record.clone(), repository.check_generation(shard, generation).err_into())?;

@@ -10,6 +10,7 @@ use homestate_storage::{ShardChange, ShardPhase, Storage};
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedMutexGuard;
 
+use super::setting::get_cluster_id;
 use crate::{Node, NodeResult, admin::ClientLease, state_machine::Entry};
 
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -32,7 +33,7 @@ pub(crate) struct NodeShard {
 
 impl NodeShard {
     pub async fn acquire(node: &Arc<Node>, shard: ShardId) -> NodeResult<Self> {
-        let (guard, cluster) = (Some(lock_shard(node, shard).await).into(), node.get_cluster_id().await?);
+        let (guard, cluster) = (Some(lock_shard(node, shard).await).into(), get_cluster_id(node).await?);
         let led_shard = Self { node: node.clone(), shard, term: node.require_led_term(shard)?, cluster, guard };
         led_shard.confirm_leadership().await?;
         Ok(led_shard)

@@ -19,7 +19,7 @@ use homestate_core::{
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 
-use super::setting::{OUTBOX_PAUSED_RECORD, decode_record};
+use super::setting::{OUTBOX_PAUSED_RECORD, decode_archive_setting, decode_record, read_map_for_command};
 use crate::{Node, NodeError, NodeResult, admin::NewLineage, credentials::SERVICE_TOKEN_FILE, trust::TokensRecord};
 
 /// A cluster without it has its first lineage, and may have an archive without a register.
@@ -77,103 +77,6 @@ fn list_secret_hashes(records: &BTreeMap<String, Vec<u8>>) -> BTreeSet<SecretHas
 }
 
 impl Node {
-    pub(crate) fn get_first_lineage_id(&self) -> LineageId {
-        let hash = digest(&SHA256, self.get_device_trust().issuer.trust_root().get_node_issuer_key());
-        LineageId::from_le_bytes(*hash.as_ref().first_chunk().expect("SHA-256 is 32 bytes"))
-    }
-
-    /// `records` are those of a cluster map or of a stored cluster state.
-    pub(crate) fn decode_lineage_id(&self, records: &BTreeMap<String, Vec<u8>>) -> LineageId {
-        decode_record(records, LINEAGE_RECORD).map_or_else(|| self.get_first_lineage_id(), |Lineage { id, .. }| id)
-    }
-
-    pub(crate) fn has_lineage_record(&self) -> bool {
-        self.consensus.get_cluster_map().records.contains_key(LINEAGE_RECORD)
-    }
-
-    pub(super) fn has_unregistered_replacement(&self) -> bool {
-        has_unregistered_replacement(&self.consensus.get_cluster_map())
-    }
-
-    /// Does nothing if the cluster map has a lineage.
-    pub(crate) async fn insert_lineage_record(&self, id: LineageId) -> NodeResult<()> {
-        if !self.has_lineage_record() {
-            let value = system::encode_value(&Lineage { id, ..Lineage::default() })?.into();
-            self.consensus
-                .change_cluster(ClusterChange::InsertRecord { key: LINEAGE_RECORD.to_owned(), value })
-                .await?;
-        }
-        Ok(())
-    }
-
-    /// `records` are those that the lineage has stored at its archive.
-    pub(crate) async fn join_lineage(&self, id: LineageId, records: &BTreeMap<String, Vec<u8>>) -> NodeResult<()> {
-        let stored: Lineage = decode_record(records, LINEAGE_RECORD).unwrap_or_default();
-        self.set_setting(LINEAGE_RECORD, &Lineage { id, has_unswept_effects: false, ..stored }).await
-    }
-
-    /// See [`homestate_backup::procedures::ArchiveHost::begin_lineage`]. `restored_records` are those of a backup.
-    pub(super) async fn begin_lineage(
-        &self,
-        command: Option<CommandId>,
-        NewLineage { id, service_token_hash }: &NewLineage,
-        restored_records: &BTreeMap<String, Vec<u8>>,
-    ) -> NodeResult<()> {
-        let map = self.read_map_for_command(command).await?;
-        if self.decode_lineage_id(&map.records) == *id {
-            return Ok(());
-        }
-        let mut retired_secrets = list_secret_hashes(&map.records);
-        retired_secrets
-            .extend(list_secret_hashes(restored_records).into_iter().chain(self.hash_webhook_secrets().await?));
-        let abandoned_archive_id = self.decode_archive_setting(&map).map_or(0, |setting| setting.id);
-        let lineage = Lineage {
-            id: *id,
-            abandoned_archive_id,
-            has_unswept_effects: true,
-            retired_secrets: SecretHashes(retired_secrets),
-        };
-        for (key, value) in [
-            (OUTBOX_PAUSED_RECORD, system::encode_value(&true)?),
-            (SERVICE_TOKEN_FILE, system::encode_value(&TokensRecord(vec![service_token_hash.clone()]))?),
-            (LINEAGE_RECORD, system::encode_value(&lineage)?),
-        ] {
-            let condition = CommandId { id: rand::random(), map_version: map.version };
-            let change = ClusterChange::SetRecord { key: key.to_owned(), value: Some(value.into()) };
-            self.change_cluster(ClusterChange::Command(condition, change.into())).await?;
-        }
-        tracing::warn!(lineage = format!("{id:016x}"), abandoned_archive_id, "began a new lineage");
-        Ok(())
-    }
-
-    /// Lets the outbox resume in the current lineage, if that has `id` or `id` is `None`.
-    pub(crate) async fn complete_lineage(&self, id: Option<LineageId>) -> NodeResult<()> {
-        let map = self.read_cluster_map().await?;
-        let lineage =
-            decode_record::<Lineage>(&map.records, LINEAGE_RECORD).filter(|own| id.is_none_or(|id| id == own.id));
-        let lineage = lineage.ok_or_else(|| NodeError::Conflict("another command has begun a lineage".to_owned()))?;
-        self.set_setting_unless_changed(map.version, LINEAGE_RECORD, &Lineage { has_unswept_effects: false, ..lineage })
-            .await
-    }
-
-    async fn hash_webhook_secrets(&self) -> NodeResult<BTreeSet<SecretHash>> {
-        let mut hashes = BTreeSet::new();
-        for path in self.config.webhooks.values().map(|webhook| &webhook.secret_file) {
-            let text = tokio::fs::read_to_string(path).await;
-            let text =
-                text.map_err(|error| NodeError::Unavailable(format!("cannot read {}: {error}", path.display())))?;
-            hashes.extend(text.split_whitespace().map(hash_secret));
-        }
-        Ok(hashes)
-    }
-
-    /// Adds this node's webhook secrets to those that a backup lists.
-    pub(crate) async fn record_webhook_secrets(&self) -> NodeResult<()> {
-        let SecretHashes(known) = self.get_setting(WEBHOOK_SECRETS_RECORD).unwrap_or_default();
-        let hashes = &known | &self.hash_webhook_secrets().await?;
-        if hashes == known { Ok(()) } else { self.set_setting(WEBHOOK_SECRETS_RECORD, &SecretHashes(hashes)).await }
-    }
-
     /// Fails in a drill, and while a target would accept the webhooks of a cluster of an earlier lineage.
     pub(crate) async fn check_outbox_resumable(&self) -> NodeResult<()> {
         if self.is_drill() {
@@ -188,7 +91,7 @@ impl Node {
             return Ok(());
         }
         // The second read shows that the cluster agrees on the secrets that the first one has found.
-        let (hashes, webhooks) = (self.hash_webhook_secrets().await?, &self.config.webhooks);
+        let (hashes, webhooks) = (hash_webhook_secrets(self).await?, &self.config.webhooks);
         let digest = tokio::task::block_in_place(|| crate::announcements::compute_settings_digest(webhooks));
         if !hashes.is_disjoint(&retired) {
             return Err(NodeError::Conflict(
@@ -202,28 +105,116 @@ impl Node {
             false => Err(NodeError::from_unavailable("the nodes do not agree on their webhook secrets yet")),
         }
     }
+}
 
-    /// Ends the pending webhooks of `shard` as `unknown`, because a cluster that has replaced this one may have sent them.
-    /// It stops once `is_due` is false.
-    pub(crate) async fn abandon_effects(self: &Arc<Self>, shard: ShardId, is_due: impl Fn() -> bool) -> NodeResult<()> {
-        self.consensus.read_barrier(shard, self.require_led_term(shard)?).await?;
-        for household in self.storage.list_households(shard).into_iter().filter(|id| !is_directory(*id)) {
-            let outbox = match self.read_replica(household, |log| contract::get_outbox(log)) {
-                Err(_) if self.storage.is_deleted(household) => continue,
-                // It serves nothing, and must not keep the others from leaving the archive.
-                Err(_) if self.storage.list_damaged_households().contains(&household) => continue,
-                result => result?,
-            };
-            // The restore of a shard ends its effects itself.
-            if !is_due() || self.check_serving(shard).is_err() {
-                break;
-            }
-            for id in outbox.into_keys() {
-                let request = contract::Request::FinishEffect { id, result: contract::Outcome::Unknown.into() };
-                self.submit_at_leader(household, Principal::for_cloud(Role::Owner), Request::Contract(request)).await?;
-            }
-            tokio::task::yield_now().await;
-        }
-        Ok(())
+pub(crate) fn get_first_lineage_id(node: &Node) -> LineageId {
+    let hash = digest(&SHA256, node.get_device_trust().issuer.trust_root().get_node_issuer_key());
+    LineageId::from_le_bytes(*hash.as_ref().first_chunk().expect("SHA-256 is 32 bytes"))
+}
+
+/// `records` are those of a cluster map or of a stored cluster state.
+pub(crate) fn decode_lineage_id(node: &Node, records: &BTreeMap<String, Vec<u8>>) -> LineageId {
+    decode_record(records, LINEAGE_RECORD).map_or_else(|| get_first_lineage_id(node), |Lineage { id, .. }| id)
+}
+
+pub(crate) fn has_lineage_record(node: &Node) -> bool {
+    node.consensus.get_cluster_map().records.contains_key(LINEAGE_RECORD)
+}
+
+/// Does nothing if the cluster map has a lineage.
+pub(crate) async fn insert_lineage_record(node: &Node, id: LineageId) -> NodeResult<()> {
+    if !has_lineage_record(node) {
+        let value = system::encode_value(&Lineage { id, ..Lineage::default() })?.into();
+        node.consensus.change_cluster(ClusterChange::InsertRecord { key: LINEAGE_RECORD.to_owned(), value }).await?;
     }
+    Ok(())
+}
+
+/// `records` are those that the lineage has stored at its archive.
+pub(crate) async fn join_lineage(node: &Node, id: LineageId, records: &BTreeMap<String, Vec<u8>>) -> NodeResult<()> {
+    let stored: Lineage = decode_record(records, LINEAGE_RECORD).unwrap_or_default();
+    node.set_setting(LINEAGE_RECORD, &Lineage { id, has_unswept_effects: false, ..stored }).await
+}
+
+/// See [`homestate_backup::procedures::ArchiveHost::begin_lineage`]. `restored_records` are those of a backup.
+pub(super) async fn begin_lineage(
+    node: &Node,
+    command: Option<CommandId>,
+    NewLineage { id, service_token_hash }: &NewLineage,
+    restored_records: &BTreeMap<String, Vec<u8>>,
+) -> NodeResult<()> {
+    let map = read_map_for_command(node, command).await?;
+    if decode_lineage_id(node, &map.records) == *id {
+        return Ok(());
+    }
+    let mut retired_secrets = list_secret_hashes(&map.records);
+    retired_secrets.extend(list_secret_hashes(restored_records).into_iter().chain(hash_webhook_secrets(node).await?));
+    let abandoned_archive_id = decode_archive_setting(&map).map_or(0, |setting| setting.id);
+    let lineage = Lineage {
+        id: *id,
+        abandoned_archive_id,
+        has_unswept_effects: true,
+        retired_secrets: SecretHashes(retired_secrets),
+    };
+    for (key, value) in [
+        (OUTBOX_PAUSED_RECORD, system::encode_value(&true)?),
+        (SERVICE_TOKEN_FILE, system::encode_value(&TokensRecord(vec![service_token_hash.clone()]))?),
+        (LINEAGE_RECORD, system::encode_value(&lineage)?),
+    ] {
+        let condition = CommandId { id: rand::random(), map_version: map.version };
+        let change = ClusterChange::SetRecord { key: key.to_owned(), value: Some(value.into()) };
+        node.change_cluster(ClusterChange::Command(condition, change.into())).await?;
+    }
+    tracing::warn!(lineage = format!("{id:016x}"), abandoned_archive_id, "began a new lineage");
+    Ok(())
+}
+
+/// Lets the outbox resume in the current lineage, if that has `id` or `id` is `None`.
+pub(crate) async fn complete_lineage(node: &Node, id: Option<LineageId>) -> NodeResult<()> {
+    let map = node.read_cluster_map().await?;
+    let lineage = decode_record::<Lineage>(&map.records, LINEAGE_RECORD).filter(|own| id.is_none_or(|id| id == own.id));
+    let lineage = lineage.ok_or_else(|| NodeError::Conflict("another command has begun a lineage".to_owned()))?;
+    node.set_setting_unless_changed(map.version, LINEAGE_RECORD, &Lineage { has_unswept_effects: false, ..lineage })
+        .await
+}
+
+async fn hash_webhook_secrets(node: &Node) -> NodeResult<BTreeSet<SecretHash>> {
+    let mut hashes = BTreeSet::new();
+    for path in node.config.webhooks.values().map(|webhook| &webhook.secret_file) {
+        let text = tokio::fs::read_to_string(path).await;
+        let text = text.map_err(|error| NodeError::Unavailable(format!("cannot read {}: {error}", path.display())))?;
+        hashes.extend(text.split_whitespace().map(hash_secret));
+    }
+    Ok(hashes)
+}
+
+/// Adds this node's webhook secrets to those that a backup lists.
+pub(crate) async fn record_webhook_secrets(node: &Node) -> NodeResult<()> {
+    let SecretHashes(known) = node.get_setting(WEBHOOK_SECRETS_RECORD).unwrap_or_default();
+    let hashes = &known | &hash_webhook_secrets(node).await?;
+    if hashes == known { Ok(()) } else { node.set_setting(WEBHOOK_SECRETS_RECORD, &SecretHashes(hashes)).await }
+}
+
+/// Ends the pending webhooks of `shard` as `unknown`, because a cluster that has replaced this one may have sent them.
+/// It stops once `is_due` is false.
+pub(crate) async fn abandon_effects(node: &Arc<Node>, shard: ShardId, is_due: impl Fn() -> bool) -> NodeResult<()> {
+    node.consensus.read_barrier(shard, node.require_led_term(shard)?).await?;
+    for household in node.storage.list_households(shard).into_iter().filter(|id| !is_directory(*id)) {
+        let outbox = match node.read_replica(household, |log| contract::get_outbox(log)) {
+            Err(_) if node.storage.is_deleted(household) => continue,
+            // It serves nothing, and must not keep the others from leaving the archive.
+            Err(_) if node.storage.list_damaged_households().contains(&household) => continue,
+            result => result?,
+        };
+        // The restore of a shard ends its effects itself.
+        if !is_due() || node.check_serving(shard).is_err() {
+            break;
+        }
+        for id in outbox.into_keys() {
+            let request = contract::Request::FinishEffect { id, result: contract::Outcome::Unknown.into() };
+            node.submit_at_leader(household, Principal::for_cloud(Role::Owner), Request::Contract(request)).await?;
+        }
+        tokio::task::yield_now().await;
+    }
+    Ok(())
 }

@@ -38,13 +38,24 @@ use tokio::{
 
 pub(crate) use homestate_backup::{ArchivePhase, ArchiveSetting};
 
+use self::setting::get_archive_phase;
 pub(crate) use self::{
-    host::NodeArchive,
+    answers::wait_for_archived_head,
+    host::{NodeArchive, confirm_register},
     lease::{LEASE_DURATION, LeaseExpiry},
     led_shard::NodeShard,
+    lineage::{
+        abandon_effects, complete_lineage, decode_lineage_id, get_first_lineage_id, has_lineage_record,
+        insert_lineage_record, join_lineage, record_webhook_secrets,
+    },
     location::{is_same_location, open_repository, open_responsive_repository, watch_location},
-    setting::ClusterState,
-    supervisor::{PING_TIMEOUT, supervise_archive},
+    predecessor::succeed_cluster,
+    setting::{
+        ClusterState, encode_cluster_state, get_cluster_archive, get_cluster_id, get_running_archive,
+        has_sealed_directory, inherit_records, may_lack_enrollments, read_archive_setting, record_lost_enrollments,
+        recover_cluster_id, recover_settings, set_sealed_directory, write_archive_summary,
+    },
+    supervisor::{PING_TIMEOUT, end_outdated_session, supervise_archive},
 };
 use crate::{Node, NodeError, NodeResult};
 
@@ -90,7 +101,7 @@ impl Node {
     pub(crate) fn get_archive_progress(&self, household: HouseholdId) -> ArchiveProgress {
         match self.storage.get_archive_progress(household) {
             ArchiveProgress::Disabled
-                if self.get_archive_phase().is_some_and(ArchivePhase::blocks_unarchived_shards) =>
+                if get_archive_phase(self).is_some_and(ArchivePhase::blocks_unarchived_shards) =>
             {
                 ArchiveProgress::Through(0)
             }
@@ -104,7 +115,7 @@ impl Node {
         let (mut progress, mut is_requested) = (self.archive.progress.subscribe(), false);
         while self.get_archive_progress(household).get_position() < position && !self.storage.is_deleted(household)
             || self.storage.is_deletion_unarchived(household)
-            || !self.get_archive_phase().is_none_or(ArchivePhase::allows_confirmation)
+            || !get_archive_phase(self).is_none_or(ArchivePhase::allows_confirmation)
         {
             // Every flush that starts from now on continues until it has the position.
             if !std::mem::replace(&mut is_requested, true) {
@@ -113,21 +124,6 @@ impl Node {
             }
             let _ = progress.changed().await;
         }
-    }
-
-    /// Returns the shards in `terms` whose quorum does not confirm that this node still leads them in that term.
-    async fn list_unconfirmed_shards(&self, terms: BTreeMap<ShardId, u64>) -> Vec<ShardId> {
-        let checks = terms.into_iter().map(|(shard, term)| async move {
-            let result = timeout(LEADERSHIP_CHECK_TIMEOUT, self.consensus.read_barrier(shard, term)).await;
-            (!matches!(result, Ok(Ok(())))).then_some(shard)
-        });
-        futures::future::join_all(checks).await.into_iter().flatten().collect()
-    }
-
-    /// Reports whether `shard` has a session that has written its manifest.
-    fn is_shard_archived(&self, shard: ShardId) -> bool {
-        let session = self.storage.get_shard_status(shard).session;
-        session.is_some() && session == self.storage.get_established_session(shard)
     }
 
     /// Fails while `shard` is being restored.
@@ -143,8 +139,8 @@ impl Node {
         let led_shards: Vec<_> = self.consensus.watch_led_shards().borrow().keys().copied().collect();
         let statuses: Vec<_> = led_shards.iter().map(|shard| self.storage.get_shard_status(*shard)).collect();
         let restoring_count = statuses.iter().filter(|status| status.phase != ShardPhase::Serving).count() as u64;
-        let unarchived_count = led_shards.iter().filter(|shard| !self.is_shard_archived(**shard)).count() as u64;
-        let is_replaced = self.get_archive_phase() == Some(ArchivePhase::Replaced);
+        let unarchived_count = led_shards.iter().filter(|shard| !is_shard_archived(self, **shard)).count() as u64;
+        let is_replaced = get_archive_phase(self) == Some(ArchivePhase::Replaced);
         let fenced_count = if is_replaced { led_shards.len() } else { self.archive.fenced_shards.lock().len() };
         let is_enabled = self.has_active_archive();
         let lag = self.archive.current_at.lock().map_or(Duration::ZERO, |time| time.elapsed());
@@ -160,6 +156,21 @@ impl Node {
             ("restoring_shards", "Led shards that serve nothing until their restore ends", restoring_count),
         ]
     }
+}
+
+/// Returns the shards in `terms` whose quorum does not confirm that this node still leads them in that term.
+async fn list_unconfirmed_shards(node: &Node, terms: BTreeMap<ShardId, u64>) -> Vec<ShardId> {
+    let checks = terms.into_iter().map(|(shard, term)| async move {
+        let result = timeout(LEADERSHIP_CHECK_TIMEOUT, node.consensus.read_barrier(shard, term)).await;
+        (!matches!(result, Ok(Ok(())))).then_some(shard)
+    });
+    futures::future::join_all(checks).await.into_iter().flatten().collect()
+}
+
+/// Reports whether `shard` has a session that has written its manifest.
+fn is_shard_archived(node: &Node, shard: ShardId) -> bool {
+    let session = node.storage.get_shard_status(shard).session;
+    session.is_some() && session == node.storage.get_established_session(shard)
 }
 
 impl From<BackupError> for NodeError {

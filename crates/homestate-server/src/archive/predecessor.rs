@@ -24,57 +24,53 @@ struct Deployment {
 
 impl SystemValue for Deployment {}
 
-impl Node {
-    fn describe_deployment(&self, map: &ClusterMap) -> Deployment {
-        let revoked_nodes = map.list_revoked_nodes();
-        Deployment {
-            node_issuer_key: self.get_device_trust().issuer.trust_root().get_node_issuer_key().to_vec(),
-            initial_nodes: self.config.cluster.initial_nodes.iter().map(|node| node.id).collect(),
-            successor_id: self.trust.get_successor_id(),
-            members: map.nodes.keys().copied().filter(|node| !revoked_nodes.contains(node)).collect(),
-            revoked_nodes,
-            has_webhook_targets: map.get_settings_digest() != 0,
-        }
+fn describe_deployment(node: &Node, map: &ClusterMap) -> Deployment {
+    let revoked_nodes = map.list_revoked_nodes();
+    Deployment {
+        node_issuer_key: node.get_device_trust().issuer.trust_root().get_node_issuer_key().to_vec(),
+        initial_nodes: node.config.cluster.initial_nodes.iter().map(|node| node.id).collect(),
+        successor_id: node.trust.get_successor_id(),
+        members: map.nodes.keys().copied().filter(|node| !revoked_nodes.contains(node)).collect(),
+        revoked_nodes,
+        has_webhook_targets: map.get_settings_digest() != 0,
     }
+}
 
-    pub(super) fn encode_deployment_record(&self, map: &ClusterMap) -> NodeResult<(String, Vec<u8>)> {
-        Ok((DEPLOYMENT_RECORD.to_owned(), system::encode_value(&self.describe_deployment(map))?.into()))
+pub(super) fn encode_deployment_record(node: &Node, map: &ClusterMap) -> NodeResult<(String, Vec<u8>)> {
+    Ok((DEPLOYMENT_RECORD.to_owned(), system::encode_value(&describe_deployment(node, map))?.into()))
+}
+
+/// Revokes the node ids that the cluster of a backup's `records` has used up. Fails if a member has one of them, or
+/// if this cluster would end that cluster's webhooks for lack of targets.
+pub(crate) async fn succeed_cluster(node: &Node, records: &BTreeMap<String, Vec<u8>>) -> NodeResult<()> {
+    let Some(value) = records.get(DEPLOYMENT_RECORD) else { return Ok(()) };
+    let (previous, own): (Deployment, _) =
+        (system::decode_value(value)?, describe_deployment(node, &*node.read_cluster_map().await?));
+    if previous.node_issuer_key != own.node_issuer_key {
+        return Ok(());
     }
-
-    /// Revokes the node ids that the cluster of a backup's `records` has used up. Fails if a member has one of them, or
-    /// if this cluster would end that cluster's webhooks for lack of targets.
-    pub(crate) async fn succeed_cluster(&self, records: &BTreeMap<String, Vec<u8>>) -> NodeResult<()> {
-        let Some(value) = records.get(DEPLOYMENT_RECORD) else { return Ok(()) };
-        let (previous, own): (Deployment, _) =
-            (system::decode_value(value)?, self.describe_deployment(&*self.read_cluster_map().await?));
-        if previous.node_issuer_key != own.node_issuer_key {
-            return Ok(());
-        }
-        let is_successor = previous.initial_nodes != own.initial_nodes
-            || previous.successor_id.zip(own.successor_id).is_some_and(|(previous, own)| previous != own);
-        let mut used_ids = previous.revoked_nodes;
-        used_ids.extend(previous.members.iter().filter(|_| is_successor));
-        // Before the refusal, so that the nodes which replace the refused ones get higher ids.
-        let unrevoked = used_ids.iter().filter(|id| !own.members.contains(id) && !own.revoked_nodes.contains(id));
-        futures::future::try_join_all(
-            unrevoked.map(|id| self.consensus.change_cluster(ClusterChange::RevokeNode(*id))),
-        )
+    let is_successor = previous.initial_nodes != own.initial_nodes
+        || previous.successor_id.zip(own.successor_id).is_some_and(|(previous, own)| previous != own);
+    let mut used_ids = previous.revoked_nodes;
+    used_ids.extend(previous.members.iter().filter(|_| is_successor));
+    // Before the refusal, so that the nodes which replace the refused ones get higher ids.
+    let unrevoked = used_ids.iter().filter(|id| !own.members.contains(id) && !own.revoked_nodes.contains(id));
+    futures::future::try_join_all(unrevoked.map(|id| node.consensus.change_cluster(ClusterChange::RevokeNode(*id))))
         .await?;
-        let reused_ids = Vec::from_iter(used_ids.intersection(&own.members));
-        if !reused_ids.is_empty() {
-            return Err(NodeError::Conflict(format!(
-                "the backup's cluster has used the node ids {reused_ids:?}, so devices may refuse these nodes; create \
-                 the cluster again with `cluster init --from` this cluster's directory, while it runs"
-            )));
-        }
-        let has_targets = own.has_webhook_targets || !self.config.webhooks.is_empty();
-        if previous.has_webhook_targets && !has_targets && !self.is_outbox_paused_by_operator() {
-            return Err(NodeError::Conflict(
-                "the backup's cluster had webhook targets and this one has none, so its webhooks would end as not_run; \
-                 configure [webhooks] on every node, or run `cluster pause-outbox` first"
-                    .to_owned(),
-            ));
-        }
-        Ok(())
+    let reused_ids = Vec::from_iter(used_ids.intersection(&own.members));
+    if !reused_ids.is_empty() {
+        return Err(NodeError::Conflict(format!(
+            "the backup's cluster has used the node ids {reused_ids:?}, so devices may refuse these nodes; create \
+             the cluster again with `cluster init --from` this cluster's directory, while it runs"
+        )));
     }
+    let has_targets = own.has_webhook_targets || !node.config.webhooks.is_empty();
+    if previous.has_webhook_targets && !has_targets && !node.is_outbox_paused_by_operator() {
+        return Err(NodeError::Conflict(
+            "the backup's cluster had webhook targets and this one has none, so its webhooks would end as not_run; \
+             configure [webhooks] on every node, or run `cluster pause-outbox` first"
+                .to_owned(),
+        ));
+    }
+    Ok(())
 }

@@ -11,8 +11,9 @@ use tokio::time::timeout;
 
 use super::{
     ArchivePhase, ArchiveSetting,
-    lineage::{LINEAGE_RECORD, Lineage, WEBHOOK_SECRETS_RECORD, has_unregistered_replacement},
+    lineage::{LINEAGE_RECORD, Lineage, WEBHOOK_SECRETS_RECORD, decode_lineage_id, has_unregistered_replacement},
     open_repository,
+    predecessor::encode_deployment_record,
 };
 use crate::{Node, NodeError, NodeResult, admin::SealedDirectory, settings::BACKED_UP_RECORDS};
 
@@ -75,219 +76,18 @@ pub(super) fn decode_record<T: SystemValue>(records: &BTreeMap<String, Vec<u8>>,
 }
 
 impl Node {
-    /// Returns the version of this node's map, and the [`ClusterState`] in it.
-    pub(crate) fn encode_cluster_state(&self) -> NodeResult<(u64, Bytes)> {
-        let map = self.consensus.get_cluster_map();
-        let mut state =
-            ClusterState { initial_shard_count: self.config.cluster.initial_shard_count, records: map.records.clone() };
-        state.records.retain(|key, _| is_inherited(key) || key == LINEAGE_RECORD);
-        state.records.extend([self.encode_deployment_record(&map)?]);
-        if let Some(setting) = self.decode_archive_setting(&map) {
-            state.records.insert(ARCHIVE_RECORD.to_owned(), system::encode_value(&setting)?.into());
-        }
-        Ok((map.version + get_state_version_offset(&map)?, system::encode_value(&state)?))
-    }
-
-    /// Records what a restore needs of the cluster until a backup has completed at `repository`.
-    pub(crate) async fn write_archive_summary(&self, repository: &Repository, archive_id: u64) -> NodeResult<()> {
-        let (cluster, shard_count) = (self.get_cluster_id().await?, self.consensus.get_cluster_map().shard_count);
-        Ok(repository.write_archive_summary(cluster, archive_id, shard_count, self.encode_cluster_state()?).await?)
-    }
-
-    /// Adds those of a backup's `records` that the cluster map lacks.
-    pub(crate) async fn inherit_records(&self, records: &BTreeMap<String, Vec<u8>>) -> NodeResult<()> {
-        self.raise_directive_generation(records).await?;
-        self.restore_outbox_pause(records).await?;
-        self.insert_records(records, is_inherited).await
-    }
-
-    async fn insert_records(
-        &self,
-        records: &BTreeMap<String, Vec<u8>>,
-        is_selected: impl Fn(&str) -> bool,
-    ) -> NodeResult<()> {
-        for (key, value) in records.clone().into_iter().filter(|(key, _)| is_selected(key)) {
-            self.consensus.change_cluster(ClusterChange::InsertRecord { key, value }).await?;
-        }
-        Ok(())
-    }
-
-    pub(crate) fn has_sealed_directory(&self) -> bool {
-        self.consensus.get_cluster_map().records.contains_key(SEALED_DIRECTORY_RECORD)
-    }
-
-    pub(crate) async fn set_sealed_directory(&self, command: CommandId, sealed: &SealedDirectory) -> NodeResult<()> {
-        if sealed.ciphertext_base64.len() > MAX_SEALED_DIRECTORY_BYTES {
-            return Err(NodeError::from_invalid_input(format!(
-                "ciphertext_base64 exceeds {MAX_SEALED_DIRECTORY_BYTES} bytes"
-            )));
-        }
-        self.change_cluster(build_command(command, SEALED_DIRECTORY_RECORD, Some(system::encode_value(sealed)?.into())))
-            .await
-    }
-
-    pub(crate) async fn record_lost_enrollments(&self) -> NodeResult<()> {
-        if self.may_lack_enrollments() {
-            return Ok(());
-        }
-        self.set_setting(LOST_ENROLLMENTS_RECORD, &LostEnrollments(self.get_device_trust().compute_fingerprint())).await
-    }
-
-    /// Reports whether a device that no household lists may have a certificate from the current issuer.
-    pub(crate) fn may_lack_enrollments(&self) -> bool {
-        let record = self.get_setting::<LostEnrollments>(LOST_ENROLLMENTS_RECORD);
-        record.is_some_and(|record| record.0 == self.get_device_trust().compute_fingerprint())
-    }
-
-    /// Stores the settings that commands have changed. During a restore the map may lack the others, so they are kept.
-    pub(super) async fn write_commanded_settings(&self, setting: &ArchiveSetting) -> NodeResult<()> {
-        let (repository, cluster) = (open_repository(&setting.location).await?, self.get_cluster_id().await?);
-        let stored = repository.read_cluster_state().await?;
-        let ((version, mut encoded_state), map) = (self.encode_cluster_state()?, self.consensus.get_cluster_map());
-        if let Some((stored_version, stored_state)) = stored {
-            let mut state: ClusterState = system::decode_value(&encoded_state)?;
-            for (key, value) in system::decode_value::<ClusterState>(&stored_state)?.records {
-                if (setting.phase == ArchivePhase::Restoring || BACKED_UP_RECORDS.contains(&key.as_str()))
-                    && is_command_later(&map, &key, stored_version)? != Some(true)
-                {
-                    state.records.insert(key, value);
-                }
-            }
-            encoded_state = system::encode_value(&state)?;
-        }
-        Ok(repository.write_cluster_state(cluster, version, encoded_state).await?)
-    }
-
-    /// Adds the settings that `repository` has and a surviving cluster map may lack. A pause in either of them stays,
-    /// unless the other is known to be later.
-    /// A setting that a command changes during the call keeps that value.
-    pub(crate) async fn recover_settings(&self, repository: &Repository, allows_gaps: bool) -> NodeResult<()> {
-        let map = self.read_cluster_map().await?;
-        let map_version = map.version;
-        let stored = match repository.read_cluster_state().await {
-            Err(BackupError::Damaged { .. }) if allows_gaps => None,
-            result => result?,
-        };
-        let Some((version, state)) = stored else { return Ok(()) };
-        let ClusterState { records, .. } = system::decode_value(&state)?;
-        let directive = records.get(DIRECTIVE_RECORD).map(|value| system::decode_value(value)).transpose()?;
-        if let Some(directive) = directive.filter(|_| directive > self.get_directive()) {
-            self.set_setting_unless_changed(map_version, DIRECTIVE_RECORD, &directive).await?;
-        }
-        let is_paused = records.get(OUTBOX_PAUSED_RECORD).map(|value| system::decode_value(value)).transpose()?;
-        if let Some(is_paused) = is_paused.filter(|is_paused: &bool| *is_paused != self.is_outbox_paused_by_operator())
-            && is_command_later(&map, OUTBOX_PAUSED_RECORD, version)?.map_or(is_paused, |is_later| !is_later)
-        {
-            self.set_setting_unless_changed(map_version, OUTBOX_PAUSED_RECORD, &is_paused).await?;
-        }
-        self.insert_records(&records, |key| INHERITED_RECORDS.contains(&key) && !map.records.contains_key(key)).await?;
-        if version > self.encode_cluster_state()?.0 {
-            self.set_setting(STATE_VERSION_OFFSET_RECORD, &StateVersionOffset(version)).await?;
-        }
-        Ok(())
-    }
-
-    /// Returns the cluster's id, which is drawn at its first use.
-    pub(crate) async fn get_cluster_id(&self) -> NodeResult<ClusterId> {
-        if !self.consensus.get_cluster_map().records.contains_key(CLUSTER_ID_RECORD) {
-            let value = system::encode_value(&ClusterIdRecord(rand::random()))?.into();
-            self.consensus
-                .change_cluster(ClusterChange::InsertRecord { key: CLUSTER_ID_RECORD.to_owned(), value })
-                .await?;
-        }
-        let record = self.get_setting(CLUSTER_ID_RECORD).map(|ClusterIdRecord(id)| id);
-        record.ok_or_else(|| NodeError::from_unavailable("the cluster map has no readable cluster id"))
-    }
-
-    /// Takes the cluster's id from `location`, if the cluster map is that of a survivor that missed the first backup.
-    pub(crate) async fn recover_cluster_id(&self, location: &str) -> NodeResult<()> {
-        if !self.consensus.change_cluster(ClusterChange::Read).await?.records.contains_key(ARCHIVE_RECORD)
-            && let Some(id) = open_repository(location).await?.identify_cluster(&self.storage).await?
-        {
-            tracing::warn!(id, location, "continuing with a cluster id that the cluster map lacked");
-            self.set_setting(CLUSTER_ID_RECORD, &ClusterIdRecord(id)).await?;
-        }
-        Ok(())
-    }
-
-    pub(super) fn decode_archive_setting(&self, map: &ClusterMap) -> Option<ArchiveSetting> {
-        let mut setting: ArchiveSetting = decode_record(&map.records, ARCHIVE_RECORD)?;
-        let abandoned_id =
-            decode_record::<Lineage>(&map.records, LINEAGE_RECORD).map(|lineage| lineage.abandoned_archive_id);
-        if Some(setting.id) <= abandoned_id && !setting.phase.is_drill() {
-            setting.phase = ArchivePhase::Stopped;
-        } else if has_unregistered_replacement(map) {
-            // No register confirms it, so everything waits until a waiver.
-            setting.phase = ArchivePhase::Running;
-        }
-        Some(setting)
-    }
-
-    pub(super) fn decode_cluster_archive(&self, map: &ClusterMap) -> ClusterArchive {
-        let cluster_id = decode_record(&map.records, CLUSTER_ID_RECORD).map_or(0, |ClusterIdRecord(id)| id);
-        ClusterArchive {
-            cluster_id,
-            lineage_id: self.decode_lineage_id(&map.records),
-            setting: self.decode_archive_setting(map),
-        }
-    }
-
-    /// Returns this node's copy, which may be outdated. The cluster's id is 0 until its first use.
-    pub(crate) fn get_cluster_archive(&self) -> ClusterArchive {
-        self.decode_cluster_archive(&self.consensus.get_cluster_map())
-    }
-
     /// Returns this node's copy, which may be outdated.
     pub(crate) fn get_archive_setting(&self) -> Option<ArchiveSetting> {
-        self.decode_archive_setting(&self.consensus.get_cluster_map())
-    }
-
-    pub(crate) fn get_archive_phase(&self) -> Option<ArchivePhase> {
-        self.get_archive_setting().map(|setting| setting.phase)
-    }
-
-    pub(crate) fn get_running_archive(&self) -> Option<ArchiveSetting> {
-        self.get_archive_setting().filter(|setting| setting.phase.is_archiving())
+        decode_archive_setting(&self.consensus.get_cluster_map())
     }
 
     pub(crate) fn is_drill(&self) -> bool {
-        self.get_archive_phase().is_some_and(ArchivePhase::is_drill)
-    }
-
-    /// Returns the current setting or, while the metadata group has no leader, this node's copy.
-    pub(crate) async fn read_archive_setting(&self) -> Option<ArchiveSetting> {
-        let _ = timeout(METADATA_TIMEOUT, self.consensus.change_cluster(ClusterChange::Read)).await;
-        self.get_archive_setting()
-    }
-
-    /// Returns a current map. With `command`, it fails if another command has started, stopped or moved the archive since.
-    pub(super) async fn read_map_for_command(&self, command: Option<CommandId>) -> NodeResult<Arc<ClusterMap>> {
-        let Some(command) = command else { return self.read_cluster_map().await };
-        Ok(self.consensus.change_cluster(build_command(command, ARCHIVE_COMMAND_RECORD, None)).await?)
-    }
-
-    /// Atomically replaces the setting with the result of `update`, unless that is `None`. Reports whether it did so.
-    pub(super) async fn update_archive_setting(
-        &self,
-        command: Option<CommandId>,
-        update: impl Fn(Option<ArchiveSetting>) -> Option<ArchiveSetting>,
-    ) -> NodeResult<bool> {
-        for _ in 0..MAX_UPDATE_ATTEMPT_COUNT {
-            let map = self.read_map_for_command(command).await?;
-            let Some(setting) = update(self.decode_archive_setting(&map)) else { return Ok(false) };
-            let condition = CommandId { id: rand::random(), map_version: map.version };
-            let value = Some(system::encode_value(&setting)?.into());
-            match self.change_cluster(build_command(condition, ARCHIVE_RECORD, value)).await {
-                Err(NodeError::Conflict(_)) => {}
-                result => return result.map(|()| true),
-            }
-        }
-        Err(homestate_backup::RegisterRefusal::Changed.into())
+        get_archive_phase(self).is_some_and(ArchivePhase::is_drill)
     }
 
     /// Commits `command`, and voids any write of the setting that an earlier one still has in flight.
     pub(crate) async fn commit_archive_command(&self, command: CommandId) -> NodeResult<()> {
-        let map = self.read_map_for_command(Some(command)).await?;
+        let map = read_map_for_command(self, Some(command)).await?;
         let condition = CommandId { id: rand::random(), map_version: map.version };
         let rewrite = build_command(condition, ARCHIVE_RECORD, map.records.get(ARCHIVE_RECORD).cloned());
         match self.change_cluster(rewrite).await {
@@ -302,8 +102,207 @@ impl Node {
         let update = |current: Option<ArchiveSetting>| {
             current.filter(|current| *current == setting).map(|_| setting.with_phase(phase))
         };
-        self.update_archive_setting(None, update).await.map(drop)
+        update_archive_setting(self, None, update).await.map(drop)
     }
+}
+
+/// Returns the version of this node's map, and the [`ClusterState`] in it.
+pub(crate) fn encode_cluster_state(node: &Node) -> NodeResult<(u64, Bytes)> {
+    let map = node.consensus.get_cluster_map();
+    let mut state =
+        ClusterState { initial_shard_count: node.config.cluster.initial_shard_count, records: map.records.clone() };
+    state.records.retain(|key, _| is_inherited(key) || key == LINEAGE_RECORD);
+    state.records.extend([encode_deployment_record(node, &map)?]);
+    if let Some(setting) = decode_archive_setting(&map) {
+        state.records.insert(ARCHIVE_RECORD.to_owned(), system::encode_value(&setting)?.into());
+    }
+    Ok((map.version + get_state_version_offset(&map)?, system::encode_value(&state)?))
+}
+
+/// Records what a restore needs of the cluster until a backup has completed at `repository`.
+pub(crate) async fn write_archive_summary(node: &Node, repository: &Repository, archive_id: u64) -> NodeResult<()> {
+    let (cluster, shard_count) = (get_cluster_id(node).await?, node.consensus.get_cluster_map().shard_count);
+    Ok(repository.write_archive_summary(cluster, archive_id, shard_count, encode_cluster_state(node)?).await?)
+}
+
+/// Adds those of a backup's `records` that the cluster map lacks.
+pub(crate) async fn inherit_records(node: &Node, records: &BTreeMap<String, Vec<u8>>) -> NodeResult<()> {
+    node.raise_directive_generation(records).await?;
+    node.restore_outbox_pause(records).await?;
+    insert_records(node, records, is_inherited).await
+}
+
+async fn insert_records(
+    node: &Node,
+    records: &BTreeMap<String, Vec<u8>>,
+    is_selected: impl Fn(&str) -> bool,
+) -> NodeResult<()> {
+    for (key, value) in records.clone().into_iter().filter(|(key, _)| is_selected(key)) {
+        node.consensus.change_cluster(ClusterChange::InsertRecord { key, value }).await?;
+    }
+    Ok(())
+}
+
+pub(crate) fn has_sealed_directory(node: &Node) -> bool {
+    node.consensus.get_cluster_map().records.contains_key(SEALED_DIRECTORY_RECORD)
+}
+
+pub(crate) async fn set_sealed_directory(node: &Node, command: CommandId, sealed: &SealedDirectory) -> NodeResult<()> {
+    if sealed.ciphertext_base64.len() > MAX_SEALED_DIRECTORY_BYTES {
+        return Err(NodeError::from_invalid_input(format!(
+            "ciphertext_base64 exceeds {MAX_SEALED_DIRECTORY_BYTES} bytes"
+        )));
+    }
+    node.change_cluster(build_command(command, SEALED_DIRECTORY_RECORD, Some(system::encode_value(sealed)?.into())))
+        .await
+}
+
+pub(crate) async fn record_lost_enrollments(node: &Node) -> NodeResult<()> {
+    if may_lack_enrollments(node) {
+        return Ok(());
+    }
+    node.set_setting(LOST_ENROLLMENTS_RECORD, &LostEnrollments(node.get_device_trust().compute_fingerprint())).await
+}
+
+/// Reports whether a device that no household lists may have a certificate from the current issuer.
+pub(crate) fn may_lack_enrollments(node: &Node) -> bool {
+    let record = node.get_setting::<LostEnrollments>(LOST_ENROLLMENTS_RECORD);
+    record.is_some_and(|record| record.0 == node.get_device_trust().compute_fingerprint())
+}
+
+/// Stores the settings that commands have changed. During a restore the map may lack the others, so they are kept.
+pub(super) async fn write_commanded_settings(node: &Node, setting: &ArchiveSetting) -> NodeResult<()> {
+    let (repository, cluster) = (open_repository(&setting.location).await?, get_cluster_id(node).await?);
+    let stored = repository.read_cluster_state().await?;
+    let ((version, mut encoded_state), map) = (encode_cluster_state(node)?, node.consensus.get_cluster_map());
+    if let Some((stored_version, stored_state)) = stored {
+        let mut state: ClusterState = system::decode_value(&encoded_state)?;
+        for (key, value) in system::decode_value::<ClusterState>(&stored_state)?.records {
+            if (setting.phase == ArchivePhase::Restoring || BACKED_UP_RECORDS.contains(&key.as_str()))
+                && is_command_later(&map, &key, stored_version)? != Some(true)
+            {
+                state.records.insert(key, value);
+            }
+        }
+        encoded_state = system::encode_value(&state)?;
+    }
+    Ok(repository.write_cluster_state(cluster, version, encoded_state).await?)
+}
+
+/// Adds the settings that `repository` has and a surviving cluster map may lack. A pause in either of them stays,
+/// unless the other is known to be later.
+/// A setting that a command changes during the call keeps that value.
+pub(crate) async fn recover_settings(node: &Node, repository: &Repository, allows_gaps: bool) -> NodeResult<()> {
+    let map = node.read_cluster_map().await?;
+    let map_version = map.version;
+    let stored = match repository.read_cluster_state().await {
+        Err(BackupError::Damaged { .. }) if allows_gaps => None,
+        result => result?,
+    };
+    let Some((version, state)) = stored else { return Ok(()) };
+    let ClusterState { records, .. } = system::decode_value(&state)?;
+    let directive = records.get(DIRECTIVE_RECORD).map(|value| system::decode_value(value)).transpose()?;
+    if let Some(directive) = directive.filter(|_| directive > node.get_directive()) {
+        node.set_setting_unless_changed(map_version, DIRECTIVE_RECORD, &directive).await?;
+    }
+    let is_paused = records.get(OUTBOX_PAUSED_RECORD).map(|value| system::decode_value(value)).transpose()?;
+    if let Some(is_paused) = is_paused.filter(|is_paused: &bool| *is_paused != node.is_outbox_paused_by_operator())
+        && is_command_later(&map, OUTBOX_PAUSED_RECORD, version)?.map_or(is_paused, |is_later| !is_later)
+    {
+        node.set_setting_unless_changed(map_version, OUTBOX_PAUSED_RECORD, &is_paused).await?;
+    }
+    insert_records(node, &records, |key| INHERITED_RECORDS.contains(&key) && !map.records.contains_key(key)).await?;
+    if version > encode_cluster_state(node)?.0 {
+        node.set_setting(STATE_VERSION_OFFSET_RECORD, &StateVersionOffset(version)).await?;
+    }
+    Ok(())
+}
+
+/// Returns the cluster's id, which is drawn at its first use.
+pub(crate) async fn get_cluster_id(node: &Node) -> NodeResult<ClusterId> {
+    if !node.consensus.get_cluster_map().records.contains_key(CLUSTER_ID_RECORD) {
+        let value = system::encode_value(&ClusterIdRecord(rand::random()))?.into();
+        node.consensus.change_cluster(ClusterChange::InsertRecord { key: CLUSTER_ID_RECORD.to_owned(), value }).await?;
+    }
+    let record = node.get_setting(CLUSTER_ID_RECORD).map(|ClusterIdRecord(id)| id);
+    record.ok_or_else(|| NodeError::from_unavailable("the cluster map has no readable cluster id"))
+}
+
+/// Takes the cluster's id from `location`, if the cluster map is that of a survivor that missed the first backup.
+pub(crate) async fn recover_cluster_id(node: &Node, location: &str) -> NodeResult<()> {
+    if !node.consensus.change_cluster(ClusterChange::Read).await?.records.contains_key(ARCHIVE_RECORD)
+        && let Some(id) = open_repository(location).await?.identify_cluster(&node.storage).await?
+    {
+        tracing::warn!(id, location, "continuing with a cluster id that the cluster map lacked");
+        node.set_setting(CLUSTER_ID_RECORD, &ClusterIdRecord(id)).await?;
+    }
+    Ok(())
+}
+
+pub(super) fn decode_archive_setting(map: &ClusterMap) -> Option<ArchiveSetting> {
+    let mut setting: ArchiveSetting = decode_record(&map.records, ARCHIVE_RECORD)?;
+    let abandoned_id =
+        decode_record::<Lineage>(&map.records, LINEAGE_RECORD).map(|lineage| lineage.abandoned_archive_id);
+    if Some(setting.id) <= abandoned_id && !setting.phase.is_drill() {
+        setting.phase = ArchivePhase::Stopped;
+    } else if has_unregistered_replacement(map) {
+        // No register confirms it, so everything waits until a waiver.
+        setting.phase = ArchivePhase::Running;
+    }
+    Some(setting)
+}
+
+pub(super) fn decode_cluster_archive(node: &Node, map: &ClusterMap) -> ClusterArchive {
+    let cluster_id = decode_record(&map.records, CLUSTER_ID_RECORD).map_or(0, |ClusterIdRecord(id)| id);
+    ClusterArchive {
+        cluster_id,
+        lineage_id: decode_lineage_id(node, &map.records),
+        setting: decode_archive_setting(map),
+    }
+}
+
+/// Returns this node's copy, which may be outdated. The cluster's id is 0 until its first use.
+pub(crate) fn get_cluster_archive(node: &Node) -> ClusterArchive {
+    decode_cluster_archive(node, &node.consensus.get_cluster_map())
+}
+
+pub(crate) fn get_archive_phase(node: &Node) -> Option<ArchivePhase> {
+    node.get_archive_setting().map(|setting| setting.phase)
+}
+
+pub(crate) fn get_running_archive(node: &Node) -> Option<ArchiveSetting> {
+    node.get_archive_setting().filter(|setting| setting.phase.is_archiving())
+}
+
+/// Returns the current setting or, while the metadata group has no leader, this node's copy.
+pub(crate) async fn read_archive_setting(node: &Node) -> Option<ArchiveSetting> {
+    let _ = timeout(METADATA_TIMEOUT, node.consensus.change_cluster(ClusterChange::Read)).await;
+    node.get_archive_setting()
+}
+
+/// Returns a current map. With `command`, it fails if another command has started, stopped or moved the archive since.
+pub(super) async fn read_map_for_command(node: &Node, command: Option<CommandId>) -> NodeResult<Arc<ClusterMap>> {
+    let Some(command) = command else { return node.read_cluster_map().await };
+    Ok(node.consensus.change_cluster(build_command(command, ARCHIVE_COMMAND_RECORD, None)).await?)
+}
+
+/// Atomically replaces the setting with the result of `update`, unless that is `None`. Reports whether it did so.
+pub(super) async fn update_archive_setting(
+    node: &Node,
+    command: Option<CommandId>,
+    update: impl Fn(Option<ArchiveSetting>) -> Option<ArchiveSetting>,
+) -> NodeResult<bool> {
+    for _ in 0..MAX_UPDATE_ATTEMPT_COUNT {
+        let map = read_map_for_command(node, command).await?;
+        let Some(setting) = update(decode_archive_setting(&map)) else { return Ok(false) };
+        let condition = CommandId { id: rand::random(), map_version: map.version };
+        let value = Some(system::encode_value(&setting)?.into());
+        match node.change_cluster(build_command(condition, ARCHIVE_RECORD, value)).await {
+            Err(NodeError::Conflict(_)) => {}
+            result => return result.map(|()| true),
+        }
+    }
+    Err(homestate_backup::RegisterRefusal::Changed.into())
 }
 
 fn is_inherited(key: &str) -> bool {

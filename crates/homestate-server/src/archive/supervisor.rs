@@ -13,10 +13,12 @@ use tokio::{task::JoinSet, time::Instant};
 use super::{
     ArchivePhase, ArchiveSetting, NodeShard,
     deactivation::deactivate_idle_stores,
-    host::poll_register,
+    host::{confirm_register, poll_register},
+    is_shard_archived,
     lease::renew_leases,
-    lineage::{LINEAGE_RECORD, Lineage},
-    open_repository,
+    lineage::{LINEAGE_RECORD, Lineage, abandon_effects},
+    list_unconfirmed_shards, open_repository,
+    setting::{encode_cluster_state, get_archive_phase, get_cluster_id},
     writer::run_writer,
 };
 use crate::{Node, NodeResult, state_machine::Entry};
@@ -89,7 +91,7 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
                 let _ = node.consensus.propose(shard, term, entry, Priority::Interactive).await;
                 node.archive.progress.send_replace(());
             }
-            match node.end_outdated_session(shard).await {
+            match end_outdated_session(&node, shard).await {
                 Ok(()) => {
                     unarchived_shards.extend((starts_sessions && needs_first_backup(&node, shard)).then_some(shard))
                 }
@@ -109,23 +111,21 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
     }
 }
 
-impl Node {
-    /// Ends the session of `shard` if its archive was stopped, abandoned or moved.
-    pub(crate) async fn end_outdated_session(self: &Arc<Self>, shard: ShardId) -> NodeResult<()> {
-        let get_session = || self.storage.get_shard_status(shard).session;
-        let (Some(session), Some(setting)) = (get_session(), self.get_archive_setting()) else { return Ok(()) };
-        if session.archive_id >= setting.id + u64::from(setting.phase == ArchivePhase::Stopped) {
-            return Ok(());
-        }
-        let term = self.require_led_term(shard)?;
-        if session.archive_id <= self.get_setting::<Lineage>(LINEAGE_RECORD).unwrap_or_default().abandoned_archive_id {
-            self.abandon_effects(shard, || get_session() == Some(session)).await?;
-        }
-        let entry = Entry::ChangeShard(ShardChange::StopArchive(session)).encode();
-        self.consensus.propose(shard, term, entry, Priority::Interactive).await?;
-        self.archive.progress.send_replace(());
-        Ok(())
+/// Ends the session of `shard` if its archive was stopped, abandoned or moved.
+pub(crate) async fn end_outdated_session(node: &Arc<Node>, shard: ShardId) -> NodeResult<()> {
+    let get_session = || node.storage.get_shard_status(shard).session;
+    let (Some(session), Some(setting)) = (get_session(), node.get_archive_setting()) else { return Ok(()) };
+    if session.archive_id >= setting.id + u64::from(setting.phase == ArchivePhase::Stopped) {
+        return Ok(());
     }
+    let term = node.require_led_term(shard)?;
+    if session.archive_id <= node.get_setting::<Lineage>(LINEAGE_RECORD).unwrap_or_default().abandoned_archive_id {
+        abandon_effects(node, shard, || get_session() == Some(session)).await?;
+    }
+    let entry = Entry::ChangeShard(ShardChange::StopArchive(session)).encode();
+    node.consensus.propose(shard, term, entry, Priority::Interactive).await?;
+    node.archive.progress.send_replace(());
+    Ok(())
 }
 
 /// Tells the location of an archive that ends how far this node's writer has got, so that earlier exports succeed.
@@ -139,10 +139,10 @@ fn record_coverage(
     let (Some(now_ms), Some(current_at)) = (node.consensus.get_cluster_time_ms(), current_at) else { return };
     let until_ms = now_ms.saturating_sub(current_at.elapsed().as_millis() as u64 + 1);
     let covered =
-        term_starts.iter().filter(|((shard, _), start)| **start <= current_at && node.is_shard_archived(*shard));
+        term_starts.iter().filter(|((shard, _), start)| **start <= current_at && is_shard_archived(node, *shard));
     let (terms, node): (BTreeMap<_, _>, _) = (covered.map(|(key, _)| *key).collect(), node.clone());
     tokio::spawn(async move {
-        let unconfirmed_shards = node.list_unconfirmed_shards(terms.clone()).await;
+        let unconfirmed_shards = list_unconfirmed_shards(&node, terms.clone()).await;
         let shards = terms.into_keys().filter(|shard| !unconfirmed_shards.contains(shard)).collect();
         NodeResult::Ok(open_repository(&location).await?.write_coverage(id, shards, until_ms).await?)
     });
@@ -154,12 +154,12 @@ async fn archive_settings(node: Arc<Node>, location: String) {
     // Opening it reads the system's root certificates.
     let repository = &tokio::sync::OnceCell::new();
     loop {
-        let is_running = node.get_archive_phase().is_some_and(|phase| phase.is_archiving() && !phase.is_restoring());
+        let is_running = get_archive_phase(&node).is_some_and(|phase| phase.is_archiving() && !phase.is_restoring());
         let (previous_state, node, location) = (stored_state.take(), &node, &location);
         let store = async move {
-            let (version, state) = node.encode_cluster_state()?;
+            let (version, state) = encode_cluster_state(node)?;
             if previous_state.as_ref() != Some(&state) {
-                let cluster = node.get_cluster_id().await?;
+                let cluster = get_cluster_id(node).await?;
                 let repository = repository.get_or_try_init(|| open_repository(location)).await?;
                 repository.write_cluster_state(cluster, version, state.clone()).await?;
             }
@@ -183,7 +183,7 @@ async fn answer_pings(node: Arc<Node>, location: String) {
         if repository.is_none() {
             repository = open_repository(&location).await.ok();
         }
-        if let (Some(repository), Ok(cluster)) = (&repository, node.get_cluster_id().await) {
+        if let (Some(repository), Ok(cluster)) = (&repository, get_cluster_id(&node).await) {
             // The writer reports an unreachable store.
             let _ = repository.answer_ping(cluster).await;
         }
@@ -191,7 +191,7 @@ async fn answer_pings(node: Arc<Node>, location: String) {
 }
 
 fn needs_first_backup(node: &Node, shard: ShardId) -> bool {
-    node.storage.get_shard_status(shard).phase == ShardPhase::Serving && !node.is_shard_archived(shard)
+    node.storage.get_shard_status(shard).phase == ShardPhase::Serving && !is_shard_archived(node, shard)
 }
 
 /// Backs up the shards that were added later, or that the archive's first backup did not finish.
@@ -201,7 +201,7 @@ async fn start_sessions(node: Arc<Node>, setting: ArchiveSetting, shards: Vec<Sh
             let (repository, target) =
                 (open_repository(&setting.location).await?, NodeShard::acquire(&node, shard).await?);
             if needs_first_backup(&node, shard) {
-                node.confirm_register(&repository, &setting).await?;
+                confirm_register(&node, &repository, &setting).await?;
                 repository.back_up_shard(&target, 0, Some(setting.id), false).await?;
             }
             NodeResult::Ok(())

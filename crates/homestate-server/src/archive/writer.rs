@@ -14,7 +14,12 @@ use homestate_storage::{ArchiveSession, ArchivedSet, ShardChange};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{ArchiveSetting, open_repository};
+use super::{
+    ArchiveSetting,
+    commit_times::{get_archive_time_ms, take_commit_times},
+    host::confirm_register,
+    list_unconfirmed_shards, open_repository,
+};
 use crate::{Node, NodeError, NodeResult, state_machine::Entry};
 
 /// A new leader archives again what a busy node archived within this time. Each replication costs every shard a Raft
@@ -216,7 +221,7 @@ impl Writer {
             return Ok((Flush::default(), Some(started_at)));
         }
         if !self.is_registered {
-            node.confirm_register(&open_repository(&self.setting.location).await?, &self.setting).await?;
+            confirm_register(&node, &open_repository(&self.setting.location).await?, &self.setting).await?;
             self.is_registered = true;
         }
         let stream = match &mut self.stream {
@@ -228,14 +233,14 @@ impl Writer {
         let has_every_shard = joined.len() == sessions.len();
         let mut collector = std::mem::take(&mut self.collector);
         let collection = tokio::task::spawn_blocking(move || {
-            let get_time_ms = || node.get_archive_time_ms();
-            let take_commit_times = |household, head| node.take_commit_times(household, head);
+            let get_time_ms = || get_archive_time_ms(&node);
+            let take_commit_times = |household, head| take_commit_times(&node, household, head);
             (collector.collect_flush(&node.storage, &joined, get_time_ms, take_commit_times), collector)
         });
         let mut flush;
         (flush, self.collector) = collection.await.map_err(NodeError::from_unavailable)?;
         let sections = flush.archived.iter().map(|(shard, ..)| (*shard, led[shard]));
-        let unconfirmed_shards = self.node.list_unconfirmed_shards(sections.collect()).await;
+        let unconfirmed_shards = list_unconfirmed_shards(&self.node, sections.collect()).await;
         if !unconfirmed_shards.is_empty() {
             flush.remove_times(&unconfirmed_shards).inspect_err(|_| self.collector = Collector::default())?;
         }

@@ -14,7 +14,7 @@ use homestate_consensus::Leader;
 use homestate_core::{HouseholdId, limits::MAX_MESSAGE_BYTES};
 
 use super::{LeaderSearch, http::send_request};
-use crate::{Node, NodeError, NodeResult};
+use crate::{Node, NodeError, NodeResult, archive::wait_for_archived_head};
 
 /// Served only to other nodes. The body is a [`HouseholdId`] in `postcard`.
 pub(crate) const ARCHIVE_WAIT_PATH: &str = "/internal/archive-wait";
@@ -64,7 +64,7 @@ async fn wait_if_leader(node: &Node, household: HouseholdId) -> NodeResult<Optio
     if node.get_led_term(household.shard).is_none() {
         return Ok(None);
     }
-    node.wait_for_archived_head(household).await.map(Some)
+    wait_for_archived_head(node, household).await.map(Some)
 }
 
 /// The handler of [`ARCHIVE_WAIT_PATH`].

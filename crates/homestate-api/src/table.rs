@@ -151,6 +151,7 @@ define_operations! {
     Read "status" GetStatus -> Status, Device, "Report what this device has not yet synchronized.";
     Write "sync" Synchronize -> SyncReport, Device, "Exchange history with the cloud or a peer, and get held actions decided.";
     Read "cloud/show" ShowCloud -> CloudAddresses, Device, "List the addresses at which this device looks for its cloud.";
+    Write "application-state/set" SetApplicationState -> Empty, Device, "Say whether the application is in the foreground or the background.";
     Write "cloud/set" SetCloud -> CloudAddresses, Device, "Replace the cloud's addresses. It works offline.";
     Write "verify" Verify -> Verification, Device, "Check every stored record, and report what is damaged.";
     Write "compact" Compact -> Status, Device, "Compact the local store now.";

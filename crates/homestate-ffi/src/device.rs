@@ -6,7 +6,7 @@ use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
-use homestate::{Options, PageRequest, action::FileGuard};
+use homestate::{ApplicationState, Options, PageRequest, action::FileGuard};
 use homestate_api::{Availability, Backend, LocalBackend, find_operation, input::expand_path, parse_json};
 use homestate_core::{
     contract::{ActionId, Outcome, Report},
@@ -249,6 +249,11 @@ impl Device {
         Ok(())
     }
 
+    /// Call it when the application enters or leaves the background. A device starts in the foreground.
+    pub fn set_application_state(&self, state: ApplicationState) -> Result<()> {
+        self.get_handle().map(|device| device.set_application_state(state))
+    }
+
     /// Call it when a network link comes up, so that the device does not wait for its backoff.
     pub fn notify_network_available(&self) -> Result<()> {
         self.get_handle().map(|device| device.notify_network_available())
@@ -382,4 +387,10 @@ impl Device {
         let removed = device_id.parse()?;
         self.run_online(async |device| device.remove_device(removed).await)
     }
+}
+
+#[uniffi::remote(Enum)]
+pub enum ApplicationState {
+    Foreground,
+    Background,
 }

@@ -8,7 +8,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 
-use crate::{Error, ErrorCode, LocalBackend, Result, convert_timeout, local::ExecuteOnDevice};
+use crate::{Empty, Error, ErrorCode, LocalBackend, Result, convert_timeout, local::ExecuteOnDevice};
 
 pub const DEFAULT_SYNC_TIMEOUT_S: f64 = 60.0;
 /// For a sync whose failure does not fail its operation.
@@ -162,5 +162,20 @@ impl ExecuteOnDevice for SetCloud {
     async fn execute(self, backend: &LocalBackend) -> Result<CloudAddresses> {
         block_in_place(|| backend.get_device().set_cloud_addresses(self.addresses))?;
         ShowCloud {}.execute(backend).await
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SetApplicationState {
+    /// `foreground` finds a failed node within 4 s. `background` saves the battery, and may take half an hour.
+    #[schemars(with = "String", extend("enum" = ["foreground", "background"]))]
+    pub state: homestate::ApplicationState,
+}
+
+impl ExecuteOnDevice for SetApplicationState {
+    async fn execute(self, backend: &LocalBackend) -> Result<Empty> {
+        backend.get_device().set_application_state(self.state);
+        Ok(Empty {})
     }
 }

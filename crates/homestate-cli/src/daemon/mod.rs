@@ -60,6 +60,9 @@ pub struct ServeArgs {
     /// Do not connect to the cloud
     #[arg(long)]
     offline: bool,
+    /// Save the battery: get no heartbeats, and so find a failed node within half an hour instead of 4 s
+    #[arg(long)]
+    low_power: bool,
     #[command(flatten)]
     exec: ExecArgs,
 }
@@ -110,6 +113,9 @@ pub async fn run_daemon(arguments: ServeArgs, directory: &Path, is_json: bool) -
     };
     if let Some(command) = arguments.exec.build_command(directory) {
         command.register(&backend, Default::default());
+    }
+    if arguments.low_power {
+        device.set_application_state(homestate::ApplicationState::Background);
     }
     if !arguments.offline {
         device.start_background_sync();

@@ -235,3 +235,18 @@ fn large_actions_that_wait_leave_memory_for_other_requests() {
         assert_eq!(status, 200, "{page}");
     });
 }
+
+#[test]
+fn a_low_power_daemon_gets_pushed_writes_and_its_state_can_be_changed() {
+    let fixture = Fixture::start();
+    let [phone, hub] = fixture.join_owners(["phone", "hub"]);
+    let daemon = hub.start_daemon(&["--low-power"]);
+    let client = HttpClient::for_daemon(&daemon);
+    hub.call(&["sync"]);
+    for (key, next_state) in [("first", "foreground"), ("second", "background")] {
+        phone.call(&["put", key, "live"]);
+        phone.call(&["sync"]);
+        wait_until("the write is pushed", || hub.get_values(key) == ["live"]);
+        assert_eq!(client.post("application-state/set", json!({ "state": next_state })), json!({}));
+    }
+}

@@ -21,6 +21,7 @@ from ._errors import (
 from ._ffi.homestate_ffi import (
     ActionState,
     ActionStatus,
+    ApplicationState,
     Budget,
     Consistency,
     ContestedCause,
@@ -35,9 +36,9 @@ from ._json import JsonText
 from ._types import Action, Item, ItemList, ItemVersion, Spend
 
 __all__ = [
-    "Action", "ActionState", "ActionStatus", "Budget", "ConflictError", "Consistency", "ContestedCause", "Device",
-    "Effect", "EffectFailed", "EffectResult", "Executor", "HomestateError", "InternalError", "InvalidInputError",
-    "Item", "ItemList", "ItemVersion", "JsonText", "LockedError", "NotFoundError", "Outcome", "PermissionDeniedError",
-    "Plan", "QuotaExceededError", "ResetError", "Spend", "Status", "SyncOutcome", "SyncReport", "Transaction",
-    "UnavailableError", "Verification",
+    "Action", "ActionState", "ActionStatus", "ApplicationState", "Budget", "ConflictError", "Consistency",
+    "ContestedCause", "Device", "Effect", "EffectFailed", "EffectResult", "Executor", "HomestateError", "InternalError",
+    "InvalidInputError", "Item", "ItemList", "ItemVersion", "JsonText", "LockedError", "NotFoundError", "Outcome",
+    "PermissionDeniedError", "Plan", "QuotaExceededError", "ResetError", "Spend", "Status", "SyncOutcome", "SyncReport",
+    "Transaction", "UnavailableError", "Verification",
 ]  # fmt: skip

@@ -229,6 +229,11 @@ class Device:
         self._device.set_background_sync(enabled)
 
     @translate_errors
+    def set_application_state(self, state: ffi.ApplicationState) -> None:
+        """`BACKGROUND` saves the battery, and finds a failed node within half an hour instead of 4 s."""
+        self._device.set_application_state(state)
+
+    @translate_errors
     def get_status(self) -> ffi.Status:
         return self._device.get_status()
 

@@ -73,6 +73,16 @@ def test_watch_yields_pushed_writes_and_deletes(laptop: homestate.Device, phone:
     assert deleted.key == "rule/seat" and not deleted
 
 
+def test_a_device_in_the_background_gets_pushed_writes(laptop: homestate.Device, phone: homestate.Device) -> None:
+    laptop.set_application_state(homestate.ApplicationState.BACKGROUND)
+    laptop.set_background_sync(True)
+    laptop.sync()
+    changes = laptop.watch("rule/", timeout_s=120)
+    phone.put("rule/seat", "aisle")
+    phone.sync()
+    assert next(changes).text == "aisle"
+
+
 def test_errors_have_types_and_name_the_cause(laptop: homestate.Device, phone: homestate.Device) -> None:
     with pytest.raises(homestate.LockedError):
         homestate.Device("laptop")

@@ -57,7 +57,7 @@ A lead counts as run if a test or a script tried it.
 
 ## Node
 
-- **Remains:** [uploads exceed `max_bulk_bytes`](open-bugs/uploads-exceed-bulk-limit.md). One fix was undone, and another design is untried.
+- **Remains:** [incomplete frames can exceed `max_bulk_bytes`](upload-limit.md).
 
 ## Clients
 

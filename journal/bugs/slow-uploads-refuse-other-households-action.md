@@ -13,4 +13,4 @@ waited for a reservation, and the action waited behind it until the device's tim
 **Test.** `upload_commits_while_stalled_frames_of_other_households_keep_their_sessions` failed before the fix, and the script passes.
 The tests of the reservations were removed with them.
 
-**Cost.** [Uploads can exceed the limit](../open-bugs/uploads-exceed-bulk-limit.md), as in fd4c218.
+**Cost.** Uploads could exceed the limit, until [bytes were charged on arrival](../upload-limit.md).

@@ -21,6 +21,7 @@ use crate::{
 
 /// A typical upload takes one system call. A connection holds at most this much beyond the frame that it returns.
 const MAX_READ_BYTES: usize = 192 << 10;
+const HEADER_READ_BYTES: usize = 4 << 10;
 
 /// Decodes a frame body and rejects trailing bytes.
 pub fn decode_frame<T: DeserializeOwned>(body: &Bytes) -> Result<T> {
@@ -92,6 +93,11 @@ impl<S> Framed<S> {
         self.input.get_missing_bytes()
     }
 
+    /// Returns the bytes that have been read, and that no returned frame holds yet.
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.input.get_buffered_bytes()
+    }
+
     /// Whether every queued frame has been written and flushed.
     pub fn is_flushed(&self) -> bool {
         !self.needs_flush
@@ -151,19 +157,27 @@ impl<S: AsyncRead + Unpin> Framed<S> {
             if let Some(body) = self.input.take_body() {
                 return Poll::Ready(Ok(body));
             }
-            match ready!(self.poll_read_input(context))? {
-                0 => return Poll::Ready(Err(Error::Closed)),
-                byte_count => self.received_bytes += byte_count as u64,
-            }
+            ready!(self.poll_read_input(context, MAX_READ_BYTES))?;
         }
     }
 
-    fn poll_read_input(&mut self, context: &mut Context<'_>) -> Poll<std::io::Result<usize>> {
+    /// Returns the length of the next frame's body, and reads little more than its header.
+    pub fn poll_frame_length(&mut self, context: &mut Context<'_>) -> Poll<Result<usize>> {
+        loop {
+            if let Some((byte_count, _)) = self.input.get_next_body() {
+                return Poll::Ready(Ok(byte_count));
+            }
+            ready!(self.poll_read_input(context, HEADER_READ_BYTES))?;
+        }
+    }
+
+    fn poll_read_input(&mut self, context: &mut Context<'_>, max_bytes: usize) -> Poll<Result<()>> {
         with_thread_buffer(|buffer| {
-            let mut buffer = ReadBuf::new(&mut buffer[..MAX_READ_BYTES]);
+            let mut buffer = ReadBuf::new(&mut buffer[..max_bytes]);
             ready!(Pin::new(&mut self.stream).poll_read(context, &mut buffer))?;
             self.input.push_bytes(buffer.filled());
-            Poll::Ready(Ok(buffer.filled().len()))
+            self.received_bytes += buffer.filled().len() as u64;
+            Poll::Ready(if buffer.filled().is_empty() { Err(Error::Closed) } else { Ok(()) })
         })
     }
 }

@@ -45,6 +45,10 @@ impl InputBuffer {
         self.get_next_body().map_or(0, |(body_bytes, body)| body_bytes.saturating_sub(body.len()))
     }
 
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.current.len() + self.following.len()
+    }
+
     /// Call it only when [`Self::take_body`] returns `None`.
     pub fn push_bytes(&mut self, bytes: &[u8]) {
         if self.current.is_empty() {

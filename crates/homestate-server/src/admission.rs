@@ -8,8 +8,17 @@
 //! The node is overloaded when too many households wait or too many bulk bytes are in memory. It
 //! then refuses new sessions that need bulk work, and spends only a small share on new handshakes,
 //! so that throughput does not fall as the offered load rises.
+//!
+//! A frame is charged as its bytes arrive. Only complete uploads, which a commit frees, stop the reading of large frames:
+//! an incomplete one on a slow link must not block other households.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use homestate_core::wire::CloseReason;
 use parking_lot::{Mutex, MutexGuard};
@@ -62,6 +71,8 @@ struct State {
     free_permit_count: usize,
     /// Received and not yet committed, or encoded and not yet accepted by a socket.
     byte_count: usize,
+    /// The part of `byte_count` that is complete uploads.
+    upload_byte_count: usize,
     waiters: [VecDeque<oneshot::Sender<Permit>>; CLASSES.len()],
     grant_count: u64,
 }
@@ -75,6 +86,8 @@ impl State {
 pub struct Admission {
     config: AdmissionConfig,
     state: Mutex<State>,
+    /// Follows `upload_byte_count`, so that a read of a socket takes no lock.
+    has_upload_room: AtomicBool,
 }
 
 /// The right to run one step.
@@ -84,11 +97,30 @@ pub struct Permit(Arc<Admission>);
 pub struct Charge {
     admission: Arc<Admission>,
     byte_count: usize,
+    is_upload: bool,
+}
+
+impl Charge {
+    pub fn resize(&mut self, byte_count: usize) {
+        let previous_bytes = std::mem::replace(&mut self.byte_count, byte_count);
+        if byte_count == previous_bytes {
+            return;
+        }
+        let mut state = self.admission.state.lock();
+        state.byte_count = state.byte_count - previous_bytes + byte_count;
+        if self.is_upload {
+            state.upload_byte_count = state.upload_byte_count - previous_bytes + byte_count;
+            let has_room = state.upload_byte_count < self.admission.config.max_bulk_bytes;
+            self.admission.has_upload_room.store(has_room, Relaxed);
+        }
+        self.admission.grant_permits(state);
+    }
 }
 
 impl Admission {
     pub fn new(config: AdmissionConfig, permit_count: usize) -> Arc<Self> {
-        Arc::new(Self { config, state: Mutex::new(State { free_permit_count: permit_count, ..State::default() }) })
+        let state = Mutex::new(State { free_permit_count: permit_count, ..State::default() });
+        Arc::new(Self { config, state, has_upload_room: AtomicBool::new(true) })
     }
 
     /// Queues at once. Resolves to `None` only for the start of a handshake that was displaced.
@@ -117,8 +149,21 @@ impl Admission {
 
     /// Always succeeds. Past the limit, no download gets a permit.
     pub fn charge_bytes(self: &Arc<Self>, byte_count: usize) -> Charge {
-        self.state.lock().byte_count += byte_count;
-        Charge { admission: self.clone(), byte_count }
+        let mut charge = Charge { admission: self.clone(), byte_count: 0, is_upload: false };
+        charge.resize(byte_count);
+        charge
+    }
+
+    /// As [`Self::charge_bytes`], for an upload that is complete and not yet committed.
+    pub fn charge_upload(self: &Arc<Self>, byte_count: usize) -> Charge {
+        let mut charge = Charge { admission: self.clone(), byte_count: 0, is_upload: true };
+        charge.resize(byte_count);
+        charge
+    }
+
+    /// Reports whether a session may read a large frame.
+    pub fn has_upload_room(&self) -> bool {
+        self.has_upload_room.load(Relaxed)
     }
 
     /// Reports whether a new session that needs bulk work should be refused.
@@ -142,6 +187,10 @@ impl Admission {
 
     pub fn get_waiter_count(&self) -> usize {
         self.state.lock().count_waiting_households()
+    }
+
+    pub fn get_upload_byte_count(&self) -> usize {
+        self.state.lock().upload_byte_count
     }
 
     pub fn get_byte_count(&self) -> usize {
@@ -199,9 +248,7 @@ impl Drop for Permit {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        let mut state = self.admission.state.lock();
-        state.byte_count -= self.byte_count;
-        self.admission.grant_permits(state);
+        self.resize(0);
     }
 }
 

@@ -16,7 +16,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use tokio::{net::TcpStream, time::timeout};
 use tokio_util::either::Either;
 
-use crate::{connection_table::Slot, forward::RelayStream};
+use crate::{Node, admission::Charge, connection_table::Slot, forward::RelayStream, household::host::Limits};
 
 pub(crate) type Stream = TlsStream<TcpStream>;
 
@@ -51,23 +51,41 @@ pub(crate) struct Connection {
     /// Of the device issuer that authenticated the device.
     pub issuer_number: u32,
     direct: Option<DirectState>,
+    /// For the frame that is arriving.
+    input_charge: Charge,
+}
+
+/// Returns `byte_count`, or 0 if it is too small to count against the node's limit.
+pub(crate) fn count_bulk_bytes(byte_count: usize) -> usize {
+    if byte_count > Limits::PRODUCTION.max_live_bytes { byte_count } else { 0 }
 }
 
 impl Connection {
-    pub fn from_device(stream: Stream, issuer_number: u32, identity: DeviceIdentity, slot: Slot) -> Box<Self> {
-        // A relaying node forwards the previews of its own connection.
-        let framed = Framed::new(Either::Left(stream), MAX_MESSAGE_BYTES).with_previews();
-        Box::new(Self { framed, issuer_number, direct: Some(DirectState { identity, slot }) })
+    fn new(node: &Node, stream: Either<Stream, RelayStream>, issuer_number: u32) -> Self {
+        let (framed, input_charge) = (Framed::new(stream, MAX_MESSAGE_BYTES), node.admission.charge_bytes(0));
+        Self { framed, issuer_number, direct: None, input_charge }
     }
 
-    pub fn from_node(stream: RelayStream, issuer_number: u32) -> Box<Self> {
-        Box::new(Self { framed: Framed::new(Either::Right(stream), MAX_MESSAGE_BYTES), issuer_number, direct: None })
+    pub fn from_device(
+        node: &Node,
+        stream: Stream,
+        issuer_number: u32,
+        identity: DeviceIdentity,
+        slot: Slot,
+    ) -> Box<Self> {
+        let connection = Self::new(node, Either::Left(stream), issuer_number);
+        // A relaying node forwards the previews of its own connection.
+        let framed = connection.framed.with_previews();
+        Box::new(Self { framed, direct: Some(DirectState { identity, slot }), ..connection })
+    }
+
+    pub fn from_node(node: &Node, stream: RelayStream, issuer_number: u32) -> Box<Self> {
+        Box::new(Self::new(node, Either::Right(stream), issuer_number))
     }
 
     /// Tells a device that has no slot when to retry.
-    pub async fn refuse_device(stream: Stream, reason: CloseReason) {
-        let framed = Framed::new(Either::Left(stream), MAX_MESSAGE_BYTES);
-        Box::new(Self { framed, issuer_number: 0, direct: None }).close(Some(reason)).await;
+    pub async fn refuse_device(node: &Node, stream: Stream) {
+        Box::new(Self::new(node, Either::Left(stream), 0)).close(Some(node.refuse_for_overload())).await;
     }
 
     /// Returns the identity if the device is connected to this node, which then routes its next session too.
@@ -91,6 +109,7 @@ impl Connection {
         if self.framed.received_bytes() != initial_bytes {
             self.record_activity();
         }
+        self.input_charge.resize(count_bulk_bytes(self.framed.get_buffered_bytes()));
         result
     }
 
@@ -103,16 +122,16 @@ impl Connection {
 
     /// Sends what is queued and `reason`, and discards input until the other side closes. Closing a
     /// socket that has unread input would reset it, and the device could lose the reason.
-    pub async fn close(mut self: Box<Self>, reason: Option<CloseReason>) {
-        let Self { framed, direct, .. } = &mut *self;
+    pub async fn close(self: Box<Self>, reason: Option<CloseReason>) {
+        let Self { mut framed, mut direct, .. } = *self;
         let exchange = async {
             reason.map(|reason| framed.queue(&Message::Close(reason))).transpose()?;
             framed.shutdown().await?;
-            while framed.receive_frame().await.is_ok() {}
-            Ok::<_, homestate_net::Error>(())
+            let mut stream = framed.into_parts().0;
+            Ok::<_, homestate_net::Error>(tokio::io::copy(&mut stream, &mut tokio::io::sink()).await?)
         };
         let eviction = async {
-            let Some(DirectState { slot, .. }) = direct else { return std::future::pending().await };
+            let Some(DirectState { slot, .. }) = &mut direct else { return std::future::pending().await };
             slot.record_closing();
             poll_fn(|context| slot.poll_eviction(context)).await;
             tokio::time::sleep(EVICTED_CLOSE_TIMEOUT).await;

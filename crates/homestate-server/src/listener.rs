@@ -136,11 +136,11 @@ async fn serve_connection(node: Arc<Node>, stream: TcpStream, permit: OwnedSemap
             match node.connections.admit_connection(permit) {
                 Ok(slot) => {
                     let connection =
-                        Connection::from_device(accepted.stream, trust.issuer_number, identity.clone(), slot);
+                        Connection::from_device(&node, accepted.stream, trust.issuer_number, identity.clone(), slot);
                     forward::route_session(node, identity, connection).await;
                 }
                 // A refused connection keeps its permit, which bounds the descriptors of those that are closing.
-                Err(_permit) => Connection::refuse_device(accepted.stream, node.refuse_for_overload()).await,
+                Err(_permit) => Connection::refuse_device(&node, accepted.stream).await,
             }
         }
         (Protocol::Proxy, Some(Identity::Node(peer))) if !node.is_peer_blocked(peer) => {

@@ -144,6 +144,11 @@ pub(crate) async fn serve_metrics(State(node): State<Arc<Node>>) -> NodeResult<i
         ("active_households", "Households with a session or request", node.households.count_active() as u64),
         ("bulk_waiters", "Households that wait for bulk capacity", node.admission.get_waiter_count() as u64),
         ("bulk_bytes", "Bulk bytes in memory", node.admission.get_byte_count() as u64),
+        (
+            "bulk_upload_bytes",
+            "Complete uploads that wait for their commit",
+            node.admission.get_upload_byte_count() as u64,
+        ),
         ("stored_bytes", "Size of the households' files", node.storage.get_stored_bytes()),
         (
             "disk_short",

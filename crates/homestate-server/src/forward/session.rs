@@ -19,7 +19,7 @@ use tokio::time::timeout;
 use super::{LeaderSearch, RelayStream, wait_for_leader_change};
 use crate::{
     Node,
-    connection::{Connection, GaugeGuard},
+    connection::{Connection, GaugeGuard, count_bulk_bytes},
     household::{Command, SendError},
 };
 
@@ -51,7 +51,7 @@ pub(crate) async fn route_session(node: Arc<Node>, identity: DeviceIdentity, mut
                 if let Some(address) = node.get_public_address(leader.node) {
                     let _ = connection.framed.queue(&Message::LeaderHint { address });
                 }
-                let upstream = Connection::from_node(upstream, connection.issuer_number);
+                let upstream = Connection::from_node(&node, upstream, connection.issuer_number);
                 // A task of its own holds only the relay's state for the life of the connection.
                 node.executor.spawn(relay_session(node.clone(), shard, leader, connection, upstream)).detach();
                 return;
@@ -64,7 +64,7 @@ pub(crate) async fn route_session(node: Arc<Node>, identity: DeviceIdentity, mut
 
 /// Serves a session that another node relays. It is never forwarded again.
 pub(super) fn accept_session(node: &Arc<Node>, identity: DeviceIdentity, issuer_number: u32, stream: RelayStream) {
-    if let Some(connection) = open_session(node, identity, Connection::from_node(stream, issuer_number)) {
+    if let Some(connection) = open_session(node, identity, Connection::from_node(node, stream, issuer_number)) {
         restart_session(node.clone(), connection);
     }
 }
@@ -122,17 +122,20 @@ async fn relay_session(
 ) {
     node.metrics.proxied_sessions.inc();
     let _count = GaugeGuard::new(&node.metrics.proxied_connections);
+    let mut upload_charge = node.admission.charge_bytes(0);
     let relay = poll_fn(|context| {
         if device.poll_eviction(context).is_ready() {
             return Poll::Ready(RelayEnd::Evicted);
         }
-        match poll_relay(context, &mut upstream, &mut device) {
+        let end = match poll_relay(context, &mut upstream, &mut device) {
             Poll::Ready(CopyEnd::SourceAborted) => Poll::Ready(RelayEnd::Aborted),
             Poll::Ready(CopyEnd::SourceFailed) => Poll::Ready(RelayEnd::LeaderLost),
             Poll::Ready(CopyEnd::SourceClosed | CopyEnd::TargetFailed) => Poll::Ready(RelayEnd::Closed),
             Poll::Pending => poll_relay(context, &mut device, &mut upstream)
                 .map(|end| if end == CopyEnd::TargetFailed { RelayEnd::LeaderLost } else { RelayEnd::Closed }),
-        }
+        };
+        upload_charge.resize(count_bulk_bytes(upstream.framed.queued_bytes()));
+        end
     });
     let end = tokio::select! {
         biased;

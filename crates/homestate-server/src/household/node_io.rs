@@ -163,6 +163,19 @@ impl HostIo for NodeIo<'_> {
         self.node.admission.charge_bytes(byte_count)
     }
 
+    fn charge_upload(&self, byte_count: usize) -> Charge {
+        self.node.admission.charge_upload(byte_count)
+    }
+
+    fn is_upload_blocked(&self, connection: &mut Box<Connection>) -> bool {
+        // After an error, `receive_message` fails too.
+        !self.node.admission.has_upload_room()
+            && matches!(
+                connection.framed.poll_frame_length(&mut Context::from_waker(self.waker)),
+                Poll::Ready(Ok(byte_count)) if byte_count > self.get_limits().max_live_bytes
+            )
+    }
+
     fn check_overload(&self) -> Option<CloseReason> {
         self.node.admission.is_overloaded().then(|| self.node.refuse_for_overload())
     }

@@ -1,6 +1,8 @@
 //! Orders a household's transfers: live pushes at once, and bulk uploads and downloads one permit at a time.
 
-use super::{Class, Ending, Host, HostIo, Limits, OutputBuffer, PermitRequest, session::Session};
+use super::{
+    Class, Ending, Host, HostIo, Limits, OutputBuffer, PermitRequest, keepalive::send_keepalive, session::Session,
+};
 use crate::NodeResult;
 
 impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> {
@@ -59,6 +61,26 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
             PermitRequest { class: best_class?, keepalive_ms: now_ms + io.get_limits().first_keepalive_delay_ms };
         self.keepalive_start_ms = Some(request.keepalive_ms);
         Some(request)
+    }
+
+    /// Refuses the new sessions whose upload has no room, and keeps the others waiting. Returns when to read again.
+    pub(super) fn postpone_blocked_uploads(
+        &mut self,
+        io: &impl HostIo<Connection = Connection, Charge = Charge>,
+        now_ms: u64,
+    ) -> Option<u64> {
+        let mut retry_ms = None;
+        for session in self.sessions.iter_mut().filter(|session| session.is_upload_blocked) {
+            if !session.is_admitted
+                && let Some(reason) = io.check_overload()
+            {
+                session.ending = Some(Ending::Close(reason));
+            } else {
+                send_keepalive(io, session, now_ms, now_ms);
+                retry_ms = Some(now_ms + io.get_limits().upload_retry_interval_ms);
+            }
+        }
+        retry_ms
     }
 
     /// Admits one upload or sends one part of a download. The session then goes last, so sessions take turns.

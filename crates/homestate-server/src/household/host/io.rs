@@ -87,6 +87,16 @@ pub trait HostIo {
 
     fn charge_bytes(&self, byte_count: usize) -> Self::Charge;
 
+    /// As [`Self::charge_bytes`], for an upload that is complete and not yet committed.
+    fn charge_upload(&self, byte_count: usize) -> Self::Charge {
+        self.charge_bytes(byte_count)
+    }
+
+    /// Reports whether the next frame is large, and uploads have filled the node's limit. Room causes no step.
+    fn is_upload_blocked(&self, _connection: &mut Self::Connection) -> bool {
+        false
+    }
+
     /// Returns the reason to refuse a new session that needs bulk work, if the node is overloaded.
     fn check_overload(&self) -> Option<CloseReason>;
 

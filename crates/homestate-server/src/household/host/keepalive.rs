@@ -18,15 +18,22 @@ pub(super) fn send_keepalives<Io: HostIo>(
         return None;
     }
     let waiting_sessions = sessions.iter_mut().filter(|session| session.may_wait_for_permit());
-    let due_times_ms = waiting_sessions.map(|session| {
-        let due_ms = session.keepalive_ms.map_or(start_ms, |sent_ms| start_ms.max(sent_ms + KEEPALIVE_INTERVAL_MS));
-        if due_ms > now_ms {
-            return due_ms;
-        }
-        session.queue_message(io, Message::build_keepalive());
-        session.flush_output(io);
-        session.keepalive_ms = Some(now_ms);
-        now_ms + KEEPALIVE_INTERVAL_MS
-    });
-    due_times_ms.min()
+    waiting_sessions.map(|session| send_keepalive(io, session, start_ms, now_ms)).min()
+}
+
+/// Sends a keepalive if one is due, and none before `start_ms`. Returns the time of the next.
+pub(super) fn send_keepalive<Io: HostIo>(
+    io: &Io,
+    session: &mut Session<Io::Connection, Io::Charge>,
+    start_ms: u64,
+    now_ms: u64,
+) -> u64 {
+    let due_ms = session.keepalive_ms.map_or(start_ms, |sent_ms| start_ms.max(sent_ms + KEEPALIVE_INTERVAL_MS));
+    if due_ms > now_ms {
+        return due_ms;
+    }
+    session.queue_message(io, Message::build_keepalive());
+    session.flush_output(io);
+    session.keepalive_ms = Some(now_ms);
+    now_ms + KEEPALIVE_INTERVAL_MS
 }

@@ -18,6 +18,8 @@ pub struct Limits {
     pub max_silence_ms: u64,
     /// A further session replaces the device's oldest at once.
     pub max_sessions_per_device: usize,
+    /// How often a session checks whether the node has room for its upload.
+    pub upload_retry_interval_ms: u64,
     pub max_pending_call_count: usize,
     /// Above this much unsent output, the household's downloads wait. It holds several of the largest
     /// transactions, so one slow device delays no other, and it is a small part of the node's limit.
@@ -53,6 +55,7 @@ impl Limits {
         displacement_timeout_ms: 3_000,
         max_silence_ms: 65_000,
         max_sessions_per_device: 4,
+        upload_retry_interval_ms: 100,
         max_pending_call_count: 1024,
         max_household_output_bytes: 32 << 20,
         max_session_output_bytes: 1 << 20,

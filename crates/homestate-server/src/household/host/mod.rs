@@ -256,6 +256,7 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
                 .and_then(|start_ms| keepalive::send_keepalives(io, &mut self.sessions, start_ms, now_ms));
         }
         self.start_round(io, now_ms, &mut step)?;
+        let upload_ms = self.postpone_blocked_uploads(io, now_ms);
         let presence_ms = self.check_presence(io, now_ms);
         step.has_more |= self.remove_ended_sessions(io);
         step.is_idle = self.check_idleness(io.get_limits(), now_ms);
@@ -264,7 +265,7 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
         }
         // A round's end causes a step anyway.
         let deadline_ms = self.deadline.map(|(_, wake_ms)| wake_ms).filter(|wake_ms| *wake_ms > now_ms);
-        step.wake_ms = [keepalive_ms, presence_ms, deadline_ms, self.release_batch_end_ms, self.idle_end_ms]
+        step.wake_ms = [keepalive_ms, upload_ms, presence_ms, deadline_ms, self.release_batch_end_ms, self.idle_end_ms]
             .into_iter()
             .flatten()
             .min();

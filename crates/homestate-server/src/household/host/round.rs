@@ -41,7 +41,7 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
             Some(Round::Append(append)) => {
                 io.observe_append(&append);
                 let data = Entry::Append { household: self.household, append }.encode();
-                let charge = (data.len() > io.get_limits().max_live_bytes).then(|| io.charge_bytes(data.len()));
+                let charge = (data.len() > io.get_limits().max_live_bytes).then(|| io.charge_upload(data.len()));
                 let priority = if charge.is_some() { Priority::Bulk } else { Priority::Interactive };
                 (Proposal::Entry { data, priority }, charge)
             }

@@ -28,6 +28,8 @@ pub(super) struct Session<Connection, Charge> {
     has_reply: bool,
     /// The input so far, until the backlog is confirmed.
     backlog_bytes: Option<usize>,
+    /// The last read stopped at a large frame for which the node has no room.
+    pub is_upload_blocked: bool,
     /// A large frame that waits for a permit. Nothing further is read meanwhile.
     held_upload: Option<Box<(Message, Charge)>>,
     /// The large frame in the authority's inbox.
@@ -51,6 +53,7 @@ impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
             is_welcomed: false,
             has_reply: false,
             backlog_bytes: Some(0),
+            is_upload_blocked: false,
             held_upload: None,
             queued_upload: None,
             inbox_bytes: 0,
@@ -66,10 +69,14 @@ impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
         has_permit: bool,
     ) {
         let limits = io.get_limits();
+        self.is_upload_blocked = false;
         while self.ending.is_none()
             && !self.is_input_paused(limits)
             && self.connection.get_queued_bytes() < limits.max_session_output_bytes
         {
+            if io.is_upload_blocked(&mut self.connection) {
+                return self.is_upload_blocked = true;
+            }
             let (message, byte_count) = match io.receive_message(&mut self.connection) {
                 Ok(Some(received)) => received,
                 Ok(None) => return,
@@ -83,7 +90,7 @@ impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
             self.backlog_bytes = self.backlog_bytes.map(|backlog_bytes| backlog_bytes.saturating_add(byte_count));
             let is_bulk_backlog = self.backlog_bytes > Some(limits.max_live_backlog_bytes);
             if byte_count > limits.max_live_bytes || (!has_permit && is_bulk_backlog) {
-                self.held_upload = Some(Box::new((message, io.charge_bytes(byte_count))));
+                self.held_upload = Some(Box::new((message, io.charge_upload(byte_count))));
             } else {
                 self.inbox_bytes += byte_count + FRAME_OVERHEAD_BYTES;
                 authority.receive(self.id, message);
@@ -97,7 +104,7 @@ impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
 
     /// Reports whether the input is not read until the node has processed what it has.
     pub fn is_input_paused(&self, limits: &Limits) -> bool {
-        self.held_upload.is_some() || self.inbox_bytes >= limits.max_inbox_bytes
+        self.is_upload_blocked || self.held_upload.is_some() || self.inbox_bytes >= limits.max_inbox_bytes
     }
 
     pub fn may_wait_for_permit(&self) -> bool {

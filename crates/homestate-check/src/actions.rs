@@ -232,7 +232,7 @@ fn may_be_stale(registers: &Registers, read: usize, submitter: Replica, time_ns:
         // Only a put makes an absent-key read stale, and a copied value is one.
         (was_present && household.may_have_marker(key))
             || household.may_have_copy(key, time_ns)
-            || household.losses.is_key_affected(key, time_ns)
+            || household.losses.is_key_affected(key, GATE, time_ns)
             || registers
                 .list_between(key, seen, &reachable)
                 .any(|write| is_prefix || was_present || registers.is_put(write))

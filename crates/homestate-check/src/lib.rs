@@ -15,6 +15,7 @@ mod actions;
 mod budgets;
 mod clock;
 mod connectivity;
+mod contested;
 mod household;
 mod knowledge;
 mod linearizability;
@@ -41,6 +42,7 @@ pub fn check_events(name: &str, events: &[Event]) -> Report {
     reads::check_reads(&registers, &mut report);
     reads::check_final_states(&registers, &mut report);
     actions::check_actions(&registers, &mut report);
+    contested::check_contested(&registers, &mut report);
     budgets::check_budgets(&household, &mut report);
     linearizability::check_gate_commits(&registers, &mut report);
     report.coverage.household_count = 1;

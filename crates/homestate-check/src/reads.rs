@@ -23,12 +23,13 @@ pub fn check_reads(registers: &Registers, report: &mut Report) {
             let message = format!("{} {verb} {}", household.describe_read(index), household.describe_write(write));
             report.add_finding(category, message);
         };
+        let reader = Author::Replica(read.replica);
         let mut items = read.items.iter().peekable();
         for key in read.keys.clone() {
             let item = items.next_if(|item| item.key == key);
-            if let Some(write) = registers.find_missing(key, item, held, Author::Replica(read.replica), time_ns) {
+            if let Some(write) = registers.find_missing(key, item, held, reader, time_ns) {
                 add_finding("neither shows nor supersedes the", write);
-            } else if let Some(item) = item.filter(|_| !household.losses.is_key_affected(key, time_ns)) {
+            } else if let Some(item) = item.filter(|_| !household.losses.is_key_affected(key, reader, time_ns)) {
                 let superseded = registers.find_superseded(key, held);
                 let is_superseded = |write: &&usize| {
                     superseded.contains(registers.get_dot(**write)) && !household.repetitions.is_waived(**write)

@@ -15,7 +15,7 @@ pub enum Category {
     P1,
     /// A read lacks a write that its replica must hold, or shows a superseded one.
     P2,
-    /// A gated action committed on a stale read, or an action took effect twice.
+    /// A gated action committed on a stale read, an action took effect twice, or `contested` is wrong.
     P3,
     /// Spending exceeded a share, the escrow cap or the limit.
     P4,
@@ -50,6 +50,9 @@ pub struct Coverage {
     pub effect_count: u64,
     pub offline_spend_count: u64,
     pub linearized_commit_count: u64,
+    /// The commits that a write certainly contests.
+    #[serde(default)]
+    pub contested_commit_count: u64,
 }
 
 impl Coverage {
@@ -64,6 +67,7 @@ impl Coverage {
         self.effect_count += other.effect_count;
         self.offline_spend_count += other.offline_spend_count;
         self.linearized_commit_count += other.linearized_commit_count;
+        self.contested_commit_count += other.contested_commit_count;
     }
 }
 

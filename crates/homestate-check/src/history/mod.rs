@@ -146,6 +146,15 @@ pub enum Operation {
     /// Narrows the [`Operation::DeviceRepaired`] with the same `start_ns`: its report did not name these of its lost writes,
     /// and the final log has them. A store may lack one only until it claims that version, and no final state may.
     WritesReturned { versions: Vec<Version> },
+    /// The `contested_cause` of the committed `action` after the drain.
+    FinalContest { action: ActionId, cause: Option<ContestedCause> },
+}
+
+/// Why a commit is contested.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ContestedCause {
+    Write,
+    Unverifiable,
 }
 
 /// A put or a delete.

@@ -31,8 +31,10 @@ pub struct Losses {
     absences: FxHashMap<usize, Vec<Absence>>,
     /// The writes that the repair may have saved again under new versions.
     rewritten: FxHashSet<usize>,
-    /// By key of an absent or rewritten write: the time of the first such damage.
+    /// By key of a lost or rewritten write: the time of the first such damage.
     damage_times_ns: FxHashMap<usize, u64>,
+    /// By key: the writes that are absent only until a store downloads them.
+    returned_writes: FxHashMap<usize, Vec<usize>>,
     /// Each repaired store, with the time of the damage and whether it lost a write.
     repairs: Vec<(Replica, u64, bool)>,
 }
@@ -74,7 +76,12 @@ impl Losses {
                     .filter(|&client| !is_own && !is_lost_by_gate && !household.is_retired(client))
                     .or_else(|| find_intact_holder(household, write.version?, damage_ns));
                 let claims = write.version.and_then(|version| list_later_claims(household, version, repair));
+                let is_returned = claims.is_some();
                 self.absences.entry(index).or_default().push(Absence { damage_ns, holder, claims });
+                if is_returned {
+                    self.returned_writes.entry(write.key).or_default().push(index);
+                    continue;
+                }
             } else if is_own && transaction.status != Status::Rejected && transaction.start_ns < damage_ns {
                 self.rewritten.insert(index);
             } else {
@@ -98,9 +105,15 @@ impl Losses {
         self.rewritten.iter().copied()
     }
 
-    /// Returns true if, by `time_ns`, a write to `key` can have a second version, or can have lost its successor.
-    pub fn is_key_affected(&self, key: usize, time_ns: u64) -> bool {
+    /// Returns true if, for `reader` at `time_ns`, a write to `key` can have a second version, or can lack its successor.
+    pub fn is_key_affected(&self, key: usize, reader: Author, time_ns: u64) -> bool {
         self.damage_times_ns.get(&key).is_some_and(|&damage_ns| damage_ns <= time_ns)
+            || self
+                .returned_writes
+                .get(&key)
+                .into_iter()
+                .flatten()
+                .any(|&write| self.may_be_absent(write, reader, time_ns))
     }
 
     /// Returns true if `store` was damaged within `times_ns`, so that a token from before can cover a lost write.

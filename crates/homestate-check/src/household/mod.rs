@@ -172,7 +172,7 @@ pub struct Household<'a> {
 impl Household<'_> {
     /// Returns true if the authority may flag `key` without a concurrent write.
     pub fn may_have_marker(&self, key: usize) -> bool {
-        self.may_purge || self.retired_keys.contains(&key) || self.losses.is_key_affected(key, NEVER)
+        self.may_purge || self.retired_keys.contains(&key) || self.losses.is_key_affected(key, GATE, NEVER)
     }
 
     /// Returns true if the authority may keep a value of `key` beside a removed device's write by `time_ns`.
@@ -230,6 +230,18 @@ impl Household<'_> {
                 if record.submitted_ns < event.start_ns
                     && self.is_same_device(Replica::Device(device), record.action.get_client()))
         })
+    }
+
+    /// Returns true if `store` is a copy or has one.
+    pub fn has_copy(&self, store: Replica) -> bool {
+        self.events.iter().any(|event| {
+            matches!(event.operation, Operation::DeviceCopied { device, .. } if self.is_same_device(Replica::Device(device), store))
+        })
+    }
+
+    /// Returns true if any store of the device of `store` was removed.
+    pub fn is_removed_device(&self, store: Replica) -> bool {
+        self.removals.keys().any(|&device| self.is_same_device(Replica::Device(device), store))
     }
 
     pub fn is_retired(&self, replica: Replica) -> bool {

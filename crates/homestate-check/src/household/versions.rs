@@ -121,7 +121,7 @@ impl<'a> VersionResolver<'a> {
             .losses
             .iter_rewritten()
             .find(is_rewrite)
-            .filter(|_| value.is_some() && household.losses.is_key_affected(key, time_ns))
+            .filter(|_| value.is_some() && household.losses.is_key_affected(key, super::GATE, time_ns))
         {
             return Ok(write);
         }

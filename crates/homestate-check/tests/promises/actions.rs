@@ -41,6 +41,27 @@ fn prefix_read_is_stale_exactly_when_the_insert_reached_the_authority() {
 }
 
 #[test]
+fn commit_is_contested_exactly_when_a_concurrent_write_falls_under_its_reads() {
+    let run = |key: &str, cause| {
+        let mut scenario = Scenario::new();
+        scenario.set_online(PHONE, false);
+        let write = scenario.put(PHONE, key, None);
+        let read = scenario.list(LAPTOP, "rule/", &[]);
+        let action = scenario.run_action(build_action(LAPTOP, &[read]), Committed);
+        scenario.set_online(PHONE, true);
+        scenario.record(Operation::FinalContest { action, cause });
+        scenario.record_final_states(&[LAPTOP, PHONE], &[&write]);
+        scenario.check_complete()
+    };
+    assert_eq!(run("rule/no-red-eye", None), [P3]);
+    assert_eq!(run("note", None), []);
+    for cause in [ContestedCause::Write, ContestedCause::Unverifiable] {
+        assert_eq!(run("rule/no-red-eye", Some(cause)), []);
+        assert_eq!(run("note", Some(cause)), [P3]);
+    }
+}
+
+#[test]
 fn held_action_is_decided_after_the_whole_backlog() {
     let run = |decision| {
         let mut scenario = Scenario::new();

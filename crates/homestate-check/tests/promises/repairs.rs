@@ -80,6 +80,26 @@ fn returned_write_may_be_missing_only_until_its_download() {
 }
 
 #[test]
+fn value_that_a_returned_write_supersedes_may_be_shown_only_until_its_download() {
+    let run = |claimant: DeviceIndex, is_in_final_state: bool| {
+        let mut scenario = Scenario::new();
+        let old = scenario.put(PHONE, "a", None);
+        let read = scenario.get(LAPTOP, "a", &[&old]);
+        let new = scenario.put(LAPTOP, "a", Some(read));
+        let (damage_ns, versions) = (scenario.advance_time(), vec![new.version]);
+        scenario.record_since(damage_ns, Operation::DeviceRepaired { device: LAPTOP, lost: versions.clone() });
+        scenario.record_since(damage_ns, Operation::WritesReturned { versions: versions.clone() });
+        scenario.record(Operation::Progress { replica: Replica::Device(claimant), versions });
+        scenario.get(LAPTOP, "a", &[&old, &new][..1 + usize::from(claimant == LAPTOP)]);
+        scenario.record_final_states(&[LAPTOP, PHONE], &[&new, &old][..1 + usize::from(is_in_final_state)]);
+        scenario.check_complete()
+    };
+    assert_eq!(run(PHONE, false), []);
+    assert_eq!(run(PHONE, true), [P1]);
+    assert_eq!(run(LAPTOP, false), [P2]);
+}
+
+#[test]
 fn write_is_not_missing_before_the_damage() {
     let mut scenario = Scenario::new();
     let write = scenario.put(LAPTOP, "a", None);

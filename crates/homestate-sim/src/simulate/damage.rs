@@ -5,12 +5,13 @@ use std::collections::BTreeSet;
 use anyhow::{Result, anyhow, ensure};
 use homestate::{Error, action::ActionState::Refused};
 use homestate_check::history::Operation;
-use homestate_core::{Error::NotFound, contract, restore::may_be_copy_version};
+use homestate_core::{Error::NotFound, contract};
 use rand::{Rng as _, rngs::SmallRng, seq::IndexedRandom};
 
 use super::{
     choose,
     cloud::Cloud,
+    damaged_writes::PendingWrite,
     holds::DataLoss,
     household::Household,
     surviving_writes::{LoggedWrites, StoreContents},
@@ -52,11 +53,7 @@ impl Household {
         let (device, random) = (&mut self.devices[index], &mut self.random);
         self.history.log(format_args!("the store of {:?} is damaged", device.get_replica()));
         let contents = StoreContents::read(&device.store)?;
-        for (identity, &version) in
-            contents.pending_writes.iter().filter(|(_, version)| !may_be_copy_version(**version))
-        {
-            self.damaged_pending_writes.insert(identity.clone(), version);
-        }
+        let pending_writes = PendingWrite::list(&device.store)?;
         device.damage_ns = Some(self.history.read_clock_ns());
         device.forgotten_actions.extend(device.submitted.iter().map(|(_, description)| description.id));
         device.forgotten_actions.extend(device.held.keys());
@@ -66,6 +63,7 @@ impl Household {
             |request_id: &str| store.get_action_status(request_id).is_ok_and(|status| status.state == Refused);
         device.submitted.retain(|(action, _)| !is_refused(&action.request_id));
         device.salvage_store(random.random(), |bytes| damage_bytes(bytes, random))?;
+        self.damaged_writes.add_damage(device.history_index, pending_writes, &device.store)?;
         device.damage.add_damage(contents, &device.store)
     }
 
@@ -89,10 +87,8 @@ impl Household {
     /// Records what a completed repair has lost, and submits each action that the store has forgotten again.
     pub(super) fn check_repair(&mut self, cloud: &mut Cloud, index: usize) -> Result<()> {
         let device = &mut self.devices[index];
-        let may_be_destroyed = |version| {
-            device.damage.destroyed_versions.contains(&version)
-                || self.damaged_pending_writes.values().any(|pending| *pending == version)
-        };
+        let may_be_destroyed =
+            |version| device.damage.destroyed_versions.contains(&version) || self.damaged_writes.was_pending(version);
         let result = device.repair_restarts.check_limit(cloud.cluster.reference.get_log(self.id), may_be_destroyed);
         result.map_err(|error| anyhow!("the repair of store {} {error}", device.history_index))?;
         let Some(damage_ns) = device.damage_ns.take_if(|_| !device.store.is_repairing()) else { return Ok(()) };
@@ -136,8 +132,11 @@ impl Household {
         if !losses.is_empty() {
             self.record_repair_loss(cloud, self.devices[index].get_id())?;
         }
-        self.record_rewritten_writes(index)?;
         let device = &self.devices[index];
+        let rewritten = self.damaged_writes.take_rewritten(device.history_index, &device.store)?.into_iter();
+        self.history
+            .rewritten_versions
+            .extend(rewritten.map(|(new, old)| (convert_version(new), convert_version(old))));
         let submitted = device.submitted.iter().map(|(_, description)| description.id);
         for id in submitted.chain(device.held.keys().copied()).collect::<BTreeSet<_>>() {
             if let Err(Error::Core(NotFound(_))) = self.devices[index].store.get_action_status(&id.to_string()) {

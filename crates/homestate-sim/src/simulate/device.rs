@@ -69,6 +69,8 @@ pub struct SimulatedDevice {
     /// It has completed a sync with the cloud, so it has the policy and the budget.
     pub has_synchronized: bool,
     pub has_copy: bool,
+    /// When the last session began that completed a sync with a cluster that had no restore hold.
+    pub unheld_sync_ms: Option<u64>,
     pub has_cloud_link: bool,
     pub has_peer_link: bool,
     pub last_peer_step_ms: u64,
@@ -131,6 +133,7 @@ impl SimulatedDevice {
             guard,
             has_synchronized: false,
             has_copy: false,
+            unheld_sync_ms: None,
             retired_indexes: Vec::new(),
             backup: None,
             history_index,

@@ -20,8 +20,8 @@ pub struct History {
     pub outcomes: OutcomeChecker,
     /// By the version of a copy in any log, that of its original.
     pub original_versions: BTreeMap<Version, Version>,
-    /// By the version that its author's repair has given a write, its earlier one. Deletes of one key cannot be told apart.
-    pub rewritten_versions: BTreeMap<Version, Vec<Version>>,
+    /// By the version that its author's repair has given a write, its earlier one.
+    pub rewritten_versions: BTreeMap<Version, Version>,
     /// The writes of the final log.
     pub logged_versions: BTreeSet<Version>,
     counts: Counts,
@@ -157,8 +157,8 @@ impl History {
                 let mut named_versions = BTreeSet::new();
                 while let Some(version) = reported.pop().map(|version| find_original(version, &self.original_versions))
                 {
-                    if let Some(originals) = self.rewritten_versions.get(&version) {
-                        reported.extend(originals);
+                    if let Some(&original) = self.rewritten_versions.get(&version) {
+                        reported.push(original);
                         continue;
                     }
                     // The checker knows an action's write by its last version, and by those that a read has shown.

@@ -192,11 +192,15 @@ impl Household {
         let log = cloud.cluster.reference.get_log(self.id);
         let listed_devices = restore::list_incomplete_reports(log)?;
         for &id in &listed_devices {
-            let has_loss = |loss| self.holds.loss_times_ms.contains_key(&(id, loss));
-            let has_copy = self.devices.iter().any(|device| device.get_id() == id && device.has_copy);
+            // A sync outside a hold makes up for what the store had lost before it began. A copy starts with a loss.
+            let stores = || self.devices.iter().filter(|device| device.get_id() == id);
+            let synced_ms = stores().map(|store| store.unheld_sync_ms).min().flatten();
+            let has_loss =
+                |loss| self.holds.loss_times_ms.get(&(id, loss)).is_some_and(|&time_ms| Some(time_ms) >= synced_ms);
+            let has_new_copy = stores().any(|store| store.has_copy && store.unheld_sync_ms.is_none());
             ensure!(
-                has_loss(DataLoss::Backup) || has_loss(DataLoss::Repair) || has_copy,
-                "incomplete_reports lists device {id}, which has lost no data and has no copy"
+                has_loss(DataLoss::Backup) || has_loss(DataLoss::Repair) || has_new_copy,
+                "incomplete_reports lists device {id}, which has lost no data since its last sync outside a hold"
             );
         }
         if restore::get_awaited_devices(log)? == Some(listed_devices) {

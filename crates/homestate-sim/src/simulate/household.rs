@@ -1,13 +1,13 @@
 //! One household's devices, connections and clients, and their history.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail, ensure};
 use homestate::{
-    DeviceId, Version,
-    action::{ActionStatus, Outcome},
+    DeviceId,
+    action::{ActionState, ActionStatus, Outcome},
 };
-use homestate_check::history::{DeviceIndex, Operation, Replica};
+use homestate_check::history::{ContestedCause, DeviceIndex, Operation, Replica};
 use homestate_core::{
     Cursor, HouseholdId,
     contract::{self, ActionId},
@@ -20,6 +20,7 @@ use rand::{Rng as _, SeedableRng, rngs::SmallRng};
 use super::{
     Counts, choose,
     cloud::Cloud,
+    damaged_writes::DamagedWrites,
     device::SimulatedDevice,
     history::History,
     holds::Holds,
@@ -29,7 +30,6 @@ use super::{
     policies::Policies,
     requests::PendingRequest,
     service::Service,
-    surviving_writes::Identity,
     workload::{BUDGET, Workload},
 };
 use crate::fleet::household::parse_action_id;
@@ -59,8 +59,7 @@ pub struct Household {
     /// When a restore first left a cluster running that is still running.
     pub old_cluster_start_ns: Option<u64>,
     pub holds: Holds,
-    /// The writes that were pending in a store when it was damaged, which its repair may copy.
-    pub damaged_pending_writes: BTreeMap<Identity, Version>,
+    pub damaged_writes: DamagedWrites,
     pub policies: Policies,
     /// The log's head at the end of the previous pass of a full sync, and whether the pass before ended there too.
     synchronized_head: Option<(Cursor, bool)>,
@@ -88,7 +87,7 @@ impl Household {
             rollover_ns: None,
             old_cluster_start_ns: None,
             holds: Holds::default(),
-            damaged_pending_writes: BTreeMap::new(),
+            damaged_writes: DamagedWrites::default(),
             policies: Policies::default(),
             synchronized_head: None,
             random,
@@ -333,6 +332,17 @@ impl Household {
                 let id = ActionId::new(&status.request_id, status.device);
                 format!("{:?}", store.read(|view| Ok(contract::get_record(view, &id)?)))
             })?;
+            if status.state == ActionState::Committed {
+                let cause = status.contested_cause.map(|cause| match cause {
+                    contract::ContestedCause::Write => ContestedCause::Write,
+                    contract::ContestedCause::Unverifiable => ContestedCause::Unverifiable,
+                });
+                status
+                    .contested_cause
+                    .into_iter()
+                    .for_each(|cause| self.history.count_event(&format!("contested.{cause}")));
+                self.history.record(Operation::FinalContest { action: parse_action_id(&status.request_id), cause });
+            }
             if let Some(outcome) = status.outcome {
                 let reason = status.reason.map(|reason| format!(".{reason}")).unwrap_or_default();
                 self.history.count_event(&format!("outcome.{outcome}{reason}"));

@@ -8,6 +8,7 @@ mod archive;
 mod cloud;
 mod cluster;
 mod damage;
+mod damaged_writes;
 mod destroyed_actions;
 mod device;
 mod faults;

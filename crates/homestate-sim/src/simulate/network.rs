@@ -172,7 +172,12 @@ impl Endpoint {
             match event {
                 // `Device::sync` fails if the repair still waits.
                 Event::SyncCompleted if device.store.is_repairing() => self.exchange.request_sync(),
-                Event::SyncCompleted => self.record_sync(device, peer, context.history),
+                Event::SyncCompleted => {
+                    if peer == Replica::Cloud && device.store.get_restore_hold()?.is_none() {
+                        device.unheld_sync_ms = device.unheld_sync_ms.max(Some(self.opened_ms));
+                    }
+                    self.record_sync(device, peer, context.history)
+                }
                 Event::Rewound { .. } => context.history.count_event("sync.rewound"),
                 Event::Response { id, result } => drop(self.responses.insert(id, result)),
                 _ => {}

@@ -11,6 +11,8 @@ use homestate_server::NodeError;
 
 use super::{cloud::Cloud, host::Caller};
 
+/// Part of each error that a restore hold causes.
+const HOLD_CAUSE: &str = "waiting for these devices to synchronize";
 const RESPONSE_TIMEOUT_MS: u64 = 3_000;
 
 struct Attempt {
@@ -74,8 +76,8 @@ impl OperatorRequest {
         if let Some(attempt) = self.attempt.as_ref().filter(|attempt| attempt.generation == generation) {
             match attempt.caller.take() {
                 Some(Ok(response)) => return Some(Ok(response)),
-                Some(Err(NodeError::Core(homestate_core::Error::Unavailable(_))))
-                    if attempt.was_held || self.is_held(cloud, generation) => {}
+                Some(Err(NodeError::Core(homestate_core::Error::Unavailable(cause))))
+                    if cause.contains(HOLD_CAUSE) && (attempt.was_held || self.is_held(cloud, generation)) => {}
                 Some(Err(NodeError::Core(error))) => return Some(Err(error)),
                 None if cloud.now_ms - attempt.start_ms < RESPONSE_TIMEOUT_MS => return None,
                 _ => {}

@@ -32,7 +32,6 @@ pub struct StoreContents {
     /// `None` for a store that is under repair.
     live_versions: Option<BTreeSet<Version>>,
     actions: ActionParts,
-    pub pending_writes: BTreeMap<Identity, Version>,
 }
 
 #[derive(Default)]
@@ -63,17 +62,6 @@ fn list_shared_versions(store: &Store) -> Result<BTreeSet<Version>> {
     Ok(versions)
 }
 
-fn list_pending_writes(store: &Store) -> Result<BTreeMap<Identity, Version>> {
-    let mut writes = BTreeMap::new();
-    if let Some(batch) = store.read(|replica| Ok(replica.read_unpositioned(&Default::default(), usize::MAX)?))? {
-        batch.visit_writes(|Entry { header, .. }, value| {
-            writes.insert((build_content(&header, value), header.timestamp_ms), header.version);
-            anyhow::Ok(())
-        })?;
-    }
-    Ok(writes)
-}
-
 impl StoreContents {
     pub fn read(store: &Store) -> Result<Self> {
         let items = (!store.is_repairing()).then(|| store.list("")).transpose()?.map(|page| page.items);
@@ -81,7 +69,6 @@ impl StoreContents {
             shared_versions: list_shared_versions(store)?,
             live_versions: items.map(|items| items.iter().flat_map(|item| item.get_version_ids()).collect()),
             actions: ActionParts::read(store)?,
-            pending_writes: list_pending_writes(store)?,
         })
     }
 }
@@ -109,12 +96,12 @@ impl DamageRecord {
 }
 
 /// The key, the author and the value of a put or a delete. A repair keeps them if it gives the write a new version.
-type Content = (String, DeviceId, Option<Vec<u8>>);
+pub type Content = (String, DeviceId, Option<Vec<u8>>);
 
 /// With the timestamp, which a copy keeps too.
 pub type Identity = (Content, i64);
 
-fn build_content(header: &WriteHeader<'_>, value: &[u8]) -> Content {
+pub fn build_content(header: &WriteHeader<'_>, value: &[u8]) -> Content {
     (header.key.to_owned(), header.device, (header.operation == Operation::Put).then(|| value.to_vec()))
 }
 
@@ -192,15 +179,15 @@ impl LoggedWrites {
         self.current.iter().chain(&self.missing).any(|other| *other.0 != version && other.1 == content)
     }
 
-    /// Returns the original of each copy that may exist: of a skipped write, or of one of `damaged_pending_writes`.
+    /// Returns the original of each copy that may exist: of a skipped write, or of one of `copyable_writes`.
     fn find_originals(
         &self,
-        damaged_pending_writes: &BTreeMap<Identity, Version>,
+        copyable_writes: &BTreeMap<Identity, Version>,
     ) -> BTreeMap<history::Version, history::Version> {
-        let originals = self.skipped.iter().chain(damaged_pending_writes.values());
+        let originals = self.skipped.iter().chain(copyable_writes.values());
         let unchanged = originals.map(|&original| (get_copy_version(original), original));
         let relinked = self.copies.iter().filter_map(|(&copy, identity)| {
-            Some((copy, *damaged_pending_writes.get(identity).filter(|original| **original != copy)?))
+            Some((copy, *copyable_writes.get(identity).filter(|original| **original != copy)?))
         });
         relinked.chain(unchanged).map(|(copy, original)| (convert_version(copy), convert_version(original))).collect()
     }
@@ -219,28 +206,10 @@ impl LoggedWrites {
 }
 
 impl Household {
-    /// Tells the history which writes the repair of the store `index` has just saved again under new versions.
-    pub(super) fn record_rewritten_writes(&mut self, index: usize) -> Result<()> {
-        let (store, earlier) = (&self.devices[index].store, &self.damaged_pending_writes);
-        let seen = store.get_version_summary()?.visible;
-        for ((content, _), version) in list_pending_writes(store)? {
-            if content.1 != store.get_principal().device || earlier.values().any(|other| *other == version) {
-                continue;
-            }
-            let originals =
-                earlier.iter().filter(|((other, _), original)| *other == content && !seen.contains(**original));
-            for (_, &original) in originals {
-                let known = self.history.rewritten_versions.entry(convert_version(version)).or_default();
-                known.push(convert_version(original));
-            }
-        }
-        Ok(())
-    }
-
     /// Tells the history which writes the log has, and which each copy stands for. Its checker rejects any other copy.
     pub(super) fn record_copies(&mut self, cloud: &Cloud) -> Result<()> {
         let logged = LoggedWrites::read(cloud, self.id)?;
-        self.history.original_versions = logged.find_originals(&self.damaged_pending_writes);
+        self.history.original_versions = logged.find_originals(&self.damaged_writes.list_copyable(cloud, self.id));
         self.history.logged_versions = BTreeSet::from_iter(logged.current.keys().copied().map(convert_version));
         Ok(())
     }
@@ -313,7 +282,7 @@ mod tests {
             let (mut recorded, replica) = (History::new(None), history::Replica::Device(0));
             let logged = LoggedWrites { skipped: [ORIGINAL, other].into(), ..Default::default() };
             recorded.original_versions = logged.find_originals(&BTreeMap::new());
-            recorded.rewritten_versions = [(convert_version(rewritten), vec![convert_version(ORIGINAL)])].into();
+            recorded.rewritten_versions = [(convert_version(rewritten), convert_version(ORIGINAL))].into();
             let version = Some(convert_version(ORIGINAL));
             let writes = vec![history::Write { key: "note".into(), value: Some(1), version, replaces: None }];
             recorded.record(history::Operation::Transaction { replica, writes, outcome: history::WriteOutcome::Saved });

@@ -1,0 +1,87 @@
+//! P3 for `contested`: no concurrent write under a commit's reads is missed, and none is invented.
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::connectivity::NEVER;
+use crate::history::{ContestedCause, Operation};
+use crate::household::{ActionRecord, GATE, Status};
+use crate::registers::Registers;
+use crate::report::{Category, Report};
+
+pub fn check_contested(registers: &Registers, report: &mut Report) {
+    let household = registers.household;
+    let causes = FxHashMap::from_iter(household.events.iter().filter_map(|event| match event.operation {
+        Operation::FinalContest { action, cause } => Some((action, cause)),
+        _ => None,
+    }));
+    let final_states = household.reads.iter().filter(|read| read.selector.is_none());
+    let final_writes =
+        FxHashSet::from_iter(final_states.flat_map(|read| &read.items).flat_map(|item| item.writes.clone()));
+    for record in &household.actions {
+        let (id, Some(&cause)) = (record.action.id, causes.get(&record.action.id)) else { continue };
+        let concurrent_write = find_concurrent_write(registers, record, &final_writes);
+        report.coverage.contested_commit_count += u64::from(concurrent_write.is_some());
+        // A store that has lost the reads watches every key, and a lost log hides what the reader had seen.
+        let is_evidence_lost = household.may_have_forgotten(record)
+            || !household.lost_intervals_ns.is_empty()
+            || household.has_copy(record.action.get_client());
+        let message = match (cause, concurrent_write) {
+            (None, Some(write)) => format!("action {id} is not contested by the {}", household.describe_write(write)),
+            (Some(ContestedCause::Unverifiable), _) if is_evidence_lost => continue,
+            (Some(cause), None) if !may_have_unseen_write(registers, record) => {
+                format!("action {id} is contested with the cause {cause:?}, but its reads have seen every write")
+            }
+            _ => continue,
+        };
+        report.add_finding(Category::P3, message);
+    }
+}
+
+/// Returns a put that another device saved before the commit can have begun. It is still live at the end, so a read that
+/// does not show it had not seen it.
+fn find_concurrent_write(
+    registers: &Registers,
+    record: &ActionRecord,
+    final_writes: &FxHashSet<usize>,
+) -> Option<usize> {
+    let (household, submitter) = (registers.household, record.action.get_client());
+    // Only its submitter watches a device's commit.
+    if household.is_removed_device(submitter) {
+        return None;
+    }
+    let commit_ns = household.transactions[record.transaction].start_ns;
+    record.reads.iter().map(|&read| &household.reads[read]).find_map(|read| {
+        final_writes
+            .iter()
+            .copied()
+            .filter(|&write| {
+                let (key, transaction) = (household.writes[write].key, household.get_transaction(write));
+                read.keys.contains(&key)
+                && registers.is_put(write)
+                && transaction.status == Status::Saved
+                && transaction.end_ns < commit_ns
+                && !household.is_same_device(transaction.client, submitter)
+                && read.find_item(key).is_none_or(|item| !item.writes.contains(&write))
+                // Such a value may return after the read has seen it replaced.
+                && !household.may_have_copy(key, NEVER)
+                && !household.losses.is_key_affected(key, GATE, NEVER)
+                && !household.repetitions.is_key_affected(key)
+            })
+            .min()
+    })
+}
+
+fn may_have_unseen_write(registers: &Registers, record: &ActionRecord) -> bool {
+    let household = registers.household;
+    record.reads.iter().any(|&read| {
+        household.reads[read].keys.clone().any(|key| {
+            let (seen, all) = (&registers.knowledge.read_clocks[read], registers.find_reachable(key, GATE, NEVER));
+            household.may_have_marker(key)
+                || household.may_have_copy(key, NEVER)
+                || household.repetitions.is_key_affected(key)
+                || registers
+                    .list_between(key, seen, &all)
+                    .any(|write| household.writes[write].transaction != record.transaction)
+        })
+    })
+}

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use super::{LogEntry, LogPosition, Message, Node, Reply, RequestId, context::Context, replica::Replica};
+use super::{LogEntry, LogPosition, Message, Reply, RequestId, context::Context, replica::Replica, replicas::Replicas};
 use crate::{Error, Leader, METADATA_SHARD, Priority, ReplicaId, Result, ShardId, options::MAX_ENTRY_BYTES};
 
 /// The proposals and barriers that one shard may have outstanding.
@@ -88,9 +88,19 @@ pub(super) struct BulkBudget {
     waiting_shards: VecDeque<ShardId>,
 }
 
-impl Node {
-    pub(super) fn admit_bulk_proposals(&mut self) {
-        let context = &mut self.context;
+/// Whether a quorum has acknowledged in this term with no later map than this leader's. So every leader that is
+/// elected after a quorum has got a map acts on that map. The metadata leader has each map from its log.
+fn has_quorum_map(leader: &Replica, context: &Context) -> bool {
+    let has_no_later_map = |voter: ReplicaId| {
+        leader.raft.get_progress(voter).is_some_and(|progress| progress.matched_index > 0)
+            && context.peers.get_header(voter.get_node()).map_version <= context.map.version
+    };
+    leader.shard == METADATA_SHARD
+        || leader.membership.has_quorum(|voter| voter == leader.id || has_no_later_map(voter))
+}
+
+impl Replicas {
+    pub fn admit_bulk_proposals(&mut self, context: &mut Context) {
         if context.bulk.waiting_shards.is_empty() || context.health.is_backlogged {
             return;
         }
@@ -100,7 +110,7 @@ impl Node {
         charges.retain(|charge| charge.expiry_ms > now_ms);
         let mut index = 0;
         while let Some(&shard) = waiting_shards.get(index) {
-            let leadership = self.replicas.get_mut(&shard).and_then(|replica| replica.leadership.as_mut());
+            let leadership = self.get_mut(&shard).and_then(|replica| replica.leadership.as_mut());
             let Some(requests) = leadership.map(|leader| &mut leader.requests).filter(|r| !r.waiting_bulk.is_empty())
             else {
                 waiting_shards.remove(index);
@@ -199,7 +209,7 @@ impl Replica {
     pub fn retransmit_barrier(&self, context: &mut Context) {
         let Some(leadership) = self.leadership.as_ref().filter(|leader| leader.requests.has_barriers()) else { return };
         let (shard, term, round) = (self.shard, leadership.term, leadership.requests.sent_round);
-        for (&replica, follower) in &leadership.followers {
+        for (&replica, follower) in &self.followers.by_id {
             let is_needed = follower.confirmed_round < round && self.membership.voters.contains(&replica);
             if is_needed && context.peers.is_reachable(replica.get_node()) {
                 context.send(replica.get_node(), Message::ConfirmRequest { shard, replica, term, round });
@@ -207,28 +217,11 @@ impl Replica {
         }
     }
 
-    pub fn receive_confirmation(&mut self, from: ReplicaId, term: u64, round: u64) {
-        let leadership = self.leadership.as_mut().filter(|leadership| leadership.term == term);
-        if let Some(follower) = leadership.and_then(|leadership| leadership.followers.get_mut(&from)) {
-            follower.confirmed_round = follower.confirmed_round.max(round);
-        }
-    }
-
-    /// Whether a quorum has acknowledged in this term with no later map than this leader's. So every leader that is
-    /// elected after a quorum has got a map acts on that map. The metadata leader has each map from its log.
-    fn has_quorum_map(&self, context: &Context) -> bool {
-        let has_no_later_map = |voter: ReplicaId| {
-            self.raft.get_progress(voter).is_some_and(|progress| progress.matched_index > 0)
-                && context.peers.get_header(voter.get_node()).map_version <= context.map.version
-        };
-        self.shard == METADATA_SHARD || self.membership.has_quorum(|voter| voter == self.id || has_no_later_map(voter))
-    }
-
     /// Announces a leader that has become ready, and answers the requests that are complete.
     pub fn complete_requests(&mut self, context: &mut Context) {
         let is_unready = self.leadership.as_ref().is_some_and(|leadership| leadership.ready_since_ms.is_none());
         let becomes_ready =
-            is_unready && !self.is_witness && self.raft.has_applied_in_term() && self.has_quorum_map(context);
+            is_unready && !self.is_witness && self.raft.has_applied_in_term() && has_quorum_map(self, context);
         let Some(leadership) = &mut self.leadership else { return };
         if becomes_ready {
             leadership.ready_since_ms = Some(context.get_now_ms());
@@ -249,7 +242,7 @@ impl Replica {
         }
         let is_complete = |barrier: &mut Barrier| {
             let has_confirmed = |voter: ReplicaId| {
-                leadership.followers.get(&voter).map_or(voter == self.id, |peer| peer.confirmed_round >= barrier.round)
+                self.followers.by_id.get(&voter).map_or(voter == self.id, |peer| peer.confirmed_round >= barrier.round)
             };
             barrier.commit_index <= self.applied_index && self.membership.has_quorum(has_confirmed)
         };

@@ -122,6 +122,7 @@ pub(super) struct Context {
     /// Leadership transfers are spread out, because each one restarts the shard's sessions.
     pub next_transfer_ms: u64,
     pub started_ms: u64,
+    pub last_tick_ms: u64,
     pub has_membership_change: bool,
     pub has_leadership_change: bool,
     pub outputs: Vec<Output>,
@@ -294,6 +295,11 @@ impl Context {
                 }
             }
         }
+    }
+
+    pub fn update_clock(&mut self) {
+        let is_leader = self.leaders.values().any(|leader| leader.node == self.node);
+        self.follow_median_clock(is_leader);
     }
 }
 

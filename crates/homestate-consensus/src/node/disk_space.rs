@@ -1,6 +1,6 @@
 //! Limits growth while disks are nearly full: a leader that of its shard, and a follower that of its own copy.
 
-use super::{Node, context::Context, replica::Replica};
+use super::{context::Context, replica::Replica, replicas::Replicas};
 use crate::{METADATA_SHARD, ReplicaId, StateMachine};
 
 /// An entry is stored in the WAL and in the state machine.
@@ -13,31 +13,28 @@ fn combine_allowances(allowances: &[Option<u64>]) -> Option<u64> {
     allowances.iter().flatten().copied().filter(|bytes| *bytes > 0 || !has_quorum).min()
 }
 
-impl Replica {
-    /// Returns `false` for entries that this node has no room for, and that its shard can commit without it.
-    pub fn claim_disk_space(&self, payload_bytes: usize, context: &mut Context) -> bool {
-        let required_bytes = ENTRY_COPY_COUNT * payload_bytes as u64;
-        let has_space = |voter: ReplicaId| {
-            voter != self.id
-                && context.peers.is_reachable(voter.get_node())
-                && context.peers.get_header(voter.get_node()).disk_allowance_bytes != Some(0)
-        };
-        let is_accepted = required_bytes <= context.usable_disk_bytes
-            || self.shard == METADATA_SHARD
-            || !self.membership.has_quorum(has_space);
-        if is_accepted {
-            context.usable_disk_bytes = context.usable_disk_bytes.saturating_sub(required_bytes);
-        }
-        is_accepted
+/// Returns `false` for entries that this node has no room for, and that its shard can commit without it.
+pub(super) fn claim_disk_space(replica: &Replica, payload_bytes: usize, context: &mut Context) -> bool {
+    let required_bytes = ENTRY_COPY_COUNT * payload_bytes as u64;
+    let has_space = |voter: ReplicaId| {
+        voter != replica.id
+            && context.peers.is_reachable(voter.get_node())
+            && context.peers.get_header(voter.get_node()).disk_allowance_bytes != Some(0)
+    };
+    let is_accepted = required_bytes <= context.usable_disk_bytes
+        || replica.shard == METADATA_SHARD
+        || !replica.membership.has_quorum(has_space);
+    if is_accepted {
+        context.usable_disk_bytes = context.usable_disk_bytes.saturating_sub(required_bytes);
     }
+    is_accepted
 }
 
-impl Node {
-    pub(super) fn update_disk_allowances(&mut self, state_machine: &dyn StateMachine) {
-        self.context.disk_allowance_bytes = state_machine.get_disk_allowance();
-        let queued_bytes = ENTRY_COPY_COUNT * self.context.wal.queued_bytes as u64;
-        self.context.usable_disk_bytes = state_machine.get_usable_disk_bytes().saturating_sub(queued_bytes);
-        let context = &self.context;
+impl Replicas {
+    pub fn update_disk_allowances(&mut self, state_machine: &dyn StateMachine, context: &mut Context) {
+        context.disk_allowance_bytes = state_machine.get_disk_allowance();
+        let queued_bytes = ENTRY_COPY_COUNT * context.wal.queued_bytes as u64;
+        context.usable_disk_bytes = state_machine.get_usable_disk_bytes().saturating_sub(queued_bytes);
         let get_allowance = |node| match context.peers.table.get(&node) {
             _ if node == context.node => context.disk_allowance_bytes,
             // A voter that is down cannot make up a quorum.
@@ -46,7 +43,7 @@ impl Node {
         };
         let is_short = context.disk_allowance_bytes.is_some()
             || context.peers.table.values().any(|peer| peer.header.disk_allowance_bytes.is_some());
-        let replicas = is_short.then(|| self.replicas.values()).into_iter().flatten();
+        let replicas = is_short.then(|| self.values()).into_iter().flatten();
         let allowances = replicas.filter(|replica| replica.leadership.is_some()).filter_map(|replica| {
             let voters: Vec<_> = replica.membership.voters.iter().map(|id| get_allowance(id.get_node())).collect();
             Some((replica.shard, combine_allowances(&voters)?))

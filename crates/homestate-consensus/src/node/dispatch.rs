@@ -2,7 +2,7 @@
 
 use super::{
     Header, Membership, Message, Node, Packet, RaftMessage, RaftMessageKind, Reply, Request, RequestId,
-    context::Context, replica::Replica, successor::select_successor,
+    context::Context, replica::Replica, successor::select_successor, transfer::request_transfer,
 };
 use crate::{Error, NodeId, ReplicaId, Result, ShardId, peer_filter::PeerClass};
 
@@ -17,7 +17,7 @@ impl Node {
         if from == self.context.node {
             return;
         }
-        match self.check_peer(from, &header.identity) {
+        match self.fencing.check_peer(from, &header.identity, &mut self.context) {
             PeerClass::Current => {}
             PeerClass::MapNeeded => return self.exchange_maps(from, &header, messages),
             PeerClass::Foreign | PeerClass::Superseded => return,
@@ -33,7 +33,7 @@ impl Node {
         if known_boot_id != header.boot_id || reachability.is_some() {
             self.handle_peer_change(from, has_restarted);
         }
-        self.observe_map_version(from, header.map_version);
+        self.metadata.observe_map_version(from, header.map_version, &mut self.context);
         for message in messages {
             self.receive_message(from, message, header.recipient_boot_id == self.context.boot_id);
         }
@@ -58,18 +58,31 @@ impl Node {
                 self.receive_raft_message(from, message)
             }
             Message::Absent { shard, replica, commit_index } if is_for_this_boot && replica.get_node() == from => {
-                self.update_replica(shard, |local, _| local.receive_absent(replica, commit_index));
+                self.replicas.update(shard, &mut self.context, |local, _| {
+                    // A reply to an append from before the current membership may predate the creation of the replica.
+                    if commit_index >= local.membership.position.index {
+                        local.followers.receive_absent(&mut local.raft, replica);
+                    }
+                });
             }
             Message::ConfirmReply { shard, replica, term, round } if is_for_this_boot && replica.get_node() == from => {
-                self.update_replica(shard, |local, _| local.receive_confirmation(replica, term, round));
+                self.replicas.update(shard, &mut self.context, |local, _| {
+                    if let Some(follower) =
+                        local.followers.by_id.get_mut(&replica).filter(|_| local.raft.get_term() == term)
+                    {
+                        follower.confirmed_round = follower.confirmed_round.max(round);
+                    }
+                });
             }
             Message::Abstention(request) if is_for_this_boot && request.to.get_node() == from => {
-                self.update_replica(request.shard, |local, context| local.receive_abstention(request, context));
+                self.replicas.update(request.shard, &mut self.context, |local, context| {
+                    local.receive_abstention(request, context)
+                });
             }
             Message::Raft(_) | Message::Absent { .. } | Message::ConfirmReply { .. } | Message::Abstention(_) => {}
             Message::ConfirmRequest { shard, replica, term, round } => {
                 let local = self.replicas.get(&shard).filter(|local| local.id == replica);
-                if local.is_none() || self.get_local_term(shard) > term {
+                if local.is_none() || self.replicas.get_local_term(shard) > term {
                     self.send_state(from, shard, 0);
                 } else if local.is_some_and(Replica::is_participating) {
                     self.context.send(from, Message::ConfirmReply { shard, replica, term, round });
@@ -80,25 +93,41 @@ impl Node {
                 self.receive_query_reply(from, shard, nonce, is_new, state.map(|state| *state));
             }
             Message::LeaderList(list) => self.receive_leader_list(from, &list),
-            Message::LeaderReplaced(node) => self.spread_replacement(node),
+            Message::LeaderReplaced(node) => self.router.spread_replacement(node, &self.replicas, &mut self.context),
             Message::SnapshotChunk { header, offset, data } => self.receive_snapshot_chunk(from, *header, offset, data),
-            Message::SnapshotReply { transfer_id, progress, .. } => self.receive_snapshot_reply(transfer_id, progress),
+            Message::SnapshotReply { transfer_id, progress, .. } => self.snapshot_sender.receive_snapshot_reply(
+                transfer_id,
+                progress,
+                &self.repairs,
+                &mut self.replicas,
+                &mut self.context,
+            ),
             Message::StartWitness(header) => self.receive_witness_start(from, *header),
             Message::TruncateWitness { shard, witness, index } => {
                 if let Some(local) = self.replicas.get_mut(&shard).filter(|local| local.id == witness) {
                     local.copied_index = local.copied_index.max(index);
                 }
             }
-            Message::RepairRequest(request) => self.receive_repair_request(from, request),
-            Message::RepairChunk(chunk) => self.receive_repair_chunk(from, chunk),
-            Message::RepairRefusal { transfer_id } => self.receive_repair_refusal(from, transfer_id),
-            Message::RepairSourceDamaged { transfer_id } => self.record_damaged_source(from, transfer_id),
-            Message::MapRequest => self.receive_map_request(from),
+            Message::RepairRequest(request) => {
+                self.repairs.receive_repair_request(from, request, &self.replicas, &mut self.context)
+            }
+            Message::RepairChunk(chunk) => {
+                self.repairs.receive_repair_chunk(from, chunk, &self.replicas, &mut self.context)
+            }
+            Message::RepairRefusal { transfer_id } => {
+                self.repairs.receive_repair_refusal(from, transfer_id, &mut self.context)
+            }
+            Message::RepairSourceDamaged { transfer_id } => {
+                self.repairs.record_damaged_source(from, transfer_id, &mut self.context)
+            }
+            Message::MapRequest => self.context.receive_map_request(from, &self.replicas),
             Message::Map(map) => self.adopt_map(map),
             Message::ChangeRequest { change_id, change } => self.receive_change_request(from, change_id, change),
             Message::ChangeReply { change_id, result } => self.receive_change_reply(change_id, result),
             Message::ReportRequest { nonce, nodes } => self.receive_report_request(from, nonce, &nodes),
-            Message::Report { nonce, report } => self.receive_report(nonce, report),
+            Message::Report { nonce, report } => {
+                self.collections.receive_report(nonce, report, &mut self.dead_nodes, &mut self.context)
+            }
         }
     }
 
@@ -108,13 +137,16 @@ impl Node {
         }
         let (shard, replica) = (message.shard, message.to);
         if self.replicas.get(&shard).is_some_and(|local| local.is_frozen || local.id == replica && !local.is_damaged) {
-            self.update_replica(shard, |local, context| local.receive_raft_message(message, context));
-        } else if message.kind == RaftMessageKind::Append && !self.join_added_shard(shard, replica) {
+            self.replicas
+                .update(shard, &mut self.context, |local, context| local.receive_raft_message(message, context));
+        } else if message.kind == RaftMessageKind::Append
+            && !self.bootstraps.join_added_shard(shard, replica, &mut self.context)
+        {
             self.send_state(from, shard, 0);
             self.context.send(from, Message::Absent { shard, replica, commit_index: message.commit.index });
         } else if matches!(message.kind, RaftMessageKind::PreVote | RaftMessageKind::Vote)
             && self.context.knows_shard(shard, from)
-            && !self.bootstraps.get(&shard).is_some_and(|bootstrap| bootstrap.creates_replica())
+            && !self.bootstraps.by_shard.get(&shard).is_some_and(|bootstrap| bootstrap.creates_replica())
         {
             self.context.send(from, Message::Abstention(message));
         }
@@ -134,11 +166,11 @@ impl Node {
             }
             Request::TransferLeadership { shard, node } => {
                 self.submit_to_leader(request_id, shard, |replica, context| {
-                    replica.request_transfer(node, context).map(|()| Some(Reply::Done))
+                    request_transfer(replica, node, context).map(|()| Some(Reply::Done))
                 });
             }
             Request::FindLeader { shard } if self.context.map.contains_shard(shard) => {
-                self.start_lookup(shard, Some(request_id));
+                self.router.start_lookup(shard, Some(request_id), &self.replicas, &mut self.context);
             }
             Request::FindLeader { shard } => self.context.reply(request_id, Err(Error::UnknownShard { shard })),
             Request::ChangeCluster(change) => self.request_change(Some(request_id), change),
@@ -147,10 +179,12 @@ impl Node {
                 self.context.reply(request_id, Ok(Reply::NodeReport(report)));
             }
             Request::CheckRepairFailed { shard, part } => {
-                let has_failed = self.has_repair_failed(shard, part);
+                let has_failed = self.repairs.has_repair_failed(shard, part, &self.replicas, &self.context);
                 self.context.reply(request_id, Ok(Reply::RepairFailed(has_failed)));
             }
-            Request::GetClusterStatus => self.start_collection(Some(request_id)),
+            Request::GetClusterStatus => {
+                self.collections.start_collection(Some(request_id), &mut self.dead_nodes, &mut self.context)
+            }
             Request::RecreateGroup { shard, first_entry } => {
                 let result = self.recreate_group(shard, first_entry);
                 self.context.has_recreated_group |= result.is_ok();
@@ -167,7 +201,7 @@ impl Node {
             }
             Request::ConfirmTime { time_ms } => {
                 self.context.clock.confirm_time(time_ms.min(MAX_TIME_MS), self.context.get_now_ms());
-                self.update_clock();
+                self.context.update_clock();
                 self.context.reply(request_id, Ok(Reply::Done));
             }
             Request::ReportPort { node, is_closed } => {
@@ -177,7 +211,7 @@ impl Node {
             }
             Request::Resign => {
                 self.context.is_resigning = true;
-                self.active_shards.extend(self.replicas.keys().copied());
+                self.replicas.activate_all();
                 self.resignations.push((request_id, self.context.get_now_ms() + RESIGN_TIMEOUT_MS));
             }
         }
@@ -192,7 +226,7 @@ impl Node {
     ) {
         let is_data_shard = shard < self.context.map.shard_count;
         let result = match is_data_shard {
-            true => self.update_replica(shard, submit).unwrap_or(Err(Error::NotLeader { shard })),
+            true => self.replicas.update(shard, &mut self.context, submit).unwrap_or(Err(Error::NotLeader { shard })),
             false => Err(Error::UnknownShard { shard }),
         };
         if let Some(result) = result.transpose() {

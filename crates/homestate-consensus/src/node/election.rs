@@ -29,6 +29,30 @@ pub(super) struct Election {
     pub lost_leader: Option<NodeId>,
 }
 
+/// The reachable voters that campaign before this replica.
+fn count_preferred_voters(replica: &Replica, excluded: Option<NodeId>, context: &mut Context) -> u64 {
+    let targets = context.get_targets(replica.shard);
+    let get_order = |voter: ReplicaId| {
+        let rank = targets.iter().position(|target| *target == voter.get_node()).unwrap_or(usize::MAX);
+        (replica.membership.is_witness(voter), rank, voter.get_node())
+    };
+    let is_eligible = |node: NodeId| Some(node) != excluded && context.peers.is_reachable(node);
+    let eligible = replica.membership.voters.iter().filter(|voter| is_eligible(voter.get_node()));
+    let count = eligible.filter(|voter| get_order(**voter) < get_order(replica.id)).count() as u64;
+    if context.accepts_leadership() { count } else { count + replica.membership.voters.len() as u64 }
+}
+
+/// The median sync latency of the voters, which is what a quorum waits for.
+fn get_sync_latency_ms(replica: &Replica, context: &Context) -> u64 {
+    let get_latency = |voter: &ReplicaId| match *voter == replica.id {
+        true => context.wal.get_latency_ms(context.get_now_ms()),
+        false => context.peers.get_header(voter.get_node()).sync_latency_ms,
+    };
+    let mut latencies: Vec<_> = replica.membership.voters.iter().map(get_latency).collect();
+    latencies.sort_unstable();
+    latencies[latencies.len() / 2].min(QUERY_INTERVAL_MS)
+}
+
 impl Replica {
     pub fn may_campaign(&self) -> bool {
         // A sole voter wins at once, and `raft` requires a new leader's log to be durable.
@@ -54,36 +78,12 @@ impl Replica {
             let timeout_ms = context.options.tick_interval_ms << self.election.term_count.min(5);
             self.election.term_count += 1;
             self.election.deadline_ms =
-                context.generate_deadline_ms(timeout_ms + 2 * self.get_sync_latency_ms(context));
+                context.generate_deadline_ms(timeout_ms + 2 * get_sync_latency_ms(self, context));
         }
     }
 
-    /// The median sync latency of the voters, which is what a quorum waits for.
-    pub fn get_sync_latency_ms(&self, context: &Context) -> u64 {
-        let get_latency = |voter: &ReplicaId| match *voter == self.id {
-            true => context.wal.get_latency_ms(context.get_now_ms()),
-            false => context.peers.get_header(voter.get_node()).sync_latency_ms,
-        };
-        let mut latencies: Vec<_> = self.membership.voters.iter().map(get_latency).collect();
-        latencies.sort_unstable();
-        latencies[latencies.len() / 2].min(QUERY_INTERVAL_MS)
-    }
-
-    /// The reachable voters that campaign before this replica.
-    fn count_preferred_voters(&self, excluded: Option<NodeId>, context: &mut Context) -> u64 {
-        let targets = context.get_targets(self.shard);
-        let get_order = |voter: ReplicaId| {
-            let rank = targets.iter().position(|target| *target == voter.get_node()).unwrap_or(usize::MAX);
-            (self.membership.is_witness(voter), rank, voter.get_node())
-        };
-        let is_eligible = |node: NodeId| Some(node) != excluded && context.peers.is_reachable(node);
-        let eligible = self.membership.voters.iter().filter(|voter| is_eligible(voter.get_node()));
-        let count = eligible.filter(|voter| get_order(**voter) < get_order(self.id)).count() as u64;
-        if context.accepts_leadership() { count } else { count + self.membership.voters.len() as u64 }
-    }
-
     pub fn schedule_first_election(&mut self, context: &mut Context) {
-        let delay_ms = self.count_preferred_voters(None, context) * context.options.peer_timeout_ms;
+        let delay_ms = count_preferred_voters(self, None, context) * context.options.peer_timeout_ms;
         (self.election.deadline_ms, self.election.next_query_ms) = (context.get_now_ms() + delay_ms, 0);
         self.tick_election(context);
     }
@@ -93,7 +93,7 @@ impl Replica {
         if self.get_followed_node() == Some(node) {
             self.raft.forget_leader();
             self.election.lost_leader = Some(node).filter(|node| !context.peers.is_reachable(*node));
-            let delay_ms = self.count_preferred_voters(Some(node), context) * context.options.tick_interval_ms;
+            let delay_ms = count_preferred_voters(self, Some(node), context) * context.options.tick_interval_ms;
             self.election.deadline_ms = context.get_now_ms() + delay_ms;
             if let Some((expiry_ms, request)) = self.election.early_request.take()
                 && context.get_now_ms() <= expiry_ms
@@ -168,7 +168,7 @@ impl Replica {
 
     pub fn receive_vote_request(&mut self, request: RaftMessage, context: &mut Context) {
         if self.leadership.is_some() {
-            self.probe_follower(request.from, context);
+            self.followers.send_probe(&mut self.raft, request.from, context);
         } else if self.raft.get_leader() == Some(request.from) && request.term > self.get_term() {
             self.raft.forget_leader();
         } else if request.kind == RaftMessageKind::PreVote && self.get_followed_node().is_some() {

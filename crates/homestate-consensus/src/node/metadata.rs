@@ -9,7 +9,10 @@ use std::{
     sync::Arc,
 };
 
-use super::{Message, Node, Output, Reply, RequestId, dead_nodes::Readiness, durable::encode_payload};
+use super::{
+    Message, Node, Output, Reply, RequestId, context::Context, dead_nodes::DeadNodes, dead_nodes::Readiness,
+    durable::encode_payload, replicas::Replicas,
+};
 use crate::{ClusterChange, ClusterMap, Error, METADATA_SHARD, NodeId, NodeState, Priority, Result, StateMachine};
 
 const CHANGE_TIMEOUT_MS: u64 = 10_000;
@@ -48,50 +51,100 @@ impl Metadata {
     fn iter_automatic_changes(&self) -> impl Iterator<Item = &ClusterChange> {
         self.pending.values().filter(|pending| pending.request_id.is_none()).map(|pending| &pending.change)
     }
-}
 
-impl Node {
-    pub(super) fn observe_map_version(&mut self, from: NodeId, version: u64) {
-        let now_ms = self.context.get_now_ms();
+    pub fn observe_map_version(&mut self, from: NodeId, version: u64, context: &mut Context) {
+        let now_ms = context.get_now_ms();
         // A peer that has not answered may not receive this node's packets, so every other one goes first.
-        let is_repeated = self.metadata.queried_peers.contains(&from);
-        let delay_ms = if is_repeated { self.context.options.peer_timeout_ms } else { 0 };
-        if version > self.context.map.version && now_ms >= self.metadata.next_map_request_ms + delay_ms {
+        let is_repeated = self.queried_peers.contains(&from);
+        let delay_ms = if is_repeated { context.options.peer_timeout_ms } else { 0 };
+        if version > context.map.version && now_ms >= self.next_map_request_ms + delay_ms {
             if is_repeated {
-                self.metadata.queried_peers.clear();
+                self.queried_peers.clear();
             }
-            self.metadata.queried_peers.insert(from);
-            self.metadata.next_map_request_ms = now_ms + 2 * self.context.options.tick_interval_ms;
-            self.context.send(from, Message::MapRequest);
+            self.queried_peers.insert(from);
+            self.next_map_request_ms = now_ms + 2 * context.options.tick_interval_ms;
+            context.send(from, Message::MapRequest);
         }
     }
 
     /// Returns a map version that this node keeps through a power loss.
-    pub(super) fn get_durable_map_version(&self) -> u64 {
-        if self.is_map_durable() { self.context.map.version } else { self.metadata.stored_map_version }
+    pub fn get_durable_map_version(&self, context: &Context) -> u64 {
+        if self.is_map_durable(context) { context.map.version } else { self.stored_map_version }
     }
 
-    pub(super) fn is_map_durable(&self) -> bool {
-        self.metadata.map_write_sequence <= self.context.wal.durable_sequence
+    pub fn is_map_durable(&self, context: &Context) -> bool {
+        self.map_write_sequence <= context.wal.durable_sequence
     }
 
+    /// On the leader: answers the committed changes, and proposes the queued ones as one entry.
+    pub fn advance_changes(&mut self, dead_nodes: &mut DeadNodes, replicas: &mut Replicas, context: &mut Context) {
+        if self.queued.is_empty() && self.proposed.is_none() {
+            return;
+        }
+        let Some(replica) = replicas.get_mut(&METADATA_SHARD).filter(|replica| replica.is_ready_leader()) else {
+            // The requesters retry.
+            (self.queued, self.proposed) = (Vec::new(), None);
+            return;
+        };
+        if replica.leadership.as_ref().is_some_and(|leadership| leadership.requests.has_proposals()) {
+            return;
+        }
+        let term = replica.get_term();
+        let committed = self.proposed.take().filter(|(proposed_term, _)| *proposed_term == term);
+        for (node, change_id) in committed.map(|(_, requesters)| requesters).unwrap_or_default() {
+            context.send(node, Message::ChangeReply { change_id, result: Ok(context.map.clone()) });
+        }
+        if self.queued.is_empty() {
+            return;
+        }
+        let (mut map, mut requesters) = (ClusterMap::clone(&context.map), Vec::new());
+        if !map.has_lineage() {
+            map.create_lineage(context.generate_nonce());
+        }
+        for (node, change_id, change) in self.queued.drain(..) {
+            let admission = match change {
+                ClusterChange::MarkDown(silent_node) => dead_nodes.check_repair(silent_node, &map, context),
+                _ => Ok(()),
+            };
+            match admission.and_then(|()| map.apply_request(&change, |node| !context.peers.is_reachable(node))) {
+                Ok(()) => requesters.push((node, change_id)),
+                Err(error) => context.send(node, Message::ChangeReply { change_id, result: Err(error) }),
+            }
+        }
+        map.update_layout(&context.map);
+        map.record_added_shards(context.map.shard_count);
+        // An unchanged map is proposed too: its commit proves that this node still leads.
+        map.version += u64::from(map != *context.map);
+        if !requesters.is_empty()
+            && replica.queue_proposal(None, term, encode_payload(&map), Priority::Interactive, context).is_ok()
+        {
+            self.proposed = Some((term, requesters));
+            replicas.dirty_shards.insert(METADATA_SHARD);
+        }
+    }
+}
+
+impl Node {
     pub(super) fn adopt_map(&mut self, map: Arc<ClusterMap>) {
         if !map.is_successor_of(&self.context.map, self.context.node) {
             return;
         }
         self.abandon_initial_group(&map);
-        self.metadata.stored_map_version = self.get_durable_map_version().min(map.version);
+        self.metadata.stored_map_version = self.metadata.get_durable_map_version(&self.context).min(map.version);
         let context = &mut self.context;
         if map.nodes != context.map.nodes || !map.has_same_layout(&context.map) {
             context.placement.clear();
-            self.active_shards.extend(self.replicas.keys().copied());
+            self.replicas.activate_all();
         }
         if map.has_different_settings(context.node) {
-            self.active_shards.extend(self.replicas.keys().copied());
+            self.replicas.activate_all();
         }
-        let unready =
-            self.replicas.values().filter(|replica| replica.leadership.is_some() && !replica.is_ready_leader());
-        self.dirty_shards.extend(unready.map(|replica| replica.shard));
+        let unready = self
+            .replicas
+            .by_shard
+            .values()
+            .filter(|replica| replica.leadership.is_some() && !replica.is_ready_leader());
+        self.replicas.dirty_shards.extend(unready.map(|replica| replica.shard));
         self.metadata.map_write_sequence = context.store_map(&map);
         self.metadata.queried_peers.clear();
         context.filter.set_map(&map);
@@ -102,8 +155,8 @@ impl Node {
         if self.replicas.get(&METADATA_SHARD).is_some_and(|replica| replica.get_term() < first_term) {
             self.report_corruption(METADATA_SHARD);
         }
-        self.check_own_generation(self.context.filter.get_generation(self.context.node));
-        self.plan_bootstraps();
+        self.context.check_own_generation(self.context.filter.get_generation(self.context.node));
+        self.bootstraps.plan_bootstraps(&self.replicas, &mut self.context);
     }
 
     pub(super) fn request_change(&mut self, request_id: Option<RequestId>, change: ClusterChange) {
@@ -135,7 +188,7 @@ impl Node {
             true
         });
         if needs_lookup {
-            self.start_lookup(METADATA_SHARD, None);
+            self.router.start_lookup(METADATA_SHARD, None, &self.replicas, &mut self.context);
         }
     }
 
@@ -156,68 +209,23 @@ impl Node {
         if let ClusterChange::MarkDown(node) = change {
             match self.dead_nodes.add_suspect(node, &mut self.context) {
                 Readiness::Unverified => return,
-                Readiness::NeedsSurvey => return self.start_collection(None),
+                Readiness::NeedsSurvey => {
+                    return self.collections.start_collection(None, &mut self.dead_nodes, &mut self.context);
+                }
                 Readiness::Ready => {}
             }
         }
         self.metadata.queued.push((from, change_id, change));
     }
 
-    /// On the leader: answers the committed changes, and proposes the queued ones as one entry.
-    pub(super) fn advance_changes(&mut self) {
-        if self.metadata.queued.is_empty() && self.metadata.proposed.is_none() {
-            return;
-        }
-        let Some(replica) = self.replicas.get_mut(&METADATA_SHARD).filter(|replica| replica.is_ready_leader()) else {
-            // The requesters retry.
-            (self.metadata.queued, self.metadata.proposed) = (Vec::new(), None);
-            return;
-        };
-        if replica.leadership.as_ref().is_some_and(|leadership| leadership.requests.has_proposals()) {
-            return;
-        }
-        let (context, term) = (&mut self.context, replica.get_term());
-        let committed = self.metadata.proposed.take().filter(|(proposed_term, _)| *proposed_term == term);
-        for (node, change_id) in committed.map(|(_, requesters)| requesters).unwrap_or_default() {
-            context.send(node, Message::ChangeReply { change_id, result: Ok(context.map.clone()) });
-        }
-        if self.metadata.queued.is_empty() {
-            return;
-        }
-        let (mut map, mut requesters) = (ClusterMap::clone(&context.map), Vec::new());
-        if !map.has_lineage() {
-            map.create_lineage(context.generate_nonce());
-        }
-        for (node, change_id, change) in self.metadata.queued.drain(..) {
-            let admission = match change {
-                ClusterChange::MarkDown(silent_node) => self.dead_nodes.check_repair(silent_node, &map, context),
-                _ => Ok(()),
-            };
-            match admission.and_then(|()| map.apply_request(&change, |node| !context.peers.is_reachable(node))) {
-                Ok(()) => requesters.push((node, change_id)),
-                Err(error) => context.send(node, Message::ChangeReply { change_id, result: Err(error) }),
-            }
-        }
-        map.update_layout(&context.map);
-        map.record_added_shards(context.map.shard_count);
-        // An unchanged map is proposed too: its commit proves that this node still leads.
-        map.version += u64::from(map != *context.map);
-        if !requesters.is_empty()
-            && replica.queue_proposal(None, term, encode_payload(&map), Priority::Interactive, context).is_ok()
-        {
-            self.metadata.proposed = Some((term, requesters));
-            self.dirty_shards.insert(METADATA_SHARD);
-        }
-    }
-
     /// Requests the records from which the cluster recognizes a superseded disk, process or group.
     pub(super) fn request_fencing_changes(&mut self) {
         let (map, node, filter) = (&self.context.map, self.context.node, &self.context.filter);
-        let mut changes = Vec::from_iter(self.build_group_counters_change());
+        let mut changes = Vec::from_iter(self.replicas.build_group_counters_change(&self.context));
         if !map.has_lineage() {
             let is_leader = self.replicas.get(&METADATA_SHARD).is_some_and(|replica| replica.is_ready_leader());
             changes.extend(is_leader.then_some(ClusterChange::Read));
-        } else if filter.lineage.unmarked_nodes.contains(&node) && self.is_map_durable() {
+        } else if filter.lineage.unmarked_nodes.contains(&node) && self.metadata.is_map_durable(&self.context) {
             changes.push(ClusterChange::ReportMarkedDisk(node));
         }
         if filter.generation > map.list_node_generations().get(&node).copied().unwrap_or(0) {

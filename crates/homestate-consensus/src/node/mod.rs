@@ -6,6 +6,7 @@
 
 mod adapter;
 mod admission;
+mod bootstrap;
 mod clock;
 mod context;
 mod dead_nodes;
@@ -14,6 +15,7 @@ mod dispatch;
 mod durable;
 mod election;
 mod fencing;
+mod followers;
 mod io;
 mod leader;
 mod lifecycle;
@@ -28,13 +30,16 @@ mod recovery;
 mod recreation;
 mod repair;
 mod replica;
+mod replicas;
 mod report;
 mod round_trip;
 mod routing;
 mod shard_set;
 mod snapshot;
+mod snapshot_sender;
 mod successor;
 mod task;
+mod transfer;
 mod truncation;
 mod witness;
 
@@ -57,7 +62,7 @@ pub use self::{
     },
     task::{Task, TaskResult, TaskRunner},
 };
-use self::{context::Context, peers::Peers, replica::Replica, shard_set::ShardSet};
+use self::{context::Context, peers::Peers, replica::Replica, replicas::Replicas};
 use crate::{
     ClusterMap, METADATA_SHARD, NodeId, Options, ReplicaId, Result, ShardId, StateMachine, peer_filter::PeerFilter,
 };
@@ -78,34 +83,20 @@ pub struct NodeConfig {
 
 pub struct Node {
     context: Context,
-    replicas: BTreeMap<ShardId, Replica>,
-    tombstones: BTreeMap<ShardId, Tombstone>,
-    bootstraps: BTreeMap<ShardId, lifecycle::Bootstrap>,
-    orphans: BTreeSet<ShardId>,
-    /// Removed replicas whose data remains, each with the write that holds its tombstone.
-    pending_removals: BTreeMap<ShardId, u64>,
-    /// The shards below this have been checked for orphans.
-    scanned_shard_count: u32,
-    /// Replicas that have had an input since the last flush.
-    dirty_shards: ShardSet,
-    /// Replicas that need ticks.
-    active_shards: ShardSet,
-    /// Replicas that wait for a WAL write.
-    writing_shards: ShardSet,
-    snapshots: snapshot::Snapshots,
+    replicas: Replicas,
+    bootstraps: bootstrap::Bootstraps,
+    snapshot_sender: snapshot_sender::SnapshotSender,
+    snapshot_receiver: snapshot::SnapshotReceiver,
     repairs: repair::Repairs,
     fencing: fencing::Fencing,
     metadata: metadata::Metadata,
     dead_nodes: dead_nodes::DeadNodes,
-    lookups: BTreeMap<ShardId, routing::Lookup>,
-    /// When each node's replacement as a leader was last passed on.
-    replacements_ms: BTreeMap<NodeId, u64>,
+    router: routing::Router,
     collections: report::Collections,
     /// `Resign` requests with their deadlines.
     resignations: Vec<(RequestId, u64)>,
     is_checkpointing: bool,
     published_clock: ClusterClock,
-    last_tick_ms: u64,
     tick_count: u64,
 }
 
@@ -143,6 +134,7 @@ impl Node {
             last_apply_ms: time.monotonic_ms,
             next_transfer_ms: 0,
             started_ms: time.monotonic_ms,
+            last_tick_ms: time.monotonic_ms,
             has_membership_change: true,
             has_leadership_change: false,
             outputs: vec![Output::MapChanged(map.clone())],
@@ -153,27 +145,19 @@ impl Node {
         };
         let mut node = Self {
             context,
-            replicas: BTreeMap::new(),
-            tombstones: stored.tombstones,
-            bootstraps: BTreeMap::new(),
-            orphans: BTreeSet::new(),
-            pending_removals: BTreeMap::new(),
-            scanned_shard_count: 0,
-            dirty_shards: ShardSet::default(),
-            active_shards: ShardSet::default(),
-            writing_shards: ShardSet::default(),
-            snapshots: Default::default(),
+            replicas: Replicas { tombstones: stored.tombstones, ..Replicas::default() },
+            bootstraps: Default::default(),
+            snapshot_sender: Default::default(),
+            snapshot_receiver: Default::default(),
             repairs: Default::default(),
             fencing: Default::default(),
             metadata: Default::default(),
             dead_nodes: Default::default(),
-            lookups: BTreeMap::new(),
-            replacements_ms: BTreeMap::new(),
+            router: Default::default(),
             collections: Default::default(),
             resignations: Vec::new(),
             is_checkpointing: false,
             published_clock: ClusterClock::default(),
-            last_tick_ms: time.monotonic_ms,
             tick_count: 0,
         };
         for (shard, stored) in stored.replicas {
@@ -185,8 +169,8 @@ impl Node {
             let replica = Replica::load(shard, stored, durable_index, &mut node.context)?;
             node.insert_replica(replica);
         }
-        node.check_own_generation(node.context.filter.get_generation(config.node));
-        node.plan_bootstraps();
+        node.context.check_own_generation(node.context.filter.get_generation(config.node));
+        node.bootstraps.plan_bootstraps(&node.replicas, &mut node.context);
         Ok(node)
     }
 
@@ -207,40 +191,41 @@ impl Node {
     pub fn tick(&mut self, state_machine: &dyn StateMachine) {
         let (now_ms, interval_ms) = (self.context.get_now_ms(), self.context.options.tick_interval_ms);
         // A late tick means that this node was paused or starved, which says nothing about its peers.
-        let elapsed_ms = (now_ms - std::mem::replace(&mut self.last_tick_ms, now_ms)).min(interval_ms);
+        let elapsed_ms = (now_ms - std::mem::replace(&mut self.context.last_tick_ms, now_ms)).min(interval_ms);
         for node in self.context.peers.advance_silence(elapsed_ms) {
             self.handle_peer_change(node, false);
         }
         self.update_health(state_machine);
-        self.update_disk_allowances(state_machine);
-        self.update_clock();
+        self.replicas.update_disk_allowances(state_machine, &mut self.context);
+        self.context.update_clock();
         self.context.peers.update_network_health(now_ms);
-        let mut active_shards = std::mem::take(&mut self.active_shards);
+        let mut active_shards = std::mem::take(&mut self.replicas.active_shards);
         while let Some(shard) = active_shards.pop_first() {
-            if let Some(replica) = self.replicas.get_mut(&shard) {
-                self.active_shards.extend(replica.tick(&mut self.context).then_some(shard));
-                self.dirty_shards.insert(shard);
+            if let Some(replica) = self.replicas.by_shard.get_mut(&shard) {
+                self.replicas.active_shards.extend(replica.tick(&mut self.context).then_some(shard));
+                self.replicas.dirty_shards.insert(shard);
             }
         }
         let get_durable_index = |shard| state_machine.get_durable_index(shard);
         self.request_registration();
         self.tick_bootstraps(&get_durable_index);
-        self.tick_snapshots(elapsed_ms);
-        self.tick_repairs();
+        self.snapshot_receiver.expire_incoming(&mut self.context);
+        self.snapshot_sender.tick_outgoing(elapsed_ms, &self.repairs, &mut self.replicas, &mut self.context);
+        self.repairs.tick_repairs(&self.snapshot_receiver, &self.replicas, &mut self.context);
         self.tick_changes();
-        self.tick_lookups();
+        self.router.tick_lookups(self.metadata.has_pending_changes(), &self.replicas, &mut self.context);
         self.send_deferred_reports();
-        self.advance_collections();
+        self.collections.advance_collections(&mut self.dead_nodes, &mut self.context);
         self.complete_resignations();
         self.tick_count += 1;
         if self.tick_count.is_multiple_of(MAINTENANCE_TICK_COUNT) {
-            self.broadcast_leader_list();
+            self.replicas.broadcast_leader_list(&mut self.context);
             self.truncate_logs(&get_durable_index);
-            self.query_orphans(&get_durable_index);
+            self.replicas.query_orphans(&get_durable_index, &mut self.context);
             self.request_automatic_changes(state_machine);
             self.request_fencing_changes();
             self.report_replicated_shards();
-            self.expire_foreign_peers();
+            self.context.expire_foreign_peers();
             self.context.request_clock_samples();
         }
         self.context.outputs.extend(self.context.peers.list_stuck_peers(now_ms).into_iter().map(Output::Reconnect));
@@ -248,11 +233,6 @@ impl Node {
         for node in monitored.map(|(node, _)| node).chain(&self.context.peers.closed_port_nodes) {
             self.context.outbox.entry((*node, Lane::Live)).or_default();
         }
-    }
-
-    fn update_clock(&mut self) {
-        let is_leader = self.context.leaders.values().any(|leader| leader.node == self.context.node);
-        self.context.follow_median_clock(is_leader);
     }
 
     fn update_health(&mut self, state_machine: &dyn StateMachine) {
@@ -267,14 +247,14 @@ impl Node {
             || peers.lost_peer_bits != 0
             || peers.is_own_port_closed;
         if is_slow || has_bad_network || health.is_disk_full || self.context.has_refused_repair {
-            self.active_shards.extend(self.replicas.keys().copied());
+            self.replicas.activate_all();
         }
         self.context.health = health;
     }
 
     /// The state machine's copy of `shard` is unusable.
     pub fn report_corruption(&mut self, shard: ShardId) {
-        self.update_replica(shard, |replica, context| {
+        self.replicas.update(shard, &mut self.context, |replica, context| {
             // The state beside a witness is an orphan.
             if !replica.is_frozen && (shard == METADATA_SHARD || !replica.is_witness) {
                 replica.mark_damaged(context);
@@ -293,16 +273,19 @@ impl Node {
         // The spare nodes that a leader monitors depend on its members' reachability.
         self.context.has_membership_change = true;
         if has_restarted || !self.context.peers.is_reachable(node) {
-            self.forget_hints(node, |_| false);
+            self.context.forget_hints(node, |_| false);
         }
-        for bootstrap in self.bootstraps.values_mut().filter(|bootstrap| bootstrap.unanswered.contains(&node)) {
+        for bootstrap in self.bootstraps.by_shard.values_mut().filter(|bootstrap| bootstrap.unanswered.contains(&node))
+        {
             bootstrap.next_query_ms = 0;
         }
         let shared = self.replicas.values().filter(|replica| {
             replica.membership.find_member(node).is_some() || replica.get_followed_node() == Some(node)
         });
         for shard in shared.map(|replica| replica.shard).collect::<Vec<_>>() {
-            self.update_replica(shard, |replica, context| replica.handle_peer_change(node, has_restarted, context));
+            self.replicas.update(shard, &mut self.context, |replica, context| {
+                replica.handle_peer_change(node, has_restarted, context)
+            });
         }
     }
 
@@ -319,16 +302,18 @@ impl Node {
     /// The outstanding [`Output::Write`] is durable.
     pub fn complete_write(&mut self) {
         self.context.wal.complete_write(self.context.get_now_ms());
-        while let Some(shard) = self.writing_shards.pop_first() {
-            self.update_replica(shard, |replica, context| replica.complete_write(context));
+        while let Some(shard) = self.replicas.writing_shards.pop_first() {
+            self.replicas.update(shard, &mut self.context, |replica, context| replica.complete_write(context));
         }
         self.context.release_deferred_messages();
-        self.complete_removals();
+        self.replicas.complete_removals(&self.snapshot_receiver, &mut self.context);
     }
 
     pub fn complete_task(&mut self, result: TaskResult) {
         self.is_checkpointing &= result != TaskResult::CheckpointEnded;
-        if let Some(result) = self.complete_repair_task(result) {
+        if let Some(result) =
+            self.repairs.complete_repair_task(result, &self.snapshot_receiver, &self.replicas, &mut self.context)
+        {
             self.complete_snapshot_task(result);
         }
     }
@@ -339,27 +324,16 @@ impl Node {
         std::mem::take(&mut self.context.outputs)
     }
 
-    fn has_full_replica(&self, shard: ShardId) -> bool {
-        self.replicas.get(&shard).is_some_and(|replica| !replica.is_witness)
-    }
-
-    fn update_replica<T>(&mut self, shard: ShardId, update: impl FnOnce(&mut Replica, &mut Context) -> T) -> Option<T> {
-        let replica = self.replicas.get_mut(&shard)?;
-        self.dirty_shards.insert(shard);
-        self.active_shards.insert(shard);
-        Some(update(replica, &mut self.context))
-    }
-
     fn process_pending_work(&mut self) {
         loop {
-            while let Some(shard) = self.dirty_shards.pop_first() {
+            while let Some(shard) = self.replicas.dirty_shards.pop_first() {
                 self.process_replica(shard);
             }
-            self.admit_bulk_proposals();
-            self.advance_changes();
+            self.replicas.admit_bulk_proposals(&mut self.context);
+            self.metadata.advance_changes(&mut self.dead_nodes, &mut self.replicas, &mut self.context);
             if let Some(message) = self.context.loopback.pop_front() {
                 self.receive_message(self.context.node, message, true);
-            } else if self.dirty_shards.is_empty() {
+            } else if self.replicas.dirty_shards.is_empty() {
                 break;
             }
         }
@@ -368,7 +342,7 @@ impl Node {
             self.update_needed_peers();
         }
         if has_leadership_change {
-            self.broadcast_leader_list();
+            self.replicas.broadcast_leader_list(&mut self.context);
         }
         self.context.emit_io();
         if std::mem::replace(&mut self.published_clock, self.context.clock) != self.context.clock {
@@ -379,13 +353,13 @@ impl Node {
     }
 
     fn process_replica(&mut self, shard: ShardId) {
-        let Some(replica) = self.replicas.get_mut(&shard) else { return };
+        let Some(replica) = self.replicas.by_shard.get_mut(&shard) else { return };
         replica.process_ready(&mut self.context);
         if !replica.membership.has_retired(replica.id) && replica.advance_reconfiguration(&mut self.context) {
             replica.process_ready(&mut self.context);
         }
         if replica.has_unpersisted_state() {
-            self.writing_shards.insert(shard);
+            self.replicas.writing_shards.insert(shard);
         }
         let is_leader = replica.is_ready_leader();
         let replaced = replica.election.lost_leader.take_if(|_| is_leader);
@@ -394,7 +368,7 @@ impl Node {
             let membership = replica.membership.clone();
             self.remove_replica(shard, membership);
         }
-        replaced.into_iter().for_each(|node| self.spread_replacement(node));
+        replaced.into_iter().for_each(|node| self.router.spread_replacement(node, &self.replicas, &mut self.context));
         match applied_map.map(|data| postcard::from_bytes(&data)) {
             Some(Ok(map)) => self.adopt_map(Arc::new(map)),
             Some(Err(_)) => self.report_corruption(shard),
@@ -413,7 +387,7 @@ impl Node {
                 needed.extend(targets);
             }
         }
-        needed.extend(self.bootstraps.values().flat_map(|bootstrap| &bootstrap.unanswered));
+        needed.extend(self.bootstraps.by_shard.values().flat_map(|bootstrap| &bootstrap.unanswered));
         needed.extend(context.placement.get_ring_successors(&context.map, context.node));
         needed.remove(&context.node);
         context.peers.set_needed(&needed);

@@ -4,7 +4,10 @@
 //! leaves two voters, the leader adds [witnesses](super::witness) if it has spare nodes. Otherwise the group moves toward
 //! its targets in the cluster map.
 
-use super::{Membership, context::Context, membership::MembershipChange, peers::get_peer_bit, replica::Replica};
+use super::{
+    Membership, context::Context, membership::MembershipChange, peers::get_peer_bit, replica::Replica,
+    witness::find_copied_index,
+};
 use crate::{NodeId, ReplicaId};
 
 /// A member is silent once it has been unreachable for this many peer timeouts.
@@ -68,7 +71,7 @@ impl<'a> MembershipPlanner<'a> {
     /// every committed entry. A witness needs no such check, because the remaining voters commit its removal.
     fn may_remove_voter(&self, voter: ReplicaId, copy_count: usize) -> bool {
         let has_copies =
-            || self.replica.find_copied_index(copy_count, Some(voter)) >= Some(self.replica.raft.get_commit_index());
+            || find_copied_index(self.replica, copy_count, Some(voter)) >= Some(self.replica.raft.get_commit_index());
         voter != self.replica.id
             && self.keeps_quorum(voter, |other| self.replica.is_member_ready(other))
             && (self.membership.is_witness(voter) || has_copies())
@@ -223,7 +226,7 @@ impl<'a> MembershipPlanner<'a> {
         let mut others = self.membership.voters.iter().filter(|voter| **voter != member);
         let is_removable = is_outdated
             && self.membership.previous_voters.is_empty()
-            && replica.find_copied_index(2, Some(member)) >= Some(replica.raft.get_commit_index())
+            && find_copied_index(replica, 2, Some(member)) >= Some(replica.raft.get_commit_index())
             && others.all(|voter| replica.can_member_append(*voter, self.context));
         is_removable.then_some(MembershipChange::Remove(member))
     }

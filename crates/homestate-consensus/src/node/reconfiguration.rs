@@ -1,5 +1,5 @@
-//! A leader proposes the changes of the [planner](super::planner), one at a time, and transfers leadership to its
-//! [successor](super::successor).
+//! A leader proposes the changes of the [planner](super::planner), one at a time, and starts
+//! [transfers](super::transfer) between them.
 
 use super::{
     LogEntry,
@@ -8,32 +8,10 @@ use super::{
     membership::MembershipChange,
     planner::MembershipPlanner,
     replica::Replica,
-    successor::{Successor, select_successor},
+    transfer::{advance_transfer, start_due_transfer},
     witness::{list_spare_nodes, start_witnesses},
 };
-use crate::{Error, NodeId, ReplicaId, Result, ShardId};
-
-const TRANSFER_RETRY_MS: u64 = 2_000;
-/// A node that started this recently has few clients, so it gives up its shards without pacing.
-const STARTUP_MS: u64 = 10_000;
-
-/// Proposals are held during a transfer, so that those in the log complete and the others fail without effect.
-pub(super) struct Transfer {
-    target: ReplicaId,
-    started_ms: u64,
-}
-
-/// The shards that prefer `node` return to it one at a time, in turn. Their leaders agree on the turns without messages,
-/// because they all saw the node become reachable at about the same time.
-fn is_return_due(shard: ShardId, node: NodeId, context: &mut Context) -> bool {
-    let (now_ms, interval_ms) = (context.get_now_ms(), context.options.leader_return_interval_ms);
-    if interval_ms == 0 || now_ms - context.started_ms < STARTUP_MS {
-        return true;
-    }
-    let Some((index, turn_count)) = context.placement.find_turn(&context.map, shard, node) else { return true };
-    let uptime_ms = context.peers.get_uptime_ms(node, now_ms).unwrap_or(0);
-    uptime_ms.saturating_sub(context.options.leader_return_delay_ms) / interval_ms % turn_count == index
-}
+use crate::{NodeId, ReplicaId};
 
 impl Replica {
     /// The voters of the last membership in the log, which may be uncommitted.
@@ -62,12 +40,12 @@ impl Replica {
     /// Returns whether the membership or the leader differs from the placement.
     pub fn tick_reconfiguration(&mut self, context: &mut Context) -> bool {
         start_witnesses(self, context);
-        if self.advance_transfer(context) || !self.is_witness && !self.may_change_membership() {
+        if advance_transfer(self, context) || !self.is_witness && !self.may_change_membership() {
             return true;
         }
         let targets = context.get_targets(self.shard);
         let is_map_current = !targets.is_empty() && !context.peers.has_later_map(context.map.version);
-        if self.start_due_transfer(&targets, is_map_current, context)
+        if start_due_transfer(self, &targets, is_map_current, context)
             || self.is_witness
             || self.propose_outage_change(&targets, context)
             || !is_map_current
@@ -94,7 +72,7 @@ impl Replica {
     pub fn advance_reconfiguration(&mut self, context: &mut Context) -> bool {
         let Some(leadership) = &self.leadership else { return false };
         if leadership.transfer.is_some() {
-            return self.advance_transfer(context);
+            return advance_transfer(self, context);
         }
         if context.get_now_ms() >= leadership.urgent_until_ms && !self.is_witness {
             return false;
@@ -102,7 +80,7 @@ impl Replica {
         start_witnesses(self, context);
         let targets = context.get_targets(self.shard);
         if self.is_witness {
-            self.start_due_transfer(&targets, true, context);
+            start_due_transfer(self, &targets, true, context);
         } else if self.may_change_membership()
             && !self.propose_outage_change(&targets, context)
             && !self.membership.previous_voters.is_empty()
@@ -144,62 +122,5 @@ impl Replica {
     pub fn update_commit_rule(&mut self) {
         let pair = <[ReplicaId; 2]>::try_from(self.get_latest_voters()).ok();
         self.raft.require_acknowledgements(pair.filter(|_| self.membership.voters.len() > 2));
-    }
-
-    fn start_due_transfer(&mut self, targets: &[NodeId], is_map_current: bool, context: &mut Context) -> bool {
-        let Some(Successor { voter, is_urgent }) = select_successor(self, targets, context) else { return false };
-        let (now_ms, node, delay_ms) = (context.get_now_ms(), voter.get_node(), context.options.leader_return_delay_ms);
-        let leadership = self.leadership.as_ref().expect("checked by the caller");
-        let is_stable = leadership.ready_since_ms.is_some_and(|since_ms| now_ms - since_ms >= delay_ms)
-            && context.peers.get_uptime_ms(node, now_ms) >= Some(delay_ms)
-            && is_map_current
-            && context.peers.get_header(node).map_version == context.map.version;
-        let is_due = (now_ms >= leadership.next_transfer_ms || self.is_witness)
-            && (is_urgent
-                || is_stable && now_ms >= context.next_transfer_ms && is_return_due(self.shard, node, context));
-        if is_due {
-            context.next_transfer_ms = now_ms + context.options.tick_interval_ms / 2;
-            self.start_transfer(voter, context);
-        }
-        is_due
-    }
-
-    pub fn request_transfer(&mut self, node: NodeId, context: &mut Context) -> Result<()> {
-        let shard = self.shard;
-        if !self.is_ready_leader() {
-            return Err(Error::NotLeader { shard });
-        }
-        let voter = self.membership.iter_full_voters().find(|voter| voter.get_node() == node);
-        let target = voter.ok_or(Error::NotVoter { shard, node })?;
-        if target != self.id {
-            self.start_transfer(target, context);
-        }
-        Ok(())
-    }
-
-    fn start_transfer(&mut self, target: ReplicaId, context: &mut Context) {
-        tracing::debug!(shard = self.shard, ?target, "transferring leadership");
-        self.raft.abort_transfer();
-        let leadership = self.leadership.as_mut().expect("checked by the caller");
-        leadership.transfer = Some(Transfer { target, started_ms: context.get_now_ms() });
-        self.advance_transfer(context);
-    }
-
-    /// Returns whether a transfer is in progress.
-    fn advance_transfer(&mut self, context: &Context) -> bool {
-        let Some(leadership) = &mut self.leadership else { return false };
-        let Some(transfer) = &leadership.transfer else { return false };
-        let elapsed_ms = context.get_now_ms() - transfer.started_ms;
-        if elapsed_ms > context.options.peer_timeout_ms {
-            self.raft.abort_transfer();
-            (leadership.transfer, leadership.next_transfer_ms) = (None, context.get_now_ms() + TRANSFER_RETRY_MS);
-            return false;
-        }
-        // A leader with a stalled disk never finishes applying, so the wait for that is limited.
-        let is_drained = self.applied_index == self.raft.get_last_index();
-        if is_drained || elapsed_ms >= context.options.tick_interval_ms {
-            self.raft.transfer_leadership(transfer.target);
-        }
-        true
     }
 }

@@ -11,12 +11,41 @@ use bytes::Bytes;
 
 use super::{
     LogEntry, LogPosition, Membership, Node, ReplicaRecord, context::Context, durable::encode_payload,
-    recovery::Recovery, replica::Replica,
+    recovery::Recovery, replica::Replica, replicas::Replicas,
 };
 use crate::{ClusterChange, ClusterMap, Error, METADATA_SHARD, ReplicaId, Result, ShardId};
 
 /// How far the lost replicas' terms and membership versions may be ahead of those that this node knows.
 const UNKNOWN_CHANGE_COUNT: u32 = 1 << 12;
+
+/// It starts from the last map in the log, which the lost replicas may have committed.
+fn build_recreated_map(replica: &Replica, context: &mut Context) -> ClusterMap {
+    let entries = (replica.applied_index + 1..=replica.raft.get_last_index())
+        .map(|index| replica.raft.get_log().get_unapplied_entry(index));
+    let mut logged_maps = entries
+        .filter(|(is_membership, _)| !is_membership)
+        .filter_map(|(_, data)| postcard::from_bytes::<ClusterMap>(&data).ok());
+    let latest = logged_maps.rfind(|map| map.is_successor_of(&context.map, context.node));
+    let mut map = latest.unwrap_or_else(|| ClusterMap::clone(&context.map));
+    map.add_incarnation(context.generate_nonce(), replica.get_term());
+    map.mark_registrations_lost();
+    map.raise_group_counters(replica.get_term(), replica.membership.version);
+    map
+}
+
+impl Replicas {
+    /// Keeps the map's counters within [`UNKNOWN_CHANGE_COUNT`] of those of each group that this node leads.
+    pub fn build_group_counters_change(&self, context: &Context) -> Option<ClusterChange> {
+        let led = || self.values().filter(|replica| replica.is_ready_leader());
+        let term = led().map(Replica::get_term).max()?;
+        let membership_version = led().map(|replica| replica.membership.version).max()?;
+        let (reported_term, reported_version) = context.map.get_group_counters();
+        let unreported_count =
+            term.saturating_sub(reported_term).max(membership_version.saturating_sub(reported_version).into());
+        (unreported_count >= u64::from(UNKNOWN_CHANGE_COUNT / 2))
+            .then_some(ClusterChange::RaiseGroupCounters { term, membership_version })
+    }
+}
 
 impl Node {
     /// `first_entry` is ignored for the metadata group, which continues from this node's map as a new incarnation.
@@ -24,12 +53,13 @@ impl Node {
         if !self.context.map.contains_shard(shard) {
             return Err(Error::UnknownShard { shard });
         }
-        self.check_no_foreign_member()?;
+        self.context.check_no_foreign_member()?;
         // A witness has no state to continue from. Each node has the metadata group's state.
         let replica = self.replicas.get(&shard).filter(|replica| shard == METADATA_SHARD || !replica.is_witness);
         let has_unusable_data = replica.is_some_and(|replica| !replica.has_usable_state())
-            || replica.is_none() && (self.orphans.contains(&shard) || self.pending_removals.contains_key(&shard))
-            || self.snapshots.is_receiving(shard);
+            || replica.is_none()
+                && (self.replicas.orphans.contains(&shard) || self.replicas.pending_removals.contains_key(&shard))
+            || self.snapshot_receiver.is_receiving(shard);
         if has_unusable_data {
             return Err(Error::InvalidChange(format!("this node's copy of shard {shard} is damaged or incomplete")));
         }
@@ -37,9 +67,11 @@ impl Node {
         let cluster_time_ms = self.context.clock.get_time_ms(self.context.get_now_ms());
         let wall_ms = self.context.time.wall_ms.max(cluster_time_ms.unwrap_or(0));
         let (reported_term, reported_version) = self.context.map.get_group_counters();
-        let term = wall_ms.max(self.get_local_term(shard).max(reported_term) + u64::from(UNKNOWN_CHANGE_COUNT));
+        let term =
+            wall_ms.max(self.replicas.get_local_term(shard).max(reported_term) + u64::from(UNKNOWN_CHANGE_COUNT));
         let known_membership = self.replicas.get(&shard).map(|replica| &replica.membership);
-        let known_membership = known_membership.or(self.tombstones.get(&shard).map(|tombstone| &tombstone.membership));
+        let known_membership =
+            known_membership.or(self.replicas.tombstones.get(&shard).map(|tombstone| &tombstone.membership));
         let version =
             known_membership.map_or(0, |membership| membership.version).max(reported_version) + UNKNOWN_CHANGE_COUNT;
         let version = version.max((wall_ms / 1_000).min(u64::from(u32::MAX - (1 << 24))) as u32);
@@ -53,45 +85,21 @@ impl Node {
                 truncated: LogPosition::default(),
                 membership: Membership { version, voters: vec![id], ..Membership::new(&[]) },
             };
-            self.update_replica(shard, |witness, context| witness.step_down(witness.get_term(), context));
-            self.tombstones.remove(&shard);
-            self.bootstraps.remove(&shard);
+            self.replicas
+                .update(shard, &mut self.context, |witness, context| witness.step_down(witness.get_term(), context));
+            self.replicas.tombstones.remove(&shard);
+            self.bootstraps.by_shard.remove(&shard);
             self.replicas.insert(shard, Replica::create(shard, record, &mut self.context));
         }
         tracing::warn!(shard, term, "recreating the group with this node as its only voter");
-        self.update_replica(shard, |replica, context| replica.become_sole_voter(term, version, first_entry, context));
+        self.replicas.update(shard, &mut self.context, |replica, context| {
+            replica.become_sole_voter(term, version, first_entry, context)
+        });
         Ok(())
-    }
-
-    /// Keeps the map's counters within [`UNKNOWN_CHANGE_COUNT`] of those of each group that this node leads.
-    pub(super) fn build_group_counters_change(&self) -> Option<ClusterChange> {
-        let led = || self.replicas.values().filter(|replica| replica.is_ready_leader());
-        let term = led().map(Replica::get_term).max()?;
-        let membership_version = led().map(|replica| replica.membership.version).max()?;
-        let (reported_term, reported_version) = self.context.map.get_group_counters();
-        let unreported_count =
-            term.saturating_sub(reported_term).max(membership_version.saturating_sub(reported_version).into());
-        (unreported_count >= u64::from(UNKNOWN_CHANGE_COUNT / 2))
-            .then_some(ClusterChange::RaiseGroupCounters { term, membership_version })
     }
 }
 
 impl Replica {
-    /// It starts from the last map in the log, which the lost replicas may have committed.
-    fn build_recreated_map(&self, context: &mut Context) -> ClusterMap {
-        let entries = (self.applied_index + 1..=self.raft.get_last_index())
-            .map(|index| self.raft.get_log().get_unapplied_entry(index));
-        let mut logged_maps = entries
-            .filter(|(is_membership, _)| !is_membership)
-            .filter_map(|(_, data)| postcard::from_bytes::<ClusterMap>(&data).ok());
-        let latest = logged_maps.rfind(|map| map.is_successor_of(&context.map, context.node));
-        let mut map = latest.unwrap_or_else(|| ClusterMap::clone(&context.map));
-        map.add_incarnation(context.generate_nonce(), self.get_term());
-        map.mark_registrations_lost();
-        map.raise_group_counters(self.get_term(), self.membership.version);
-        map
-    }
-
     /// The membership and `first_entry` go to the WAL in one operation.
     fn become_sole_voter(&mut self, term: u64, version: u32, first_entry: Bytes, context: &mut Context) {
         self.step_down(term, context);
@@ -100,8 +108,11 @@ impl Replica {
         self.raft.change_members(&self.membership, &membership);
         (self.membership, self.is_witness) = (membership, false);
         let position = self.raft.get_next_position();
-        let data =
-            if self.shard == METADATA_SHARD { encode_payload(&self.build_recreated_map(context)) } else { first_entry };
+        let data = if self.shard == METADATA_SHARD {
+            encode_payload(&build_recreated_map(self, context))
+        } else {
+            first_entry
+        };
         self.raft.force_entry(LogEntry { position, is_membership: false, data });
         (self.needs_write, context.has_membership_change) = (true, true);
         // The replies of the former members, and the log floor that they set, no longer count.

@@ -12,7 +12,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use super::{
-    Lane, Message, Node, Output, RepairChunk, RepairRequest, Task, TaskResult, context::Context, replica::Replica,
+    Lane, Message, Output, RepairChunk, RepairRequest, Task, TaskResult, context::Context, replica::Replica,
+    replicas::Replicas, snapshot::SnapshotReceiver,
 };
 use crate::{NodeId, NodeState, ReplicaId, ShardId};
 
@@ -83,22 +84,20 @@ fn list_sources(replica: &Replica, context: &Context) -> Vec<NodeId> {
     members.map(ReplicaId::get_node).filter(|node| *node != context.node && context.peers.is_reachable(*node)).collect()
 }
 
-impl Node {
-    pub(super) fn tick_repairs(&mut self) {
-        let (now_ms, context) = (self.context.get_now_ms(), &mut self.context);
+impl Repairs {
+    pub fn tick_repairs(&mut self, receiver: &SnapshotReceiver, replicas: &Replicas, context: &mut Context) {
+        let now_ms = context.get_now_ms();
         let is_expired = |progress_ms: u64| now_ms - progress_ms > TRANSFER_TIMEOUT_MS;
-        for (transfer_id, _) in self
-            .repairs
-            .outgoing
-            .extract_if(.., |_, outgoing| !outgoing.is_task_running && is_expired(outgoing.progress_ms))
+        for (transfer_id, _) in
+            self.outgoing.extract_if(.., |_, outgoing| !outgoing.is_task_running && is_expired(outgoing.progress_ms))
         {
             context.outputs.push(Output::Task(Task::CloseTransfer { transfer_id }));
         }
-        self.repairs.attempts.retain(|part, _| context.health.damaged_parts.contains(part));
-        context.has_refused_repair = self.repairs.attempts.values().any(|attempts| attempts.was_refused);
-        for transfer_id in self.repairs.incoming.keys().copied().collect::<Vec<_>>() {
-            let incoming = &self.repairs.incoming[&transfer_id];
-            let attempts = self.repairs.attempts.entry((incoming.shard, incoming.part)).or_default();
+        self.attempts.retain(|part, _| context.health.damaged_parts.contains(part));
+        context.has_refused_repair = self.attempts.values().any(|attempts| attempts.was_refused);
+        for transfer_id in self.incoming.keys().copied().collect::<Vec<_>>() {
+            let incoming = &self.incoming[&transfer_id];
+            let attempts = self.attempts.entry((incoming.shard, incoming.part)).or_default();
             let has_expired = match incoming.phase {
                 Phase::Beginning | Phase::Writing { .. } => false,
                 Phase::Requesting { .. } if incoming.offset == 0 => {
@@ -108,30 +107,30 @@ impl Node {
                 _ => is_expired(incoming.progress_ms),
             };
             attempts.expiry_count += u32::from(has_expired);
-            if has_expired || !self.context.peers.is_reachable(incoming.source) {
-                self.close_repair(transfer_id);
+            if has_expired || !context.peers.is_reachable(incoming.source) {
+                self.close_repair(transfer_id, context);
             } else {
-                self.advance_repair(transfer_id);
+                self.advance_repair(transfer_id, replicas, context);
             }
         }
-        self.start_repairs();
+        self.start_repairs(receiver, replicas, context);
     }
 
-    pub(super) fn has_repair_failed(&self, shard: ShardId, part: u64) -> bool {
-        let running = self.repairs.incoming.values().find(|running| (running.shard, running.part) == (shard, part));
+    pub fn has_repair_failed(&self, shard: ShardId, part: u64, replicas: &Replicas, context: &Context) -> bool {
+        let running = self.incoming.values().find(|running| (running.shard, running.part) == (shard, part));
         if running.is_some_and(|running| running.offset > 0) {
             return false;
         }
-        let source_count = self.replicas.get(&shard).map_or(0, |replica| list_sources(replica, &self.context).len());
-        let attempt_count = self.repairs.attempts.get(&(shard, part)).map_or(0, |attempts| attempts.count);
+        let source_count = replicas.get(&shard).map_or(0, |replica| list_sources(replica, context).len());
+        let attempt_count = self.attempts.get(&(shard, part)).map_or(0, |attempts| attempts.count);
         let ended_count = attempt_count.saturating_sub(usize::from(running.is_some()));
-        self.context.health.is_disk_full || ended_count >= FAILED_ROUND_COUNT * source_count
+        context.health.is_disk_full || ended_count >= FAILED_ROUND_COUNT * source_count
     }
 
     /// Returns the damaged parts of a led shard, unless a member may have one of them intact. A snapshot with that
     /// damage could replace or remove the only intact copy.
-    pub(super) fn list_unrepairable_parts(&self, shard: ShardId) -> Option<Vec<u64>> {
-        let (context, replica) = (&self.context, self.replicas.get(&shard)?);
+    pub fn list_unrepairable_parts(&self, shard: ShardId, replicas: &Replicas, context: &Context) -> Option<Vec<u64>> {
+        let replica = replicas.get(&shard)?;
         let is_abandoned = |node: NodeId| {
             let silence_ms = context.peers.table.get(&node).map_or(0, |peer| peer.silence_ms);
             context.map.get_node_state(node) == Some(NodeState::Draining)
@@ -139,7 +138,7 @@ impl Node {
                 || context.map.list_revoked_nodes().contains(&node)
         };
         let is_unrepairable = |part: u64| {
-            let attempts = self.repairs.attempts.get(&(shard, part));
+            let attempts = self.attempts.get(&(shard, part));
             // A node that has restarted or been unreachable since its answer may have repaired its copy.
             let is_damaged = |node| {
                 let (answer_ms, now_ms) =
@@ -156,8 +155,8 @@ impl Node {
     }
 
     /// Each attempt asks the next member, and a part that nobody has delays no other.
-    fn start_repairs(&mut self) {
-        let (context, Repairs { incoming, attempts, .. }) = (&mut self.context, &mut self.repairs);
+    fn start_repairs(&mut self, receiver: &SnapshotReceiver, replicas: &Replicas, context: &mut Context) {
+        let (context, Repairs { incoming, attempts, .. }) = (context, self);
         let now_ms = context.get_now_ms();
         for (shard, part) in context.health.damaged_parts.clone() {
             if incoming.len() >= context.options.max_snapshot_count || context.health.is_disk_full {
@@ -165,12 +164,12 @@ impl Node {
             }
             let attempts = attempts.entry((shard, part)).or_default();
             let is_running = incoming.values().any(|running| (running.shard, running.part) == (shard, part));
-            let Some(replica) = self.replicas.get(&shard).filter(can_repair) else {
+            let Some(replica) = replicas.get(&shard).filter(can_repair) else {
                 continue;
             };
             let sources = list_sources(replica, context);
             // A leader's incoming snapshot is obsolete.
-            let is_being_replaced = self.snapshots.is_receiving(shard) && replica.leadership.is_none();
+            let is_being_replaced = receiver.is_receiving(shard) && replica.leadership.is_none();
             if is_running || is_being_replaced || now_ms < attempts.next_ms || sources.is_empty() {
                 continue;
             }
@@ -187,150 +186,176 @@ impl Node {
         }
     }
 
-    fn advance_repair(&mut self, transfer_id: u64) {
-        let incoming = self.repairs.incoming.get_mut(&transfer_id).expect("checked by the caller");
+    fn advance_repair(&mut self, transfer_id: u64, replicas: &Replicas, context: &mut Context) {
+        let incoming = self.incoming.get_mut(&transfer_id).expect("checked by the caller");
         let Incoming { shard, part, min_index, offset, .. } = *incoming;
-        let Some(replica) = self.replicas.get(&shard).filter(can_repair) else {
-            return self.close_repair(transfer_id);
+        let Some(replica) = replicas.get(&shard).filter(can_repair) else {
+            return self.close_repair(transfer_id, context);
         };
         match &mut incoming.phase {
-            Phase::Requesting { next_send_ms } if self.context.get_now_ms() >= *next_send_ms => {
-                *next_send_ms = self.context.generate_deadline_ms(2 * self.context.options.peer_timeout_ms);
+            Phase::Requesting { next_send_ms } if context.get_now_ms() >= *next_send_ms => {
+                *next_send_ms = context.generate_deadline_ms(2 * context.options.peer_timeout_ms);
                 let request = RepairRequest { transfer_id, shard, part, recipient: replica.id, min_index, offset };
-                self.context.send(incoming.source, Message::RepairRequest(request));
+                context.send(incoming.source, Message::RepairRequest(request));
             }
             Phase::Waiting(chunk) if chunk.index <= replica.get_state_index() => {
                 let data = chunk.data.clone();
                 let task =
                     Task::WriteChunk { transfer_id, shard, offset, data, is_last: true, keeps_intact_parts: false };
                 incoming.phase = Phase::Writing { is_last: true };
-                self.context.outputs.push(Output::Task(task));
+                context.outputs.push(Output::Task(task));
             }
             _ => {}
         }
     }
 
     /// Frees the disk space of the copies that a snapshot of `shard` makes unnecessary.
-    pub(super) fn close_shard_repairs(&mut self, shard: ShardId) {
-        let repairs = self.repairs.incoming.iter().filter(|(_, incoming)| incoming.shard == shard);
+    pub fn close_shard_repairs(&mut self, shard: ShardId, context: &mut Context) {
+        let repairs = self.incoming.iter().filter(|(_, incoming)| incoming.shard == shard);
         for transfer_id in repairs.map(|(transfer_id, _)| *transfer_id).collect::<Vec<_>>() {
-            self.close_repair(transfer_id);
+            self.close_repair(transfer_id, context);
         }
     }
 
-    fn close_repair(&mut self, transfer_id: u64) {
-        self.repairs.incoming.remove(&transfer_id);
-        self.context.outputs.push(Output::Task(Task::CloseTransfer { transfer_id }));
+    fn close_repair(&mut self, transfer_id: u64, context: &mut Context) {
+        self.incoming.remove(&transfer_id);
+        context.outputs.push(Output::Task(Task::CloseTransfer { transfer_id }));
     }
 
-    pub(super) fn receive_repair_request(&mut self, from: NodeId, request: RepairRequest) {
+    pub fn receive_repair_request(
+        &mut self,
+        from: NodeId,
+        request: RepairRequest,
+        replicas: &Replicas,
+        context: &mut Context,
+    ) {
         let RepairRequest { transfer_id, shard, part, recipient, min_index, offset } = request;
-        let now_ms = self.context.get_now_ms();
-        if let Some(outgoing) = self.repairs.outgoing.get_mut(&transfer_id) {
+        let now_ms = context.get_now_ms();
+        if let Some(outgoing) = self.outgoing.get_mut(&transfer_id) {
             if outgoing.recipient == from && !std::mem::replace(&mut outgoing.is_task_running, true) {
                 outgoing.progress_ms = now_ms;
-                self.read_repair_chunk(transfer_id, offset);
+                self.read_repair_chunk(transfer_id, offset, context);
             }
             return;
         }
         let is_usable =
             |replica: &&Replica| replica.membership.find_member(from) == Some(recipient) && can_repair(replica);
-        let state_index = self.replicas.get(&shard).filter(is_usable).map(Replica::get_state_index);
-        let is_damaged = self.context.health.damaged_parts.contains(&(shard, part));
-        if is_damaged && !self.context.health.unreadable_parts.contains(&(shard, part)) {
-            self.context.send(from, Message::RepairSourceDamaged { transfer_id });
+        let state_index = replicas.get(&shard).filter(is_usable).map(Replica::get_state_index);
+        let is_damaged = context.health.damaged_parts.contains(&(shard, part));
+        if is_damaged && !context.health.unreadable_parts.contains(&(shard, part)) {
+            context.send(from, Message::RepairSourceDamaged { transfer_id });
         }
         if state_index.is_none() || offset > 0 || is_damaged {
-            return self.context.send(from, Message::RepairRefusal { transfer_id });
+            return context.send(from, Message::RepairRefusal { transfer_id });
         }
         let outgoing = Outgoing { recipient: from, extent: None, is_task_running: true, progress_ms: now_ms };
-        self.repairs.outgoing.insert(transfer_id, outgoing);
+        self.outgoing.insert(transfer_id, outgoing);
         // A replica that is behind may need a snapshot, which waits until it is known to have no intact copy.
-        self.context.outputs.push(Output::Task(match state_index >= Some(min_index) {
+        context.outputs.push(Output::Task(match state_index >= Some(min_index) {
             true => Task::OpenPart { transfer_id, shard, part },
             false => Task::FindPart { transfer_id, shard, part },
         }));
     }
 
-    fn read_repair_chunk(&mut self, transfer_id: u64, offset: u64) {
-        let max_length = 4 * self.context.options.max_message_bytes;
-        self.context.outputs.push(Output::Task(Task::ReadChunk { transfer_id, offset, max_length }));
+    fn read_repair_chunk(&mut self, transfer_id: u64, offset: u64, context: &mut Context) {
+        let max_length = 4 * context.options.max_message_bytes;
+        context.outputs.push(Output::Task(Task::ReadChunk { transfer_id, offset, max_length }));
     }
 
-    pub(super) fn receive_repair_chunk(&mut self, from: NodeId, chunk: RepairChunk) {
+    pub fn receive_repair_chunk(
+        &mut self,
+        from: NodeId,
+        chunk: RepairChunk,
+        replicas: &Replicas,
+        context: &mut Context,
+    ) {
         let transfer_id = chunk.transfer_id;
-        let Some(incoming) = self.repairs.incoming.get_mut(&transfer_id).filter(|incoming| {
+        let Some(incoming) = self.incoming.get_mut(&transfer_id).filter(|incoming| {
             matches!(incoming.phase, Phase::Requesting { .. })
                 && (incoming.source, incoming.offset) == (from, chunk.offset)
                 && chunk.index >= incoming.min_index
         }) else {
             return;
         };
-        incoming.progress_ms = self.context.get_now_ms();
+        incoming.progress_ms = context.get_now_ms();
         if chunk.is_last {
             incoming.phase = Phase::Waiting(chunk);
-            return self.advance_repair(transfer_id);
+            return self.advance_repair(transfer_id, replicas, context);
         }
         let RepairChunk { offset, data, .. } = chunk;
         (incoming.offset, incoming.phase) = (offset + data.len() as u64, Phase::Writing { is_last: false });
         let shard = incoming.shard;
         let task = Task::WriteChunk { transfer_id, shard, offset, data, is_last: false, keeps_intact_parts: false };
-        self.context.outputs.push(Output::Task(task));
+        context.outputs.push(Output::Task(task));
     }
 
-    pub(super) fn record_damaged_source(&mut self, from: NodeId, transfer_id: u64) {
-        if let Some(incoming) = self.repairs.incoming.get(&transfer_id) {
-            self.repairs
-                .attempts
+    pub fn record_damaged_source(&mut self, from: NodeId, transfer_id: u64, context: &mut Context) {
+        if let Some(incoming) = self.incoming.get(&transfer_id) {
+            self.attempts
                 .entry((incoming.shard, incoming.part))
                 .or_default()
                 .damaged_sources
-                .insert(from, self.context.get_now_ms());
+                .insert(from, context.get_now_ms());
         }
     }
 
-    pub(super) fn receive_repair_refusal(&mut self, from: NodeId, transfer_id: u64) {
+    pub fn receive_repair_refusal(&mut self, from: NodeId, transfer_id: u64, context: &mut Context) {
         let is_refused =
             |incoming: &Incoming| incoming.source == from && matches!(incoming.phase, Phase::Requesting { .. });
-        if self.repairs.incoming.get(&transfer_id).is_some_and(is_refused) {
-            self.close_repair(transfer_id);
+        if self.incoming.get(&transfer_id).is_some_and(is_refused) {
+            self.close_repair(transfer_id, context);
         }
     }
 
     /// Returns `result` if it belongs to no repair.
-    pub(super) fn complete_repair_task(&mut self, result: TaskResult) -> Option<TaskResult> {
+    pub fn complete_repair_task(
+        &mut self,
+        result: TaskResult,
+        receiver: &SnapshotReceiver,
+        replicas: &Replicas,
+        context: &mut Context,
+    ) -> Option<TaskResult> {
         match result.get_transfer_id() {
-            Some(id) if self.repairs.incoming.contains_key(&id) => self.complete_incoming_task(id, &result),
-            Some(id) if self.repairs.outgoing.contains_key(&id) => self.complete_outgoing_task(id, result),
+            Some(id) if self.incoming.contains_key(&id) => {
+                self.complete_incoming_task(id, &result, receiver, replicas, context)
+            }
+            Some(id) if self.outgoing.contains_key(&id) => self.complete_outgoing_task(id, result, context),
             _ => return Some(result),
         }
         None
     }
 
-    fn complete_incoming_task(&mut self, transfer_id: u64, result: &TaskResult) {
-        let incoming = self.repairs.incoming.get_mut(&transfer_id).expect("checked by the caller");
+    fn complete_incoming_task(
+        &mut self,
+        transfer_id: u64,
+        result: &TaskResult,
+        receiver: &SnapshotReceiver,
+        replicas: &Replicas,
+        context: &mut Context,
+    ) {
+        let incoming = self.incoming.get_mut(&transfer_id).expect("checked by the caller");
         let Incoming { shard, part, source, .. } = *incoming;
-        match (result, &incoming.phase, self.replicas.get(&shard)) {
+        match (result, &incoming.phase, replicas.get(&shard)) {
             (TaskResult::RepairBegun { .. }, _, Some(replica)) => incoming.min_index = replica.get_state_index(),
             (TaskResult::ChunkWritten { .. }, Phase::Writing { is_last: false }, _) => {}
             (TaskResult::ChunkWritten { .. }, ..) => {
                 tracing::info!(shard, part, source, "repaired a damaged part of the shard");
-                self.context.health.damaged_parts.remove(&(shard, part));
-                self.close_repair(transfer_id);
-                return self.start_repairs();
+                context.health.damaged_parts.remove(&(shard, part));
+                self.close_repair(transfer_id, context);
+                return self.start_repairs(receiver, replicas, context);
             }
             (TaskResult::TransferRefused { .. }, ..) => {
-                self.repairs.attempts.entry((shard, part)).or_default().was_refused = true;
-                return self.close_repair(transfer_id);
+                self.attempts.entry((shard, part)).or_default().was_refused = true;
+                return self.close_repair(transfer_id, context);
             }
-            _ => return self.close_repair(transfer_id),
+            _ => return self.close_repair(transfer_id, context),
         }
-        (incoming.phase, incoming.progress_ms) = (Phase::Requesting { next_send_ms: 0 }, self.context.get_now_ms());
-        self.advance_repair(transfer_id);
+        (incoming.phase, incoming.progress_ms) = (Phase::Requesting { next_send_ms: 0 }, context.get_now_ms());
+        self.advance_repair(transfer_id, replicas, context);
     }
 
-    fn complete_outgoing_task(&mut self, transfer_id: u64, result: TaskResult) {
-        let outgoing = self.repairs.outgoing.get_mut(&transfer_id).expect("checked by the caller");
+    fn complete_outgoing_task(&mut self, transfer_id: u64, result: TaskResult, context: &mut Context) {
+        let outgoing = self.outgoing.get_mut(&transfer_id).expect("checked by the caller");
         let recipient = outgoing.recipient;
         let build_chunk = |(index, length), offset: u64, data: Bytes| RepairChunk {
             transfer_id,
@@ -342,23 +367,23 @@ impl Node {
         let message = match (result, outgoing.extent) {
             (TaskResult::SnapshotOpened { index, length, .. }, _) => {
                 outgoing.extent = Some((index, length));
-                return self.read_repair_chunk(transfer_id, 0);
+                return self.read_repair_chunk(transfer_id, 0, context);
             }
             (TaskResult::ChunkRead { offset, data, .. }, Some(extent)) => {
                 Message::RepairChunk(build_chunk(extent, offset, data))
             }
             (TaskResult::PartAbsent { .. }, _) => {
                 // It shares the lane of the refusal, which ends the transfer.
-                self.context.send_on_lane(recipient, Lane::Background, Message::RepairSourceDamaged { transfer_id });
+                context.send_on_lane(recipient, Lane::Background, Message::RepairSourceDamaged { transfer_id });
                 Message::RepairRefusal { transfer_id }
             }
             _ => Message::RepairRefusal { transfer_id },
         };
         outgoing.is_task_running = false;
         if !matches!(&message, Message::RepairChunk(chunk) if !chunk.is_last) {
-            self.repairs.outgoing.remove(&transfer_id);
-            self.context.outputs.push(Output::Task(Task::CloseTransfer { transfer_id }));
+            self.outgoing.remove(&transfer_id);
+            context.outputs.push(Output::Task(Task::CloseTransfer { transfer_id }));
         }
-        self.context.send_on_lane(recipient, Lane::Background, message);
+        context.send_on_lane(recipient, Lane::Background, message);
     }
 }

@@ -10,8 +10,10 @@ use super::{
     ReplicaState, StoredReplica, WalOperation,
     adapter::{ENTRY_OVERHEAD_BYTES, Log, RaftGroup, Role},
     context::Context,
+    disk_space::claim_disk_space,
     election::Election,
-    leader::{LIVE_WINDOW, Leadership},
+    followers::{Followers, LIVE_WINDOW},
+    leader::Leadership,
     recovery::Recovery,
 };
 use crate::{CommittedEntry, Error, Leader, METADATA_SHARD, ReplicaId, Result, ShardId};
@@ -41,6 +43,7 @@ pub(super) struct Replica {
     pub recovery: Recovery,
     pub election: Election,
     pub leadership: Option<Box<Leadership>>,
+    pub followers: Followers,
     /// The record must be written even if `raft` has no change.
     pub needs_write: bool,
     /// The last whole record that this instance wrote.
@@ -94,6 +97,7 @@ impl Replica {
             recovery: Recovery::new(context),
             election: Election::default(),
             leadership: None,
+            followers: Followers::default(),
             needs_write: false,
             written_record: None,
             last_write_sequence: 0,
@@ -178,7 +182,7 @@ impl Replica {
                 if is_full && payload_bytes > 0 || context.health.is_backlogged && payload_bytes > SMALL_APPEND_BYTES {
                     return;
                 }
-                if !self.claim_disk_space(payload_bytes, context) {
+                if !claim_disk_space(self, payload_bytes, context) {
                     return;
                 }
                 match self.raft.receive_steady_append(&mut message) {
@@ -187,16 +191,16 @@ impl Replica {
                 }
             }
             RaftMessageKind::AppendReply if self.raft.receive_steady_reply(&message) => {
-                self.update_follower_window(from)
+                self.followers.update_window(&mut self.raft, from)
             }
             RaftMessageKind::AppendReply => {
                 let is_current = message.term == self.get_term();
                 let acknowledged_index = message.rejection.is_none().then_some(message.position.index);
                 self.step_raft(message, context);
                 if is_current {
-                    self.record_reply(from, acknowledged_index);
+                    self.followers.record_reply(&mut self.raft, from, acknowledged_index);
                 }
-                self.update_follower_window(from);
+                self.followers.update_window(&mut self.raft, from);
             }
             RaftMessageKind::PreVote | RaftMessageKind::Vote => self.receive_vote_request(message, context),
             RaftMessageKind::TimeoutNow if !self.may_campaign() => {}
@@ -217,6 +221,7 @@ impl Replica {
         let (term, is_leader) = (self.get_term(), self.raft.get_role() == Role::Leader);
         if let Some(leadership) = self.leadership.take_if(|leadership| !is_leader || leadership.term != term) {
             leadership.fail_requests(self.shard, context);
+            self.followers = Followers::default();
         }
         if is_leader && self.leadership.is_none() {
             self.begin_leadership(context);
@@ -277,7 +282,7 @@ impl Replica {
         }
         self.complete_requests(context);
         if self.raft.get_log().get_first_cached_index() <= self.applied_index {
-            let needed_index = self.get_lowest_live_index();
+            let needed_index = self.followers.get_lowest_live_index(&self.raft);
             self.raft.get_log_mut().evict_payloads(self.applied_index.min(needed_index));
         }
         self.publish_followed_leader(context);
@@ -306,8 +311,8 @@ impl Replica {
 
     fn send_raft_message(&mut self, message: RaftMessage, write_sequence: u64, context: &mut Context) {
         let node = message.to.get_node();
-        let is_background = self.track_large_append(&message, context)
-            || message.get_payload_bytes() > SMALL_APPEND_BYTES && self.is_catching_up(message.to);
+        let is_background = self.followers.track_large_append(&self.raft, &message, context)
+            || message.get_payload_bytes() > SMALL_APPEND_BYTES && self.followers.is_catching_up(message.to);
         if is_background && write_sequence <= context.wal.durable_sequence {
             context.send_on_lane(node, Lane::Background, Message::Raft(message));
         } else {

@@ -5,7 +5,10 @@
 
 use std::collections::{BTreeMap, btree_map::Entry};
 
-use super::{Message, Node, Reply, RequestId, context::Context, replica::Replica, successor::select_successor};
+use super::{
+    Message, Node, Reply, RequestId, context::Context, dead_nodes::DeadNodes, replica::Replica,
+    successor::select_successor,
+};
 use crate::{ClusterStatus, NodeId, NodeReport, ReplicaId, ReplicaRole, ReplicaStatus};
 
 const COLLECTION_TIMEOUT_MS: u64 = 1_000;
@@ -30,71 +33,132 @@ struct Collection {
     deadline_ms: u64,
 }
 
-impl Replica {
-    fn build_status(&self, context: &mut Context) -> ReplicaStatus {
-        let is_leader = self.is_ready_leader();
-        let role = match () {
-            () if self.is_damaged => ReplicaRole::Damaged,
-            () if !self.recovery.is_complete => ReplicaRole::Recovering,
-            () if is_leader => ReplicaRole::Leader,
-            () if self.membership.voters.contains(&self.id) && !context.health.is_stopping => ReplicaRole::Follower,
-            () => ReplicaRole::Learner,
-        };
-        let list_nodes = |members: &[ReplicaId]| members.iter().map(|member| member.get_node()).collect();
-        let targets = context.get_targets(self.shard);
-        let ready = self.membership.voters.iter().filter(|voter| is_leader && self.can_member_append(**voter, context));
-        let ready = ready.filter(|voter| **voter != self.id || !context.health.is_stopping);
-        ReplicaStatus {
-            shard: self.shard,
-            role,
-            term: self.get_term(),
-            leader: context.leaders.get(&self.shard).map(|leader| leader.node),
-            last_index: self.get_last_position().index,
-            last_term: self.get_last_position().term,
-            applied_index: self.applied_index,
-            log_bytes: self.raft.get_log().total_bytes,
-            voters: list_nodes(&self.membership.voters),
-            learners: list_nodes(&self.membership.learners),
-            witnesses: list_nodes(&self.membership.witnesses),
-            is_witness: self.is_witness,
-            target_count: targets.len(),
-            previous_voters: list_nodes(&self.membership.previous_voters),
-            ready_voters: ready.map(|voter| voter.get_node()).collect(),
-            is_changing_membership: is_leader
-                && (self.raft.has_pending_membership()
-                    || !self.membership.matches_targets(&targets)
-                    || !self.is_membership_durable(context)),
-            damaged_part_count: if self.is_witness { 0 } else { context.health.count_damaged_parts(self.shard) },
-            is_restoring: context.health.restoring_shards.contains(&self.shard),
-            is_moving_leadership: is_leader && select_successor(self, &targets, context).is_some(),
+fn build_status(replica: &Replica, context: &mut Context) -> ReplicaStatus {
+    let is_leader = replica.is_ready_leader();
+    let role = match () {
+        () if replica.is_damaged => ReplicaRole::Damaged,
+        () if !replica.recovery.is_complete => ReplicaRole::Recovering,
+        () if is_leader => ReplicaRole::Leader,
+        () if replica.membership.voters.contains(&replica.id) && !context.health.is_stopping => ReplicaRole::Follower,
+        () => ReplicaRole::Learner,
+    };
+    let list_nodes = |members: &[ReplicaId]| members.iter().map(|member| member.get_node()).collect();
+    let targets = context.get_targets(replica.shard);
+    let ready =
+        replica.membership.voters.iter().filter(|voter| is_leader && replica.can_member_append(**voter, context));
+    let ready = ready.filter(|voter| **voter != replica.id || !context.health.is_stopping);
+    ReplicaStatus {
+        shard: replica.shard,
+        role,
+        term: replica.get_term(),
+        leader: context.leaders.get(&replica.shard).map(|leader| leader.node),
+        last_index: replica.get_last_position().index,
+        last_term: replica.get_last_position().term,
+        applied_index: replica.applied_index,
+        log_bytes: replica.raft.get_log().total_bytes,
+        voters: list_nodes(&replica.membership.voters),
+        learners: list_nodes(&replica.membership.learners),
+        witnesses: list_nodes(&replica.membership.witnesses),
+        is_witness: replica.is_witness,
+        target_count: targets.len(),
+        previous_voters: list_nodes(&replica.membership.previous_voters),
+        ready_voters: ready.map(|voter| voter.get_node()).collect(),
+        is_changing_membership: is_leader
+            && (replica.raft.has_pending_membership()
+                || !replica.membership.matches_targets(&targets)
+                || !replica.is_membership_durable(context)),
+        damaged_part_count: if replica.is_witness { 0 } else { context.health.count_damaged_parts(replica.shard) },
+        is_restoring: context.health.restoring_shards.contains(&replica.shard),
+        is_moving_leadership: is_leader && select_successor(replica, &targets, context).is_some(),
+    }
+}
+
+impl Collections {
+    pub fn start_collection(
+        &mut self,
+        request_id: Option<RequestId>,
+        dead_nodes: &mut DeadNodes,
+        context: &mut Context,
+    ) {
+        if request_id.is_none() && self.own.iter().any(|collection| collection.request_id.is_none()) {
+            return;
         }
+        let deadline_ms = context.get_now_ms() + COLLECTION_TIMEOUT_MS;
+        let collection =
+            Collection { request_id, nonces: Vec::new(), reports: BTreeMap::new(), next_attempt_ms: 0, deadline_ms };
+        self.own.push(collection);
+        self.advance_collections(dead_nodes, context);
+    }
+
+    pub fn receive_report(
+        &mut self,
+        nonce: u64,
+        report: NodeReport,
+        dead_nodes: &mut DeadNodes,
+        context: &mut Context,
+    ) {
+        let Collections { own, routes, .. } = self;
+        if let Some(collection) = own.iter_mut().find(|collection| collection.nonces.contains(&nonce)) {
+            collection.reports.insert(report.node, report);
+            if collection.reports.len() + MAX_DIRECT_REQUEST_COUNT >= context.map.nodes.len() {
+                self.advance_collections(dead_nodes, context);
+            }
+        } else if let Some(&(parent, _)) = routes.get(&nonce).filter(|(parent, _)| *parent != context.node) {
+            context.send(parent, Message::Report { nonce, report });
+        }
+    }
+
+    /// A node that the failure detector already knows to be unreachable is not waited for.
+    pub fn advance_collections(&mut self, dead_nodes: &mut DeadNodes, context: &mut Context) {
+        let now_ms = context.last_tick_ms;
+        self.routes.retain(|_, (_, expiry_ms)| now_ms < *expiry_ms);
+        self.own.retain_mut(|collection| {
+            let (now_ms, map) = (context.get_now_ms(), context.map.clone());
+            let nodes: Vec<_> =
+                map.nodes.keys().copied().filter(|node| !collection.reports.contains_key(node)).collect();
+            if now_ms >= collection.deadline_ms || !nodes.iter().any(|node| context.peers.is_reachable(*node)) {
+                let mut reports = std::mem::take(&mut collection.reports);
+                // A peer with an older map still passes on the report of a revoked node.
+                let revoked_nodes = map.list_revoked_nodes();
+                reports.retain(|node, _| !revoked_nodes.contains(node));
+                if let Some(request_id) = collection.request_id {
+                    let status = ClusterStatus::from_reports(&map, &Vec::from_iter(reports.into_values()));
+                    context.reply(request_id, Ok(Reply::ClusterStatus(status)));
+                } else {
+                    dead_nodes.record_survey(reports, now_ms);
+                }
+                return false;
+            }
+            if now_ms >= collection.next_attempt_ms {
+                let nonce = context.generate_nonce();
+                collection.nonces.push(nonce);
+                collection.next_attempt_ms = now_ms + COLLECTION_TIMEOUT_MS / 4;
+                if nodes.len() > MAX_DIRECT_REQUEST_COUNT {
+                    context.send(context.node, Message::ReportRequest { nonce, nodes });
+                } else {
+                    nodes
+                        .iter()
+                        .for_each(|node| context.send(*node, Message::ReportRequest { nonce, nodes: Vec::new() }));
+                }
+            }
+            true
+        });
     }
 }
 
 impl Node {
     pub fn build_report(&mut self) -> NodeReport {
-        let (map_version, context) = (self.get_durable_map_version(), &mut self.context);
+        let (map_version, context) = (self.metadata.get_durable_map_version(&self.context), &mut self.context);
         NodeReport {
             node: context.node,
             map_version,
             clock_error_ms: context.clock.get_error_ms(),
             sync_latency_ms: context.wal.get_latency_ms(context.get_now_ms()),
-            replicas: self.replicas.values().map(|replica| replica.build_status(context)).collect(),
+            replicas: self.replicas.values().map(|replica| build_status(replica, context)).collect(),
             stored_bytes: self.dead_nodes.get_stored_bytes(),
             usable_disk_bytes: context.usable_disk_bytes,
             repair_deferrals: self.dead_nodes.list_deferrals(),
         }
-    }
-
-    pub(super) fn start_collection(&mut self, request_id: Option<RequestId>) {
-        if request_id.is_none() && self.collections.own.iter().any(|collection| collection.request_id.is_none()) {
-            return;
-        }
-        let deadline_ms = self.context.get_now_ms() + COLLECTION_TIMEOUT_MS;
-        let collection =
-            Collection { request_id, nonces: Vec::new(), reports: BTreeMap::new(), next_attempt_ms: 0, deadline_ms };
-        self.collections.own.push(collection);
-        self.advance_collections();
     }
 
     pub(super) fn receive_report_request(&mut self, from: NodeId, nonce: u64, nodes: &[NodeId]) {
@@ -119,54 +183,5 @@ impl Node {
             let report = self.build_report();
             self.context.send(from, Message::Report { nonce, report });
         }
-    }
-
-    pub(super) fn receive_report(&mut self, nonce: u64, report: NodeReport) {
-        let Collections { own, routes, .. } = &mut self.collections;
-        if let Some(collection) = own.iter_mut().find(|collection| collection.nonces.contains(&nonce)) {
-            collection.reports.insert(report.node, report);
-            if collection.reports.len() + MAX_DIRECT_REQUEST_COUNT >= self.context.map.nodes.len() {
-                self.advance_collections();
-            }
-        } else if let Some(&(parent, _)) = routes.get(&nonce).filter(|(parent, _)| *parent != self.context.node) {
-            self.context.send(parent, Message::Report { nonce, report });
-        }
-    }
-
-    /// A node that the failure detector already knows to be unreachable is not waited for.
-    pub(super) fn advance_collections(&mut self) {
-        let (context, now_ms) = (&mut self.context, self.last_tick_ms);
-        self.collections.routes.retain(|_, (_, expiry_ms)| now_ms < *expiry_ms);
-        self.collections.own.retain_mut(|collection| {
-            let (now_ms, map) = (context.get_now_ms(), context.map.clone());
-            let nodes: Vec<_> =
-                map.nodes.keys().copied().filter(|node| !collection.reports.contains_key(node)).collect();
-            if now_ms >= collection.deadline_ms || !nodes.iter().any(|node| context.peers.is_reachable(*node)) {
-                let mut reports = std::mem::take(&mut collection.reports);
-                // A peer with an older map still passes on the report of a revoked node.
-                let revoked_nodes = map.list_revoked_nodes();
-                reports.retain(|node, _| !revoked_nodes.contains(node));
-                if let Some(request_id) = collection.request_id {
-                    let status = ClusterStatus::from_reports(&map, &Vec::from_iter(reports.into_values()));
-                    context.reply(request_id, Ok(Reply::ClusterStatus(status)));
-                } else {
-                    self.dead_nodes.record_survey(reports, now_ms);
-                }
-                return false;
-            }
-            if now_ms >= collection.next_attempt_ms {
-                let nonce = context.generate_nonce();
-                collection.nonces.push(nonce);
-                collection.next_attempt_ms = now_ms + COLLECTION_TIMEOUT_MS / 4;
-                if nodes.len() > MAX_DIRECT_REQUEST_COUNT {
-                    context.send(context.node, Message::ReportRequest { nonce, nodes });
-                } else {
-                    nodes
-                        .iter()
-                        .for_each(|node| context.send(*node, Message::ReportRequest { nonce, nodes: Vec::new() }));
-                }
-            }
-            true
-        });
     }
 }

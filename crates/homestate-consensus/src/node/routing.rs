@@ -7,9 +7,9 @@
 //! A node does not monitor the leaders of shards that it does not hold. So when a group replaces an unreachable leader,
 //! that is flooded from peer to peer, and every node checks its hints that name it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::{LedShard, Membership, Message, Node, Reply, RequestId};
+use super::{LedShard, Membership, Message, Node, Reply, RequestId, context::Context, replicas::Replicas};
 use crate::{Error, Leader, NodeId, ReplicaId, ShardId};
 
 const LOOKUP_TIMEOUT_MS: u64 = 5_000;
@@ -17,7 +17,7 @@ const LOOKUP_TIMEOUT_MS: u64 = 5_000;
 const REPLACEMENT_INTERVAL_MS: u64 = 2_000;
 
 #[derive(Default)]
-pub(super) struct Lookup {
+struct Lookup {
     /// Each request with its deadline.
     requests: Vec<(RequestId, u64)>,
     /// The members named by the newest membership heard, with its version.
@@ -28,50 +28,16 @@ pub(super) struct Lookup {
     next_attempt_ms: u64,
 }
 
-impl Node {
-    pub(super) fn broadcast_leader_list(&mut self) {
-        let led = self.replicas.values().filter(|replica| replica.leadership.is_some());
-        let list: Vec<_> = led
-            .map(|replica| LedShard {
-                shard: replica.shard,
-                term: replica.get_term(),
-                membership_version: replica.membership.version,
-                is_ready: replica.is_ready_leader(),
-            })
-            .collect();
-        for node in self.context.peers.list_monitored() {
-            self.context.send(node, Message::LeaderList(list.clone()));
-        }
-    }
+#[derive(Default)]
+pub(super) struct Router {
+    lookups: BTreeMap<ShardId, Lookup>,
+    /// When each node's replacement as a leader was last passed on.
+    replacements_ms: BTreeMap<NodeId, u64>,
+}
 
-    /// `list` is sorted by shard.
-    pub(super) fn receive_leader_list(&mut self, from: NodeId, list: &[LedShard]) {
-        let is_listed = |shard: ShardId| list.binary_search_by_key(&shard, |led| led.shard).is_ok();
-        self.forget_hints(from, is_listed);
-        let followed = self.replicas.values().filter(|replica| replica.get_followed_node() == Some(from));
-        for shard in followed.map(|replica| replica.shard).filter(|shard| !is_listed(*shard)).collect::<Vec<_>>() {
-            self.update_replica(shard, |replica, context| replica.forget_leader(from, context));
-        }
-        for &LedShard { shard, term, membership_version, is_ready } in list {
-            if self.get_local_term(shard) > term {
-                self.send_state(from, shard, 0);
-                continue;
-            }
-            if self.replicas.get(&shard).is_some_and(|local| local.leadership.is_some() && local.get_term() < term) {
-                self.update_replica(shard, |replica, context| replica.step_down(term, context));
-            }
-            if self.replicas.get(&shard).is_some_and(|local| local.membership.version < membership_version) {
-                // The replica may have been removed.
-                self.context.send(from, Message::Query { shard, nonce: 0 });
-            }
-            if is_ready {
-                self.confirm_leader(shard, Leader { node: from, term });
-            }
-        }
-    }
-
-    pub(super) fn spread_replacement(&mut self, node: NodeId) {
-        let (context, now_ms) = (&mut self.context, self.last_tick_ms);
+impl Router {
+    pub fn spread_replacement(&mut self, node: NodeId, replicas: &Replicas, context: &mut Context) {
+        let now_ms = context.last_tick_ms;
         self.replacements_ms.retain(|_, time_ms| now_ms - *time_ms < REPLACEMENT_INTERVAL_MS);
         if node == context.node || context.map.get_node(node).is_none() || self.replacements_ms.contains_key(&node) {
             return;
@@ -82,42 +48,41 @@ impl Node {
         }
         // The node's other groups may still be electing, so the lookups go on until the interval ends.
         let hints =
-            context.leaders.iter().filter(|(shard, leader)| leader.node == node && !self.replicas.contains_key(shard));
+            context.leaders.iter().filter(|(shard, leader)| leader.node == node && !replicas.contains_key(shard));
         for shard in hints.map(|(shard, _)| *shard).collect::<Vec<_>>() {
-            self.start_lookup(shard, None);
-        }
-    }
-
-    pub(super) fn forget_hints(&mut self, node: NodeId, is_kept: impl Fn(ShardId) -> bool) {
-        let hints = self.context.leaders.iter().filter(|(shard, leader)| leader.node == node && !is_kept(**shard));
-        for shard in hints.map(|(shard, _)| *shard).collect::<Vec<_>>() {
-            self.context.set_leader(shard, None);
+            self.start_lookup(shard, None, replicas, context);
         }
     }
 
     /// `leader` has itself said that it leads `shard`.
-    pub(super) fn confirm_leader(&mut self, shard: ShardId, leader: Leader) {
-        let known_term = self.context.leaders.get(&shard).map_or(0, |known| known.term);
-        if leader.term < known_term.max(self.get_local_term(shard)) || !self.context.peers.is_reachable(leader.node) {
+    pub fn confirm_leader(&mut self, shard: ShardId, leader: Leader, replicas: &Replicas, context: &mut Context) {
+        let known_term = context.leaders.get(&shard).map_or(0, |known| known.term);
+        if leader.term < known_term.max(replicas.get_local_term(shard)) || !context.peers.is_reachable(leader.node) {
             return;
         }
-        let is_local_leader = self.replicas.get(&shard).is_some_and(|replica| replica.leadership.is_some());
-        if leader.node != self.context.node && !is_local_leader {
-            self.context.set_leader(shard, Some(leader));
+        let is_local_leader = replicas.get(&shard).is_some_and(|replica| replica.leadership.is_some());
+        if leader.node != context.node && !is_local_leader {
+            context.set_leader(shard, Some(leader));
         }
         for (request_id, _) in self.lookups.remove(&shard).map(|lookup| lookup.requests).unwrap_or_default() {
-            self.context.reply(request_id, Ok(Reply::Leader(leader)));
+            context.reply(request_id, Ok(Reply::Leader(leader)));
         }
     }
 
     /// With no `request_id`, the lookup only refreshes the hint.
-    pub(super) fn start_lookup(&mut self, shard: ShardId, request_id: Option<RequestId>) {
-        let deadline_ms = self.context.get_now_ms() + LOOKUP_TIMEOUT_MS;
+    pub fn start_lookup(
+        &mut self,
+        shard: ShardId,
+        request_id: Option<RequestId>,
+        replicas: &Replicas,
+        context: &mut Context,
+    ) {
+        let deadline_ms = context.get_now_ms() + LOOKUP_TIMEOUT_MS;
         self.lookups.entry(shard).or_default().requests.extend(request_id.map(|id| (id, deadline_ms)));
-        self.advance_lookup(shard);
+        self.advance_lookup(shard, replicas, context);
     }
 
-    pub(super) fn record_lookup_reply(&mut self, from: NodeId, shard: ShardId, membership: Option<&Membership>) {
+    pub fn record_lookup_reply(&mut self, from: NodeId, shard: ShardId, membership: Option<&Membership>) {
         let Some(lookup) = self.lookups.get_mut(&shard) else { return };
         let Some(membership) = membership else {
             lookup.empty_nodes.insert(from);
@@ -128,8 +93,7 @@ impl Node {
         }
     }
 
-    pub(super) fn tick_lookups(&mut self) {
-        let (context, needs_metadata) = (&mut self.context, self.metadata.has_pending_changes());
+    pub fn tick_lookups(&mut self, needs_metadata: bool, replicas: &Replicas, context: &mut Context) {
         let now_ms = context.get_now_ms();
         self.lookups.retain(|shard, lookup| {
             for (request_id, _) in lookup.requests.extract_if(.., |(_, deadline_ms)| now_ms >= *deadline_ms) {
@@ -140,19 +104,19 @@ impl Node {
             has_doubtful_hint || !lookup.requests.is_empty() || *shard == crate::METADATA_SHARD && needs_metadata
         });
         for shard in self.lookups.keys().copied().collect::<Vec<_>>() {
-            self.advance_lookup(shard);
+            self.advance_lookup(shard, replicas, context);
         }
     }
 
-    fn advance_lookup(&mut self, shard: ShardId) {
-        let (context, lookup) = (&mut self.context, self.lookups.get_mut(&shard).expect("checked by the caller"));
+    fn advance_lookup(&mut self, shard: ShardId, replicas: &Replicas, context: &mut Context) {
+        let lookup = self.lookups.get_mut(&shard).expect("checked by the caller");
         if context.get_now_ms() < lookup.next_attempt_ms {
             return;
         }
         let mut nodes: BTreeSet<_> = context.get_targets(shard).into_iter().collect();
         nodes.extend(context.leaders.get(&shard).map(|leader| leader.node));
         nodes.extend(lookup.members.iter().flat_map(|(_, members)| members));
-        if self.replicas.contains_key(&shard) {
+        if replicas.contains_key(&shard) {
             nodes.insert(context.node);
         } else if let Some(voters) = context.map.new_shards.get(&shard) {
             nodes.extend(voters);
@@ -167,5 +131,59 @@ impl Node {
         lookup.attempt_count += 1;
         let interval_ms = context.options.tick_interval_ms * u64::from(lookup.attempt_count.div_ceil(10).min(20));
         lookup.next_attempt_ms = context.get_now_ms() + interval_ms;
+    }
+}
+
+impl Context {
+    pub fn forget_hints(&mut self, node: NodeId, is_kept: impl Fn(ShardId) -> bool) {
+        let hints = self.leaders.iter().filter(|(shard, leader)| leader.node == node && !is_kept(**shard));
+        for shard in hints.map(|(shard, _)| *shard).collect::<Vec<_>>() {
+            self.set_leader(shard, None);
+        }
+    }
+}
+
+impl Replicas {
+    pub fn broadcast_leader_list(&mut self, context: &mut Context) {
+        let led = self.values().filter(|replica| replica.leadership.is_some());
+        let list: Vec<_> = led
+            .map(|replica| LedShard {
+                shard: replica.shard,
+                term: replica.get_term(),
+                membership_version: replica.membership.version,
+                is_ready: replica.is_ready_leader(),
+            })
+            .collect();
+        for node in context.peers.list_monitored() {
+            context.send(node, Message::LeaderList(list.clone()));
+        }
+    }
+}
+
+impl Node {
+    /// `list` is sorted by shard.
+    pub(super) fn receive_leader_list(&mut self, from: NodeId, list: &[LedShard]) {
+        let is_listed = |shard: ShardId| list.binary_search_by_key(&shard, |led| led.shard).is_ok();
+        self.context.forget_hints(from, is_listed);
+        let followed = self.replicas.values().filter(|replica| replica.get_followed_node() == Some(from));
+        for shard in followed.map(|replica| replica.shard).filter(|shard| !is_listed(*shard)).collect::<Vec<_>>() {
+            self.replicas.update(shard, &mut self.context, |replica, context| replica.forget_leader(from, context));
+        }
+        for &LedShard { shard, term, membership_version, is_ready } in list {
+            if self.replicas.get_local_term(shard) > term {
+                self.send_state(from, shard, 0);
+                continue;
+            }
+            if self.replicas.get(&shard).is_some_and(|local| local.leadership.is_some() && local.get_term() < term) {
+                self.replicas.update(shard, &mut self.context, |replica, context| replica.step_down(term, context));
+            }
+            if self.replicas.get(&shard).is_some_and(|local| local.membership.version < membership_version) {
+                // The replica may have been removed.
+                self.context.send(from, Message::Query { shard, nonce: 0 });
+            }
+            if is_ready {
+                self.router.confirm_leader(shard, Leader { node: from, term }, &self.replicas, &mut self.context);
+            }
+        }
     }
 }

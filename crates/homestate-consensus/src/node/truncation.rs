@@ -12,38 +12,36 @@ const RETURN_GRACE_MS: u64 = 5_000;
 /// No log is kept for a member that has been silent or full for this long, because its entries hold superseded values.
 const MAX_ABSENCE_MS: u64 = 6 * 3_600_000;
 
-impl Replica {
-    /// The highest index that no other member needs, given the bytes in all logs of the node.
-    fn get_unneeded_index(&self, node_log_bytes: u64, context: &Context) -> u64 {
-        let retained_bytes = context.options.retained_log_bytes;
-        let is_gone = |node| {
-            context.peers.table.get(&node).is_some_and(|peer| {
-                // A full node still takes the entries of the metadata group.
-                peer.silence_ms > MAX_ABSENCE_MS || (peer.disk_full_ms > MAX_ABSENCE_MS && self.shard != METADATA_SHARD)
-            })
-        };
-        if self.is_witness {
-            return self.copied_index;
-        }
-        if self.leadership.is_none() {
-            let has_returned = |node| context.peers.get_uptime_ms(node, context.get_now_ms()) >= Some(RETURN_GRACE_MS);
-            let mut others = self.membership.iter_members().filter(|member| *member != self.id);
-            let is_unneeded = node_log_bytes > retained_bytes
-                || others.all(|member| has_returned(member.get_node()) || is_gone(member.get_node()));
-            return if is_unneeded { u64::MAX } else { 0 };
-        }
-        let needed = self.iter_followers().filter_map(|(id, follower, progress)| {
-            if let Some(retention) = follower.retention.filter(|_| !context.health.is_disk_full) {
-                return Some(retention.index.max(progress.matched_index));
-            }
-            let factor = if context.peers.is_reachable(id.get_node()) { CATCH_UP_FACTOR } else { 1 };
-            let is_retained = node_log_bytes <= retained_bytes.saturating_mul(factor) && !is_gone(id.get_node());
-            is_retained.then_some(progress.matched_index)
-        });
-        // A witness starts at the copied index.
-        let is_pinned = !self.membership.witnesses.is_empty() && !context.health.is_disk_full;
-        needed.chain(is_pinned.then_some(self.copied_index)).min().unwrap_or(u64::MAX)
+/// The highest index that no other member needs, given the bytes in all logs of the node.
+fn get_unneeded_index(replica: &Replica, node_log_bytes: u64, context: &Context) -> u64 {
+    let retained_bytes = context.options.retained_log_bytes;
+    let is_gone = |node| {
+        context.peers.table.get(&node).is_some_and(|peer| {
+            // A full node still takes the entries of the metadata group.
+            peer.silence_ms > MAX_ABSENCE_MS || (peer.disk_full_ms > MAX_ABSENCE_MS && replica.shard != METADATA_SHARD)
+        })
+    };
+    if replica.is_witness {
+        return replica.copied_index;
     }
+    if replica.leadership.is_none() {
+        let has_returned = |node| context.peers.get_uptime_ms(node, context.get_now_ms()) >= Some(RETURN_GRACE_MS);
+        let mut others = replica.membership.iter_members().filter(|member| *member != replica.id);
+        let is_unneeded = node_log_bytes > retained_bytes
+            || others.all(|member| has_returned(member.get_node()) || is_gone(member.get_node()));
+        return if is_unneeded { u64::MAX } else { 0 };
+    }
+    let needed = replica.iter_followers().filter_map(|(id, follower, progress)| {
+        if let Some(retention) = follower.retention.filter(|_| !context.health.is_disk_full) {
+            return Some(retention.index.max(progress.matched_index));
+        }
+        let factor = if context.peers.is_reachable(id.get_node()) { CATCH_UP_FACTOR } else { 1 };
+        let is_retained = node_log_bytes <= retained_bytes.saturating_mul(factor) && !is_gone(id.get_node());
+        is_retained.then_some(progress.matched_index)
+    });
+    // A witness starts at the copied index.
+    let is_pinned = !replica.membership.witnesses.is_empty() && !context.health.is_disk_full;
+    needed.chain(is_pinned.then_some(replica.copied_index)).min().unwrap_or(u64::MAX)
 }
 
 impl Node {
@@ -54,8 +52,8 @@ impl Node {
         let node_log_bytes = self.replicas.values().map(|replica| replica.raft.get_log().total_bytes).sum();
         let mut has_volatile_entries = false;
         let damaged_entries = context.log_reader.take_damaged_entries();
-        for (&shard, replica) in &mut self.replicas {
-            replica.expire_retentions(context.get_now_ms());
+        for (&shard, replica) in &mut self.replicas.by_shard {
+            replica.followers.expire_retentions(&replica.raft, context.get_now_ms());
             let truncated_index = replica.raft.get_log().truncated.index;
             if replica.applied_index == truncated_index || !replica.has_usable_state() {
                 continue;
@@ -67,17 +65,17 @@ impl Node {
             // A follower that needs a damaged entry gets a snapshot instead.
             let damaged_index =
                 replica.raft.get_log().damaged_index.get().max(damaged_entries.get(&shard).copied().unwrap_or(0));
-            let unneeded_index = replica.get_unneeded_index(node_log_bytes, context).max(damaged_index);
+            let unneeded_index = get_unneeded_index(replica, node_log_bytes, context).max(damaged_index);
             let index = durable_index.min(replica.applied_index).min(unneeded_index);
             if index > truncated_index {
                 replica.raft.get_log_mut().truncate_prefix(index);
                 replica.needs_write = true;
-                self.dirty_shards.insert(shard);
+                self.replicas.dirty_shards.insert(shard);
             }
         }
         let is_due = context.applied_bytes >= context.options.checkpoint_bytes
             || context.get_now_ms() - context.last_apply_ms >= IDLE_CHECKPOINT_MS;
-        let needs_checkpoint = has_volatile_entries && is_due || self.snapshots.needs_checkpoint();
+        let needs_checkpoint = has_volatile_entries && is_due || self.snapshot_receiver.needs_checkpoint();
         if needs_checkpoint && !std::mem::replace(&mut self.is_checkpointing, true) {
             context.applied_bytes = 0;
             context.outputs.push(Output::Task(Task::Checkpoint));

@@ -12,24 +12,22 @@ use std::collections::BTreeMap;
 use super::{LogPosition, Message, SnapshotHeader, context::Context, planner::TOLERANT_VOTER_COUNT, replica::Replica};
 use crate::{METADATA_SHARD, NodeId, ReplicaId, ShardId};
 
-impl Replica {
-    /// On a leader: the highest index that `copy_count` full voters other than `excluded` hold.
-    ///
-    /// A learner can acknowledge, be rolled back, and recover without the leader. So a promoted replica counts only once it
-    /// has acknowledged a later membership entry.
-    pub fn find_copied_index(&self, copy_count: usize, excluded: Option<ReplicaId>) -> Option<u64> {
-        let (membership, latest_voters) = (&self.membership, self.get_latest_voters());
-        let is_counted = |voter: &ReplicaId| {
-            Some(*voter) != excluded
-                && latest_voters.contains(voter)
-                && (membership.previous_voters.is_empty() || membership.previous_voters.contains(voter))
-        };
-        let progresses = membership.iter_full_voters().filter(is_counted).filter_map(|id| self.raft.get_progress(id));
-        let mut indexes: Vec<_> = progresses.map(|progress| progress.matched_index).collect();
-        indexes.retain(|index| *index >= membership.position.index);
-        indexes.sort_unstable();
-        indexes.into_iter().nth_back(copy_count - 1)
-    }
+/// On a leader: the highest index that `copy_count` full voters other than `excluded` hold.
+///
+/// A learner can acknowledge, be rolled back, and recover without the leader. So a promoted replica counts only once it
+/// has acknowledged a later membership entry.
+pub(super) fn find_copied_index(leader: &Replica, copy_count: usize, excluded: Option<ReplicaId>) -> Option<u64> {
+    let (membership, latest_voters) = (&leader.membership, leader.get_latest_voters());
+    let is_counted = |voter: &ReplicaId| {
+        Some(*voter) != excluded
+            && latest_voters.contains(voter)
+            && (membership.previous_voters.is_empty() || membership.previous_voters.contains(voter))
+    };
+    let progresses = membership.iter_full_voters().filter(is_counted).filter_map(|id| leader.raft.get_progress(id));
+    let mut indexes: Vec<_> = progresses.map(|progress| progress.matched_index).collect();
+    indexes.retain(|index| *index >= membership.position.index);
+    indexes.sort_unstable();
+    indexes.into_iter().nth_back(copy_count - 1)
 }
 
 /// The nodes that may host witnesses of a led shard, and that the leader therefore monitors. It is empty while every
@@ -48,7 +46,7 @@ fn find_start_index(leader: &Replica, witness: ReplicaId) -> Option<u64> {
         leader.iter_followers().filter(|(id, ..)| leader.membership.iter_full_voters().any(|voter| voter == *id));
     let is_last_resort = leader.membership.voters.contains(&witness)
         && others.all(|(id, follower, _)| follower.is_absent || leader.is_member_ready(id));
-    let copied_index = leader.find_copied_index(2, None).map(|index| index.min(leader.applied_index));
+    let copied_index = find_copied_index(leader, 2, None).map(|index| index.min(leader.applied_index));
     copied_index.or(is_last_resort.then_some(leader.raft.get_log().truncated.index))
 }
 
@@ -71,12 +69,11 @@ pub(super) fn start_witnesses(leader: &mut Replica, context: &mut Context) {
         let Some(term) = leader.raft.get_log().find_term(index) else { continue };
         let header = SnapshotHeader::new(leader, 0, recipient, LogPosition { term, index }, 0, context);
         context.send(recipient.get_node(), Message::StartWitness(Box::new(header)));
-        let leadership = leader.leadership.as_mut().expect("only a leader has followers");
-        let follower = leadership.followers.get_mut(&recipient).expect("listed above");
+        let follower = leader.followers.by_id.get_mut(&recipient).expect("listed above");
         follower.next_start_ms = now_ms + context.options.peer_timeout_ms;
         // A probe then finds out what the witness has.
         let is_absent = follower.is_absent;
-        leader.reset_follower(recipient, is_absent);
+        leader.followers.reset_progress(&mut leader.raft, recipient, is_absent);
     }
 }
 
@@ -89,7 +86,7 @@ pub(super) fn update_retention(replicas: &mut BTreeMap<ShardId, Replica>, contex
         if replica.membership.witnesses.is_empty() {
             continue;
         }
-        let copied_index = replica.find_copied_index(2, None).unwrap_or(0).min(replica.applied_index);
+        let copied_index = find_copied_index(replica, 2, None).unwrap_or(0).min(replica.applied_index);
         replica.copied_index = replica.copied_index.max(copied_index);
         for &witness in replica.membership.witnesses.iter().filter(|witness| **witness != replica.id) {
             let message = Message::TruncateWitness { shard: replica.shard, witness, index: replica.copied_index };

@@ -50,7 +50,7 @@ pub(super) struct Ready {
 }
 
 pub(super) struct RaftGroup {
-    shard: ShardId,
+    pub shard: ShardId,
     raw: RawNode<Log>,
     /// The end of the log that no [`Ready`] has included.
     new_entries: Vec<LogEntry>,

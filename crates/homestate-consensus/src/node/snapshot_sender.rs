@@ -1,0 +1,257 @@
+//! Sends snapshots to the replicas that are new, rebuilt, or behind the truncated log.
+//!
+//! The leader streams one chunk at a time on the background lane, within a node-wide rate limit. Each reply names
+//! the next offset, so a transfer resumes after lost packets.
+//!
+//! A follower that has no room for the log may have room for a snapshot, which lacks what was deleted since. So the
+//! leader offers it one at intervals, and it refuses those that do not fit. If only its outdated copy is in the way, the
+//! leader removes it from the group, which deletes that copy, and adds it again.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use super::{
+    Lane, LogPosition, Message, Output, SnapshotHeader, SnapshotProgress, Task,
+    adapter::{Progress, ReplicationState},
+    context::Context,
+    followers::Follower,
+    repair::Repairs,
+    replica::Replica,
+    replicas::Replicas,
+    snapshot::TRANSFER_TIMEOUT_MS,
+};
+use crate::{METADATA_SHARD, ReplicaId, ShardId};
+
+/// The time between two offers to a follower that is short of disk space.
+const OFFER_INTERVAL_MS: u64 = 10_000;
+
+struct Outgoing {
+    shard: ShardId,
+    recipient: ReplicaId,
+    term: u64,
+    /// `None` until the snapshot is open.
+    header: Option<SnapshotHeader>,
+    offset: u64,
+    is_task_running: bool,
+    next_send_ms: u64,
+    progress_ms: u64,
+}
+
+#[derive(Default)]
+pub(super) struct SnapshotSender {
+    /// By transfer id.
+    outgoing: BTreeMap<u64, Outgoing>,
+    /// The followers that lag and are short of disk space, each with its matched index and the time of its next offer.
+    offers: BTreeMap<(ShardId, ReplicaId), (u64, u64)>,
+    /// The token bucket of the rate limit. A chunk may be read while it is positive.
+    credit_bytes: i64,
+}
+
+fn find_snapshot_recipient(leader: &Replica, sender: &SnapshotSender, context: &Context) -> Option<ReplicaId> {
+    let needs_snapshot = |(id, follower, progress): &(ReplicaId, &Follower, Progress)| {
+        let offer_ms = sender.offers.get(&(leader.shard, *id)).map(|(_, offer_ms)| *offer_ms);
+        // A follower that was unreachable has not yet had the time to take the log.
+        let uptime_ms = context.peers.get_uptime_ms(id.get_node(), context.get_now_ms());
+        let refuses_log = offer_ms.is_some() && uptime_ms >= Some(OFFER_INTERVAL_MS);
+        // An absent voter is replaced by a learner first, if the others can commit that.
+        let is_missing = match follower.is_absent {
+            true => leader.membership.learners.contains(id) || leader.rebuilds_absent_voter(),
+            false => progress.next_index <= leader.raft.get_log().truncated.index || refuses_log,
+        };
+        is_missing
+            && !leader.membership.is_witness(*id)
+            && progress.state != ReplicationState::Snapshot
+            && context.peers.is_reachable(id.get_node())
+            && offer_ms.is_none_or(|offer_ms| context.get_now_ms() >= offer_ms)
+    };
+    leader.iter_followers().find(needs_snapshot).map(|(id, _, _)| id)
+}
+
+fn is_sending_snapshot(leader: &Replica, recipient: ReplicaId, term: u64) -> bool {
+    let is_paused =
+        |(id, _, progress): (_, _, Progress)| id == recipient && progress.state == ReplicationState::Snapshot;
+    leader.get_term() == term && leader.iter_followers().any(is_paused)
+}
+
+impl SnapshotSender {
+    /// Starts the interval again for each such follower of `replica` that makes progress, and forgets the others.
+    fn update_offers(&mut self, replica: &Replica, context: &Context) {
+        let now_ms = context.get_now_ms();
+        for (id, _, progress) in replica.iter_followers() {
+            let is_short = context.peers.get_header(id.get_node()).disk_allowance_bytes.is_some();
+            let next_offer = (progress.matched_index, now_ms + OFFER_INTERVAL_MS);
+            if is_short && progress.matched_index < replica.applied_index && replica.shard != METADATA_SHARD {
+                let offer = self.offers.entry((replica.shard, id)).or_insert(next_offer);
+                if offer.0 != progress.matched_index || progress.state == ReplicationState::Snapshot {
+                    *offer = next_offer;
+                }
+            } else if self.offers.get(&(replica.shard, id)).is_some_and(|(_, offer_ms)| now_ms >= *offer_ms) {
+                self.offers.remove(&(replica.shard, id));
+            }
+        }
+    }
+
+    pub fn tick_outgoing(
+        &mut self,
+        elapsed_ms: u64,
+        repairs: &Repairs,
+        replicas: &mut Replicas,
+        context: &mut Context,
+    ) {
+        let options = &context.options;
+        let compute_credit =
+            |duration_ms| (options.snapshot_bytes_per_second.saturating_mul(duration_ms) / 1_000) as i64;
+        let credit_bytes = self.credit_bytes.saturating_add(compute_credit(elapsed_ms));
+        self.credit_bytes = credit_bytes.min(compute_credit(options.tick_interval_ms).max(1));
+
+        // The transfer that has waited longest gets the credit first.
+        let mut transfers: Vec<_> = self.outgoing.iter().map(|(id, entry)| (entry.next_send_ms, *id)).collect();
+        transfers.sort_unstable();
+        for (_, transfer_id) in transfers {
+            self.advance_outgoing(transfer_id, replicas, context);
+        }
+        let shards: Vec<_> = replicas.active_shards.iter().collect();
+        for shard in shards {
+            self.start_outgoing(shard, repairs, replicas, context);
+        }
+    }
+
+    fn start_outgoing(&mut self, shard: ShardId, repairs: &Repairs, replicas: &mut Replicas, context: &mut Context) {
+        let damaged_parts = repairs.list_unrepairable_parts(shard, replicas, context);
+        // A transfer to an unreachable node is kept for resumption, but does not occupy a slot.
+        let is_running = |outgoing: &&Outgoing| context.peers.is_reachable(outgoing.recipient.get_node());
+        let has_slot = self.outgoing.values().filter(is_running).count() < context.options.max_snapshot_count;
+        let Some(replica) = replicas.get_mut(&shard).filter(|replica| !replica.is_witness) else { return };
+        self.update_offers(replica, context);
+        let recipient = find_snapshot_recipient(replica, self, context);
+        let Some((recipient, damaged_parts)) = recipient.filter(|_| has_slot).zip(damaged_parts) else { return };
+        tracing::info!(shard, recipient = recipient.get_node(), "sending a snapshot");
+        replica.followers.begin_snapshot(&mut replica.raft, recipient, replica.applied_index, context.get_now_ms());
+        let (transfer_id, term, now_ms) = (context.generate_nonce(), replica.get_term(), context.get_now_ms());
+        let outgoing = Outgoing {
+            shard,
+            recipient,
+            term,
+            header: None,
+            offset: 0,
+            is_task_running: true,
+            next_send_ms: now_ms,
+            progress_ms: now_ms,
+        };
+        self.outgoing.insert(transfer_id, outgoing);
+        if shard == METADATA_SHARD {
+            let index = replica.applied_index;
+            self.record_opening(transfer_id, index, 0, replicas, context);
+        } else {
+            context.outputs.push(Output::Task(Task::OpenSnapshot { transfer_id, shard, damaged_parts }));
+        }
+    }
+
+    fn advance_outgoing(&mut self, transfer_id: u64, replicas: &mut Replicas, context: &mut Context) {
+        let (now_ms, outgoing) = (context.get_now_ms(), &self.outgoing[&transfer_id]);
+        let is_current = |replica: &Replica| is_sending_snapshot(replica, outgoing.recipient, outgoing.term);
+        let is_expired = !outgoing.is_task_running && now_ms - outgoing.progress_ms > TRANSFER_TIMEOUT_MS;
+        if is_expired || !replicas.get(&outgoing.shard).is_some_and(is_current) {
+            tracing::warn!(shard = outgoing.shard, recipient = outgoing.recipient.get_node(), "abandoning a snapshot");
+            return self.close_outgoing(transfer_id, replicas, context);
+        }
+        let is_due = !outgoing.is_task_running
+            && now_ms >= outgoing.next_send_ms
+            && context.peers.is_reachable(outgoing.recipient.get_node());
+        let offset = outgoing.offset;
+        if is_due && outgoing.shard == METADATA_SHARD {
+            self.send_chunk(transfer_id, offset, Bytes::new(), context);
+        } else if is_due && self.credit_bytes > 0 {
+            let max_length = 4 * context.options.max_message_bytes;
+            let length = outgoing.header.as_ref().map_or(0, |header| header.length);
+            self.credit_bytes -= length.saturating_sub(offset).min(max_length as u64) as i64;
+            self.outgoing.get_mut(&transfer_id).expect("indexed above").is_task_running = true;
+            context.outputs.push(Output::Task(Task::ReadChunk { transfer_id, offset, max_length }));
+        }
+    }
+
+    /// After a success or a failure alike, a probe finds out what the recipient has.
+    pub fn close_outgoing(&mut self, transfer_id: u64, replicas: &mut Replicas, context: &mut Context) {
+        let Some(outgoing) = self.outgoing.remove(&transfer_id) else { return };
+        context.outputs.push(Output::Task(Task::CloseTransfer { transfer_id }));
+        replicas.update(outgoing.shard, context, |replica, context| {
+            if is_sending_snapshot(replica, outgoing.recipient, outgoing.term) {
+                replica.followers.end_snapshot(&mut replica.raft, outgoing.recipient, context);
+            }
+        });
+    }
+
+    pub fn receive_snapshot_reply(
+        &mut self,
+        transfer_id: u64,
+        progress: SnapshotProgress,
+        repairs: &Repairs,
+        replicas: &mut Replicas,
+        context: &mut Context,
+    ) {
+        let Some(outgoing) = self.outgoing.get_mut(&transfer_id) else { return };
+        match progress {
+            SnapshotProgress::Installed => self.close_outgoing(transfer_id, replicas, context),
+            SnapshotProgress::Refused | SnapshotProgress::RebuildNeeded => {
+                let (shard, recipient) = (outgoing.shard, outgoing.recipient);
+                self.offers.insert((shard, recipient), (0, context.get_now_ms() + OFFER_INTERVAL_MS));
+                self.close_outgoing(transfer_id, replicas, context);
+                if progress == SnapshotProgress::RebuildNeeded
+                    && repairs.list_unrepairable_parts(shard, replicas, context).is_some()
+                {
+                    replicas
+                        .update(shard, context, |replica, context| replica.remove_outdated_member(recipient, context));
+                }
+            }
+            SnapshotProgress::Offset(offset) if offset != outgoing.offset => {
+                let now_ms = context.get_now_ms();
+                (outgoing.offset, outgoing.next_send_ms, outgoing.progress_ms) = (offset, now_ms, now_ms);
+                self.advance_outgoing(transfer_id, replicas, context);
+            }
+            SnapshotProgress::Offset(_) => {}
+        }
+    }
+
+    pub fn record_opening(
+        &mut self,
+        transfer_id: u64,
+        index: u64,
+        length: u64,
+        replicas: &mut Replicas,
+        context: &mut Context,
+    ) {
+        let header = self.build_snapshot_header(transfer_id, index, length, replicas, context);
+        let outgoing = self.outgoing.get_mut(&transfer_id).filter(|_| header.is_some());
+        let Some(outgoing) = outgoing else { return self.close_outgoing(transfer_id, replicas, context) };
+        (outgoing.header, outgoing.is_task_running) = (header, false);
+        self.advance_outgoing(transfer_id, replicas, context);
+    }
+
+    pub fn send_chunk(&mut self, transfer_id: u64, offset: u64, data: Bytes, context: &mut Context) {
+        let Some(outgoing) = self.outgoing.get_mut(&transfer_id) else { return };
+        outgoing.is_task_running = false;
+        outgoing.next_send_ms = context.generate_deadline_ms(2 * context.options.peer_timeout_ms);
+        let header = Box::new(outgoing.header.clone().expect("chunks are read from an open snapshot"));
+        let message = Message::SnapshotChunk { header, offset, data };
+        context.send_on_lane(outgoing.recipient.get_node(), Lane::Background, message);
+    }
+
+    /// `None` if the log or the membership has moved past `index`.
+    fn build_snapshot_header(
+        &self,
+        transfer_id: u64,
+        index: u64,
+        length: u64,
+        replicas: &Replicas,
+        context: &Context,
+    ) -> Option<SnapshotHeader> {
+        let outgoing = self.outgoing.get(&transfer_id)?;
+        let replica = replicas.get(&outgoing.shard)?;
+        let term = replica.raft.get_log().find_term(index)?;
+        let is_current = (replica.membership.position.index..=replica.applied_index).contains(&index)
+            && replica.get_term() == outgoing.term;
+        let position = LogPosition { term, index };
+        is_current.then(|| SnapshotHeader::new(replica, transfer_id, outgoing.recipient, position, length, context))
+    }
+}

@@ -1,0 +1,91 @@
+//! Transfers leadership to the [successor](super::successor), or to the node that an operator names.
+
+use super::{
+    context::Context,
+    replica::Replica,
+    successor::{Successor, select_successor},
+};
+use crate::{Error, NodeId, ReplicaId, Result, ShardId};
+
+const TRANSFER_RETRY_MS: u64 = 2_000;
+/// A node that started this recently has few clients, so it gives up its shards without pacing.
+const STARTUP_MS: u64 = 10_000;
+
+/// Proposals are held during a transfer, so that those in the log complete and the others fail without effect.
+pub(super) struct Transfer {
+    target: ReplicaId,
+    started_ms: u64,
+}
+
+/// The shards that prefer `node` return to it one at a time, in turn. Their leaders agree on the turns without messages,
+/// because they all saw the node become reachable at about the same time.
+fn is_return_due(shard: ShardId, node: NodeId, context: &mut Context) -> bool {
+    let (now_ms, interval_ms) = (context.get_now_ms(), context.options.leader_return_interval_ms);
+    if interval_ms == 0 || now_ms - context.started_ms < STARTUP_MS {
+        return true;
+    }
+    let Some((index, turn_count)) = context.placement.find_turn(&context.map, shard, node) else { return true };
+    let uptime_ms = context.peers.get_uptime_ms(node, now_ms).unwrap_or(0);
+    uptime_ms.saturating_sub(context.options.leader_return_delay_ms) / interval_ms % turn_count == index
+}
+
+pub(super) fn start_due_transfer(
+    leader: &mut Replica,
+    targets: &[NodeId],
+    is_map_current: bool,
+    context: &mut Context,
+) -> bool {
+    let Some(Successor { voter, is_urgent }) = select_successor(leader, targets, context) else { return false };
+    let (now_ms, node, delay_ms) = (context.get_now_ms(), voter.get_node(), context.options.leader_return_delay_ms);
+    let leadership = leader.leadership.as_ref().expect("checked by the caller");
+    let is_stable = leadership.ready_since_ms.is_some_and(|since_ms| now_ms - since_ms >= delay_ms)
+        && context.peers.get_uptime_ms(node, now_ms) >= Some(delay_ms)
+        && is_map_current
+        && context.peers.get_header(node).map_version == context.map.version;
+    let is_due = (now_ms >= leadership.next_transfer_ms || leader.is_witness)
+        && (is_urgent || is_stable && now_ms >= context.next_transfer_ms && is_return_due(leader.shard, node, context));
+    if is_due {
+        context.next_transfer_ms = now_ms + context.options.tick_interval_ms / 2;
+        start_transfer(leader, voter, context);
+    }
+    is_due
+}
+
+pub(super) fn request_transfer(leader: &mut Replica, node: NodeId, context: &mut Context) -> Result<()> {
+    let shard = leader.shard;
+    if !leader.is_ready_leader() {
+        return Err(Error::NotLeader { shard });
+    }
+    let voter = leader.membership.iter_full_voters().find(|voter| voter.get_node() == node);
+    let target = voter.ok_or(Error::NotVoter { shard, node })?;
+    if target != leader.id {
+        start_transfer(leader, target, context);
+    }
+    Ok(())
+}
+
+fn start_transfer(leader: &mut Replica, target: ReplicaId, context: &mut Context) {
+    tracing::debug!(shard = leader.shard, ?target, "transferring leadership");
+    leader.raft.abort_transfer();
+    let leadership = leader.leadership.as_mut().expect("checked by the caller");
+    leadership.transfer = Some(Transfer { target, started_ms: context.get_now_ms() });
+    advance_transfer(leader, context);
+}
+
+/// Returns whether a transfer is in progress.
+pub(super) fn advance_transfer(leader: &mut Replica, context: &Context) -> bool {
+    let Some(leadership) = &mut leader.leadership else { return false };
+    let Some(transfer) = &leadership.transfer else { return false };
+    let elapsed_ms = context.get_now_ms() - transfer.started_ms;
+    if elapsed_ms > context.options.peer_timeout_ms {
+        leader.raft.abort_transfer();
+        (leadership.transfer, leadership.next_transfer_ms) = (None, context.get_now_ms() + TRANSFER_RETRY_MS);
+        return false;
+    }
+    // A leader with a stalled disk never finishes applying, so the wait for that is limited.
+    let is_drained = leader.applied_index == leader.raft.get_last_index();
+    if is_drained || elapsed_ms >= context.options.tick_interval_ms {
+        leader.raft.transfer_leadership(transfer.target);
+    }
+    true
+}

@@ -309,3 +309,26 @@ fn voter_that_another_voter_reaches_is_not_demoted() {
     world.cut_power(leader);
     assert!(world.commit_entry(0, 8) < 1_000);
 }
+
+#[test]
+fn old_disk_of_two_voters_does_not_lead_beside_an_emptied_former_member() {
+    let (mut world, [leader, former, dead]) = start_world(3, Options::default());
+    world.kill_node(dead);
+    world.run_for(2_000);
+    let old_disk = world.machines[&leader].disk.copy_durable_state();
+    [dead, 4].into_iter().for_each(|node| world.start_node(node));
+    for change in [ClusterChange::AddNode(build_node_info(4)), ClusterChange::DrainNode(former)] {
+        world.call(leader, Request::ChangeCluster(change)).unwrap();
+    }
+    world.wait_until_settled();
+    world.restart_with_disk(former, &Disk::default());
+    world.wait_until_settled();
+    world.commit_entry(0, 8);
+
+    // The old disk hears only the emptied node, which has no tombstone.
+    world.network.blocked.extend([dead, 4].into_iter().flat_map(|node| [(leader, node), (node, leader)]));
+    world.restart_with_disk(leader, &old_disk);
+    world.run_for(10_000);
+    assert!(!has_recovered(&mut world, leader));
+    heal_and_check(&mut world);
+}

@@ -13,8 +13,8 @@ fn list_leaders(world: &World) -> Vec<(NodeId, u64)> {
 }
 
 /// Checks that `unhealthy` nodes lead nothing after `handover_ms`, that no leader changes after that, and that the original
-/// leaders return after the fault.
-fn check_handover(unhealthy: &[NodeId], handover_ms: u64, start_fault: impl FnOnce(&mut World)) {
+/// leaders return from `return_ms` after the fault.
+fn check_handover(unhealthy: &[NodeId], [handover_ms, return_ms]: [u64; 2], start_fault: impl FnOnce(&mut World)) {
     let mut world = World::start(1, 6, SHARD_COUNT, Options::default());
     let list_nodes = |world: &World| list_leaders(world).into_iter().map(|(node, _)| node).collect::<Vec<_>>();
     let original = list_nodes(&world);
@@ -27,19 +27,19 @@ fn check_handover(unhealthy: &[NodeId], handover_ms: u64, start_fault: impl FnOn
     assert_eq!(list_leaders(&world), leaders);
 
     world.network = Default::default();
-    world.run_for(handover_ms + 2_000);
+    world.run_for(return_ms);
     world.wait_until_settled();
     assert_eq!(list_nodes(&world), original);
 }
 
 #[test]
 fn leadership_leaves_a_zone_whose_packets_are_delayed() {
-    check_handover(&[1, 4], 3_000, |world| world.network.node_delays_ms.extend([(1, 200), (4, 200)]));
+    check_handover(&[1, 4], [3_000, 2_000], |world| world.network.node_delays_ms.extend([(1, 200), (4, 200)]));
 }
 
 #[test]
 fn leadership_moves_to_the_zone_that_reaches_both_ends_of_a_cut_link() {
-    check_handover(&[1, 2, 4, 5], 3_000, |world| {
+    check_handover(&[1, 2, 4, 5], [3_000, 2_000], |world| {
         let links = [1, 4].into_iter().flat_map(|left| [2, 5].map(|right| [(left, right), (right, left)]));
         world.network.blocked.extend(links.flatten());
     });
@@ -49,17 +49,35 @@ fn leadership_moves_to_the_zone_that_reaches_both_ends_of_a_cut_link() {
 fn leadership_leaves_a_node_that_is_cut_in_one_direction() {
     for is_inbound in [false, true] {
         let get_link = |peer| if is_inbound { (peer, 1) } else { (1, peer) };
-        check_handover(&[1], 3_000, |world| world.network.blocked.extend((2..=6).map(get_link)));
+        check_handover(&[1], [3_000, 2_000], |world| world.network.blocked.extend((2..=6).map(get_link)));
     }
 }
 
 #[test]
 fn leadership_leaves_a_node_whose_packets_are_lost_or_retransmitted() {
     for (loss_share, retransmission_delay_ms) in [(0.2, None), (0.5, None), (0.2, Some(200))] {
-        check_handover(&[1], 10_000, |world| {
+        check_handover(&[1], [10_000, 12_000], |world| {
             world.network.node_loss_shares.insert(1, loss_share);
             world.network.retransmission_delay_ms = retransmission_delay_ms;
         });
+    }
+}
+
+#[test]
+fn node_that_has_become_slow_or_lossy_regains_no_shard() {
+    for (seed, delay_ms) in (0..4).flat_map(|seed| [0, 200, 400, 800].map(|delay_ms| (seed, delay_ms))) {
+        let mut world = World::start(seed, 6, SHARD_COUNT, Options::default());
+        world.run_for(10_000);
+        world.network.node_delays_ms.insert(1, delay_ms);
+        world.network.node_loss_shares.extend((delay_ms == 0).then_some((1, 0.2)));
+        world.network.retransmission_delay_ms = Some(200);
+        let terms: Vec<_> = list_leaders(&world).into_iter().map(|(_, term)| term).collect();
+        for _ in 0..600 {
+            world.run_for(50);
+            let mut claims = (0..SHARD_COUNT).filter_map(|shard| Some((shard, world.get_hint(1, shard)?)));
+            let regained = claims.find(|(shard, leader)| leader.node == 1 && leader.term > terms[*shard as usize]);
+            assert_eq!(regained, None, "seed {seed}, delay_ms {delay_ms}, at {} ms", world.now_ms);
+        }
     }
 }
 

@@ -40,20 +40,14 @@ pub(crate) fn compute_settings_digest(webhooks: &BTreeMap<String, WebhookConfig>
     Ok(if targets.is_empty() { 0 } else { SettingsDigest::from_le_bytes(*prefix) })
 }
 
-impl Node {
-    pub(crate) fn has_different_settings(&self) -> bool {
-        self.consensus.get_cluster_map().get_settings_digest() != *self.settings_digest.borrow()
-    }
-}
-
 /// Follows the webhook secrets' files, which change without a restart. An invalid file changes nothing, as for requests.
 pub(crate) async fn refresh_settings_digest(node: Arc<Node>) {
     while node.outbox.has_targets() {
         tokio::time::sleep(SECRET_POLL_INTERVAL).await;
-        let (webhooks, previous) = (&node.config.webhooks, *node.settings_digest.borrow());
+        let (webhooks, previous) = (&node.config.webhooks, *node.settings.digest.borrow());
         let is_valid_change = |digest: &SettingsDigest| *digest != previous && Outbox::new(webhooks).is_ok();
         if let Some(digest) = block_in_place(|| compute_settings_digest(webhooks).ok().filter(is_valid_change)) {
-            node.settings_digest.send_replace(digest);
+            node.settings.digest.send_replace(digest);
         }
     }
 }
@@ -61,7 +55,7 @@ pub(crate) async fn refresh_settings_digest(node: Arc<Node>) {
 /// Keeps the map's view of this node's settings current.
 pub(crate) async fn report_settings(node: Arc<Node>) {
     let (mut maps, id, mut digests) =
-        (node.consensus.watch_cluster_map(), node.get_id(), node.settings_digest.subscribe());
+        (node.consensus.watch_cluster_map(), node.get_id(), node.settings.digest.subscribe());
     loop {
         let (map, digest) = (maps.borrow_and_update().clone(), *digests.borrow_and_update());
         if !map.nodes.contains_key(&id) || !map.needs_settings_report(id, digest) {
@@ -69,7 +63,7 @@ pub(crate) async fn report_settings(node: Arc<Node>) {
             if change.is_err() { return } else { continue }
         }
         match node.consensus.change_cluster(ClusterChange::ReportSettings(id, digest)).await {
-            Ok(_) if node.has_different_settings() => {
+            Ok(_) if node.settings.has_different_settings() => {
                 tracing::warn!("[webhooks] differs from the cluster's; this node leads no shard and sends no webhook");
             }
             Ok(_) => {}
@@ -146,7 +140,8 @@ pub(crate) async fn revoke_removed_nodes(node: Arc<Node>) {
             (map.list_revoked_nodes(), node.config.cluster.initial_nodes.iter().map(|node| node.id));
         ids.find(|id| !map.nodes.contains_key(id) && !revoked.contains(id))
     };
-    while let Some(id) = find_removed(node.consensus.get_cluster_map()).filter(|_| node.is_member(node.get_id())) {
+    while let Some(id) = find_removed(node.consensus.get_cluster_map()).filter(|_| node.trust.is_member(node.get_id()))
+    {
         if node.consensus.change_cluster(ClusterChange::RevokeNode(id)).await.is_err() {
             tokio::time::sleep(RETRY_INTERVAL).await;
         }

@@ -41,8 +41,8 @@ impl Credential {
 
     /// Until the first rotation, the files of the node that received the request decide.
     fn is_accepted(&self) -> bool {
-        self.is_forwarded && !self.node.has_rotated_token(self.api)
-            || self.node.list_token_hashes(self.api).iter().any(|hash| hash.matches(&self.token))
+        self.is_forwarded && !self.node.trust.has_rotated_token(self.api)
+            || self.node.trust.list_token_hashes(self.api).iter().any(|hash| hash.matches(&self.token))
     }
 
     fn check_locally(&self) -> NodeResult<()> {
@@ -54,7 +54,7 @@ impl Credential {
         if self.is_accepted() {
             return Ok(());
         }
-        if self.node.check_health().await.is_err() || forward::confirm_map(&self.node).await.is_err() {
+        if self.node.health.check_health().await.is_err() || forward::confirm_map(&self.node).await.is_err() {
             return Err(NodeError::from_unavailable("this node refuses the token, and cannot reach the cluster"));
         }
         self.check_locally()
@@ -77,7 +77,7 @@ pub(crate) async fn check_token(
 ) -> NodeResult<Response> {
     let credential = Credential::from_request(node, api, &request)?;
     if !credential.is_forwarded {
-        credential.node.check_membership()?;
+        credential.node.health.check_membership()?;
         credential.check_with_refresh().await?;
     }
     let response = next.run(request).await;
@@ -155,6 +155,6 @@ fn is_served_without_quorum(method: &Method, route: &str) -> bool {
 
 fn has_authority_signature(node: &Node, request: &Request, nonce: &HeaderValue) -> bool {
     let signature = request.headers().get(SIGNATURE_HEADER).and_then(|value| BASE64_STANDARD.decode(value).ok());
-    let (trust, message) = (node.get_device_trust(), build_signed_message(request.uri().path(), nonce));
+    let (trust, message) = (node.trust.get_device_trust(), build_signed_message(request.uri().path(), nonce));
     signature.is_some_and(|signature| trust.issuer.trust_root().verify_message(&message, &signature))
 }

@@ -37,7 +37,7 @@ async fn issue_certificate(
     if node.is_drill() {
         return Err(NodeError::from_unavailable("this cluster is a drill, and serves no device"));
     }
-    let trust = node.get_device_trust();
+    let trust = node.trust.get_device_trust();
     let mut policy = None;
     let (household, certificate) = match (request, client) {
         (Request::Enroll { household, secret, device_name, signing_request }, _) => {
@@ -76,8 +76,8 @@ async fn issue_certificate(
         certificate: certificate.map_err(NodeError::from_invalid_input)?,
         trust_root: trust.issuer.trust_root().clone(),
         revoked_nodes: node.consensus.get_cluster_map().list_revoked_nodes(),
-        addresses: node.get_address_list(household).addresses,
-        leader_address: leader.and_then(|leader| node.get_public_address(leader.node)),
+        addresses: node.public_addresses.get_address_list(household).addresses,
+        leader_address: leader.and_then(|leader| node.public_addresses.get_public_address(leader.node)),
         policy,
     })
 }

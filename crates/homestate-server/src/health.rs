@@ -9,11 +9,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use homestate_consensus::METADATA_SHARD;
+use homestate_consensus::{Consensus, METADATA_SHARD};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use crate::{Node, NodeError, NodeResult};
+use crate::{Node, NodeError, NodeId, NodeResult, config::Config, trust::Trust};
 
 const LEADER_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 /// A replica that has no leader at two checks in a row is logged as stalled.
@@ -23,32 +23,40 @@ const DEFAULT_SHUTDOWN_DELAY: Duration = Duration::from_secs(7);
 /// A node that has not been checked for this long is not behind a load balancer that would notice a failure.
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 
-#[derive(Debug, Default)]
-pub(crate) struct HealthState {
+pub(crate) struct Health {
+    id: NodeId,
+    consensus: Consensus,
+    trust: Arc<Trust>,
+    shutdown_delay_ms: Option<u64>,
     pub is_stopping: Arc<AtomicBool>,
     last_check_time: Mutex<Option<Instant>>,
 }
 
-impl Node {
+impl Health {
+    pub fn new(config: &Config, consensus: Consensus, trust: Arc<Trust>, is_stopping: Arc<AtomicBool>) -> Self {
+        let (id, shutdown_delay_ms) = (config.node.id, config.shutdown_delay_ms);
+        Self { id, consensus, trust, shutdown_delay_ms, is_stopping, last_check_time: Mutex::default() }
+    }
+
     /// Fails the health check from now on, and waits until a load balancer has stopped sending connections.
-    pub(crate) async fn leave_load_balancer(&self) {
-        self.health.is_stopping.store(true, Relaxed);
-        let is_checked = self.health.last_check_time.lock().is_some_and(|time| time.elapsed() < MAX_CHECK_INTERVAL);
+    pub async fn leave_load_balancer(&self) {
+        self.is_stopping.store(true, Relaxed);
+        let is_checked = self.last_check_time.lock().is_some_and(|time| time.elapsed() < MAX_CHECK_INTERVAL);
         let default_delay = if is_checked { DEFAULT_SHUTDOWN_DELAY } else { Duration::ZERO };
-        sleep(self.config.shutdown_delay_ms.map_or(default_delay, Duration::from_millis)).await;
+        sleep(self.shutdown_delay_ms.map_or(default_delay, Duration::from_millis)).await;
     }
 
     /// Answers `/healthz`.
-    pub(crate) async fn answer_health_check(&self) -> NodeResult<()> {
-        *self.health.last_check_time.lock() = Some(Instant::now());
-        if self.health.is_stopping.load(Relaxed) {
+    pub async fn answer_health_check(&self) -> NodeResult<()> {
+        *self.last_check_time.lock() = Some(Instant::now());
+        if self.is_stopping.load(Relaxed) {
             return Err(NodeError::from_unavailable("this node is stopping"));
         }
         self.check_health().await
     }
 
     /// Fails if this node is no member, its consensus has stopped, or it can reach no household.
-    pub(crate) async fn check_health(&self) -> NodeResult<()> {
+    pub async fn check_health(&self) -> NodeResult<()> {
         self.check_membership()?;
         let mut replicas = self.consensus.get_node_report().await?.replicas;
         replicas.retain(|replica| replica.shard != METADATA_SHARD);
@@ -58,15 +66,15 @@ impl Node {
         knows_leader.then_some(()).ok_or_else(|| NodeError::from_unavailable("this node knows no shard's leader"))
     }
 
-    pub(crate) fn check_membership(&self) -> NodeResult<()> {
-        let id = self.get_id();
+    pub fn check_membership(&self) -> NodeResult<()> {
+        let id = self.id;
         let describe =
             || NodeError::Unavailable(format!("node {id} was removed from the cluster, or has not joined it"));
-        self.is_member(id).then_some(()).ok_or_else(describe)
+        self.trust.is_member(id).then_some(()).ok_or_else(describe)
     }
 
     /// While it is false, this node's map may be out of date.
-    pub(crate) fn knows_any_leader(&self) -> bool {
+    pub fn knows_any_leader(&self) -> bool {
         (0..self.consensus.get_cluster_map().shard_count).any(|shard| self.consensus.get_leader(shard).is_some())
     }
 

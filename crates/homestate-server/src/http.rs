@@ -150,6 +150,6 @@ async fn redact_directories(State(node): State<Arc<Node>>, response: Response) -
 
 /// Fails on a node that a load balancer should avoid.
 async fn check_health(State(node): State<Arc<Node>>) -> NodeResult<Json<serde_json::Value>> {
-    node.answer_health_check().await?;
+    node.health.answer_health_check().await?;
     Ok(Json(serde_json::json!({ "node": node.get_id(), "status": "ok" })))
 }

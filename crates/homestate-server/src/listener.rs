@@ -113,7 +113,7 @@ async fn wait_for_disconnect(stream: &TcpStream) {
 }
 
 async fn serve_connection(node: Arc<Node>, stream: TcpStream, permit: OwnedSemaphorePermit) {
-    let trust = node.get_device_trust();
+    let trust = node.trust.get_device_trust();
     let accepted = match timeout(HANDSHAKE_TIMEOUT, run_handshake(&node, &trust.acceptor, stream)).await {
         Ok(Ok(accepted)) => accepted,
         failure => {

@@ -157,11 +157,11 @@ pub(crate) async fn serve_metrics(State(node): State<Arc<Node>>) -> NodeResult<i
         ),
         ("storage_buffered_bytes", "Applied and not yet written", node.storage.get_buffered_bytes() as u64),
         ("storage_cache_bytes", "Memory of the read caches", node.storage.get_cache_bytes() as u64),
-        ("outbox_paused", "1 while webhooks are paused", node.is_outbox_paused_by_operator().into()),
+        ("outbox_paused", "1 while webhooks are paused", node.settings.is_outbox_paused_by_operator().into()),
         (
             "different_settings",
             "1 while the webhook targets are not the cluster's",
-            node.has_different_settings().into(),
+            node.settings.has_different_settings().into(),
         ),
     ];
     let mut sampled = Registry::with_prefix("homestate");

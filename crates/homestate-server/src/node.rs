@@ -33,9 +33,9 @@ pub struct Node {
     pub(crate) executor: Executor,
     /// Runs everything else: HTTP, enrollment, webhooks and the archive.
     pub(crate) runtime: tokio::runtime::Handle,
-    pub(crate) trust: Trust,
-    /// Of the settings in `config` that must be equal on all nodes.
-    pub(crate) settings_digest: watch::Sender<homestate_consensus::SettingsDigest>,
+    pub(crate) trust: Arc<Trust>,
+    pub(crate) settings: crate::settings::Settings,
+    pub(crate) public_addresses: crate::public_addresses::PublicAddresses,
     pub(crate) consensus: Consensus,
     pub(crate) storage: Storage,
     pub(crate) disk_reserve: Arc<crate::disk_reserve::DiskReserve>,
@@ -48,7 +48,7 @@ pub struct Node {
     pub(crate) nonces: crate::admin::Nonces,
     /// Bounds the replica digests that run at once. Each takes a thread and tens of megabytes.
     pub(crate) digest_permits: tokio::sync::Semaphore,
-    pub(crate) health: crate::health::HealthState,
+    pub(crate) health: crate::health::Health,
     pub(crate) metrics: Metrics,
     pub(crate) outbox: Arc<crate::outbox::Outbox>,
     pub(crate) session_forwarder: SessionForwarder,
@@ -214,7 +214,7 @@ impl Node {
     /// As [`Self::check_shard`], but only the metadata group can tell that a shard does not exist.
     pub(crate) async fn confirm_shard(&self, household: HouseholdId) -> NodeResult<()> {
         if self.check_shard(household).is_err() {
-            self.read_cluster_map().await?;
+            self.settings.read_cluster_map().await?;
         }
         self.check_shard(household)
     }
@@ -257,7 +257,8 @@ impl Node {
     }
 
     pub(crate) fn is_peer_blocked(&self, peer: NodeId) -> bool {
-        !self.is_member(peer) || self.test_controls.as_ref().is_some_and(|controls| controls.is_peer_blocked(peer))
+        !self.trust.is_member(peer)
+            || self.test_controls.as_ref().is_some_and(|controls| controls.is_peer_blocked(peer))
     }
 
     pub(crate) fn is_reply_dropped(&self) -> bool {

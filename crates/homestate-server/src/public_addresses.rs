@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use homestate_consensus::{ClusterMap, NodeState};
+use homestate_consensus::{ClusterMap, Consensus, NodeState};
 use homestate_core::{HouseholdId, wire::AddressList};
 use rand::{SeedableRng, rngs::SmallRng, seq::SliceRandom};
 
@@ -11,9 +11,19 @@ use crate::{Node, NodeId, config::NODE_PLACEHOLDER, household::Command};
 /// Keeps an invite short, and the start of every session.
 const MAX_ADDRESS_COUNT: usize = 6;
 
-impl Node {
+pub(crate) struct PublicAddresses {
+    /// `public_addresses` of the node's configuration.
+    configured: Vec<String>,
+    consensus: Consensus,
+}
+
+impl PublicAddresses {
+    pub fn new(configured: Vec<String>, consensus: Consensus) -> Self {
+        Self { configured, consensus }
+    }
+
     /// Returns the addresses at which the devices of `household` connect. They change only with the cluster.
-    pub(crate) fn get_address_list(&self, household: HouseholdId) -> AddressList {
+    pub fn get_address_list(&self, household: HouseholdId) -> AddressList {
         let mut addresses = self.list_shared_addresses();
         if addresses.is_empty() {
             let map = self.consensus.get_cluster_map();
@@ -24,18 +34,18 @@ impl Node {
     }
 
     /// Returns the address at which a device reaches exactly `node`. Behind a load balancer there may be none.
-    pub(crate) fn get_public_address(&self, node: NodeId) -> Option<String> {
-        let addresses = &self.config.public_addresses;
+    pub fn get_public_address(&self, node: NodeId) -> Option<String> {
+        let addresses = &self.configured;
         match addresses.iter().find(|address| address.contains(NODE_PLACEHOLDER)) {
             Some(template) => Some(template.replace(NODE_PLACEHOLDER, &node.to_string())),
-            None if addresses.is_empty() => self.get_device_address(node),
+            None if addresses.is_empty() => Some(self.consensus.get_cluster_map().get_node(node)?.address.clone()),
             None => None,
         }
     }
 
     /// Returns the public addresses that lead to any node.
     fn list_shared_addresses(&self) -> Vec<String> {
-        self.config.public_addresses.iter().filter(|address| !address.contains(NODE_PLACEHOLDER)).cloned().collect()
+        self.configured.iter().filter(|address| !address.contains(NODE_PLACEHOLDER)).cloned().collect()
     }
 }
 
@@ -52,10 +62,10 @@ fn iter_active_nodes(map: &ClusterMap) -> impl Iterator<Item = (&str, (NodeId, &
 /// Tells connected devices when the nodes change. A session could otherwise outlive every address that its device knows.
 pub(crate) async fn push_address_lists(node: Arc<Node>) {
     let (mut maps, mut previous) = (node.consensus.watch_cluster_map(), node.consensus.get_cluster_map());
-    while node.list_shared_addresses().is_empty() && maps.changed().await.is_ok() {
+    while node.public_addresses.list_shared_addresses().is_empty() && maps.changed().await.is_ok() {
         let map = node.consensus.get_cluster_map();
         if !iter_active_nodes(&map).eq(iter_active_nodes(&previous)) {
-            node.notify_households(|| Command::SendAddresses).await;
+            node.households.notify_households(|| Command::SendAddresses).await;
         }
         previous = map;
     }

@@ -2,7 +2,7 @@
 
 use std::{
     net::{Ipv6Addr, SocketAddr},
-    sync::Arc,
+    sync::{Arc, atomic::AtomicBool},
     time::Duration,
 };
 
@@ -29,7 +29,9 @@ use crate::{
     forward::{HttpForwarder, SessionForwarder},
     health, http, listener,
     metrics::Metrics,
-    outbox, settings,
+    outbox,
+    public_addresses::PublicAddresses,
+    settings,
     state_machine::StorageStateMachine,
     test_controls::ActiveTestControls,
     trust::{self, Trust},
@@ -81,7 +83,7 @@ async fn run_node(config: Config, worker_count: usize) -> Result<()> {
     tokio::select! {
         _ = interrupt.recv() => {}
         _ = terminate.recv() => {}
-        _ = futures::future::join(node.leave_load_balancer(), node.outbox.drain_attempts()) => {}
+        _ = futures::future::join(node.health.leave_load_balancer(), node.outbox.drain_attempts()) => {}
     }
     tracing::info!("handing over leadership");
     node.consensus.shut_down().await;
@@ -165,20 +167,26 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
         faults: test_controls.as_ref().map(|controls| controls.get_faults()).unwrap_or_default(),
         executor: executor.clone(),
     };
-    let (disk_reserve, health) = (Arc::<DiskReserve>::default(), health::HealthState::default());
+    let (disk_reserve, is_stopping) = (Arc::<DiskReserve>::default(), Arc::<AtomicBool>::default());
     let state_machine = Arc::new(StorageStateMachine {
         storage: storage.clone(),
         backlog_bytes,
         disk_reserve: disk_reserve.clone(),
-        is_stopping: health.is_stopping.clone(),
+        is_stopping: is_stopping.clone(),
     });
 
     let proxy_connector = Connector::for_node(&credentials, Protocol::Proxy)?;
+    let clock = consensus_config.clock.clone();
     let consensus = Consensus::start(consensus_config, state_machine)?;
+    let settings = settings::Settings::new(consensus.clone(), clock, settings_digest);
+    let trust = Arc::new(Trust::new(secrets, consensus.clone(), settings.clone())?);
     let node = Arc::new(Node {
         executor: executor.clone(),
         runtime: tokio::runtime::Handle::current(),
-        trust: Trust::new(secrets, consensus.clone())?,
+        health: health::Health::new(&config, consensus.clone(), trust.clone(), is_stopping),
+        public_addresses: PublicAddresses::new(config.public_addresses.clone(), consensus.clone()),
+        trust,
+        settings,
         consensus,
         // Two permits for each worker keep it busy while some steps wait for the disk.
         admission: Admission::new(config.admission.clone(), 2 * worker_count),
@@ -191,11 +199,9 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
         nonces: Default::default(),
         digest_permits: tokio::sync::Semaphore::new(worker_count),
         forwarded_routes: Default::default(),
-        health,
         metrics: Metrics::new(),
         outbox,
         config,
-        settings_digest: tokio::sync::watch::Sender::new(settings_digest),
         disk_reserve,
         storage,
         session_forwarder: SessionForwarder::new(executor.clone(), proxy_connector),

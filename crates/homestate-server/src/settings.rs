@@ -2,10 +2,11 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use homestate_consensus::{Clock, ClusterChange, ClusterMap, CommandId, NodeStatus, SystemClock};
+use homestate_consensus::{Clock, ClusterChange, ClusterMap, CommandId, Consensus, NodeStatus, SettingsDigest};
 use homestate_core::{escrow::Directive, system};
+use tokio::sync::watch;
 
-use crate::{Node, NodeError, NodeResult, household::Command};
+use crate::{Node, NodeError, NodeResult};
 
 const DIRECTIVE_RECORD: &str = "directive";
 const OUTBOX_PAUSED_RECORD: &str = "outbox_paused";
@@ -17,26 +18,38 @@ const PROPAGATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A node whose syncs take this long is awaited only as part of a quorum, so that it fails no command.
 const SLOW_SYNC_MS: u64 = 500;
-/// A changed directive reaches one active household per two worker threads in this time. With its
-/// devices' releases a household costs about 1.5 ms of CPU, so this uses about a third of the node.
-const PUSH_INTERVAL: Duration = Duration::from_millis(2);
 
-impl Node {
-    pub(crate) fn get_directive(&self) -> Option<Directive> {
+#[derive(Clone)]
+pub(crate) struct Settings {
+    consensus: Consensus,
+    clock: Arc<dyn Clock>,
+    /// Of the settings in this node's configuration that must be equal on all nodes.
+    pub digest: watch::Sender<SettingsDigest>,
+}
+
+impl Settings {
+    pub fn new(consensus: Consensus, clock: Arc<dyn Clock>, digest: SettingsDigest) -> Self {
+        Self { consensus, clock, digest: watch::Sender::new(digest) }
+    }
+
+    pub fn has_different_settings(&self) -> bool {
+        self.consensus.get_cluster_map().get_settings_digest() != *self.digest.borrow()
+    }
+
+    pub fn get_directive(&self) -> Option<Directive> {
         self.get_setting(DIRECTIVE_RECORD)
     }
 
     /// This node's map must be at least that of `command`.
-    pub(crate) async fn set_escrow_revoked(&self, command: CommandId, is_escrow_revoked: bool) -> NodeResult<()> {
+    pub async fn set_escrow_revoked(&self, command: CommandId, is_escrow_revoked: bool) -> NodeResult<()> {
         // The clock keeps generations growing in a cluster that was restored from a backup.
         let previous = self.get_directive().unwrap_or_default();
-        let clock = self.test_controls.as_deref().map_or(&SystemClock as &dyn Clock, |controls| controls);
-        let generation = clock.get_wall_time_ms().max(previous.generation + 1);
+        let generation = self.clock.get_wall_time_ms().max(previous.generation + 1);
         self.enforce_setting(command, DIRECTIVE_RECORD, &Directive { generation, is_escrow_revoked }).await
     }
 
     /// Makes this cluster's directive supersede that in a backup's `records`, whose clock may have been ahead.
-    pub(crate) async fn raise_directive_generation(&self, records: &BTreeMap<String, Vec<u8>>) -> NodeResult<()> {
+    pub async fn raise_directive_generation(&self, records: &BTreeMap<String, Vec<u8>>) -> NodeResult<()> {
         let map = self.read_cluster_map().await?;
         let (Some(own), Some(stored)) = (map.records.get(DIRECTIVE_RECORD), records.get(DIRECTIVE_RECORD)) else {
             return Ok(());
@@ -51,7 +64,7 @@ impl Node {
     }
 
     /// Sets a pause in a backup's `records` as a command, so that a shard restore can order it with a later resumption.
-    pub(crate) async fn restore_outbox_pause(&self, records: &BTreeMap<String, Vec<u8>>) -> NodeResult<()> {
+    pub async fn restore_outbox_pause(&self, records: &BTreeMap<String, Vec<u8>>) -> NodeResult<()> {
         let is_paused = records.get(OUTBOX_PAUSED_RECORD).map(|value| system::decode_value(value)).transpose()?;
         let map = self.read_cluster_map().await?;
         if is_paused != Some(true) || map.records.contains_key(OUTBOX_PAUSED_RECORD) {
@@ -60,33 +73,25 @@ impl Node {
         self.set_setting_unless_changed(map.version, OUTBOX_PAUSED_RECORD, &true).await
     }
 
-    /// Also true while this node's webhook targets are not the cluster's, so that it neither sends nor ends an effect.
-    pub fn is_outbox_paused(&self) -> bool {
-        self.is_outbox_paused_by_operator() || self.has_different_settings() || self.is_drill()
-    }
-
-    pub(crate) fn is_outbox_paused_by_operator(&self) -> bool {
+    pub fn is_outbox_paused_by_operator(&self) -> bool {
         self.get_setting(OUTBOX_PAUSED_RECORD).unwrap_or(false)
     }
 
-    pub(crate) async fn set_outbox_paused(&self, command: CommandId, is_paused: bool) -> NodeResult<()> {
-        if !is_paused {
-            self.check_outbox_resumable().await?;
-        }
+    pub async fn set_outbox_paused(&self, command: CommandId, is_paused: bool) -> NodeResult<()> {
         self.enforce_setting(command, OUTBOX_PAUSED_RECORD, &is_paused).await
     }
 
-    pub(crate) fn get_setting<T: system::SystemValue>(&self, key: &str) -> Option<T> {
+    pub fn get_setting<T: system::SystemValue>(&self, key: &str) -> Option<T> {
         let value = system::decode_value(self.consensus.get_cluster_map().records.get(key)?);
         value.inspect_err(|error| tracing::error!(key, %error, "cannot decode a cluster setting")).ok()
     }
 
-    pub(crate) async fn set_setting(&self, key: &str, value: &impl system::SystemValue) -> NodeResult<()> {
+    pub async fn set_setting(&self, key: &str, value: &impl system::SystemValue) -> NodeResult<()> {
         self.change_cluster(build_record_change(key, value)?).await
     }
 
     /// Keeps the value of a command that has changed the setting since `map_version`.
-    pub(crate) async fn set_setting_unless_changed(
+    pub async fn set_setting_unless_changed(
         &self,
         map_version: u64,
         key: &str,
@@ -99,7 +104,7 @@ impl Node {
         }
     }
 
-    pub(crate) async fn enforce_setting(
+    pub async fn enforce_setting(
         &self,
         command: CommandId,
         key: &str,
@@ -109,18 +114,18 @@ impl Node {
     }
 
     /// Returns a map with every change that was committed before this call.
-    pub(crate) async fn read_cluster_map(&self) -> NodeResult<Arc<ClusterMap>> {
+    pub async fn read_cluster_map(&self) -> NodeResult<Arc<ClusterMap>> {
         let result = tokio::time::timeout(MAP_READ_TIMEOUT, self.consensus.change_cluster(ClusterChange::Read)).await;
         Ok(result.map_err(|_| NodeError::from_unavailable("timed out waiting for the metadata group"))??)
     }
 
     /// Returns when `change` is committed and every node that is up and has a working disk has stored it.
-    pub(crate) async fn change_cluster(&self, change: ClusterChange) -> NodeResult<()> {
+    pub async fn change_cluster(&self, change: ClusterChange) -> NodeResult<()> {
         self.commit_change(change, false).await
     }
 
     /// With `needs_every_shard`, it also waits until no shard can have a leader without `change`.
-    pub(crate) async fn commit_change(&self, change: ClusterChange, needs_every_shard: bool) -> NodeResult<()> {
+    pub async fn commit_change(&self, change: ClusterChange, needs_every_shard: bool) -> NodeResult<()> {
         let version = self.consensus.change_cluster(change).await?.version;
         let deadline = tokio::time::Instant::now() + PROPAGATION_TIMEOUT;
         loop {
@@ -144,23 +149,6 @@ impl Node {
             tokio::time::sleep(PROPAGATION_POLL_INTERVAL).await;
         }
     }
-
-    /// Makes every active household check the directive and the clock, at a bounded rate.
-    pub(crate) async fn reevaluate_households(&self) {
-        self.notify_households(|| Command::Reevaluate).await;
-    }
-
-    /// Sends a command to every active household, at a bounded rate.
-    pub(crate) async fn notify_households(&self, build_command: impl Fn() -> Command) {
-        let batch_size = tokio::runtime::Handle::current().metrics().num_workers().div_ceil(2);
-        let mut ticks = tokio::time::interval(PUSH_INTERVAL);
-        // A tick is late when the runtime is busy with requests, so the push slows and never catches up.
-        ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-        for households in self.households.list_active().chunks(batch_size) {
-            ticks.tick().await;
-            households.iter().for_each(|household| self.households.notify_active(*household, build_command()));
-        }
-    }
 }
 
 fn build_record_change(key: &str, value: &impl system::SystemValue) -> NodeResult<ClusterChange> {
@@ -169,10 +157,10 @@ fn build_record_change(key: &str, value: &impl system::SystemValue) -> NodeResul
 
 /// Pushes each new directive to the active households. The others apply it when they next start.
 pub(crate) async fn push_directives(node: Arc<Node>) {
-    let (mut maps, mut directive) = (node.consensus.watch_cluster_map(), node.get_directive());
+    let (mut maps, mut directive) = (node.consensus.watch_cluster_map(), node.settings.get_directive());
     while maps.changed().await.is_ok() {
-        if std::mem::replace(&mut directive, node.get_directive()) != directive {
-            node.reevaluate_households().await;
+        if std::mem::replace(&mut directive, node.settings.get_directive()) != directive {
+            node.households.reevaluate_households().await;
         }
     }
 }

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Node, NodeError, NodeId, NodeResult,
     credentials::{Api, NodeSecrets, TokenHash},
+    settings::Settings,
 };
 
 const DEVICE_ISSUER_RECORD: &str = "device_issuer";
@@ -55,18 +56,21 @@ impl DeviceTrust {
 }
 
 pub(crate) struct Trust {
+    consensus: Consensus,
+    settings: Settings,
     secrets: NodeSecrets,
     clock: ExpiryClock,
     devices: Mutex<Arc<DeviceTrust>>,
 }
 
 impl Trust {
-    pub fn new(secrets: NodeSecrets, consensus: Consensus) -> homestate_net::Result<Self> {
-        let clock: ExpiryClock = Arc::new(move || Some(consensus.get_cluster_time_ms()? as i64 / 1000));
+    pub fn new(secrets: NodeSecrets, consensus: Consensus, settings: Settings) -> homestate_net::Result<Self> {
+        let time_source = consensus.clone();
+        let clock: ExpiryClock = Arc::new(move || Some(time_source.get_cluster_time_ms()? as i64 / 1000));
         let (issuer, acceptor) =
             (secrets.device_issuer.clone(), build_acceptor(&secrets, &secrets.device_issuer, &clock)?);
         let devices = Mutex::new(Arc::new(DeviceTrust { issuer, acceptor, issuer_number: 0, record: None }));
-        Ok(Self { secrets, clock, devices })
+        Ok(Self { consensus, settings, secrets, clock, devices })
     }
 
     pub fn get_successor_id(&self) -> Option<u64> {
@@ -83,15 +87,15 @@ fn build_acceptor(
     Ok(Acceptor::for_node_with_clock(&credentials, clock.clone())?.with_resumption(issuer))
 }
 
-impl Node {
-    pub(crate) fn get_device_trust(&self) -> Arc<DeviceTrust> {
-        let mut current = self.trust.devices.lock();
+impl Trust {
+    pub fn get_device_trust(&self) -> Arc<DeviceTrust> {
+        let mut current = self.devices.lock();
         let map = self.consensus.get_cluster_map();
         let record = map.records.get(DEVICE_ISSUER_RECORD);
         if record != current.record.as_ref()
-            && let Some(IssuerRecord(issuer)) = self.get_setting(DEVICE_ISSUER_RECORD)
+            && let Some(IssuerRecord(issuer)) = self.settings.get_setting(DEVICE_ISSUER_RECORD)
         {
-            let acceptor = build_acceptor(&self.trust.secrets, &issuer, &self.trust.clock)
+            let acceptor = build_acceptor(&self.secrets, &issuer, &self.clock)
                 .expect("the node's credentials were accepted at its start");
             let issuer_number = current.issuer_number + u32::from(issuer != current.issuer);
             *current = Arc::new(DeviceTrust { issuer, acceptor, issuer_number, record: record.cloned() });
@@ -99,40 +103,36 @@ impl Node {
         current.clone()
     }
 
-    pub(crate) async fn set_device_issuer(&self, command: CommandId, issuer: DeviceIssuer) -> NodeResult<()> {
-        issuer.validate(&self.trust.secrets.credentials.trust_root).map_err(NodeError::from_invalid_input)?;
-        self.enforce_setting(command, DEVICE_ISSUER_RECORD, &IssuerRecord(issuer)).await
+    pub async fn set_device_issuer(&self, command: CommandId, issuer: DeviceIssuer) -> NodeResult<()> {
+        issuer.validate(&self.secrets.credentials.trust_root).map_err(NodeError::from_invalid_input)?;
+        self.settings.enforce_setting(command, DEVICE_ISSUER_RECORD, &IssuerRecord(issuer)).await
     }
 
-    pub(crate) fn list_token_hashes(&self, api: Api) -> Vec<TokenHash> {
-        let record = self.get_setting::<TokensRecord>(api.get_token_file());
-        record.map_or_else(|| self.trust.secrets.get_token_hashes(api).to_vec(), |record| record.0)
+    pub fn list_token_hashes(&self, api: Api) -> Vec<TokenHash> {
+        let record = self.settings.get_setting::<TokensRecord>(api.get_token_file());
+        record.map_or_else(|| self.secrets.get_token_hashes(api).to_vec(), |record| record.0)
     }
 
-    pub(crate) fn has_rotated_token(&self, api: Api) -> bool {
+    pub fn has_rotated_token(&self, api: Api) -> bool {
         self.consensus.get_cluster_map().records.contains_key(api.get_token_file())
     }
 
-    pub(crate) async fn set_token_hashes(
-        &self,
-        command: CommandId,
-        api: Api,
-        hashes: Vec<TokenHash>,
-    ) -> NodeResult<()> {
-        self.enforce_setting(command, api.get_token_file(), &TokensRecord(hashes)).await
+    pub async fn set_token_hashes(&self, command: CommandId, api: Api, hashes: Vec<TokenHash>) -> NodeResult<()> {
+        self.settings.enforce_setting(command, api.get_token_file(), &TokensRecord(hashes)).await
     }
 
     /// Whether `node` is in this node's map, and is not revoked.
-    pub(crate) fn is_member(&self, node: NodeId) -> bool {
+    pub fn is_member(&self, node: NodeId) -> bool {
         self.consensus.get_cluster_map().nodes.contains_key(&node) && !self.consensus.is_node_revoked(node)
     }
 }
 
 /// Ends the sessions that a replaced issuer has authenticated. Their devices renew and reconnect.
 pub(crate) async fn end_outdated_sessions(node: Arc<Node>) {
-    let (mut maps, mut issuer_number) = (node.consensus.watch_cluster_map(), node.get_device_trust().issuer_number);
+    let (mut maps, mut issuer_number) =
+        (node.consensus.watch_cluster_map(), node.trust.get_device_trust().issuer_number);
     while maps.changed().await.is_ok() {
-        if std::mem::replace(&mut issuer_number, node.get_device_trust().issuer_number) != issuer_number {
+        if std::mem::replace(&mut issuer_number, node.trust.get_device_trust().issuer_number) != issuer_number {
             tracing::info!("the device issuer was replaced");
             node.households.retain_shards(&tokio::sync::watch::channel(Default::default()).1);
         }

@@ -149,7 +149,7 @@ pub async fn abandon_shard_effects(
     let (name, task_node) = (format!("abandon {shard} {}", lineage.id), node.clone());
     let task = async move {
         let node = &task_node;
-        if decode_lineage_id(node, &node.read_cluster_map().await?.records) != lineage.id {
+        if decode_lineage_id(node, &node.settings.read_cluster_map().await?.records) != lineage.id {
             return Err(NodeError::Conflict("another command has begun a lineage".to_owned()));
         }
         abandon_effects(node, shard, || true).await?;

@@ -42,8 +42,8 @@ pub async fn get_cluster_status(State(node): State<Arc<Node>>) -> NodeResult<Jso
         leaders_settled: status.leaders_settled,
         shard_count: status.shard_count,
         leader_zones: map.get_leader_zones(),
-        escrow_revoked: node.get_directive().is_some_and(|directive| directive.is_escrow_revoked),
-        outbox_paused: node.is_outbox_paused_by_operator(),
+        escrow_revoked: node.settings.get_directive().is_some_and(|directive| directive.is_escrow_revoked),
+        outbox_paused: node.settings.is_outbox_paused_by_operator(),
         stalled_shards: status.stalled_shards,
         degraded_shards: status.degraded_shards,
         restoring_shards: status.restoring_shards,
@@ -57,7 +57,7 @@ pub async fn set_escrow(
     Extension(command): Extension<CommandId>,
     JsonBody(body): JsonBody<EscrowSetting>,
 ) -> NodeResult<Json<Done>> {
-    node.archive_setting_change(node.set_escrow_revoked(command, body.revoked)).await?;
+    node.archive_setting_change(node.settings.set_escrow_revoked(command, body.revoked)).await?;
     tracing::info!(revoked = body.revoked, "changed the fleet-wide escrow setting");
     Ok(Json(Done {}))
 }
@@ -67,7 +67,13 @@ pub async fn set_outbox(
     Extension(command): Extension<CommandId>,
     JsonBody(body): JsonBody<OutboxSetting>,
 ) -> NodeResult<Json<Done>> {
-    node.archive_setting_change(node.set_outbox_paused(command, body.paused)).await?;
+    let change = async {
+        if !body.paused {
+            node.check_outbox_resumable().await?;
+        }
+        node.settings.set_outbox_paused(command, body.paused).await
+    };
+    node.archive_setting_change(change).await?;
     tracing::info!(paused = body.paused, "changed the outbox setting");
     Ok(Json(Done {}))
 }
@@ -117,7 +123,7 @@ pub async fn set_test_controls(
     if is_clock_stepped {
         tokio::spawn(async move {
             tokio::time::sleep(CLOCK_PROPAGATION_DELAY).await;
-            node.reevaluate_households().await;
+            node.households.reevaluate_households().await;
         });
     }
     Ok(Json(Done {}))

@@ -33,7 +33,8 @@ pub(crate) fn parse_command(headers: &HeaderMap, current_version: u64) -> NodeRe
 /// A change of the archive has several steps, and the first is at its location. So its command is committed before them.
 /// A backup to a running archive is no command, and needs no metadata group.
 pub(super) async fn begin_archive_command(node: &Node, headers: &HeaderMap) -> NodeResult<CommandId> {
-    let version = if headers.contains_key(COMMAND_HEADER) { node.read_cluster_map().await?.version } else { u64::MAX };
+    let version =
+        if headers.contains_key(COMMAND_HEADER) { node.settings.read_cluster_map().await?.version } else { u64::MAX };
     let command = parse_command(headers, version)?;
     node.commit_archive_command(command).await.map(|()| command)
 }

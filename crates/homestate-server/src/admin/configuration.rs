@@ -93,13 +93,13 @@ pub struct RevokeNode {
 }
 
 async fn change_nodes(node: &Node, command: CommandId, change: ClusterChange) -> NodeResult<Json<Done>> {
-    node.change_cluster(ClusterChange::Command(command, change.clone().into())).await?;
+    node.settings.change_cluster(ClusterChange::Command(command, change.clone().into())).await?;
     tracing::info!(?change, "changed the cluster");
     Ok(Json(Done {}))
 }
 
 pub async fn get_configuration(State(node): State<Arc<Node>>) -> NodeResult<Json<ClusterConfiguration>> {
-    let map = node.read_cluster_map().await?;
+    let map = node.settings.read_cluster_map().await?;
     let revoked_nodes = map.list_revoked_nodes();
     let members = map.nodes.values().filter(|record| !revoked_nodes.contains(&record.info.id));
     Ok(Json(ClusterConfiguration {
@@ -107,16 +107,16 @@ pub async fn get_configuration(State(node): State<Arc<Node>>) -> NodeResult<Json
         nodes: members.map(|record| NodeAddresses::from_node_info(&record.info)).collect(),
         revoked_nodes: revoked_nodes.into_iter().collect(),
         node_generations: map.list_node_generations(),
-        admin_tokens: node.list_token_hashes(Api::Admin),
-        service_tokens: node.list_token_hashes(Api::Service),
-        trust_root: node.get_device_trust().issuer.trust_root().clone(),
+        admin_tokens: node.trust.list_token_hashes(Api::Admin),
+        service_tokens: node.trust.list_token_hashes(Api::Service),
+        trust_root: node.trust.get_device_trust().issuer.trust_root().clone(),
         public_addresses: node.config.public_addresses.clone(),
     }))
 }
 
 pub async fn get_webhook_targets(State(node): State<Arc<Node>>) -> NodeResult<Json<WebhookTargets>> {
-    node.read_cluster_map().await?;
-    if node.has_different_settings() {
+    node.settings.read_cluster_map().await?;
+    if node.settings.has_different_settings() {
         return Err(NodeError::Unavailable(format!("node {} does not have the cluster's webhooks", node.get_id())));
     }
     Ok(Json(WebhookTargets { webhooks: node.config.webhooks.clone() }))
@@ -145,7 +145,7 @@ async fn find_node_to_revoke(node: &Node, id: NodeId) -> NodeResult<Option<homes
     if id == node.get_id() {
         return Err(NodeError::Unavailable(format!("node {id} does not revoke itself; ask another node")));
     }
-    let map = node.read_cluster_map().await?;
+    let map = node.settings.read_cluster_map().await?;
     if id == 0 || map.nodes.keys().chain(&map.list_revoked_nodes()).all(|other| *other < id) {
         return Err(Error::NotFound(format!("node {id}")).into());
     }
@@ -179,12 +179,16 @@ pub async fn revoke_node(
             Err(NodeError::Core(Error::NotFound(_))) if force && u32::try_from(id).is_ok() => true,
             result => result?.is_none_or(|status| status.safe_to_stop),
         };
-        if !is_safe && !force && node.is_member(id) {
+        if !is_safe && !force && node.trust.is_member(id) {
             return Err(NodeError::Conflict(format!(
                 "a shard would have no quorum without node {id}; `force` accepts that"
             )));
         }
-        match node.commit_change(ClusterChange::Command(command, ClusterChange::RevokeNode(id).into()), !force).await {
+        match node
+            .settings
+            .commit_change(ClusterChange::Command(command, ClusterChange::RevokeNode(id).into()), !force)
+            .await
+        {
             Err(NodeError::Conflict(_)) => {}
             result => break result?,
         }
@@ -198,7 +202,7 @@ pub async fn set_shard_count(
     Extension(command): Extension<CommandId>,
     JsonBody(ShardCount { shard_count }): JsonBody<ShardCount>,
 ) -> NodeResult<Json<Done>> {
-    if shard_count > node.read_cluster_map().await?.shard_count
+    if shard_count > node.settings.read_cluster_map().await?.shard_count
         && let Some(down) = node.consensus.get_cluster_status().await?.find_node_blocking_new_shards()
     {
         return Err(NodeError::Conflict(format!(
@@ -229,7 +233,7 @@ pub async fn set_tokens(
     if !(1..=MAX_TOKEN_COUNT).contains(&hashes.len()) {
         return Err(NodeError::from_invalid_input(format!("`hashes` must have 1 to {MAX_TOKEN_COUNT} elements")));
     }
-    node.set_token_hashes(command, api, hashes).await.map(|()| Json(Done {}))
+    node.trust.set_token_hashes(command, api, hashes).await.map(|()| Json(Done {}))
 }
 
 pub async fn set_device_issuer(
@@ -237,5 +241,5 @@ pub async fn set_device_issuer(
     Extension(command): Extension<CommandId>,
     JsonBody(NewDeviceIssuer { issuer }): JsonBody<NewDeviceIssuer>,
 ) -> NodeResult<Json<Done>> {
-    node.set_device_issuer(command, issuer).await.map(|()| Json(Done {}))
+    node.trust.set_device_issuer(command, issuer).await.map(|()| Json(Done {}))
 }

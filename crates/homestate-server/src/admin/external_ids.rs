@@ -72,7 +72,8 @@ impl Node {
     }
 
     fn has_unreplicated_external_ids(&self) -> bool {
-        self.config.cluster.external_id_copy_count.is_none() && self.get_setting(REPLICATED_RECORD) != Some(true)
+        self.config.cluster.external_id_copy_count.is_none()
+            && self.settings.get_setting(REPLICATED_RECORD) != Some(true)
     }
 
     /// Reserves each id after `after_id` whose first directory is that of `shard`, and advances `after_id`.
@@ -165,7 +166,7 @@ pub(crate) async fn replicate_external_ids(node: Arc<Node>) {
                 cursors.push((shard, after_id));
             }
         }
-        if !cursors.is_empty() || node.set_setting(REPLICATED_RECORD, &true).await.is_err() {
+        if !cursors.is_empty() || node.settings.set_setting(REPLICATED_RECORD, &true).await.is_err() {
             tokio::time::sleep(REPLICATION_RETRY_INTERVAL).await;
         }
     }

@@ -109,9 +109,14 @@ pub async fn create_invite(
         membership::Response::Invite(record) => record.expires_at_ms,
         other => return Err(NodeError::from_unexpected(other)),
     };
-    let mut trust_root = node.get_device_trust().issuer.trust_root().clone();
+    let mut trust_root = node.trust.get_device_trust().issuer.trust_root().clone();
     trust_root.revoked_nodes = node.consensus.get_cluster_map().list_revoked_nodes();
-    let invite = Invite { addresses: node.get_address_list(household).addresses, trust_root, household, secret };
+    let invite = Invite {
+        addresses: node.public_addresses.get_address_list(household).addresses,
+        trust_root,
+        household,
+        secret,
+    };
     Ok(Json(InviteCreated { invite: invite.to_string(), expires_at_ms }))
 }
 

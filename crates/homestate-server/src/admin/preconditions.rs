@@ -29,7 +29,7 @@ pub(crate) fn needs_command(method: &Method, route: &str) -> bool {
 
 /// Adds the request's [`homestate_consensus::CommandId`] to it, or returns the response that issues one.
 pub(crate) async fn attach_command(node: &Node, request: &mut Request) -> NodeResult<Option<Response>> {
-    let (map_version, headers) = (node.read_cluster_map().await?.version, request.headers_mut());
+    let (map_version, headers) = (node.settings.read_cluster_map().await?.version, request.headers_mut());
     if !headers.contains_key(COMMAND_HEADER) {
         let tag = headers.get(header::IF_MATCH).and_then(|tag| tag.to_str().ok()).filter(|tag| tag.contains('/'));
         let Some(Ok(command)) = tag.map(|tag| HeaderValue::from_str(tag.trim_matches('"'))) else {

@@ -25,7 +25,7 @@ fn format_key_prefix(household: Option<HouseholdId>) -> String {
 }
 
 async fn list_loss_keys(node: &Node, household: Option<HouseholdId>) -> NodeResult<Vec<String>> {
-    let (map, prefix) = (node.read_cluster_map().await?, format_key_prefix(household));
+    let (map, prefix) = (node.settings.read_cluster_map().await?, format_key_prefix(household));
     Ok(map.records.keys().filter(|key| key.starts_with(&prefix)).cloned().collect())
 }
 
@@ -45,13 +45,13 @@ pub(super) async fn record_losses(
         return Ok(());
     }
     let key = format!("{}{shard}", format_key_prefix(household));
-    let Losses { mut gaps, mut skipped_households } = node.get_setting(&key).unwrap_or_default();
+    let Losses { mut gaps, mut skipped_households } = node.settings.get_setting(&key).unwrap_or_default();
     gaps.retain(|gap| !report.gaps.contains(gap));
     gaps.extend(report.gaps.iter().cloned());
     skipped_households.extend(&report.skipped_households);
     skipped_households.sort_unstable();
     skipped_households.dedup();
-    node.set_setting(&key, &Losses { gaps, skipped_households }).await
+    node.settings.set_setting(&key, &Losses { gaps, skipped_households }).await
 }
 
 pub async fn list_restore_losses(
@@ -59,7 +59,9 @@ pub async fn list_restore_losses(
     JsonBody(RestoreScope { household }): JsonBody<RestoreScope>,
 ) -> NodeResult<Json<BackupProgress>> {
     let mut total = BackupProgress { done: true, ..BackupProgress::default() };
-    for losses in list_loss_keys(&node, household).await?.iter().filter_map(|key| node.get_setting::<Losses>(key)) {
+    for losses in
+        list_loss_keys(&node, household).await?.iter().filter_map(|key| node.settings.get_setting::<Losses>(key))
+    {
         total.gaps.extend(losses.gaps);
         total.skipped_households.extend(losses.skipped_households);
     }

@@ -67,7 +67,7 @@ fn format_backup_required_key(shard: ShardId) -> String {
 
 async fn set_backup_required(node: &Node, shard: ShardId, is_required: bool) -> NodeResult<()> {
     let key = format_backup_required_key(shard);
-    if node.read_cluster_map().await?.records.contains_key(&key) != is_required {
+    if node.settings.read_cluster_map().await?.records.contains_key(&key) != is_required {
         node.consensus.change_cluster(ClusterChange::SetRecord { key, value: is_required.then(Vec::new) }).await?;
     }
     Ok(())
@@ -79,7 +79,7 @@ async fn check_recovery_location(
     repository: &Repository,
     allows_gaps: bool,
 ) -> NodeResult<Option<String>> {
-    let (cluster, known_count) = (get_cluster_id(node).await?, node.read_cluster_map().await?.shard_count);
+    let (cluster, known_count) = (get_cluster_id(node).await?, node.settings.read_cluster_map().await?.shard_count);
     // The new generation would fence the shard of the cluster that has the location now.
     repository.check_ownership(cluster).await?;
     let shard_count = repository.count_shards().await?;
@@ -107,7 +107,7 @@ async fn reconcile_archive(node: &Node, body: &RecoverShard) -> NodeResult<Optio
         recover_cluster_id(node, location).await?;
         known.extend(adopt_missed_archive(node, &host, location, body).await?);
     }
-    node.read_cluster_map().await?;
+    node.settings.read_cluster_map().await?;
     check_archive_reachable(node).await?;
     let cluster = procedures::follow_register(&host).await?;
     let build_refusal = |cause: String| {
@@ -213,7 +213,7 @@ async fn recover_households(
     options: ReplayOptions,
 ) -> NodeResult<RestoreReport> {
     target.record_recovery_term().await?;
-    let (map, mut gaps) = (node.read_cluster_map().await?, Vec::new());
+    let (map, mut gaps) = (node.settings.read_cluster_map().await?, Vec::new());
     let mut report = if let Some((location, kind)) = source {
         let repository = open_repository(location).await?;
         gaps.extend(check_recovery_location(node, &repository, options.allows_gaps).await?);

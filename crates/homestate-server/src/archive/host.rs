@@ -96,7 +96,8 @@ impl ArchiveHost for NodeArchive<'_> {
     }
 
     async fn is_uploaded(&self, setting: &ArchiveSetting) -> NodeResult<bool> {
-        let (repository, map) = (open_repository(&setting.location).await?, self.node.read_cluster_map().await?);
+        let (repository, map) =
+            (open_repository(&setting.location).await?, self.node.settings.read_cluster_map().await?);
         for shard in self.uploaded_shard_count.load(Relaxed)..map.shard_count {
             if !repository.is_shard_uploaded(shard, setting.id).await? {
                 return Ok(false);
@@ -151,7 +152,7 @@ pub(super) async fn poll_register(node: Arc<Node>, setting: ArchiveSetting) {
             if !is_settled || !record.as_ref().is_ok_and(|record| record.state == ArchiveState::Active) {
                 procedures::follow_register(&host).await.map_err(|error| record.err().unwrap_or(error))?;
             }
-            let digest = Some(*node.settings_digest.borrow());
+            let digest = Some(*node.settings.digest.borrow());
             if recorded_digest != digest {
                 record_webhook_secrets(&node).await?;
                 recorded_digest = digest;

@@ -42,8 +42,11 @@ impl NodeShard {
     /// Keeps the only voter of an earlier recreation, which confirms its own leadership, from claiming a generation.
     pub async fn record_recovery_term(&self) -> NodeResult<()> {
         let version = self.check_recovery_term().await?;
-        self.node.set_setting_unless_changed(version, &self.format_recovery_key(), &RecoveryTerm(self.term)).await?;
-        match self.node.get_setting(&self.format_recovery_key()) {
+        self.node
+            .settings
+            .set_setting_unless_changed(version, &self.format_recovery_key(), &RecoveryTerm(self.term))
+            .await?;
+        match self.node.settings.get_setting(&self.format_recovery_key()) {
             Some(RecoveryTerm(term)) if term == self.term => Ok(()),
             _ => Err(self.build_leader_change().into()),
         }
@@ -51,8 +54,8 @@ impl NodeShard {
 
     /// Returns the version of a current cluster map that has no later term.
     async fn check_recovery_term(&self) -> NodeResult<u64> {
-        let version = self.node.read_cluster_map().await?.version;
-        match self.node.get_setting(&self.format_recovery_key()) {
+        let version = self.node.settings.read_cluster_map().await?.version;
+        match self.node.settings.get_setting(&self.format_recovery_key()) {
             Some(RecoveryTerm(term)) if term > self.term => Err(self.build_leader_change().into()),
             _ => Ok(version),
         }

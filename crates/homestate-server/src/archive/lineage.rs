@@ -83,7 +83,7 @@ impl Node {
             return Err(homestate_backup::RegisterRefusal::Drill.into());
         }
         let Lineage { has_unswept_effects, retired_secrets: SecretHashes(retired), .. } =
-            self.get_setting(LINEAGE_RECORD).unwrap_or_default();
+            self.settings.get_setting(LINEAGE_RECORD).unwrap_or_default();
         if has_unswept_effects {
             return Err(NodeError::Conflict("a --new-lineage command was interrupted; run it again".to_owned()));
         }
@@ -108,7 +108,7 @@ impl Node {
 }
 
 pub(crate) fn get_first_lineage_id(node: &Node) -> LineageId {
-    let hash = digest(&SHA256, node.get_device_trust().issuer.trust_root().get_node_issuer_key());
+    let hash = digest(&SHA256, node.trust.get_device_trust().issuer.trust_root().get_node_issuer_key());
     LineageId::from_le_bytes(*hash.as_ref().first_chunk().expect("SHA-256 is 32 bytes"))
 }
 
@@ -133,7 +133,7 @@ pub(crate) async fn insert_lineage_record(node: &Node, id: LineageId) -> NodeRes
 /// `records` are those that the lineage has stored at its archive.
 pub(crate) async fn join_lineage(node: &Node, id: LineageId, records: &BTreeMap<String, Vec<u8>>) -> NodeResult<()> {
     let stored: Lineage = decode_record(records, LINEAGE_RECORD).unwrap_or_default();
-    node.set_setting(LINEAGE_RECORD, &Lineage { id, has_unswept_effects: false, ..stored }).await
+    node.settings.set_setting(LINEAGE_RECORD, &Lineage { id, has_unswept_effects: false, ..stored }).await
 }
 
 /// See [`homestate_backup::procedures::ArchiveHost::begin_lineage`]. `restored_records` are those of a backup.
@@ -163,7 +163,7 @@ pub(super) async fn begin_lineage(
     ] {
         let condition = CommandId { id: rand::random(), map_version: map.version };
         let change = ClusterChange::SetRecord { key: key.to_owned(), value: Some(value.into()) };
-        node.change_cluster(ClusterChange::Command(condition, change.into())).await?;
+        node.settings.change_cluster(ClusterChange::Command(condition, change.into())).await?;
     }
     tracing::warn!(lineage = format!("{id:016x}"), abandoned_archive_id, "began a new lineage");
     Ok(())
@@ -171,10 +171,11 @@ pub(super) async fn begin_lineage(
 
 /// Lets the outbox resume in the current lineage, if that has `id` or `id` is `None`.
 pub(crate) async fn complete_lineage(node: &Node, id: Option<LineageId>) -> NodeResult<()> {
-    let map = node.read_cluster_map().await?;
+    let map = node.settings.read_cluster_map().await?;
     let lineage = decode_record::<Lineage>(&map.records, LINEAGE_RECORD).filter(|own| id.is_none_or(|id| id == own.id));
     let lineage = lineage.ok_or_else(|| NodeError::Conflict("another command has begun a lineage".to_owned()))?;
-    node.set_setting_unless_changed(map.version, LINEAGE_RECORD, &Lineage { has_unswept_effects: false, ..lineage })
+    node.settings
+        .set_setting_unless_changed(map.version, LINEAGE_RECORD, &Lineage { has_unswept_effects: false, ..lineage })
         .await
 }
 
@@ -190,9 +191,13 @@ async fn hash_webhook_secrets(node: &Node) -> NodeResult<BTreeSet<SecretHash>> {
 
 /// Adds this node's webhook secrets to those that a backup lists.
 pub(crate) async fn record_webhook_secrets(node: &Node) -> NodeResult<()> {
-    let SecretHashes(known) = node.get_setting(WEBHOOK_SECRETS_RECORD).unwrap_or_default();
+    let SecretHashes(known) = node.settings.get_setting(WEBHOOK_SECRETS_RECORD).unwrap_or_default();
     let hashes = &known | &hash_webhook_secrets(node).await?;
-    if hashes == known { Ok(()) } else { node.set_setting(WEBHOOK_SECRETS_RECORD, &SecretHashes(hashes)).await }
+    if hashes == known {
+        Ok(())
+    } else {
+        node.settings.set_setting(WEBHOOK_SECRETS_RECORD, &SecretHashes(hashes)).await
+    }
 }
 
 /// Ends the pending webhooks of `shard` as `unknown`, because a cluster that has replaced this one may have sent them.

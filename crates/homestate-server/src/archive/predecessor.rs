@@ -27,7 +27,7 @@ impl SystemValue for Deployment {}
 fn describe_deployment(node: &Node, map: &ClusterMap) -> Deployment {
     let revoked_nodes = map.list_revoked_nodes();
     Deployment {
-        node_issuer_key: node.get_device_trust().issuer.trust_root().get_node_issuer_key().to_vec(),
+        node_issuer_key: node.trust.get_device_trust().issuer.trust_root().get_node_issuer_key().to_vec(),
         initial_nodes: node.config.cluster.initial_nodes.iter().map(|node| node.id).collect(),
         successor_id: node.trust.get_successor_id(),
         members: map.nodes.keys().copied().filter(|node| !revoked_nodes.contains(node)).collect(),
@@ -45,7 +45,7 @@ pub(super) fn encode_deployment_record(node: &Node, map: &ClusterMap) -> NodeRes
 pub(crate) async fn succeed_cluster(node: &Node, records: &BTreeMap<String, Vec<u8>>) -> NodeResult<()> {
     let Some(value) = records.get(DEPLOYMENT_RECORD) else { return Ok(()) };
     let (previous, own): (Deployment, _) =
-        (system::decode_value(value)?, describe_deployment(node, &*node.read_cluster_map().await?));
+        (system::decode_value(value)?, describe_deployment(node, &*node.settings.read_cluster_map().await?));
     if previous.node_issuer_key != own.node_issuer_key {
         return Ok(());
     }
@@ -65,7 +65,7 @@ pub(crate) async fn succeed_cluster(node: &Node, records: &BTreeMap<String, Vec<
         )));
     }
     let has_targets = own.has_webhook_targets || !node.config.webhooks.is_empty();
-    if previous.has_webhook_targets && !has_targets && !node.is_outbox_paused_by_operator() {
+    if previous.has_webhook_targets && !has_targets && !node.settings.is_outbox_paused_by_operator() {
         return Err(NodeError::Conflict(
             "the backup's cluster had webhook targets and this one has none, so its webhooks would end as not_run; \
              configure [webhooks] on every node, or run `cluster pause-outbox` first"

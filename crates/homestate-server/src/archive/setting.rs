@@ -90,7 +90,7 @@ impl Node {
         let map = read_map_for_command(self, Some(command)).await?;
         let condition = CommandId { id: rand::random(), map_version: map.version };
         let rewrite = build_command(condition, ARCHIVE_RECORD, map.records.get(ARCHIVE_RECORD).cloned());
-        match self.change_cluster(rewrite).await {
+        match self.settings.change_cluster(rewrite).await {
             // Another write has had the same effect.
             Err(NodeError::Conflict(_)) => Ok(()),
             result => result,
@@ -127,8 +127,8 @@ pub(crate) async fn write_archive_summary(node: &Node, repository: &Repository, 
 
 /// Adds those of a backup's `records` that the cluster map lacks.
 pub(crate) async fn inherit_records(node: &Node, records: &BTreeMap<String, Vec<u8>>) -> NodeResult<()> {
-    node.raise_directive_generation(records).await?;
-    node.restore_outbox_pause(records).await?;
+    node.settings.raise_directive_generation(records).await?;
+    node.settings.restore_outbox_pause(records).await?;
     insert_records(node, records, is_inherited).await
 }
 
@@ -153,7 +153,8 @@ pub(crate) async fn set_sealed_directory(node: &Node, command: CommandId, sealed
             "ciphertext_base64 exceeds {MAX_SEALED_DIRECTORY_BYTES} bytes"
         )));
     }
-    node.change_cluster(build_command(command, SEALED_DIRECTORY_RECORD, Some(system::encode_value(sealed)?.into())))
+    node.settings
+        .change_cluster(build_command(command, SEALED_DIRECTORY_RECORD, Some(system::encode_value(sealed)?.into())))
         .await
 }
 
@@ -161,13 +162,15 @@ pub(crate) async fn record_lost_enrollments(node: &Node) -> NodeResult<()> {
     if may_lack_enrollments(node) {
         return Ok(());
     }
-    node.set_setting(LOST_ENROLLMENTS_RECORD, &LostEnrollments(node.get_device_trust().compute_fingerprint())).await
+    node.settings
+        .set_setting(LOST_ENROLLMENTS_RECORD, &LostEnrollments(node.trust.get_device_trust().compute_fingerprint()))
+        .await
 }
 
 /// Reports whether a device that no household lists may have a certificate from the current issuer.
 pub(crate) fn may_lack_enrollments(node: &Node) -> bool {
-    let record = node.get_setting::<LostEnrollments>(LOST_ENROLLMENTS_RECORD);
-    record.is_some_and(|record| record.0 == node.get_device_trust().compute_fingerprint())
+    let record = node.settings.get_setting::<LostEnrollments>(LOST_ENROLLMENTS_RECORD);
+    record.is_some_and(|record| record.0 == node.trust.get_device_trust().compute_fingerprint())
 }
 
 /// Stores the settings that commands have changed. During a restore the map may lack the others, so they are kept.
@@ -193,7 +196,7 @@ pub(super) async fn write_commanded_settings(node: &Node, setting: &ArchiveSetti
 /// unless the other is known to be later.
 /// A setting that a command changes during the call keeps that value.
 pub(crate) async fn recover_settings(node: &Node, repository: &Repository, allows_gaps: bool) -> NodeResult<()> {
-    let map = node.read_cluster_map().await?;
+    let map = node.settings.read_cluster_map().await?;
     let map_version = map.version;
     let stored = match repository.read_cluster_state().await {
         Err(BackupError::Damaged { .. }) if allows_gaps => None,
@@ -202,18 +205,19 @@ pub(crate) async fn recover_settings(node: &Node, repository: &Repository, allow
     let Some((version, state)) = stored else { return Ok(()) };
     let ClusterState { records, .. } = system::decode_value(&state)?;
     let directive = records.get(DIRECTIVE_RECORD).map(|value| system::decode_value(value)).transpose()?;
-    if let Some(directive) = directive.filter(|_| directive > node.get_directive()) {
-        node.set_setting_unless_changed(map_version, DIRECTIVE_RECORD, &directive).await?;
+    if let Some(directive) = directive.filter(|_| directive > node.settings.get_directive()) {
+        node.settings.set_setting_unless_changed(map_version, DIRECTIVE_RECORD, &directive).await?;
     }
     let is_paused = records.get(OUTBOX_PAUSED_RECORD).map(|value| system::decode_value(value)).transpose()?;
-    if let Some(is_paused) = is_paused.filter(|is_paused: &bool| *is_paused != node.is_outbox_paused_by_operator())
+    if let Some(is_paused) =
+        is_paused.filter(|is_paused: &bool| *is_paused != node.settings.is_outbox_paused_by_operator())
         && is_command_later(&map, OUTBOX_PAUSED_RECORD, version)?.map_or(is_paused, |is_later| !is_later)
     {
-        node.set_setting_unless_changed(map_version, OUTBOX_PAUSED_RECORD, &is_paused).await?;
+        node.settings.set_setting_unless_changed(map_version, OUTBOX_PAUSED_RECORD, &is_paused).await?;
     }
     insert_records(node, &records, |key| INHERITED_RECORDS.contains(&key) && !map.records.contains_key(key)).await?;
     if version > encode_cluster_state(node)?.0 {
-        node.set_setting(STATE_VERSION_OFFSET_RECORD, &StateVersionOffset(version)).await?;
+        node.settings.set_setting(STATE_VERSION_OFFSET_RECORD, &StateVersionOffset(version)).await?;
     }
     Ok(())
 }
@@ -224,7 +228,7 @@ pub(crate) async fn get_cluster_id(node: &Node) -> NodeResult<ClusterId> {
         let value = system::encode_value(&ClusterIdRecord(rand::random()))?.into();
         node.consensus.change_cluster(ClusterChange::InsertRecord { key: CLUSTER_ID_RECORD.to_owned(), value }).await?;
     }
-    let record = node.get_setting(CLUSTER_ID_RECORD).map(|ClusterIdRecord(id)| id);
+    let record = node.settings.get_setting(CLUSTER_ID_RECORD).map(|ClusterIdRecord(id)| id);
     record.ok_or_else(|| NodeError::from_unavailable("the cluster map has no readable cluster id"))
 }
 
@@ -234,7 +238,7 @@ pub(crate) async fn recover_cluster_id(node: &Node, location: &str) -> NodeResul
         && let Some(id) = open_repository(location).await?.identify_cluster(&node.storage).await?
     {
         tracing::warn!(id, location, "continuing with a cluster id that the cluster map lacked");
-        node.set_setting(CLUSTER_ID_RECORD, &ClusterIdRecord(id)).await?;
+        node.settings.set_setting(CLUSTER_ID_RECORD, &ClusterIdRecord(id)).await?;
     }
     Ok(())
 }
@@ -282,7 +286,7 @@ pub(crate) async fn read_archive_setting(node: &Node) -> Option<ArchiveSetting> 
 
 /// Returns a current map. With `command`, it fails if another command has started, stopped or moved the archive since.
 pub(super) async fn read_map_for_command(node: &Node, command: Option<CommandId>) -> NodeResult<Arc<ClusterMap>> {
-    let Some(command) = command else { return node.read_cluster_map().await };
+    let Some(command) = command else { return node.settings.read_cluster_map().await };
     Ok(node.consensus.change_cluster(build_command(command, ARCHIVE_COMMAND_RECORD, None)).await?)
 }
 
@@ -297,7 +301,7 @@ pub(super) async fn update_archive_setting(
         let Some(setting) = update(decode_archive_setting(&map)) else { return Ok(false) };
         let condition = CommandId { id: rand::random(), map_version: map.version };
         let value = Some(system::encode_value(&setting)?.into());
-        match node.change_cluster(build_command(condition, ARCHIVE_RECORD, value)).await {
+        match node.settings.change_cluster(build_command(condition, ARCHIVE_RECORD, value)).await {
             Err(NodeError::Conflict(_)) => {}
             result => return result.map(|()| true),
         }

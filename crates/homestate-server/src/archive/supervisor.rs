@@ -119,7 +119,9 @@ pub(crate) async fn end_outdated_session(node: &Arc<Node>, shard: ShardId) -> No
         return Ok(());
     }
     let term = node.require_led_term(shard)?;
-    if session.archive_id <= node.get_setting::<Lineage>(LINEAGE_RECORD).unwrap_or_default().abandoned_archive_id {
+    if session.archive_id
+        <= node.settings.get_setting::<Lineage>(LINEAGE_RECORD).unwrap_or_default().abandoned_archive_id
+    {
         abandon_effects(node, shard, || get_session() == Some(session)).await?;
     }
     let entry = Entry::ChangeShard(ShardChange::StopArchive(session)).encode();

@@ -35,7 +35,7 @@ pub(crate) async fn confirm_map(node: &Arc<Node>) -> NodeResult<()> {
             }
             match shard {
                 Some(shard) => query_map_version(node, shard).await,
-                None => node.read_cluster_map().await.map(|map| map.version),
+                None => node.settings.read_cluster_map().await.map(|map| map.version),
             }
         }
         .boxed()

@@ -126,7 +126,7 @@ fn accept_stream(
     request: Request<RecvStream>,
     mut sender: SendResponse<Bytes>,
 ) -> Result<(), h2::Error> {
-    let trust = node.get_device_trust();
+    let trust = node.trust.get_device_trust();
     let identity = parse_identity(&request)
         .filter(|_| {
             request.headers().get(ISSUER_HEADER).is_some_and(|value| trust.accepts_fingerprint(value.as_bytes()))

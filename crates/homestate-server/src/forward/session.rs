@@ -31,10 +31,10 @@ const RESTART_TIMEOUT: Duration = Duration::from_secs(20);
 /// Waits out an election rather than closing, because a new connection costs the device three round trips.
 pub(crate) async fn route_session(node: Arc<Node>, identity: DeviceIdentity, mut connection: Box<Connection>) {
     let shard = identity.household.shard;
-    let _ = connection.framed.queue(&Message::Addresses(node.get_address_list(identity.household)));
+    let _ = connection.framed.queue(&Message::Addresses(node.public_addresses.get_address_list(identity.household)));
     let mut search = LeaderSearch::new(&node, shard);
     while let Ok(leader) = search.find_next().await {
-        let trust = node.get_device_trust();
+        let trust = node.trust.get_device_trust();
         if connection.issuer_number != trust.issuer_number {
             break;
         }
@@ -48,7 +48,7 @@ pub(crate) async fn route_session(node: Arc<Node>, identity: DeviceIdentity, mut
                 () = wait_for_leader_change(&node, shard, leader) => None,
             };
             if let Some(upstream) = upstream {
-                if let Some(address) = node.get_public_address(leader.node) {
+                if let Some(address) = node.public_addresses.get_public_address(leader.node) {
                     let _ = connection.framed.queue(&Message::LeaderHint { address });
                 }
                 let upstream = Connection::from_node(&node, upstream, connection.issuer_number);

@@ -146,7 +146,7 @@ impl Driver {
         match command {
             // The issuer was replaced after the session's check, and possibly before this driver's start.
             Command::OpenSession { connection, .. }
-                if connection.issuer_number != self.node.get_device_trust().issuer_number =>
+                if connection.issuer_number != self.node.trust.get_device_trust().issuer_number =>
             {
                 crate::forward::restart_session(self.node.clone(), connection);
             }
@@ -161,7 +161,9 @@ impl Driver {
                 let sender = self.head_sender.get_or_insert_with(|| watch::Sender::new(self.host.get_head()));
                 let _ = reply.send(sender.subscribe());
             }
-            Command::SendAddresses => self.host.send_addresses(&io, &self.node.get_address_list(self.household)),
+            Command::SendAddresses => {
+                self.host.send_addresses(&io, &self.node.public_addresses.get_address_list(self.household))
+            }
             Command::Reevaluate => self.host.request_reevaluation(),
         }
     }

@@ -9,7 +9,11 @@ pub mod host;
 mod node_io;
 mod query_locks;
 
-use std::{collections::BTreeMap, sync::Arc, time::Instant};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use homestate_consensus::ShardId;
 use homestate_core::{
@@ -26,6 +30,9 @@ use tokio::sync::{
 use self::driver::Driver;
 use crate::{Node, NodeResult, connection::Connection};
 
+/// A changed directive reaches one active household per two worker threads in this time. With its
+/// devices' releases a household costs about 1.5 ms of CPU, so this uses about a third of the node.
+const PUSH_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_QUEUED_COMMANDS: usize = 1024;
 /// A device restarts its session within about 1 s of a leader change.
 const RECONNECT_TIMEOUT_MS: u64 = 2000;
@@ -132,6 +139,23 @@ impl Households {
         let shards = self.shards.lock();
         if let Some(sender) = shards.get(&household.shard).and_then(|shard| shard.drivers.get(&household)) {
             let _ = sender.try_send(Box::new(command));
+        }
+    }
+
+    /// Makes every active household check the directive and the clock, at a bounded rate.
+    pub async fn reevaluate_households(&self) {
+        self.notify_households(|| Command::Reevaluate).await;
+    }
+
+    /// Sends a command to every active household, at a bounded rate.
+    pub async fn notify_households(&self, build_command: impl Fn() -> Command) {
+        let batch_size = tokio::runtime::Handle::current().metrics().num_workers().div_ceil(2);
+        let mut ticks = tokio::time::interval(PUSH_INTERVAL);
+        // A tick is late when the runtime is busy with requests, so the push slows and never catches up.
+        ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        for households in self.list_active().chunks(batch_size) {
+            ticks.tick().await;
+            households.iter().for_each(|household| self.notify_active(*household, build_command()));
         }
     }
 

@@ -75,7 +75,7 @@ impl HostIo for NodeIo<'_> {
     }
 
     fn get_directive(&self) -> Option<Directive> {
-        self.node.get_directive()
+        self.node.settings.get_directive()
     }
 
     fn get_archive_progress(&self) -> ArchiveProgress {

@@ -35,7 +35,7 @@ impl OutboxAuthority for NodeAuthority {
                 request,
                 FinishEffect { .. } | ReleaseEffect { .. } | RenewAttempt { .. } | DeferEffect { .. }
             );
-            ensure!(is_outcome || matches!(request, GetOutbox) || !self.0.is_outbox_paused(), "the outbox is paused");
+            ensure!(is_outcome || matches!(request, GetOutbox) || !is_outbox_paused(&self.0), "the outbox is paused");
             let (operator, request) = (Principal::for_cloud(Role::Owner), Request::Contract(request));
             let response = match is_outcome {
                 true => self.0.submit_request(household, operator, request).await?,
@@ -58,7 +58,7 @@ impl OutboxAuthority for NodeAuthority {
             }
             // The pause may have been confirmed while the start record was committing.
             let is_start = !is_outcome && matches!(response, contract::Response::Effect(Started(_)));
-            ensure!(!is_start || !self.0.is_outbox_paused(), "the outbox is paused");
+            ensure!(!is_start || !is_outbox_paused(&self.0), "the outbox is paused");
             Ok(response)
         })
     }
@@ -75,8 +75,8 @@ impl OutboxAuthority for NodeAuthority {
         Box::pin(async move {
             let (mut led_shards, mut maps) =
                 (self.0.consensus.watch_led_shards(), self.0.consensus.watch_cluster_map());
-            let mut digests = self.0.settings_digest.subscribe();
-            while self.0.is_outbox_paused() && self.is_leader(household) {
+            let mut digests = self.0.settings.digest.subscribe();
+            while is_outbox_paused(&self.0) && self.is_leader(household) {
                 let change = tokio::select! {
                     change = led_shards.changed() => change,
                     change = maps.changed() => change,
@@ -126,7 +126,7 @@ pub(crate) async fn sweep_shards(node: Arc<Node>) {
     let (mut led_shards, mut maps) = (node.consensus.watch_led_shards(), node.consensus.watch_cluster_map());
     let mut swept_terms = BTreeMap::new();
     while node.outbox.has_targets() {
-        if node.is_outbox_paused() {
+        if is_outbox_paused(&node) {
             node.outbox.targets.values().for_each(Target::end_suspension);
         }
         let is_unswept = |(shard, term): &(u32, u64)| swept_terms.get(shard) != Some(term);
@@ -141,4 +141,9 @@ pub(crate) async fn sweep_shards(node: Arc<Node>) {
             tokio::time::sleep(SWEEP_INTERVAL).await;
         }
     }
+}
+
+/// Also true while this node's webhook targets are not the cluster's, so that it neither sends nor ends an effect.
+fn is_outbox_paused(node: &Node) -> bool {
+    node.settings.is_outbox_paused_by_operator() || node.settings.has_different_settings() || node.is_drill()
 }

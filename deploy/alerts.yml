@@ -51,11 +51,11 @@ groups:
         annotations:
           summary: "The p99 commit time is above 100 ms. Check disk syncs and the network between nodes."
       - alert: HomestateOverloaded
-        expr: rate(homestate_overload_refusals_total[5m]) > 0
+        expr: rate(homestate_overload_refusals_total[5m]) + rate(homestate_evicted_connections_total[5m]) > 0
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "The node has refused sessions for 10 minutes. Add nodes."
+          summary: "The node has refused or evicted sessions for 10 minutes. Add nodes."
       - alert: HomestateStorageErrors
         expr: increase(homestate_household_failures_total[5m]) > 0
         for: 0s

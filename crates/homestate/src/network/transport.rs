@@ -45,7 +45,7 @@ pub struct TcpDialer;
 impl Dialer for TcpDialer {
     fn dial<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<BoxedStream>> {
         let Some(url) = std::env::var_os(PROXY_VARIABLE).filter(|url| !url.is_empty()) else {
-            return self.dial_peer(address);
+            return Box::pin(async move { Ok(Box::new(homestate_net::connect_tcp(address).await?) as BoxedStream) });
         };
         Box::pin(async move {
             let build_error = |error| io::Error::other(ProxyRefusal(format!("{PROXY_VARIABLE} is invalid: {error}")));
@@ -54,7 +54,12 @@ impl Dialer for TcpDialer {
     }
 
     fn dial_peer<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<BoxedStream>> {
-        Box::pin(async move { Ok(Box::new(homestate_net::connect_tcp(address).await?) as BoxedStream) })
+        Box::pin(async move {
+            // A peer sends no heartbeats.
+            let stream = homestate_net::connect_tcp(address).await?;
+            homestate_net::enable_keepalive(&stream)?;
+            Ok(Box::new(stream) as BoxedStream)
+        })
     }
 
     fn get_timeout(&self) -> Duration {

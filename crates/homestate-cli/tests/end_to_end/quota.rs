@@ -55,11 +55,12 @@ fn write_past_the_quota_is_refused_and_deletes_make_room() {
     laptop.call(&["sync"]);
 
     let client = build_client(&fixture, 0, &fixture.household);
-    let build_put = |key: &str| json!({ "key": key, "value": "x".repeat(VALUE_BYTES), "request_id": key });
+    let build_put =
+        |key: &str| json!({ "key": key, "value": "x".repeat(VALUE_BYTES), "request_id": key, "overwrite": true });
     let (status, error) = client.fetch("POST", "put", build_put("first"));
     assert_eq!((status, &error["code"]), (507, &json!("quota_exceeded")), "{error}");
     client.post("put", build_put("photo/2"));
-    client.post("delete", json!({ "key": "photo/3" }));
+    client.post("delete", json!({ "key": "photo/3", "overwrite": true }));
     let written = client.post("put", build_put("first"));
     assert_eq!(client.post("put", build_put("first")), written);
     assert_eq!(client.fetch("POST", "put", build_put("second")).0, 507);

@@ -12,4 +12,4 @@ is incomplete, or causes another wrong answer.
 
 **Test.** `feed_lists_each_change_of_a_key_that_was_written_before_the_download_of_its_callers_commit` failed before.
 
-**Cost.** [A false conflict](../open-bugs/report-conflicts-with-own-action-write.md) is open again.
+**Cost.** [A false conflict](../write-before-the-download.md) is open again.

@@ -14,4 +14,4 @@ a superseded version comes first.
 
 **Test.** `peers_converge_on_a_write_that_precedes_the_download_of_its_callers_commit` failed before.
 
-**Cost.** [A false conflict](../open-bugs/report-conflicts-with-own-action-write.md) is open again.
+**Cost.** [A false conflict](../write-before-the-download.md) is open again.

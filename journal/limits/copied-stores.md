@@ -4,7 +4,5 @@ Copying a store does not change the original, and no replica learns of the copy 
 
 - **`fresh_from` cannot await a copy that has never synchronized.** Nor does it await an original that has been silent since the
   copy's first sync, or a store that is idle for 7.5 days: neither can be told from a deleted one, which would hold every later action.
-- **An offline cancellation on the original can be wrong.** If the copy has sent a held action and run it, the original's state is
-  the same as without a copy, where the cancellation of an unsent action must complete offline. The commit wins once they synchronize.
 - **A store without its guard cannot end a forgotten, unclaimed effect.** A deleted original and an offline one leave the same log, and the
   offline one must run the effect. Nor can the store run it, because a payload never leaves its device.

@@ -2,18 +2,11 @@
 
 In each case two histories leave the same stored data, and need different answers.
 
-- **The device of a guard.** A guard of fd4c218 has a random holder id, a directory and fingerprints. Once its store is gone, it may be of
-  this device's earlier restore or of another device. An action with the same request id and content is taken for committed, with the outcome
-  `unknown`, because the other choice repeats an effect.
 - **The period of an escrow spend of 0.1.0.** The counters prove a holder's last two periods. An older spend under a clock that was slow, and was
   corrected before those, looks like an earlier spend under a right clock. Counting every such spend would charge a household's whole
   history to one week.
 - **The peers that received a pending write of fd4c218.** A repair awaits every device, and cannot name a store. An original that has been silent since
   the upgrade is unknown to every replica, so its copy looks like the device's only store. Accepting no answer would need the removal of all other devices.
-- **The amounts of several lost commits of fd4c218.** Its guard has only their sum, and a report has no amount. They stay charged. A resubmission
-  has the amount, and is not used.
-- **Whether a guard is that of a copy.** A copy's guard starts at sequence 1, and a move adds a generation. A moved copy's then equals that of another
-  device's first store, whose actions an upgraded store that never replaced its holder must not take for its own.
 - **The donors of a transfer that fd4c218 spent.** Its guard has only the recipient's debt. Subtracting that from a write-off could free money
   that the written-off holder has spent, if another one was the donor.
 - **The commits that a store of fd4c218 had.** Its write is the same whether or not a peer, or the original of its copy, had given it a commit without a position.

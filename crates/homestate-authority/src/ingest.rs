@@ -3,6 +3,8 @@
 //! A saved write is never rejected. One that must not take effect silently gets a marker: a
 //! concurrent write by the authority, placed just before it, so that the item is in conflict.
 
+mod overwrites;
+
 use std::{cell::OnceCell, collections::hash_map::Entry};
 
 use bytes::Bytes;
@@ -21,6 +23,7 @@ use homestate_core::{
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use self::overwrites::UploadedOverwrites;
 use super::{
     markers::{Candidate, CopiedVersions, append_with_markers},
     overlay::Overlay,
@@ -136,6 +139,8 @@ pub(super) fn ingest_batch(
     let harmless_writes = repeated_writes.iter().filter(|write| write.is_harmless());
     let harmless_versions: FxHashSet<_> = harmless_writes.map(|write| write.version).collect();
     candidates.retain(|candidate| !harmless_versions.contains(&candidate.version));
+    let has_overwrites = system_keys.iter().any(|key| key.starts_with(contract::OVERWRITES_PREFIX));
+    let overwrites = has_overwrites.then(|| UploadedOverwrites::read(&batch, rules, &candidates)).transpose()?;
     let replaced_copies = find_copies(overlay, &batch)?;
     if !append_with_markers(overlay, batch, &candidates, copied_versions)? {
         return Ok(None);
@@ -158,6 +163,7 @@ pub(super) fn ingest_batch(
     if !replaced_copies.is_empty() {
         overlay.run_transaction(DeviceId::CLOUD, |overlay| retire_live_copies(overlay, replaced_copies))?;
     }
+    overwrites.map_or(Ok(()), |overwrites| overwrites.apply(overlay))?;
     reports.revert(overlay)?;
     system_keys.sort_unstable();
     system_keys.dedup();

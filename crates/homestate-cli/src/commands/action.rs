@@ -6,9 +6,8 @@ use anyhow::{Context, Result};
 use clap::Subcommand;
 use homestate_api::{
     Action, ActionList, ActionState, ActionStatus, CancelAction, ExplainAction, GetActionStatus, ListActions, Outcome,
-    RefundAction, Report, ReportOutcome, ShowPolicy, SubmitAction, parse_json,
+    RefundAction, Report, ReportOutcome, SubmitAction, parse_json,
 };
-use homestate_core::contract::Executor;
 
 use super::pages::{Page, print_pages};
 use crate::{
@@ -81,9 +80,6 @@ pub async fn run_command(command: ActionCommand, directory: &DirectoryArgs, is_j
         ActionCommand::Submit { file, offline, timeout, exec } => {
             let action: Action = read_json(&file, "action")?;
             let (target, command) = (open_target()?, exec.build_command(directory.get_path()));
-            if command.is_some() && lacks_executor(&target, &action).await? {
-                eprintln!("warning: --exec does not run, because the action has no \"executor\": \"device\"");
-            }
             let request = SubmitAction {
                 action,
                 offline,
@@ -118,12 +114,6 @@ pub async fn run_command(command: ActionCommand, directory: &DirectoryArgs, is_j
         ActionState::Refused => 4,
     };
     Ok(output)
-}
-
-/// Reports whether neither `action` nor its kind's policy names an executor.
-async fn lacks_executor(target: &Target, action: &Action) -> Result<bool> {
-    Ok(action.executor == Executor::Default
-        && target.call(ShowPolicy {}).await?.take_kind(&action.kind).is_none_or(|kind| kind.executor.is_none()))
 }
 
 impl Page for ActionList {

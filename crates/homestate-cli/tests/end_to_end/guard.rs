@@ -216,6 +216,12 @@ fn submit_timer(device: &Device, request_id: &str, payload: &str, options: &[&st
     device.submit_action(&action, &[&["--exec", "cat >> effects.jsonl"], options].concat()).expect_json(0);
 }
 
+fn expect_orphan_error(device: &Device, request_id: &str) {
+    let action = json!({"request_id": request_id, "kind": "set_timer", "executor": "device", "payload": "tea"});
+    device.submit_action(&action, &["--exec", "cat >> effects.jsonl"]).expect_error("names no device");
+    device.run(&["action", "status", request_id]).expect_error(request_id);
+}
+
 #[test]
 fn restore_repeats_no_effect_of_a_holder_that_an_earlier_release_created() {
     for (name, is_deleted) in [("phone", true), ("moved", true), ("copy", false)] {
@@ -229,6 +235,11 @@ fn restore_repeats_no_effect_of_a_holder_that_an_earlier_release_created() {
         }
         let restored = restore_backup(&fixture, name);
         for request_id in ["first", "second", "third"] {
+            if is_deleted && request_id != "third" {
+                expect_orphan_error(&restored, request_id);
+                restored.call(&["sync"]);
+                restored.call(&["action", "report", request_id, "--outcome=succeeded"]);
+            }
             submit_timer(&restored, request_id, "tea", &[]);
             restored.call(&["sync"]);
             assert_eq!(restored.call(&["action", "status", request_id])["state"], "committed");
@@ -265,7 +276,7 @@ fn downgrade_store(device: &Device) {
 }
 
 #[test]
-fn upgraded_original_tells_its_deleted_copy_from_a_deleted_device() {
+fn upgraded_original_asks_whose_action_the_guard_of_a_deleted_store_lists() {
     let fixture = Fixture::start();
     let [phone, tablet] = fixture.join_owners(["phone", "tablet"]);
     phone.set_up_contracts();
@@ -277,8 +288,10 @@ fn upgraded_original_tells_its_deleted_copy_from_a_deleted_device() {
     }
     downgrade_guards(&fixture);
     downgrade_store(&phone);
-    ["own", "foreign"].into_iter().for_each(|request_id| submit_timer(&phone, request_id, "tea", &[]));
-    assert_eq!(fixture.read_effects(), ["own", "foreign", "foreign"]);
+    ["own", "foreign"].into_iter().for_each(|request_id| expect_orphan_error(&phone, request_id));
+    phone.call(&["action", "report", "own", "--outcome=succeeded"]);
+    ["own", "renamed"].into_iter().for_each(|request_id| submit_timer(&phone, request_id, "tea", &[]));
+    assert_eq!(fixture.read_effects(), ["own", "foreign", "renamed"]);
 }
 
 #[test]

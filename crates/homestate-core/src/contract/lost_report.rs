@@ -2,12 +2,12 @@
 
 use super::{
     ActionId, ActionRecord, ActionStatus, Commit, Decision, Outcome, PreparedReport, get_record,
-    lost_spend::{LOST_SPEND_PREFIX, get_lost_charge},
+    lost_spend::{LOST_SPEND_PREFIX, UnknownSpends, get_lost_charge},
     outcome::{apply_credit, credit_action},
     write_record,
 };
 use crate::{
-    DeviceId, Principal, Result,
+    DeviceId, Error, Principal, Result,
     model::lost_report::{LOST_REPORT_PREFIX, find_reports, is_submitter_removed, list_reported_ids},
     request::Context,
     restore, system,
@@ -39,6 +39,13 @@ pub fn report_lost_commit(
     id: &ActionId,
     report: PreparedReport,
 ) -> Result<ActionStatus> {
+    if report.moves_money() && UnknownSpends::find(transaction, id)?.is_some() {
+        return Err(Error::InvalidInput(format!(
+            "a restore has lost the amount of action {:?}; submit the same action again, which runs nothing, and then \
+             repeat the report",
+            id.request_id
+        )));
+    }
     let record = read_reports(transaction, id)?;
     if record.get_commit().is_none_or(|commit| commit.charge.is_none()) {
         report.check_no_charge("this restored store knows no spend of the action, or has yet to synchronize")?;

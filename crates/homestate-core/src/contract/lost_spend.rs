@@ -6,7 +6,7 @@ use std::collections::{HashMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use super::{ActionId, ActionRecord, Charge, Fingerprint, Spend, find_records, has_lost_fingerprint};
+use super::{ActionId, ActionRecord, Charge, Fingerprint, Spend, Submission, find_records, has_lost_fingerprint};
 use crate::{
     DeviceId, Result,
     escrow::{ChargeFact, Funding, GuardState, HolderCounters, HolderId},
@@ -17,6 +17,7 @@ use crate::{
 };
 
 pub(super) const LOST_SPEND_PREFIX: &str = "\0lost-spend/";
+const UNKNOWN_SPENDS_PREFIX: &str = "\0unknown-spends/";
 /// With its counters, a guard of this many entries fits in 256 KiB. The oldest spends make room.
 const MAX_GUARD_ENTRIES: usize = 19_000;
 
@@ -29,6 +30,33 @@ struct GuardedSpend {
     amount: u64,
     /// The holder's counter after the spend.
     spent: u64,
+}
+
+/// Lost commits of which the guard has only the total amounts.
+#[derive(Serialize, Deserialize)]
+pub(super) struct UnknownSpends {
+    holder: HolderId,
+    commits: Vec<Fingerprint>,
+    /// For each budget, the part of the holder's counter that no known spend explains.
+    gaps: Vec<GuardedSpend>,
+}
+
+impl system::SystemValue for UnknownSpends {}
+
+impl UnknownSpends {
+    /// Returns the item that lists the commit `id`, with its key, unless the spend of that commit is known.
+    pub fn find(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<(String, Self)>> {
+        for item in view.list_items(&format!("{UNKNOWN_SPENDS_PREFIX}{}/", id.device), None, usize::MAX)? {
+            if let Some(unknown) = system::decode_item::<Self>(&item, |first, _| first)?
+                && Fingerprint::find(&unknown.commits, &id.request_id)
+                    .is_some_and(|lost| !lost.is_gate_commit(&id.request_id))
+                && get_lost_charge(view, id)?.is_none()
+            {
+                return Ok(Some((item.key, unknown)));
+            }
+        }
+        Ok(None)
+    }
 }
 
 fn hash_budget(name: &str) -> Result<[u8; 3]> {
@@ -85,21 +113,22 @@ impl GuardedSpends {
         Ok(())
     }
 
-    /// An earlier release guarded no spend. If only one lost commit lacks it, it is the part of the counters of `state` that
-    /// neither `logged` nor a later spend explains. Call it once the lost commits have their duplicate records.
+    /// 0.2.0 guarded no spend. If only one lost commit lacks it, it is the part of the counters of `state` that neither
+    /// `logged` nor a later spend explains. Otherwise the amounts are unknown until [`Self::record_resubmission`].
+    /// Call it once the lost commits have their duplicate records.
     pub fn infer_missing_spend(
         &mut self,
-        view: &mut dyn ItemView,
+        transaction: &mut dyn Transaction,
         (device, holder): (DeviceId, HolderId),
         state: &GuardState,
         logged: &HolderCounters,
     ) -> Result<()> {
-        let mut unknown = list_possible_commits(view, device, &state.commits)?;
-        unknown.retain(|lost| !self.0.contains_key(lost));
-        let ([commit], mut gaps) = (&unknown[..], Vec::new()) else { return Ok(()) };
-        if has_foreign_record(view, (device, holder), state)? {
+        let mut commits = list_possible_commits(transaction, device, &state.commits)?;
+        commits.retain(|lost| !self.0.contains_key(lost));
+        if commits.is_empty() {
             return Ok(());
         }
+        let (mut gaps, mut is_ambiguous) = (Vec::new(), has_foreign_record(transaction, (device, holder), state)?);
         for (budget, counters) in &state.counters.0 {
             let budget_hash = hash_budget(budget)?;
             let start = logged.0.get(budget).map_or(0, |counters| counters.spent);
@@ -111,15 +140,42 @@ impl GuardedSpends {
                 charge.spend.budget == *budget
                     && matches!(charge.funding, Funding::Share { holder: spender, spent } if spender == holder && spent > start)
             };
-            if list_charges(view)?.iter().any(is_in_gap) {
-                return Ok(());
-            }
+            is_ambiguous |= list_charges(transaction)?.iter().any(is_in_gap);
             gaps.extend((spent > start).then(|| GuardedSpend { budget_hash, amount: spent - start, spent }));
         }
-        if let [spend] = gaps[..] {
-            self.0.insert(*commit, spend);
+        match (&commits[..], &gaps[..]) {
+            (_, []) => {}
+            (&[commit], &[spend]) if !is_ambiguous => _ = self.0.insert(commit, spend),
+            _ => {
+                let key = format!("{UNKNOWN_SPENDS_PREFIX}{device}/{holder}/{}", state.sequence);
+                system::write_value(transaction, &key, &UnknownSpends { holder, commits, gaps })?;
+            }
         }
         Ok(())
+    }
+
+    /// Takes the spend of a lost commit of `device` from its resubmission, if that was unknown. Returns whether it was.
+    pub fn record_resubmission(
+        transaction: &mut dyn Transaction,
+        device: DeviceId,
+        submission: &Submission,
+    ) -> Result<bool> {
+        let id = ActionId::new(&submission.request_id, device);
+        let Some((key, mut unknown)) = UnknownSpends::find(transaction, &id)? else { return Ok(false) };
+        unknown.commits.retain(|commit| *commit != Fingerprint::new(submission));
+        if let Some(spend) = &submission.spend
+            && let budget_hash = hash_budget(&spend.budget)?
+            && let Some(gap) =
+                unknown.gaps.iter_mut().find(|gap| gap.budget_hash == budget_hash && gap.amount >= spend.amount)
+        {
+            let charge = Charge::new(spend.clone(), Funding::Share { holder: unknown.holder, spent: gap.spent });
+            (gap.amount, gap.spent) = (gap.amount - spend.amount, gap.spent - spend.amount);
+            system::write_value(transaction, &build_key(device, hash_request_id(&id.request_id)), &charge)?;
+        }
+        match unknown.commits.is_empty() || unknown.gaps.iter().all(|gap| gap.amount == 0) {
+            true => system::delete_value(transaction, &key).map(|()| true),
+            false => system::write_value(transaction, &key, &unknown).map(|()| true),
+        }
     }
 
     /// Writes the charge of each lost commit. Call it in the transaction that merges `state` into the log.

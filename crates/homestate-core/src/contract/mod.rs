@@ -11,6 +11,8 @@
 //! | `\0lost-report/<request id>\x01<device>` | device | the reports on such a commit |
 //! | `\0lost-spend/<device>/<hash>` | device | the [`Charge`] of such a commit |
 //! | `\0predecessors/<request id>\x01<device>` | device | the [`Predecessors`] of a held action |
+//! | `\0overwrites/<version>` | device | the [`Overwrites`] of a transaction |
+//! | `\0unknown-spends/<device>/...` | device | the lost commits whose amounts a guard lacks |
 //! | `\0copies/<device>/<holder>` | device | when that store of a copied device last synchronized |
 //! | `\0upgraded-store/<device>/<holder>` | device | that a store of an earlier release has synchronized under this one |
 //! | `\0reported/<request id>\x01<device>` | device | the writes of a commit that a cloud restore may have lost |
@@ -82,11 +84,12 @@ pub use crate::model::{
     ACTION_PREFIX, Action, ActionId, ActionRecord, ActionRecordV1, ActionState, ActionStatus, ActionWrite, Attempt,
     Cause, Charge, Commit, Consistency, ContentHash, ContestState, ContestedCause, Decision, Dispatch, Effect,
     EffectResult, EffectState, Event, Executor, Fingerprint, GRANT_PREFIX, GateReply, Hold, JsonText, KindPolicy,
-    MAX_RESULT_BYTES, OnUnavailable, Outbox, OutboxEntry, Outcome, POLICY_KEY, Permit, Policy, Predecessors, Process,
-    Reason, RepeatedTransaction, Report, Request, Response, Spend, StoredPolicy, Submission, SummaryPass, Transition,
-    WriteId, Writers, apply_transition, check_write_permission, get_kind_policy, get_lost_commit, get_policy,
-    get_record, get_record_or_hold, get_record_position, has_lost_fingerprint, is_same_content, list_actions,
-    list_policies, list_unrefused_actions, record_lost_commits, resolve_action, write_record,
+    MAX_OVERWRITES, MAX_RESULT_BYTES, OVERWRITES_PREFIX, OnUnavailable, Outbox, OutboxEntry, Outcome, Overwrites,
+    POLICY_KEY, Permit, Policy, Predecessors, Process, Reason, RepeatedTransaction, Report, Request, Response, Spend,
+    StoredPolicy, Submission, SummaryPass, Transition, WriteId, Writers, apply_transition, check_write_permission,
+    get_kind_policy, get_lost_commit, get_policy, get_record, get_record_or_hold, get_record_position,
+    has_lost_fingerprint, is_same_content, list_actions, list_policies, list_unrefused_actions, record_lost_commits,
+    resolve_action, write_record,
 };
 use crate::{
     DeviceId, Error, Result, Role, Version,

@@ -112,6 +112,10 @@ impl PreparedReport {
         self.apply_to_item(transaction, principal, (ACTION_PREFIX, id), record)
     }
 
+    pub(super) fn moves_money(&self) -> bool {
+        self.result.outcome.is_void() || self.result.charged.is_some_and(|charged| charged > 0)
+    }
+
     /// Fails with `cause` if the report states a positive charge.
     pub(super) fn check_no_charge(&self, cause: &str) -> Result<()> {
         match self.result.charged {

@@ -14,6 +14,7 @@ pub(crate) mod lifecycle;
 pub(crate) mod lost;
 pub(crate) mod lost_report;
 pub(crate) mod messages;
+mod overwrites;
 pub(crate) mod policy;
 pub(crate) mod predecessors;
 pub(crate) mod record;
@@ -35,6 +36,7 @@ pub use self::{
     lifecycle::{Charge, Commit, Decision, Hold, Transition},
     lost::{Fingerprint, get_lost_commit, has_lost_fingerprint, list_unrefused_actions, record_lost_commits},
     messages::{Attempt, Event, GateReply, Request, Response},
+    overwrites::{MAX_OVERWRITES, OVERWRITES_PREFIX, Overwrites},
     policy::{
         GRANT_PREFIX, KindPolicy, POLICY_KEY, Policy, StoredPolicy, Writers, check_write_permission, get_kind_policy,
         get_policy, list_policies,

@@ -27,6 +27,7 @@ use tokio::sync::{Notify, broadcast, watch};
 use super::{
     EffectCapacity, EffectHandler, RollbackGuard, StartedEffect,
     contested::Watches,
+    early_writes::EarlyWrites,
     effect_queue::AcceptedEffect,
     entry::{Entry, LocalTime},
     holder::{Debit, Holder},
@@ -53,6 +54,8 @@ pub(crate) struct ActionRuntime {
     /// Each such session holds a clone while its writes wait for the link.
     pub(super) upload_token: Arc<()>,
     pub(super) send_deadlines: SendDeadlines,
+    /// As of the last step.
+    pub(super) early_writes: Mutex<Arc<EarlyWrites>>,
     /// Notified when a session has something to send or an effect has started or ended.
     pub(super) changes: watch::Sender<()>,
     /// Notified when there are new [`Coordinator::started_effects`], or [`Coordinator::results`] that a step failed to store.
@@ -155,6 +158,7 @@ impl ActionRuntime {
             connection_token: Arc::new(()),
             upload_token: Arc::new(()),
             send_deadlines: SendDeadlines::default(),
+            early_writes: Mutex::default(),
             changes,
             effect_starts: Notify::new(),
             effect_runner: Once::new(),
@@ -313,6 +317,8 @@ impl Coordinator {
             step.holder.prepare_guard(step.transaction, &*store.actions.guard)?;
             Ok((value, step.output))
         })?;
+        let early_writes = EarlyWrites::collect(&state.entries);
+        *store.actions.early_writes.lock() = early_writes.into();
         if output.has_stored_results {
             self.results.clear();
         }

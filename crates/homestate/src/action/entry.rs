@@ -89,7 +89,7 @@ pub(super) enum Submitter {
 }
 
 impl Submitter {
-    fn from_transaction(transaction: &StoreTransaction<'_>) -> Option<Self> {
+    pub fn from_transaction(transaction: &StoreTransaction<'_>) -> Option<Self> {
         match transaction.has_caller() {
             true => transaction.get_caller_name_hash().map(|name_hash| Self::Named { name_hash }),
             false => Some(Self::Handle),

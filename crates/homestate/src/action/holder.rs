@@ -402,8 +402,8 @@ impl Holder {
         transaction: &mut StoreTransaction<'_>,
         submission: &Submission,
     ) -> Result<bool> {
-        self.related_guards.match_orphans(transaction, submission)?;
-        Ok(contains_cancellation(self.related_guards.read_commits(transaction.get_store())?, submission))
+        Ok(contains_cancellation(self.related_guards.read_commits(transaction.get_store())?, submission)
+            || self.related_guards.has_orphan_entry(transaction, submission, Fingerprint::for_cancellation)?)
     }
 
     /// Reports whether the guard has `fingerprint`, or had it at a restore.

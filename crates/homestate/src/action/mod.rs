@@ -33,6 +33,7 @@ mod clock_history;
 mod contested;
 mod coordinator;
 mod download_count;
+mod early_writes;
 mod effect_queue;
 mod entry;
 mod guard;
@@ -66,7 +67,8 @@ pub use homestate_core::{
 };
 
 pub(crate) use self::{
-    coordinator::ActionRuntime, entry::count_held_actions, session::ActionSession, version_1::migrate_actions,
+    coordinator::ActionRuntime, early_writes::declare_overwrites, entry::count_held_actions, session::ActionSession,
+    version_1::migrate_actions,
 };
 pub use self::{
     guard::{FileGuard, GuardStatus, GuardWrite, MemoryGuard, RollbackGuard, UnavailableGuard},

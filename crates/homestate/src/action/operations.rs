@@ -132,6 +132,9 @@ impl Store {
         self.actions.lock().run_step(self, |step, entries| {
             caller.into_iter().for_each(|caller| step.transaction.set_caller(caller));
             let request_id = strip_own_device(step, entries, request_id)?;
+            if find_entry(entries, request_id).is_none() {
+                step.holder.related_guards.adopt_orphan_commit(step.transaction, request_id)?;
+            }
             let is_lost = find_entry(entries, request_id).is_none() && is_lost_commit(step, request_id)?;
             if is_lost
                 && step.holder.awaits_record(step.transaction, &ActionId::new(request_id, step.principal.device))?
@@ -161,6 +164,7 @@ impl Store {
                     contract::report_lost_commit(step.transaction, step.principal, &id, prepared)?
                 }
             };
+            super::declare_overwrites(step.transaction, report.writes.iter().map(|write| write.key.as_str()))?;
             step.output.statuses.push(status.clone());
             Ok(status)
         })

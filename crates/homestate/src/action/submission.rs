@@ -6,7 +6,7 @@ use homestate_core::{
     Cursor,
     contract::{
         self, Action, ActionId, ActionRecord, ActionState, ActionStatus, Cause, Commit, Decision, Executor,
-        Fingerprint, LocalDecision, OnUnavailable, Predecessors, Reason, Submission, WATCH_DURATION_MS,
+        Fingerprint, GuardedSpends, LocalDecision, OnUnavailable, Predecessors, Reason, Submission, WATCH_DURATION_MS,
     },
     delegation::Delegation,
     escrow,
@@ -40,6 +40,8 @@ enum Evaluation {
     Recorded(Box<Submission>, Box<ActionRecord>),
     /// As `Known`. The gate waits, but a restore has removed the entry through which this store gets the permit.
     Untracked(Box<Submission>, Box<ActionStatus>),
+    /// As `Known`. A restore has lost the record of its commit.
+    LostCommit(Box<Submission>),
     /// Only the guard shows that the device has refused the action.
     LostRefusal(Box<Submission>, Cause),
     New(Box<Submission>, LocalDecision),
@@ -65,6 +67,13 @@ impl Store {
         self.actions.lock().run_query(self, |step, entries| {
             let (submission, decision) = match evaluate_action(step, entries, action)? {
                 Evaluation::Known(status) | Evaluation::Untracked(_, status) => return Ok(*status),
+                Evaluation::LostCommit(_) => {
+                    return read_lost_status(
+                        step,
+                        &ActionId::new(&action.request_id, step.principal.device),
+                        &action.kind,
+                    );
+                }
                 Evaluation::Recorded(_, record) => {
                     return Ok(record.get_status(&ActionId::new(&action.request_id, step.principal.device)));
                 }
@@ -133,10 +142,15 @@ impl Store {
             caller.into_iter().for_each(|caller| step.transaction.set_caller(caller));
             step.holder.related_guards.lock_index(self)?;
             let evaluation = evaluate_action(step, entries, action)?;
-            step.holder.related_guards.record_orphan_entries(step.transaction)?;
             step.transaction.record_action_writes(action)?;
             let (mut submission, decision) = match evaluation {
                 Evaluation::Known(status) => return Ok(*status),
+                Evaluation::LostCommit(submission) => {
+                    let id = ActionId::new(&action.request_id, step.principal.device);
+                    step.output.needs_session |=
+                        GuardedSpends::record_resubmission(step.transaction, id.device, &submission)?;
+                    return read_lost_status(step, &id, &action.kind);
+                }
                 Evaluation::Recorded(submission, record) => {
                     return resubmit_action(step, entries, &submission, *record);
                 }
@@ -221,6 +235,10 @@ impl Store {
                         step.transaction.begin_delegated_writes(&delegation, keys)?;
                     }
                     let record = contract::commit_locally(step.transaction, &context, &submission, class)?;
+                    super::declare_overwrites(
+                        step.transaction,
+                        submission.writes.iter().map(|write| write.key.as_str()),
+                    )?;
                     step.holder.add_commit(Fingerprint::new(&submission));
                     step.holder.spends.add_spend(Fingerprint::new(&submission), &record)?;
                     step.watches.add_action(step.transaction, &submission, &record, step.now)?;
@@ -323,9 +341,6 @@ fn evaluate_action(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) 
             Evaluation::Recorded(submission.into(), record.into())
         });
     }
-    let get_lost_status =
-        |step: &mut Step<'_, '_>| Ok(Evaluation::Known(read_lost_status(step, &id, &action.kind)?.into()));
-    step.holder.related_guards.match_orphans(step.transaction, &submission)?;
     let lost_commit = step.holder.find_lost_commit(step.transaction, &id)?;
     if let Some(lost) = lost_commit {
         if lost != Fingerprint::for_gate_commit(&submission) && lost != Fingerprint::new(&submission) {
@@ -333,12 +348,15 @@ fn evaluate_action(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) 
         }
         // Otherwise the store holds the action, and its next sync usually delivers the gate's record.
         if !step.holder.awaits_record(step.transaction, &id)? {
-            return get_lost_status(step);
+            return Ok(Evaluation::LostCommit(submission.into()));
         }
     }
     if let Some(reason) = step.holder.find_lost_refusal(step.transaction, id.device, &submission)? {
         let cause = Cause::new(reason, "the device refused the action before its store was restored or repaired");
         return Ok(Evaluation::LostRefusal(submission.into(), cause));
+    }
+    if lost_commit.is_none() {
+        step.holder.related_guards.check_orphans(step.transaction, &submission)?;
     }
     let decision = if step.is_removed()? {
         LocalDecision::Refuse(contract::build_removal_cause())
@@ -358,7 +376,7 @@ fn evaluate_action(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) 
         contract::evaluate_locally(step.transaction, &context, &submission)?
     };
     if lost_commit.is_some() && matches!(decision, LocalDecision::Refuse(_)) {
-        return get_lost_status(step);
+        return Ok(Evaluation::LostCommit(submission.into()));
     }
     Ok(Evaluation::New(submission.into(), decision))
 }

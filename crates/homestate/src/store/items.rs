@@ -163,7 +163,9 @@ impl StoreTransaction<'_> {
                 let prepared = this.prepare_write(write)?;
                 this.add_permitted_write(prepared)
             });
-            versions.collect()
+            let versions = versions.collect::<Result<_>>()?;
+            let keys = writes.iter().filter(|write| write.replaces.is_none()).map(|write| write.key.as_str());
+            crate::action::declare_overwrites(this, keys).map(|()| versions)
         })
     }
 

@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use homestate::{
-    Caller, Write,
-    action::{Action, ActionWrite, Executor, Reason},
+    Caller, Store, Write,
+    action::{Action, ActionWrite, Executor, Outcome, Reason, Report},
     core::{
         token::{Coverage, ReadToken},
         view::ItemView,
@@ -244,7 +244,6 @@ fn replicas_converge_if_a_restore_loses_a_commit_whose_key_was_written_before_it
     }
 }
 
-/// The change feed of fd4c218 neither lists a retirement nor resets for one.
 #[test]
 fn feed_lists_each_change_of_a_key_that_was_written_before_the_download_of_its_callers_commit() {
     for write in [Write::put(KEY, "booked"), Write::delete(KEY)] {
@@ -258,6 +257,83 @@ fn feed_lists_each_change_of_a_key_that_was_written_before_the_download_of_its_c
         let mirrored_versions = get_versions(&world);
         (0..2).for_each(|_| world.sync_all());
         let page = world.get_store(LAPTOP).read_changes(&token, 100).unwrap();
-        assert_eq!(page.changes.is_empty(), get_versions(&world) == mirrored_versions, "{page:?}");
+        assert_eq!(page.changes.is_empty() && !page.is_reset, get_versions(&world) == mirrored_versions, "{page:?}");
     }
+}
+
+#[test]
+fn write_that_precedes_the_download_of_its_callers_commit_replaces_that_commits_write() {
+    type WriteKey = fn(&Store);
+    let cases: [(WriteKey, &[&str]); 8] = [
+        (|store| _ = store.put(KEY, "booked").unwrap(), &["booked"]),
+        (|store| ["paid", "booked"].into_iter().for_each(|value| _ = store.put(KEY, value).unwrap()), &["booked"]),
+        (|store| _ = store.delete(KEY).unwrap(), &[]),
+        (|store| _ = store.import(&br#"{"key": "timer/oven", "value": "booked"}"#[..]).unwrap(), &["booked"]),
+        (
+            |store| _ = store.submit_action(Action { kind: "timer".into(), ..build_write_action("booked") }).unwrap(),
+            &["booked"],
+        ),
+        (
+            |store| {
+                let report = Report { writes: build_write_action("booked").writes, ..Outcome::Succeeded.into() };
+                store.report_outcome("booking", report).unwrap();
+            },
+            &["booked"],
+        ),
+        (
+            |store| {
+                let replaces = Some(store.get(KEY).unwrap().token);
+                store.save_transaction(&[Write { replaces, ..Write::put(KEY, "token") }]).unwrap();
+            },
+            &["booking", "token"],
+        ),
+        (
+            |store| {
+                let caller = Arc::new(Caller::with_name(b"other", 16));
+                store.import_as(Some(caller), &br#"{"key": "timer/oven", "value": "other"}"#[..]).unwrap();
+            },
+            &["booking", "other"],
+        ),
+    ];
+    for ((write_key, expected), restarts) in cases.into_iter().flat_map(|case| [(case, false), (case, true)]) {
+        let mut world = World::create();
+        world.get_store(PHONE).put(KEY, "planned").unwrap();
+        commit_ahead_of_download(&mut world);
+        world.sync(LAPTOP);
+        restarts.then(|| world.restart_device(PHONE));
+        write_key(world.get_store(PHONE));
+        restarts.then(|| world.restart_device(PHONE));
+        world.sync(PHONE);
+        world.get_store(PHONE).compact().unwrap();
+        world.sync_peers(PHONE, LAPTOP);
+        for index in [PHONE, LAPTOP] {
+            assert_eq!(world.get_store(index).get(KEY).unwrap().item.versions.len(), expected.len());
+        }
+        assert_eq!(get_sorted_values(&mut world), expected);
+        assert_eq!(count_versions(&mut world), [expected.len(); 3]);
+    }
+}
+
+#[test]
+fn forbidden_write_that_precedes_the_download_keeps_its_callers_commit() {
+    for write in [Write::put(KEY, "forbidden"), Write::delete(KEY)] {
+        let mut world = World::create();
+        commit_ahead_of_download(&mut world);
+        world.get_store(PHONE).save_transaction(&[write]).unwrap();
+        world.set_policy(r#"{"writers": {"timer/": {"members": ["nobody"]}}}"#);
+        assert!(get_sorted_values(&mut world).contains(&"booking".to_owned()));
+    }
+}
+
+#[test]
+fn write_that_precedes_the_download_replaces_the_commit_when_a_peer_relays_its_successor() {
+    let mut world = World::create();
+    commit_ahead_of_download(&mut world);
+    world.get_store(PHONE).put(KEY, "booked").unwrap();
+    world.sync_peers(PHONE, WATCH);
+    world.get_store(WATCH).put(KEY, "paid").unwrap();
+    world.sync(WATCH);
+    assert_eq!(world.log.get_item(KEY).unwrap().versions.len(), 1);
+    assert_eq!(get_sorted_values(&mut world), ["paid"]);
+    assert_eq!(world.log.list_items("\0overwrites/", None, 1).unwrap(), []);
 }

@@ -15,7 +15,7 @@ use super::{
     GuardLocation, GuardWrite, RollbackGuard,
     unindexed::{Orphan, UnindexedHolders},
 };
-use crate::{Result, Store, StoreTransaction};
+use crate::{Error, Result, Store, StoreTransaction};
 
 /// Exists in a store that has replaced its holder, or is from an earlier release. No other holder can be missing from the index.
 const FIRST_HOLDER_DOCUMENT_NAME: &str = "first_holder";
@@ -29,8 +29,6 @@ pub(in crate::action) struct RelatedGuards {
     /// What the other guards list, once the current step has read them.
     commits: Option<Vec<Fingerprint>>,
     orphans: Vec<Orphan>,
-    /// What the guards of `orphans` list for the submission of the current step.
-    orphan_entries: Vec<Fingerprint>,
     /// It is never called, and only holds the lock of the index.
     index_lock: Option<GuardWrite>,
 }
@@ -76,47 +74,70 @@ impl RelatedGuards {
                 }
             }
             orphans = unindexed.orphans;
-            orphans.retain(|orphan| first_holder != holder || orphan.may_be_successor);
         }
-        Ok(Self { holder, locations, commits: None, orphans, orphan_entries: Vec::new(), index_lock: None })
+        Ok(Self { holder, locations, commits: None, orphans, index_lock: None })
     }
 
     /// Call it before each step, because the other stores may be in use.
     pub fn clear_cache(&mut self) {
         self.commits = None;
-        self.orphan_entries.clear();
     }
 
     pub fn read_commits(&mut self, store: &Store) -> Result<impl Iterator<Item = &Fingerprint> + Clone + use<'_>> {
         if self.commits.is_none() {
             self.commits = Some(self.collect_commits(store, &self.list_holders(store)?)?);
         }
-        Ok(self.commits.iter().flatten().chain(&self.orphan_entries))
+        Ok(self.commits.iter().flatten())
     }
 
-    /// Adds the orphans' entries with the request id and the content of `submission` to [`Self::read_commits`], unless the
-    /// log shows them to be another device's.
-    pub fn match_orphans(&mut self, transaction: &mut StoreTransaction<'_>, submission: &Submission) -> Result<()> {
+    /// Reports whether an orphan lists `build_entry` of `submission`, and the log does not show that to be another device's.
+    pub fn has_orphan_entry(
+        &self,
+        transaction: &mut StoreTransaction<'_>,
+        submission: &Submission,
+        build_entry: fn(&Submission) -> Fingerprint,
+    ) -> Result<bool> {
+        let find_entry = |orphan: &Orphan| orphan.entries.get(&build_entry(submission)).copied();
+        Ok(self.find_orphan_entry(transaction, &submission.request_id, find_entry)?.is_some())
+    }
+
+    fn find_orphan_entry(
+        &self,
+        transaction: &mut StoreTransaction<'_>,
+        request_id: &str,
+        find_entry: impl Fn(&Orphan) -> Option<Fingerprint>,
+    ) -> Result<Option<Fingerprint>> {
         for orphan in &self.orphans {
-            let entries = [Fingerprint::new, Fingerprint::for_cancellation, Fingerprint::for_request];
-            for entry in entries.map(|build_entry| build_entry(submission)) {
-                if orphan.entries.contains(&entry)
-                    && !has_record_of_holder(transaction, &submission.request_id, orphan.holder)?
-                {
-                    self.orphan_entries.push(entry);
-                }
+            if let Some(entry) = find_entry(orphan)
+                && !has_record_of_holder(transaction, request_id, orphan.holder)?
+            {
+                return Ok(Some(entry));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Fails if an orphan lists the new action `submission`, because nothing shows whether that was this device's.
+    pub fn check_orphans(&self, transaction: &mut StoreTransaction<'_>, submission: &Submission) -> Result<()> {
+        for build_entry in [Fingerprint::new, Fingerprint::for_cancellation, Fingerprint::for_request] {
+            if self.has_orphan_entry(transaction, submission, build_entry)? {
+                return Err(Error::from_invalid_input(format!(
+                    "a deleted store of an earlier release has submitted action {:?} with this content, and its rollback \
+                     guard names no device; if this device has run the action, report its outcome, and otherwise submit \
+                     it with a new request id",
+                    submission.request_id
+                )));
             }
         }
         Ok(())
     }
 
-    /// Writes the duplicate records of what [`Self::match_orphans`] has found, so that a lookup by request id finds it too.
-    pub fn record_orphan_entries(&self, transaction: &mut StoreTransaction<'_>) -> Result<()> {
-        if !self.orphan_entries.is_empty() {
-            let device = transaction.get_store().get_principal().device;
-            contract::record_lost_commits(transaction, device, &self.orphan_entries)?;
-        }
-        Ok(())
+    /// Takes an orphan's commit of `request_id` for this device's, as a report on it states.
+    pub fn adopt_orphan_commit(&self, transaction: &mut StoreTransaction<'_>, request_id: &str) -> Result<()> {
+        let find_commit = |orphan: &Orphan| Fingerprint::find(&orphan.entries, request_id);
+        let Some(commit) = self.find_orphan_entry(transaction, request_id, find_commit)? else { return Ok(()) };
+        let device = transaction.get_store().get_principal().device;
+        Ok(contract::record_lost_commits(transaction, device, [&commit])?)
     }
 
     /// Keeps the device's other stores from deciding an action until [`Self::unlock_index`].

@@ -21,8 +21,6 @@ use crate::{Store, store::find_store_device};
 pub(super) struct Orphan {
     pub holder: HolderId,
     pub entries: HashSet<Fingerprint>,
-    /// Otherwise it is of a device's first holder, or its store was moved.
-    pub may_be_successor: bool,
 }
 
 #[derive(Default)]
@@ -41,22 +39,14 @@ impl UnindexedHolders {
         for entry in directories.flatten().flatten() {
             let holder = entry.file_name().to_str().and_then(parse_holder);
             let Some(holder) = holder.filter(|holder| *holder != own_holder) else { continue };
-            let Some(Slot { generation, directory: Some(bytes), state, .. }) = read_earlier_slot(&entry.path()) else {
+            let Some(Slot { directory: Some(bytes), state, .. }) = read_earlier_slot(&entry.path()) else {
                 continue;
             };
             let directory = Path::new(OsStr::from_bytes(&bytes));
             match find_store_device(directory).filter(|_| Some(directory) != own_directory.as_deref()) {
                 Some(device) if device == store.get_principal().device => holders.copies.push(holder),
                 Some(_) => {}
-                None => {
-                    // A guard starts at generation 2, with the sequence 0, or 1 if it replaces another.
-                    let may_be_successor = generation.saturating_sub(2) < state.sequence;
-                    holders.orphans.push(Orphan {
-                        holder,
-                        entries: HashSet::from_iter(state.commits),
-                        may_be_successor,
-                    });
-                }
+                None => holders.orphans.push(Orphan { holder, entries: HashSet::from_iter(state.commits) }),
             }
         }
         holders

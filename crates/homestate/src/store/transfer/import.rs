@@ -118,6 +118,6 @@ impl ItemImport {
             transaction.add_permitted_write(PreparedWrite { key: self.key.clone(), value, basis })?;
             summary.write_count += 1;
         }
-        Ok(())
+        crate::action::declare_overwrites(transaction, [self.key.as_str()])
     }
 }

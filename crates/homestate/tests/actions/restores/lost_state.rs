@@ -215,7 +215,7 @@ fn remove_guarded_spends(world: &mut World) {
 
 #[test]
 fn only_lost_commit_without_an_amount_has_the_rest_of_the_counter() {
-    for (has_later_spend, is_ambiguous, expected_spent) in [(false, false, 20), (true, false, 60), (false, true, 120)] {
+    for (has_later_spend, is_ambiguous, expected_spent) in [(false, false, 20), (true, false, 60), (false, true, 20)] {
         let mut world = World::create_with_shares([0, 0, 300]);
         world.effect_outcome = Some(Outcome::Unknown);
         let backup = world.take_backup(WATCH);
@@ -233,6 +233,16 @@ fn only_lost_commit_without_an_amount_has_the_rest_of_the_counter() {
         }
         world.reopen_device(WATCH, Some(&backup));
         world.sync(WATCH);
+        if is_ambiguous {
+            let error = world.get_store(WATCH).report_outcome("milk", Outcome::Failed.into()).unwrap_err();
+            assert!(error.to_string().contains("submit the same action again"), "{error}");
+            assert_eq!(
+                (world.get_status(WATCH, "milk").outcome, world.get_budget().spent),
+                (Some(Outcome::Unknown), 120)
+            );
+            let status = world.submit(WATCH, Action { executor: Executor::Device, ..build_purchase("milk", 100) });
+            assert_eq!((status.charged, world.effects.len()), (Some(100), 1));
+        }
         world.get_store(WATCH).report_outcome("milk", Outcome::Failed.into()).unwrap();
         world.sync(WATCH);
         assert_eq!(world.get_budget().spent, expected_spent);
@@ -253,6 +263,9 @@ fn lost_commit_does_not_get_the_spend_of_one_that_a_copy_has_repeated() {
         assert_committed(&world.submit_and_sync(copy, build_purchase("milk", 100)));
         world.reopen_device(WATCH, Some(&backup));
         world.sync(WATCH);
+        if is_earlier_release {
+            world.submit(WATCH, Action { executor: Executor::Device, ..Action::new("tea", "timer") });
+        }
         world.get_store(WATCH).report_outcome("tea", Outcome::Failed.into()).unwrap();
         world.sync(WATCH);
         assert_eq!(world.get_budget().spent, 200);

@@ -1,0 +1,72 @@
+//! The writes of this store's actions that the gate has committed ahead of the download. See [`Overwrites`].
+
+use std::sync::Arc;
+
+use homestate_core::{
+    Version,
+    contract::{MAX_OVERWRITES, Overwrites, is_same_content},
+    view::ItemView,
+};
+use rustc_hash::FxHashMap;
+
+use super::{
+    entry::{Entry, Submitter},
+    phase::Phase,
+};
+use crate::{Result, StoreTransaction};
+
+/// Per write. Each of a caller's commits supersedes the earlier ones, unless the gate has reordered them.
+const MAX_OVERWRITTEN_COMMITS: usize = 16;
+
+struct EarlyWrite {
+    version: Version,
+    request_id: Arc<str>,
+    submitter: Option<Submitter>,
+}
+
+/// By key, in order of submission. A write reads it without the actions' lock.
+#[derive(Default)]
+pub(super) struct EarlyWrites(FxHashMap<String, Vec<EarlyWrite>>);
+
+impl EarlyWrites {
+    pub fn collect(entries: &[Entry]) -> Self {
+        let mut early_writes = Self::default();
+        for Entry { submission, submitter, progress, .. } in entries {
+            if let Phase::Decided { record, is_replicated: false, .. } = &progress.phase
+                && let Some(commit) = record.get_commit().filter(|commit| commit.writes.is_some())
+                && is_same_content(&record.content_hash, &submission.content_hash)
+            {
+                let request_id = Arc::<str>::from(submission.request_id.as_str());
+                for (write, version) in submission.writes.iter().zip(commit.get_write_versions()) {
+                    let early = EarlyWrite { version, request_id: request_id.clone(), submitter: *submitter };
+                    early_writes.0.entry(write.key.clone()).or_default().push(early);
+                }
+            }
+        }
+        early_writes
+    }
+}
+
+/// Call it after the caller of `transaction` has written `keys` without tokens, in the same local transaction.
+pub(crate) fn declare_overwrites<'a>(
+    transaction: &mut StoreTransaction<'_>,
+    keys: impl IntoIterator<Item = &'a str>,
+) -> Result<()> {
+    let early_writes = transaction.get_store().actions.early_writes.lock().clone();
+    if early_writes.0.is_empty() {
+        return Ok(());
+    }
+    let (caller, mut overwrites) = (Submitter::from_transaction(transaction), Overwrites::default());
+    for key in keys {
+        for early in early_writes.0.get(key).into_iter().flatten().rev().take(MAX_OVERWRITTEN_COMMITS) {
+            if overwrites.0.len() < MAX_OVERWRITES
+                && early.version.sequence > transaction.get_highest_sequence(early.version.actor)?
+                && ((caller.is_some() && early.submitter == caller)
+                    || transaction.is_own_action(key, &early.request_id)?)
+            {
+                overwrites.0.push((key.to_owned(), early.version));
+            }
+        }
+    }
+    Ok(overwrites.store(transaction)?)
+}

@@ -1,0 +1,31 @@
+# Telling a restored guard from the real one
+
+**Problem.** Restoring a tar of the home directory rolled back store and guard together. One request id ran twice, and 120.00
+was spent against a limit of 100.00. The docs said to exclude the directory from backups, which is no fix.
+
+| Option | Result |
+|---|---|
+| Record the inode | ext4 gives an unlinked file's number to the next file, as `tar x` does. FAT assigns numbers at each mount |
+| Record the birth time | Chosen, with the inode where there is none and on Apple's systems, where a copy can preserve it. Alone it misses `cp -a` and `rsync --inplace`, which write into the existing file |
+| Record the change time | It sees those, but also `chown -R` and SELinux labels at a container's start, and `cp -al`. Each would strand a share |
+| Replace the file at each write | A second disk sync for each spend |
+| Rename the file before each write, with no sync | Chosen. The name in a backup no longer exists, so any restore creates a new file |
+
+The rename gained more than was expected: a restore over the directory leaves the real guard beside the old one, so the store
+counts as merely restored, keeps its share and repeats nothing. The first design only detected the case, with a second file.
+
+**Remains.** A snapshot of the file system keeps every attribute. A guard of 0.3.0 has no recorded identity, and is adopted: a birth
+time after its modification time would show a copy, but would strand the share of whoever copied the files for the upgrade. A power
+loss can undo the last renames, so an in-place restore of a backup from just before it goes unseen.
+
+## Releases and transfers
+
+With the order store, guard, a crash followed by a sync without the guard uploaded a debit that a restore then undid: 2,000 was spent of 1,000.
+
+| Option | Result |
+|---|---|
+| Advance the guard first | After a plain kill the store counted as restored |
+| Compute the debit in a transaction that is rolled back | Built and undone: each rollback makes the store take a new actor |
+| A local intent, the guard, then the counters | Chosen. Still three disk syncs for a transfer; a gated spend that brings its release has two more |
+
+A spend keeps the order store, guard, because its intent would have to replay the action's writes after other writes.

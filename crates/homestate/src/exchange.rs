@@ -5,27 +5,23 @@
 //! store transaction, so any number of them costs one disk sync, and nothing that it returns is
 //! visible to the other side before it is durable.
 
-mod admission;
 mod comparison;
+mod pings;
+mod repair;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
+use homestate_core as core;
 use homestate_core::{
-    self as core, DeviceId, Knowledge, Position, membership,
+    DeviceId, Position, membership,
     request::{Request, Response},
-    sync::{self, Session, SessionKind, Statistics},
+    sync::{self, Session, SessionConfig, SessionKind, Statistics},
     wire::{CloseReason, Message, Welcome},
 };
 use tokio::sync::watch;
 
-use self::comparison::Comparison;
+use self::{comparison::Comparison, pings::Pings, repair::RepairSession};
 use crate::{BootTime, Error, Result, Store, StoreTransaction, action::ActionSession, partial_messages};
-
-/// A requested sync sends at most this many pings for what the actions did meanwhile, so that it
-/// ends even while the application keeps submitting.
-const MAX_SYNC_PINGS: u32 = 16;
-/// Only a ping resets the copy's staleness, so even a connection that is never silent sends one.
-const MAX_PING_INTERVAL_MS: u64 = 300_000;
 
 /// What a step reports to its driver.
 #[derive(Clone, Debug, PartialEq)]
@@ -85,39 +81,41 @@ enum Counterpart {
     Peer(DeviceId),
 }
 
+impl Counterpart {
+    fn get_actions(&self) -> Option<&ActionSession> {
+        match self {
+            Self::Cloud(actions) => actions.as_deref(),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum ConnectionState {
+    /// No step has been applied, so the session lacks what an interrupted one left in the store.
+    New,
+    AwaitingWelcome,
+    Welcomed,
+    Synchronized,
+}
+
 /// The protocol logic of one connection. Its driver moves the messages and calls [`Self::run_step`].
 #[derive(Debug)]
 pub struct Exchange {
     session: Session,
+    /// Passed to `session` at the first step.
+    config: SessionConfig,
     counterpart: Counterpart,
+    /// It never moves back.
+    state: ConnectionState,
     /// From the peer's `Hello`.
     peer_holder: Option<core::escrow::HolderId>,
     /// When `Hello` was built.
     started_at: Option<BootTime>,
-    /// The session has been given what an interrupted one left in the store.
-    is_restored: bool,
-    /// How often the store had been rebuilt at the first step.
-    rebuild_count: u64,
-    /// Present while the store's rebuild waits for the other side's answer. See [`admission`].
-    admission: Option<Box<admission::Admission>>,
-    /// Present while salvaged writes may wait. See [`Store::finish_repair`].
-    repair_knowledge: Option<Knowledge>,
+    repair: RepairSession,
     comparison: Comparison,
-    is_welcomed: bool,
-    is_synchronized: bool,
+    pings: Pings,
     caller_request_ids: BTreeSet<u64>,
-    /// When each unanswered ping was queued.
-    ping_times: BTreeMap<u64, BootTime>,
-    is_sync_requested: bool,
-    /// The ping whose answer the requested sync waits for.
-    sync_ping_id: Option<u64>,
-    needs_sync_ping: bool,
-    needs_probe: bool,
-    last_ping_at: Option<BootTime>,
-    sync_ping_count: u32,
-    /// The actions' revision after the last step, and when the requested sync began.
-    action_revision: Option<u64>,
-    sync_revision: Option<u64>,
     /// The store's download count, if this step has raised it.
     download_count: Option<u64>,
 }
@@ -125,42 +123,35 @@ pub struct Exchange {
 impl Exchange {
     /// A store has at most one such exchange at a time.
     pub fn for_cloud() -> Self {
-        Self::new(Session::new(SessionKind::Cloud), Counterpart::Cloud(None))
+        Self::new(Counterpart::Cloud(None))
     }
 
     /// A second connection to the cloud. See [`Self::activate`].
     pub fn for_standby_cloud() -> Self {
-        Self::new(Session::new(SessionKind::Cloud), Counterpart::StandbyCloud)
+        Self::new(Counterpart::StandbyCloud)
     }
 
     /// `peer` is the authenticated device at the other end.
     pub fn for_peer(peer: DeviceId) -> Self {
-        Self::new(Session::for_peer(peer), Counterpart::Peer(peer))
+        Self::new(Counterpart::Peer(peer))
     }
 
-    fn new(session: Session, counterpart: Counterpart) -> Self {
+    fn new(counterpart: Counterpart) -> Self {
+        let (session, kind) = match counterpart {
+            Counterpart::Peer(peer) => (Session::for_peer(peer), SessionKind::Peer),
+            Counterpart::Cloud(_) | Counterpart::StandbyCloud => (Session::for_cloud(), SessionKind::Cloud),
+        };
         Self {
             session,
+            config: SessionConfig::default(),
             counterpart,
+            state: ConnectionState::New,
             peer_holder: None,
             started_at: None,
-            is_restored: false,
-            rebuild_count: 0,
-            admission: None,
-            repair_knowledge: None,
+            repair: RepairSession::new(kind),
             comparison: Comparison::default(),
-            is_welcomed: false,
-            is_synchronized: false,
+            pings: Pings::default(),
             caller_request_ids: BTreeSet::new(),
-            ping_times: BTreeMap::new(),
-            is_sync_requested: false,
-            sync_ping_id: None,
-            needs_sync_ping: false,
-            needs_probe: false,
-            last_ping_at: None,
-            sync_ping_count: 0,
-            action_revision: None,
-            sync_revision: None,
             download_count: None,
         }
     }
@@ -178,20 +169,20 @@ impl Exchange {
 
     /// Sets the link's round trip before the first step. It affects only pacing and compression.
     pub fn with_round_trip(mut self, round_trip: std::time::Duration) -> Self {
-        self.session.set_round_trip_ms(round_trip.as_millis() as u64);
+        self.config.round_trip_ms = round_trip.as_millis() as u64;
         self
     }
 
     /// Lowers the size of a batch, so that a simulation reaches it. Call it before the first step.
     #[doc(hidden)]
     pub fn limit_batch_raw_bytes(&mut self, byte_count: usize) {
-        self.session.limit_batch_raw_bytes(byte_count);
+        self.config.max_batch_raw_bytes = byte_count;
     }
 
     /// Makes the cloud send the whole download under a small window, so that replies wait little behind it. That
     /// costs a fast link round trips. Call it before the first step.
     pub fn pace_download(&mut self) {
-        self.session.pace_download();
+        self.config.is_paced = true;
     }
 
     /// Queues `request` behind every saved write, and returns the id of its [`Event::Response`].
@@ -204,13 +195,15 @@ impl Exchange {
     /// Asks for [`Event::SyncCompleted`] once each side has what the other holds now, and every held
     /// action has had its answer. It does not wait for running effects.
     pub fn request_sync(&mut self) {
-        (self.is_sync_requested, self.sync_ping_count) = (true, 0);
-        self.needs_sync_ping |= self.started_at.is_some() || !self.caller_request_ids.is_empty();
+        self.pings.request_sync();
+        if self.started_at.is_some() || !self.caller_request_ids.is_empty() {
+            self.pings.request_sync_ping();
+        }
     }
 
     /// Queues a ping, whose answer shows that the connection works.
     pub fn send_probe(&mut self) {
-        self.needs_probe = true;
+        self.pings.request_probe();
     }
 
     /// Reports whether the other side owes an answer, so that silence means a failure.
@@ -235,7 +228,7 @@ impl Exchange {
 
     /// Returns the uptime at which a step is due even without input.
     pub fn get_deadline_ms(&self) -> Option<u64> {
-        self.get_actions()?.get_deadline_ms()
+        self.counterpart.get_actions()?.get_deadline_ms()
     }
 
     /// Applies `incoming` durably, and returns what to send, up to about `max_output_bytes`.
@@ -263,9 +256,7 @@ impl Exchange {
         }
         self.session.set_time_ms(now.uptime_ms);
         self.start_actions(store);
-        if self.is_sync_requested {
-            self.sync_revision.get_or_insert_with(|| store.get_action_revision());
-        }
+        self.pings.begin_step(|| store.get_action_revision());
         // A decision is stored and reported before the log that follows it is applied.
         let is_response = |message: &Message| matches!(message, Message::Response { .. });
         let rest = incoming.split_off(incoming.iter().rposition(is_response).map_or(incoming.len(), |index| index + 1));
@@ -284,7 +275,7 @@ impl Exchange {
         }
         step.error = result
             .and_then(|()| {
-                if self.is_synchronized && self.get_actions().is_some() {
+                if self.state == ConnectionState::Synchronized && self.counterpart.get_actions().is_some() {
                     self.comparison.send_page(store, &mut self.session)?;
                 }
                 self.advance_sync(store, now, &mut step);
@@ -303,8 +294,8 @@ impl Exchange {
     }
 
     fn start_session(&mut self, store: &Store, now: BootTime) {
-        self.rebuild_count = store.get_rebuild_count();
-        self.session.set_holder(store.find_holder_id());
+        self.repair.rebuild_count = store.get_rebuild_count();
+        self.session.configure(SessionConfig { holder: store.find_holder_id(), ..self.config });
         self.session.set_time_ms(now.uptime_ms);
         self.started_at = Some(now);
     }
@@ -324,7 +315,7 @@ impl Exchange {
         if let Counterpart::Cloud(actions @ None) = &mut self.counterpart
             && !store.is_repairing()
         {
-            *actions = Some(Box::new(ActionSession::new(store, self.is_welcomed)));
+            *actions = Some(Box::new(ActionSession::new(store, self.state >= ConnectionState::Welcomed)));
         }
     }
 
@@ -340,8 +331,9 @@ impl Exchange {
         let counterpart = if let Counterpart::Peer(peer) = self.counterpart { peer } else { DeviceId::CLOUD };
         let now_ms = store.get_clock().get_wall_time_ms();
         let committed = store.write_without_maintenance(|transaction| {
-            transaction.enter_session(self.rebuild_count)?;
-            if !std::mem::replace(&mut self.is_restored, true) {
+            transaction.enter_session(self.repair.rebuild_count)?;
+            if self.state == ConnectionState::New {
+                self.state = ConnectionState::AwaitingWelcome;
                 partial_messages::restore_session(transaction, counterpart, &mut self.session, now_ms)?;
             }
             let (position, acknowledged) =
@@ -364,15 +356,17 @@ impl Exchange {
             Err(error) => return result.and(Err(error)),
         }
         let is_repair_due = events.iter().any(|event| matches!(event, sync::Event::Synchronized))
-            || (self.is_synchronized && (store.is_repairing() || self.repair_knowledge.is_some()))
+            || (self.state == ConnectionState::Synchronized && (store.is_repairing() || self.repair.has_waiting_writes()))
             // The confirmation may complete the peer's sync before this side is synchronized.
             || (store.is_repairing() && result.is_ok() && self.session.is_backlog_confirmation_due());
-        if is_repair_due && store.finish_repair(self.is_cloud(), &mut self.repair_knowledge)? {
+        if is_repair_due && self.repair.finish_repair(store)? {
             // A requested sync of either side also waits for the salvaged writes.
-            self.needs_sync_ping = true;
+            self.pings.request_sync_ping();
             self.session.defer_backlog_confirmation();
             // The actions of a repair that had to wait have missed `Synchronized`, so a pong confirms their state.
-            self.needs_probe |= self.is_synchronized;
+            if self.state == ConnectionState::Synchronized {
+                self.pings.request_probe();
+            }
             self.start_actions(store);
         }
         let result = events.into_iter().try_for_each(|event| self.handle_event(store, event, step)).and(result);
@@ -419,7 +413,7 @@ impl Exchange {
         max_output_bytes: usize,
         step: &mut Step,
     ) -> Result<()> {
-        transaction.enter_session(self.rebuild_count)?;
+        transaction.enter_session(self.repair.rebuild_count)?;
         let mut output_bytes = 0;
         while output_bytes < max_output_bytes {
             let Some(message) = self.session.poll_message(transaction)? else { break };
@@ -474,28 +468,27 @@ impl Exchange {
     fn handle_event(&mut self, store: &Store, event: sync::Event, step: &mut Step) -> Result<()> {
         if let (Counterpart::Cloud(Some(actions)), Some(started_at)) = (&mut self.counterpart, self.started_at) {
             actions.handle_event(store, &event);
-            match &event {
-                sync::Event::Synchronized => actions.record_confirmation(started_at),
-                sync::Event::Pong { id } => {
-                    self.ping_times.get(id).into_iter().for_each(|&time| actions.record_confirmation(time))
-                }
-                _ => {}
+            if event == sync::Event::Synchronized {
+                actions.record_confirmation(started_at);
             }
         }
         match event {
             sync::Event::Welcomed { head } => {
-                self.is_welcomed = true;
+                self.state = self.state.max(ConnectionState::Welcomed);
                 step.events.push(Event::Welcomed { head });
             }
             sync::Event::Rewound { fork } => step.events.push(Event::Rewound { fork }),
             sync::Event::LeaderHint { address } => step.events.push(Event::LeaderHint { address }),
             sync::Event::Synchronized => {
-                self.is_synchronized = true;
+                self.state = ConnectionState::Synchronized;
                 step.events.push(Event::Synchronized);
             }
             sync::Event::Pong { id } => {
-                self.ping_times.remove(&id);
-                self.sync_ping_id.take_if(|sync_ping_id| *sync_ping_id == id);
+                if let (Some(queued_at), Counterpart::Cloud(Some(actions))) =
+                    (self.pings.record_pong(id), &mut self.counterpart)
+                {
+                    actions.record_confirmation(queued_at);
+                }
             }
             sync::Event::Response { id, result } if self.caller_request_ids.remove(&id) => {
                 step.events.push(Event::Response { id, result });
@@ -515,35 +508,14 @@ impl Exchange {
         Ok(())
     }
 
-    /// A requested sync ends with a ping behind the last request or write that the actions made.
     fn advance_sync(&mut self, store: &Store, now: BootTime, step: &mut Step) {
-        let revision = store.get_action_revision();
-        let known_revision = self.action_revision.replace(revision).or(self.sync_revision);
-        if self.get_actions().zip(self.sync_revision).is_some_and(|(actions, revision)| actions.has_backlog(revision)) {
-            self.sync_ping_count = 0;
-        }
-        let follows_actions = self.sync_ping_count < MAX_SYNC_PINGS;
-        self.needs_sync_ping |= follows_actions && known_revision != Some(revision);
-        // A ping that is in flight covers what happened before it. The next one waits for its answer.
-        let needs_sync_ping =
-            self.sync_ping_id.is_none() && std::mem::take(&mut self.needs_sync_ping) && self.is_sync_requested;
-        let ping_age_ms = self.last_ping_at.or(self.started_at).and_then(|time| now.get_elapsed_ms(time));
-        self.needs_probe |= self.get_actions().is_some() && ping_age_ms > Some(MAX_PING_INTERVAL_MS);
-        if std::mem::take(&mut self.needs_probe) || needs_sync_ping {
-            let id = self.session.send_ping();
-            self.ping_times.insert(id, now);
-            self.last_ping_at = Some(now);
-            self.sync_ping_id = needs_sync_ping.then_some(id).or(self.sync_ping_id);
-            self.sync_ping_count += u32::from(needs_sync_ping);
-        }
-        let is_idle = self.get_actions().is_none_or(ActionSession::is_idle);
-        if self.is_sync_requested
-            && self.is_synchronized
-            && self.sync_ping_id.is_none()
+        let (revision, started_at) = (store.get_action_revision(), self.started_at.unwrap_or(now));
+        let actions = self.counterpart.get_actions();
+        if self.pings.send_due_ping(&mut self.session, actions, revision, started_at, now)
+            && self.state == ConnectionState::Synchronized
             && self.comparison.get_request_id().is_none()
-            && (is_idle || !follows_actions)
         {
-            (self.is_sync_requested, self.sync_revision) = (false, None);
+            self.pings.finish_sync();
             if self.is_cloud() {
                 store.record_synced_revision(revision);
             }
@@ -551,10 +523,29 @@ impl Exchange {
         }
     }
 
-    fn get_actions(&self) -> Option<&ActionSession> {
-        match &self.counterpart {
-            Counterpart::Cloud(actions) => actions.as_deref(),
-            _ => None,
+    /// Repairs the damage that `store` has found. Returns the messages to apply, or `None` while its rebuild waits.
+    fn repair_store(
+        &mut self,
+        store: &Store,
+        now: BootTime,
+        incoming: Vec<Message>,
+        step: &mut Step,
+    ) -> Result<Option<Vec<Message>>> {
+        if !self.repair.is_awaiting_handshake() && store.has_found_damage() {
+            // The check may fail on the damage. It is repeated after the rebuild.
+            if let Err(error @ Error::Core(_)) = store.read(|transaction| self.check_peer(transaction, step)) {
+                return Err(error);
+            }
+            if store.correct_pages()? {
+                if self.started_at.is_some() {
+                    return Err(Error::from_corruption("it needs a rebuild"));
+                }
+                self.start_session(store, now);
+                // The stored parts of an interrupted transfer belong to the log that the rebuild discards.
+                self.state = ConnectionState::AwaitingWelcome;
+                self.repair.begin_handshake(store, &mut self.session, step)?;
+            }
         }
+        self.repair.advance_handshake(store, incoming, step)
     }
 }

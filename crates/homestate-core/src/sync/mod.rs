@@ -20,7 +20,7 @@ mod window;
 pub use self::{
     log_sender::LogSender,
     send_deadline::SendDeadline,
-    session::{Event, Progress, Session, SessionKind, Statistics},
+    session::{Event, Progress, Session, SessionConfig, SessionKind, Statistics},
     submission_age::SubmissionBound,
 };
 use crate::{Error, Result, Version, batch::Batch, knowledge::VersionVector, view::ItemView};

@@ -64,7 +64,8 @@ impl Household {
 
     pub fn change_leader(&mut self) {
         self.leader_count += 1;
-        self.authority = Authority::new(EpochId(self.leader_count));
+        // The authority derives its actors from the epoch, and they must differ from those of the devices.
+        self.authority = Authority::new(EpochId(self.leader_count << 48));
         self.authority.open_session(OPERATOR, Principal::for_cloud(Role::Owner));
     }
 

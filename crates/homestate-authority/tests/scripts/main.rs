@@ -12,7 +12,7 @@ use goldenscript::{Context, Runner};
 use self::household::Household;
 
 #[derive(goldenscript::Command)]
-enum Command {
+pub enum Command {
     /// Enrolls and connects each device as an owner, or with `member=true` as a member.
     Enroll {
         #[arg(key, optional)]

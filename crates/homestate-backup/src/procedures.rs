@@ -62,18 +62,16 @@ pub trait ArchiveHost: Sync {
 /// without an archive starts one there.
 pub async fn begin_backup<H: ArchiveHost>(host: &H, location: &str) -> Result<Option<u64>, H::Error> {
     let (register, mut cluster) = (host.read_register(location).await?, host.read_cluster().await?);
-    if let Some(setting) = cluster.get_running().filter(|setting| setting.has_location(location)) {
+    if cluster.get_running().is_some_and(|setting| setting.has_location(location)) {
         cluster.check_changeable()?;
-        match register.require_own(cluster.cluster_id, setting.id) {
-            // The register is damaged or lost, and the upload of a new archive makes the location restorable again.
-            Err(RegisterRefusal::Unregistered) => {
-                return start_archive(host, location, ArchivePhase::Starting).await.map(Some);
-            }
-            _ => cluster = follow_register(host).await?,
+        // A claim also takes the location's ownership, so it cannot hide in a damaged record. A lost register can hide one.
+        if register.is_damaged() {
+            return start_archive(host, location, ArchivePhase::Starting).await.map(Some);
         }
+        cluster = follow_register(host).await?;
     }
     match cluster.get_running() {
-        Some(setting) if is_archive_location(&cluster, &register) || setting.has_location(location) => {
+        Some(setting) if setting.has_location(location) || is_running_at(host, &cluster, &register).await? => {
             cluster.check_changeable()?;
             Ok(Some(setting.id))
         }
@@ -97,6 +95,18 @@ pub fn is_archive_location(cluster: &ClusterArchive, register: &Register) -> boo
     (record.cluster_id, record.archive_id) == (cluster.cluster_id, setting.id) && record.home == register.home
 }
 
+/// As [`is_archive_location`]. It also excludes a start at another location that has lost a race with the same id.
+async fn is_running_at<H: ArchiveHost>(
+    host: &H,
+    cluster: &ClusterArchive,
+    register: &Register,
+) -> Result<bool, H::Error> {
+    let Some(setting) = cluster.get_running().filter(|_| is_archive_location(cluster, register)) else {
+        return Ok(false);
+    };
+    Ok(host.read_register(&setting.location).await?.home == register.home)
+}
+
 /// Makes `location` passive, by closing an archive that the cluster has left there without a record.
 async fn release_location<H: ArchiveHost>(host: &H, location: &str) -> Result<(Register, ClusterArchive), H::Error> {
     host.acquire_location(location).await?;
@@ -106,7 +116,7 @@ async fn release_location<H: ArchiveHost>(host: &H, location: &str) -> Result<(R
     if record.cluster_id != cluster.cluster_id {
         return Err(RegisterRefusal::InUse(record.cluster_id).into());
     }
-    if is_archive_location(&cluster, &register) {
+    if is_running_at(host, &cluster, &register).await? {
         return Err(RegisterRefusal::Changed.into());
     }
     let closed = register.decide_close(cluster.cluster_id, record.archive_id, None)?.expect("the record is open");
@@ -141,7 +151,7 @@ pub async fn move_archive<H: ArchiveHost>(host: &H, location: &str) -> Result<u6
     let Some(setting) = cluster.get_running() else {
         return start_archive(host, location, ArchivePhase::Starting).await;
     };
-    if is_archive_location(&cluster, &host.read_register(location).await?) {
+    if is_running_at(host, &cluster, &host.read_register(location).await?).await? {
         // The previous name of the location may be about to disappear.
         let renamed = ArchiveSetting { location: location.to_owned(), ..setting.clone() };
         let is_renamed = host.replace_setting(Some(setting), renamed).await?;
@@ -181,7 +191,7 @@ pub async fn follow_register<H: ArchiveHost>(host: &H) -> Result<ClusterArchive,
         let Some(setting) = cluster.get_running() else { return Ok(cluster) };
         let register = host.read_register(&setting.location).await?;
         let next = match register.require_own(cluster.cluster_id, setting.id) {
-            Err(RegisterRefusal::Replaced) => setting.with_phase(ArchivePhase::Replaced),
+            _ if register.has_claim(cluster.get_registrant(), setting.id) => setting.with_phase(ArchivePhase::Replaced),
             Err(refusal) => return Err(refusal.into()),
             Ok(record) if record.archive_id > setting.id => adopt_record(&cluster, record, &setting.location)?,
             Ok(record) => match (record.state, setting.phase) {
@@ -219,13 +229,12 @@ async fn find_next_setting<H: ArchiveHost>(
 ) -> Result<ArchiveSetting, H::Error> {
     host.mark_closed(&setting.location, closed).await?;
     let Some(location) = &closed.next_location else { return Ok(setting.with_phase(ArchivePhase::Stopped)) };
-    match host.read_register(location).await?.require_own(cluster.cluster_id, setting.id + 1) {
-        Err(RegisterRefusal::Replaced) => Ok(setting.with_phase(ArchivePhase::Replaced)),
-        result => {
-            let next = adopt_record(cluster, result?, location)?;
-            Ok(if next.phase == ArchivePhase::Starting { next.with_phase(ArchivePhase::Moving) } else { next })
-        }
+    let register = host.read_register(location).await?;
+    if register.has_claim(cluster.get_registrant(), setting.id) {
+        return Ok(setting.with_phase(ArchivePhase::Replaced));
     }
+    let next = adopt_record(cluster, register.require_own(cluster.cluster_id, setting.id + 1)?, location)?;
+    Ok(if next.phase == ArchivePhase::Starting { next.with_phase(ArchivePhase::Moving) } else { next })
 }
 
 /// Returns the setting for the cluster's own `record`, which is later than its setting.

@@ -135,6 +135,10 @@ impl Register {
         self.last_record.as_ref().filter(|_| self.is_linked)
     }
 
+    pub fn is_damaged(&self) -> bool {
+        self.last_number > 0 && !self.is_linked
+    }
+
     /// Returns the current record, unless it is `Closed`.
     pub fn get_open(&self) -> Option<&RegisterRecord> {
         self.get_current().filter(|record| record.state != ArchiveState::Closed)
@@ -145,9 +149,19 @@ impl Register {
         match self.get_current() {
             Some(record) if record.archive_id < archive_id => Err(RegisterRefusal::Unregistered),
             Some(record) if record.cluster_id == cluster_id => Ok(record),
-            Some(_) => Err(RegisterRefusal::Replaced),
+            Some(record) => Err(RegisterRefusal::InUse(record.cluster_id)),
             None => Err(RegisterRefusal::Unregistered),
         }
+    }
+
+    /// Reports whether a restore has claimed archive `archive_id` of `registrant`. A cluster of another lineage shows
+    /// only that the location was emptied and used again.
+    pub fn has_claim(&self, registrant: Registrant, archive_id: u64) -> bool {
+        self.get_current().is_some_and(|record| {
+            record.cluster_id != registrant.cluster_id
+                && record.lineage_id == registrant.lineage_id
+                && record.archive_id > archive_id
+        })
     }
 
     /// Fails unless the cluster may count a segment of archive `archive_id` as archived, and send a webhook.
@@ -160,7 +174,7 @@ impl Register {
 
     /// Returns the current record if the location has every change that a cluster of `lineage_id` has confirmed.
     pub fn require_restorable(&self, lineage_id: LineageId) -> Result<&RegisterRecord, RegisterRefusal> {
-        let missing = if self.last_number == 0 { RegisterRefusal::NoArchive } else { RegisterRefusal::Damaged };
+        let missing = if self.is_damaged() { RegisterRefusal::Damaged } else { RegisterRefusal::NoArchive };
         let record = self.get_current().ok_or(missing)?;
         match record.state {
             ArchiveState::Closed => Err(RegisterRefusal::Closed(record.next_location.clone())),

@@ -74,7 +74,7 @@ pub(super) async fn select_backup_archive(
             confirm_register(node, repository, setting).await?;
         }
         let register = repository.read_register().await?;
-        if is_archive_location(&cluster, &register) {
+        if setting.has_location(location) && is_archive_location(&cluster, &register) {
             return Ok(Some(setting.id));
         }
         if register.get_open().is_none() && !setting.has_location(location) {

@@ -176,7 +176,7 @@ impl From<RegisterRefusal> for NodeError {
             RegisterRefusal::InUse(_) => "run `cluster restore` if this cluster replaces it, or use another location",
             RegisterRefusal::Replaced => "use the restored cluster, and empty this one's disks",
             RegisterRefusal::Unregistered => {
-                "mount it, run `cluster backup` if it is damaged, or continue without it by --new-lineage"
+                "mount it, run `cluster backup` if it is only damaged, or continue without it by --new-lineage"
             }
             RegisterRefusal::Drill => "empty its disks when the drill is over",
             RegisterRefusal::Restoring => "if it was interrupted, run `cluster restore` again",

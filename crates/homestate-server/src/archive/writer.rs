@@ -181,7 +181,10 @@ impl Writer {
         if let Some(audit) = self.audit.take_if(|audit| audit.is_finished())
             && !audit.await.map_err(NodeError::from_unavailable)??
         {
+            // The location may have been emptied, or be another cluster's by now.
+            self.is_registered = false;
             self.finish_confirmation().await?;
+            self.require_register().await?;
             if self.stream.as_mut().expect("it was audited").repair_witnesses(&self.node.storage).await? {
                 let location = &self.setting.location;
                 tracing::error!(location, "the archive has lost objects; run `cluster backup` to make it restorable");
@@ -197,6 +200,14 @@ impl Writer {
             if !has_new_segment {
                 stream.pass_fence().await?;
             }
+        }
+        Ok(())
+    }
+
+    async fn require_register(&mut self) -> NodeResult<()> {
+        if !self.is_registered {
+            confirm_register(&self.node, &open_repository(&self.setting.location).await?, &self.setting).await?;
+            self.is_registered = true;
         }
         Ok(())
     }
@@ -220,10 +231,7 @@ impl Writer {
             self.collector = Collector::default();
             return Ok((Flush::default(), Some(started_at)));
         }
-        if !self.is_registered {
-            confirm_register(&node, &open_repository(&self.setting.location).await?, &self.setting).await?;
-            self.is_registered = true;
-        }
+        self.require_register().await?;
         let stream = match &mut self.stream {
             Some(stream) => stream,
             None => self.stream.insert(StreamWriter::new(open_repository(&self.setting.location).await?)),

@@ -27,6 +27,7 @@ mod outcomes;
 mod policies;
 mod procedures;
 mod reference;
+mod register;
 mod repair_restarts;
 mod requests;
 mod restores;
@@ -155,6 +156,12 @@ fn run_scenarios(seed: u64, options: &Options) -> Result<(u64, Counts)> {
         let (link_hash, link_counts) = links::run_scenario(seed, options).context("in the scenario of --links")?;
         trace_hash ^= link_hash;
         link_counts.into_iter().for_each(|(name, count)| *counts.entry(name).or_default() += count);
+    }
+    if options.kinds.is_none() {
+        let (register_hash, register_counts) =
+            register::run_scenario(seed, options).context("in the archive's commands")?;
+        trace_hash ^= register_hash;
+        counts.extend(register_counts);
     }
     Ok((trace_hash, counts))
 }

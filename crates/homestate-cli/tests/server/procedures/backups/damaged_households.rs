@@ -188,7 +188,8 @@ async fn shard_restore_skips_a_household_without_an_intact_copy_only_if_gaps_are
 
         let expected =
             if has_archive { "missing or damaged".to_owned() } else { format!("household {damaged} is damaged") };
-        expect_refusal("cluster restore --stalled-shards --no-archive", cluster.get_path(), &expected).await;
+        let arguments = format!("cluster restore --stalled-shards{}", if has_archive { "" } else { " --no-archive" });
+        expect_refusal(&arguments, cluster.get_path(), &expected).await;
         let restore = expect_success("cluster restore --stalled-shards --allow-gaps", cluster.get_path()).await;
         assert_eq!((&restore["skipped_households"], &restore["restored_count"]), (&json!([damaged]), &json!(1)));
         assert_eq!(cluster.list_keys(cluster.inspect_household(intact).await.leader, intact).await.unwrap(), ["rule"]);

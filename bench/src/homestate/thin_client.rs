@@ -8,12 +8,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use homestate::Device;
 use homestate::action::Action;
-use homestate::core::contract::{self, Attempt, GateReply, Submission};
-use homestate::core::request::{Request, Response};
-use homestate::core::token::{Read, ReadSet};
-use homestate::core::view::ItemView;
-use homestate::core::wire::{Hello, Message};
-use homestate::core::{Knowledge, limits::MAX_MESSAGE_BYTES, restore};
+use homestate_core::contract::{self, Attempt, GateReply, Submission};
+use homestate_core::request::{Request, Response};
+use homestate_core::token::{Read, ReadSet};
+use homestate_core::view::ItemView;
+use homestate_core::wire::{Hello, Message};
+use homestate_core::{Knowledge, limits::MAX_MESSAGE_BYTES, restore};
 use homestate_net::{Connector, Credentials, Framed, Protocol, TlsStream, connect_tcp};
 use tokio::net::TcpStream;
 

@@ -17,6 +17,8 @@
 //! # }
 //! ```
 
+#![warn(missing_docs)]
+
 pub mod action;
 mod device;
 mod environment;
@@ -31,7 +33,7 @@ mod store;
 mod subscription;
 
 pub use homestate_core::{
-    self as core, DeviceId, HouseholdId, Principal, Role, Version,
+    DeviceId, Error as CoreError, HouseholdId, Principal, Role, Version,
     damage::{Losses, LostWrite, Repair, Verification},
     item::{Item, LiveVersion},
     membership::DeviceRecord,
@@ -51,11 +53,22 @@ pub use self::{
     },
     options::Options,
     store::{
-        Caller, Change, ChangePage, FORMAT_VERSION, ItemPage, ItemRead, PageRequest, Status, Store, StoreTransaction,
-        VersionSummary, Write,
+        Caller, Change, ChangePage, FORMAT_VERSION, ItemPage, ItemRead, PageRequest, Status, Store, VersionSummary,
+        Write,
     },
     subscription::Subscription,
 };
+
+use self::store::StoreTransaction;
+
+/// For the workspace's other crates. It is not part of the API, and changes with any release.
+#[doc(hidden)]
+pub mod internal {
+    pub use crate::store::StoreTransaction;
+}
+
+#[doc(hidden)]
+pub use homestate_core as core;
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/library.md")]

@@ -1,15 +1,13 @@
 //! Generates the log that a cloud would send.
 
-use homestate::{
-    DeviceId, Store, Version,
-    core::{
-        ActorId, Cursor, EpochId,
-        batch::{Batch, BatchBuilder, Operation, WriteHeader},
-        knowledge::Epoch,
-        log::Replica,
-        record::{Assignment, Positions, Record},
-        wire::LogChunk,
-    },
+use homestate::{DeviceId, Store, Version};
+use homestate_core::{
+    ActorId, Cursor, EpochId,
+    batch::{Batch, BatchBuilder, Operation, WriteHeader},
+    knowledge::Epoch,
+    log::Replica,
+    record::{Assignment, Positions, Record},
+    wire::LogChunk,
 };
 use rand::{Rng, SeedableRng, rngs::StdRng};
 

@@ -2,10 +2,8 @@
 
 use std::{collections::BTreeMap, path::Path, time::Duration};
 
-use homestate::{
-    DeviceId, Principal, Role, Store, Write,
-    core::{batch::Batch, log::Replica, wire::LogChunk},
-};
+use homestate::{DeviceId, Principal, Role, Store, Write};
+use homestate_core::{batch::Batch, log::Replica, wire::LogChunk};
 use rustix::time::ClockId;
 
 use crate::{

@@ -11,6 +11,7 @@ use crate::{Device, RandomSource};
 /// four packets, so that is at most 12 an hour. It is below the 30 minutes after which a node's kernel sends probes.
 const BACKGROUND_INTERVAL: Duration = Duration::from_secs(28 * 60);
 
+/// Selects how often an idle connection is checked.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ApplicationState {
@@ -34,6 +35,7 @@ impl Device {
         self.context.application_state.send_if_modified(|current| std::mem::replace(current, state) != state);
     }
 
+    /// Returns what [`Self::set_application_state`] has last set.
     pub fn get_application_state(&self) -> ApplicationState {
         *self.context.application_state.borrow()
     }

@@ -2,10 +2,13 @@
 //!
 //! Each connection is one task, and store work runs on the blocking pool, so a device owns no thread.
 
+#[allow(missing_docs, reason = "only the simulator uses it")]
 mod addresses;
 mod application_state;
+#[allow(missing_docs, reason = "only the simulator uses it")]
 mod backoff;
 mod cloud;
+#[allow(missing_docs, reason = "only the simulator uses it")]
 mod congestion;
 mod connect;
 mod demand;
@@ -13,10 +16,12 @@ mod discovery;
 mod enrollment;
 mod inbox;
 mod link;
+#[allow(missing_docs, reason = "only the simulator uses it")]
 mod liveness;
 mod peer;
 mod persistence;
 mod priority;
+#[allow(missing_docs, reason = "only the simulator uses it")]
 mod route;
 mod routing;
 mod standby;

@@ -19,6 +19,7 @@ use crate::{Error, Result};
 /// One put or delete.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Write {
+    /// The item's key.
     pub key: String,
     /// `None` for a delete.
     pub value: Option<Bytes>,
@@ -28,10 +29,12 @@ pub struct Write {
 }
 
 impl Write {
+    /// Builds a put that names no read.
     pub fn put(key: impl Into<String>, value: impl Into<Bytes>) -> Self {
         Self { key: key.into(), value: Some(value.into()), replaces: None }
     }
 
+    /// Builds a delete that names no read.
     pub fn delete(key: impl Into<String>) -> Self {
         Self { key: key.into(), value: None, replaces: None }
     }
@@ -42,21 +45,25 @@ impl Write {
     }
 }
 
+/// The result of [`Store::get`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ItemRead {
     /// Has no versions if the item is absent.
     pub item: Item,
+    /// Names this read in a write's `replaces` or an action's `reads`.
     pub token: ReadToken,
 }
 
 /// Selects a part of a listing. The default is the whole listing.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PageRequest {
+    /// The page starts after this key.
     pub after_key: Option<String>,
     /// A page with a limit also ends after the item with which its values reach 4 MiB.
     pub limit: Option<usize>,
 }
 
+/// A listing, or one page of it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ItemPage {
     /// In key order, without absent items.
@@ -87,6 +94,7 @@ impl ItemPage {
 }
 
 impl Store {
+    /// Returns the live versions of `key`, and a read token.
     pub fn get(&self, key: &str) -> Result<ItemRead> {
         self.read_with_priority(Priority::Low, |transaction| transaction.get(key))
     }
@@ -96,6 +104,7 @@ impl Store {
         self.list_page(prefix, &PageRequest::default())
     }
 
+    /// Returns the items under `prefix` that `page` selects, in key order.
     pub fn list_page(&self, prefix: &str, page: &PageRequest) -> Result<ItemPage> {
         self.read_prefix(prefix, |transaction| transaction.read_page(prefix, page, RowFilter::All))
     }
@@ -117,14 +126,17 @@ impl Store {
         page.record_read(&self.caller, request, item_index.map(|index| &page.items[index]));
     }
 
+    /// Saves `value` under `key`, and returns its version once it is on disk.
     pub fn put(&self, key: &str, value: impl AsRef<[u8]>) -> Result<Version> {
         self.save_write(Write::put(key, Bytes::copy_from_slice(value.as_ref())))
     }
 
+    /// Deletes `key`, and returns the delete's version once it is on disk.
     pub fn delete(&self, key: &str) -> Result<Version> {
         self.save_write(Write::delete(key))
     }
 
+    /// Saves `write` as a transaction of its own.
     pub fn save_write(&self, write: Write) -> Result<Version> {
         Ok(self.save_transaction(&[write])?[0])
     }

@@ -21,6 +21,7 @@ mod chunk;
 mod commits;
 mod compaction;
 mod database;
+#[allow(missing_docs, reason = "it is exported only by `crate::internal`")]
 mod documents;
 mod files;
 mod history;
@@ -48,6 +49,7 @@ mod rewind;
 mod spill;
 mod state;
 mod status;
+#[allow(missing_docs, reason = "it is exported only by `crate::internal`")]
 mod transaction;
 mod transfer;
 mod withholding;
@@ -280,7 +282,8 @@ impl Store {
     }
 
     /// Runs `write` and commits durably if it succeeds. Its item writes replicate as one transaction.
-    /// It must not call the store's methods.
+    /// It must not call the store's methods. Its argument has `get`, `save_transaction`, each call of which replicates
+    /// separately, and `set_caller`. Any other method of it is internal.
     pub fn write<T>(&self, write: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>) -> Result<T> {
         let result = self.write_without_maintenance(write)?;
         self.run_maintenance_step();

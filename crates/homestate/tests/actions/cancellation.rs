@@ -1,9 +1,7 @@
 //! A cancellation that has not prevented the commit says so.
 
-use homestate::{
-    action::{Action, Executor, Outcome, Reason},
-    core::contract::Request,
-};
+use homestate::action::{Action, Executor, Outcome, Reason};
+use homestate_core::contract::Request;
 
 use crate::world::*;
 

@@ -3,8 +3,8 @@
 use homestate::{
     Exchange, ReadToken,
     action::{Action, ActionWrite, Executor, Outcome, Reason},
-    core::{log::LogSource, view::ItemView, wire::Message},
 };
+use homestate_core::{log::LogSource, view::ItemView, wire::Message};
 
 use crate::world::*;
 
@@ -205,7 +205,7 @@ fn cloud_sync_does_not_complete_with_a_lost_log_that_a_peer_delivers_after_hello
     world.devices[LAPTOP].link.as_mut().unwrap().exchange.request_sync();
     world.step_device(LAPTOP, Vec::new());
     let mut replies = world.take_cloud_messages(LAPTOP);
-    replies.retain(|message| !matches!(message, homestate::core::wire::Message::Log(_)));
+    replies.retain(|message| !matches!(message, homestate_core::wire::Message::Log(_)));
     world.sync_peers(LAPTOP, PHONE);
     world.step_device(LAPTOP, replies);
     assert!(!world.devices[LAPTOP].link.as_ref().unwrap().is_sync_complete);
@@ -248,10 +248,10 @@ fn store_that_a_restore_does_not_await_uploads_its_lost_decision() {
     world.reopen_device(PHONE, Some(&earlier_store));
     (0..2).for_each(|_| world.sync_all());
     // The report of the earlier store ends the hold.
-    let ledger = homestate::core::escrow::list_ledgers(&mut world.log).unwrap().remove(0);
+    let ledger = homestate_core::escrow::list_ledgers(&mut world.log).unwrap().remove(0);
     let holder = ledger.get_active_account(get_device_id(PHONE)).unwrap().holder;
-    let id = homestate::core::restore::get_restore_id(&mut world.log).unwrap();
-    let report = homestate::core::request::Request::Restore(homestate::core::restore::Request::Report { id, holder });
+    let id = homestate_core::restore::get_restore_id(&mut world.log).unwrap();
+    let report = homestate_core::request::Request::Restore(homestate_core::restore::Request::Report { id, holder });
     world.connect(PHONE);
     world.devices[PHONE].link.as_mut().unwrap().exchange.send_request(report);
     world.deliver_messages();

@@ -3,11 +3,11 @@
 use homestate::{
     Write,
     action::{Action, ActionState, ActionWrite, Consistency, Executor, OnUnavailable, Reason},
-    core::{
-        contract::{MAX_WATCHED_ACTIONS, Request},
-        membership,
-        wire::Message,
-    },
+};
+use homestate_core::{
+    contract::{MAX_WATCHED_ACTIONS, Request},
+    membership,
+    wire::Message,
 };
 
 use crate::world::*;

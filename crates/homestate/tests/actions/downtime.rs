@@ -1,9 +1,7 @@
 //! What reaches the authority while its time lacks a stop of all nodes takes effect, in the period of the true time.
 
-use homestate::{
-    action::{Action, EffectResult, Executor, Outcome, Reason},
-    core::contract::Request,
-};
+use homestate::action::{Action, EffectResult, Executor, Outcome, Reason};
+use homestate_core::contract::Request;
 
 use crate::world::*;
 

@@ -1,9 +1,7 @@
 //! Permits, outcomes, reports and refunds.
 
-use homestate::{
-    action::{Action, ActionWrite, Executor, Outcome, PERMIT_LIFETIME_MS, Reason, Report},
-    core::{contract::Request, wire::Message},
-};
+use homestate::action::{Action, ActionWrite, Executor, Outcome, PERMIT_LIFETIME_MS, Reason, Report};
+use homestate_core::{contract::Request, wire::Message};
 
 use crate::world::*;
 
@@ -19,7 +17,7 @@ fn commit_without_reply(world: &mut World, action: Action) -> Vec<Message> {
     world.take_cloud_messages(LAPTOP)
 }
 
-fn refund(world: &mut World, request_id: &str, refund_id: &str, amount: u64) -> homestate::core::Result<()> {
+fn refund(world: &mut World, request_id: &str, refund_id: &str, amount: u64) -> homestate_core::Result<()> {
     world.send_request(Request::Refund { request_id: request_id.into(), refund_id: refund_id.into(), amount }).map(drop)
 }
 
@@ -187,7 +185,7 @@ fn outdated_copy_of_a_record_moves_no_money() {
         if is_overcharged {
             let (request_id, refund_id) = ("trip".into(), "fee".into());
             world
-                .send_request(homestate::core::contract::Request::Refund { request_id, refund_id, amount: 40 })
+                .send_request(homestate_core::contract::Request::Refund { request_id, refund_id, amount: 40 })
                 .unwrap();
         } else {
             world.get_store(PHONE).report_outcome("trip", Outcome::Succeeded.into()).unwrap();

@@ -1,12 +1,10 @@
 //! Shares: grants, offline spends, recalls, periods, transfers, lost devices and staleness.
 
-use homestate::{
-    action::{Consistency, PeriodLength, Reason},
-    core::{
-        contract::Request,
-        escrow::{Directive, Period},
-        membership,
-    },
+use homestate::action::{Consistency, PeriodLength, Reason};
+use homestate_core::{
+    contract::Request,
+    escrow::{Directive, Period},
+    membership,
 };
 
 use crate::world::*;
@@ -306,7 +304,7 @@ fn returning_holder_is_charged_only_its_spends_in_the_period_of_its_write_off() 
     let mut world = World::create_with_shares([0, 0, 500]);
     assert_committed(&world.submit(WATCH, build_purchase("milk", 100)));
     let (name, device) = (BUDGET.into(), get_device_id(WATCH));
-    world.send_request(homestate::core::contract::Request::WriteOffShare { name, device, is_forced: false }).unwrap();
+    world.send_request(homestate_core::contract::Request::WriteOffShare { name, device, is_forced: false }).unwrap();
     [LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
     assert_eq!(world.get_budget().spent, 500);
     world.sync(WATCH);

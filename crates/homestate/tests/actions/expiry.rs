@@ -1,12 +1,10 @@
 //! The age of an action includes its time in the device's queue and on the link.
 
-use homestate::{
-    action::{Action, ActionId, Executor, Reason},
-    core::{
-        contract::{self, EffectState, Request},
-        request::{self, Response},
-        wire::Message,
-    },
+use homestate::action::{Action, ActionId, Executor, Reason};
+use homestate_core::{
+    contract::{self, EffectState, Request},
+    request::{self, Response},
+    wire::Message,
 };
 
 use crate::world::*;

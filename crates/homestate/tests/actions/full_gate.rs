@@ -1,9 +1,7 @@
 //! An action for which the gate had no room is decided when its cause ends, although the gate stays full.
 
-use homestate::{
-    action::{Action, Executor, Outcome, Reason},
-    core::contract::{MAX_HELD_ACTIONS, Request, count_free_hold_slots, count_free_outbox_slots},
-};
+use homestate::action::{Action, Executor, Outcome, Reason};
+use homestate_core::contract::{MAX_HELD_ACTIONS, Request, count_free_hold_slots, count_free_outbox_slots};
 
 use crate::world::*;
 

@@ -10,8 +10,8 @@ use std::{
 use homestate::{
     Options, Store,
     action::{FileGuard, RollbackGuard, UnavailableGuard},
-    core::escrow,
 };
+use homestate_core::escrow;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::world::*;
@@ -136,7 +136,7 @@ fn two_open_copies_with_one_guard_spend_the_share_once() {
             stores.map(|(store, request_id)| store.submit_action(build_purchase(request_id, 400)).unwrap());
         statuses.sort_by_key(|status| status.reason.is_some());
         assert_committed(&statuses[0]);
-        assert_held(&statuses[1], homestate::core::contract::Reason::StoreRestored);
+        assert_held(&statuses[1], homestate_core::contract::Reason::StoreRestored);
     }
 }
 

@@ -13,8 +13,8 @@ use std::{
 use homestate::{
     Exchange, Options,
     action::{Action, ActionState, MemoryGuard, OnUnavailable, Reason, RollbackGuard},
-    core::escrow::{GuardState, HolderId, MAX_GUARDED_COMMITS},
 };
+use homestate_core::escrow::{GuardState, HolderId, MAX_GUARDED_COMMITS};
 
 use crate::world::*;
 

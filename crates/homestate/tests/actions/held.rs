@@ -3,11 +3,11 @@
 use homestate::{
     DeviceId,
     action::{Action, ActionState, ActionStatus, Executor, Outcome, Reason, Report},
-    core::{
-        contract::{self, MAX_HELD_ACTIONS, Request},
-        request::Response,
-        view::ItemView,
-    },
+};
+use homestate_core::{
+    contract::{self, MAX_HELD_ACTIONS, Request},
+    request::Response,
+    view::ItemView,
 };
 
 use crate::world::*;
@@ -242,8 +242,8 @@ fn expired_unclaimed_commit_frees_its_money_before_the_next_spend_of_an_idle_hou
     world.sync(PHONE);
     assert_eq!(world.get_budget().spent, 800);
     world.advance_time(11_000);
-    world.authority = homestate_authority::Authority::new(homestate::core::EpochId(1000));
-    world.send_request(homestate::core::contract::Request::SubmitAction(build_booking("second", 700))).unwrap();
+    world.authority = homestate_authority::Authority::new(homestate_core::EpochId(1000));
+    world.send_request(homestate_core::contract::Request::SubmitAction(build_booking("second", 700))).unwrap();
     assert_eq!(world.get_budget().spent, 700);
 }
 
@@ -253,7 +253,7 @@ fn held_action_also_waits_for_a_member_that_the_policy_gains() {
     world.set_policy(r#"{"kinds": {"book": {"fresh_from": ["gisela"]}}}"#);
     assert_held(&world.submit_and_sync(LAPTOP, Action::new("trip", "book")), Reason::FreshFrom);
     let policy = serde_json::from_str(r#"{"kinds": {"book": {"fresh_from": ["gisela", "kim"]}}}"#).unwrap();
-    world.send_request(homestate::core::contract::Request::SetPolicy(policy)).unwrap();
+    world.send_request(homestate_core::contract::Request::SetPolicy(policy)).unwrap();
     [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
     assert_held(&world.get_status(LAPTOP, "trip"), Reason::FreshFrom);
     [WATCH, LAPTOP].into_iter().for_each(|index| world.sync(index));
@@ -269,7 +269,7 @@ fn held_action_stops_waiting_for_a_member_that_the_policy_drops_unless_it_names_
         assert_held(&world.submit_and_sync(LAPTOP, action), Reason::FreshFrom);
     }
     let policy = serde_json::from_str(r#"{"kinds": {"book": {}}}"#).unwrap();
-    world.send_request(homestate::core::contract::Request::SetPolicy(policy)).unwrap();
+    world.send_request(homestate_core::contract::Request::SetPolicy(policy)).unwrap();
     world.sync(PHONE);
     assert_committed(&world.get_status(PHONE, "policy"));
     assert_held(&world.get_status(PHONE, "named"), Reason::FreshFrom);
@@ -282,7 +282,7 @@ fn held_action_is_refused_when_the_policy_gains_a_member_without_a_device() {
         world.set_policy(r#"{"kinds": {"book": {"fresh_from": ["kim"]}}}"#);
         assert_held(&world.submit_and_sync(LAPTOP, Action::new("trip", "book")), Reason::FreshFrom);
         let policy = serde_json::from_value(serde_json::json!({"kinds": {"book": {"fresh_from": members}}})).unwrap();
-        world.send_request(homestate::core::contract::Request::SetPolicy(policy)).unwrap();
+        world.send_request(homestate_core::contract::Request::SetPolicy(policy)).unwrap();
         world.sync(LAPTOP);
         assert_refused(&world.get_status(LAPTOP, "trip"), Reason::Policy);
     }
@@ -291,10 +291,10 @@ fn held_action_is_refused_when_the_policy_gains_a_member_without_a_device() {
 #[test]
 fn held_action_is_refused_when_the_policy_gains_a_member_with_only_removed_devices() {
     let mut world = World::create();
-    world.change_membership(homestate::core::membership::Request::RemoveDevice { device: get_device_id(WATCH) });
+    world.change_membership(homestate_core::membership::Request::RemoveDevice { device: get_device_id(WATCH) });
     for member in ["gisela", "kim"] {
         let policy = serde_json::from_value(serde_json::json!({"kinds": {"book": {"fresh_from": [member]}}})).unwrap();
-        world.send_request(homestate::core::contract::Request::SetPolicy(policy)).unwrap();
+        world.send_request(homestate_core::contract::Request::SetPolicy(policy)).unwrap();
         world.sync(LAPTOP);
         if member == "gisela" {
             assert_held(&world.submit_and_sync(LAPTOP, Action::new("trip", "book")), Reason::FreshFrom);

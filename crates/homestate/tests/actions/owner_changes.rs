@@ -1,13 +1,11 @@
 //! Late and repeated copies of an owner's changes to the policy and the budgets.
 
-use homestate::{
-    action::{BudgetChange, BudgetDefinition, PeriodLength},
-    core::{
-        EpochId, contract,
-        request::{ChangeId, Request, Response},
-    },
-};
+use homestate::action::{BudgetChange, BudgetDefinition, PeriodLength};
 use homestate_authority::Authority;
+use homestate_core::{
+    EpochId, contract,
+    request::{ChangeId, Request, Response},
+};
 
 use crate::world::*;
 

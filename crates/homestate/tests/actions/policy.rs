@@ -1,17 +1,15 @@
 //! The policy has no way around it.
 
-use homestate::{
-    action::{Action, Executor, Outcome, Policy, Reason},
-    core::{
-        self, HouseholdId,
-        batch::{BatchBuilder, Operation, WriteHeader},
-        contract::Request,
-        delegation::Delegation,
-        knowledge::VersionVector,
-        limits::MAX_VALUE_BYTES,
-        log::Replica,
-        membership,
-    },
+use homestate::action::{Action, Executor, Outcome, Policy, Reason};
+use homestate_core::{
+    self as core, HouseholdId,
+    batch::{BatchBuilder, Operation, WriteHeader},
+    contract::Request,
+    delegation::Delegation,
+    knowledge::VersionVector,
+    limits::MAX_VALUE_BYTES,
+    log::Replica,
+    membership,
 };
 
 use crate::world::*;

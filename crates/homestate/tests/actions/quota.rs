@@ -3,16 +3,16 @@
 use homestate::{
     CloseReason,
     action::{Action, ActionState, ActionWrite, Executor, JsonText, Outcome, Report},
-    core::{
-        Error,
-        contract::{self, WriteId},
-        item::{CausalContext, PreparedWrite},
-        log::HouseholdLog,
-        request::Request,
-        view::ItemView,
-    },
 };
 use homestate_authority::SYSTEM_ALLOWANCE_BYTES;
+use homestate_core::{
+    Error,
+    contract::{self, WriteId},
+    item::{CausalContext, PreparedWrite},
+    log::HouseholdLog,
+    request::Request,
+    view::ItemView,
+};
 
 use crate::world::*;
 

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use homestate::{
     DeviceId, Store,
     action::{Action, ActionState, ActionStatus, Executor, Outcome, Reason},
-    core::{contract::Request, memory_log::MemoryLog},
 };
+use homestate_core::{contract::Request, memory_log::MemoryLog};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::world::*;

@@ -2,10 +2,8 @@
 
 use std::time::Duration;
 
-use homestate::{
-    action::Reason,
-    core::{request::Request, restore, view::ItemView},
-};
+use homestate::action::Reason;
+use homestate_core::{request::Request, restore, view::ItemView};
 
 use crate::world::*;
 
@@ -169,7 +167,7 @@ fn held_spend_that_the_submitters_share_covers_commits_without_a_download() {
 fn new_leader_waits_for_a_holder_until_its_reconnect_timeout() {
     for (timeout_ms, delay_ms, is_committed) in [(2000, 1500, true), (2000, 2000, false), (0, 1500, false)] {
         let mut world = World::create_with_shares([0, 600, 0]);
-        world.authority = homestate_authority::Authority::new(homestate::core::EpochId(1000));
+        world.authority = homestate_authority::Authority::new(homestate_core::EpochId(1000));
         world.authority.set_reconnect_timeout_ms(timeout_ms);
         world.connect(LAPTOP);
         submit_booking(&mut world, "trip", 700);

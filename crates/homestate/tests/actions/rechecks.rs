@@ -1,12 +1,10 @@
 //! The recheck before each attempt of an effect.
 
-use homestate::{
-    action::{Action, ActionId, ActionWrite, Executor, Outcome, Reason},
-    core::{
-        contract::{self, EffectState, Request},
-        membership,
-        request::Response,
-    },
+use homestate::action::{Action, ActionId, ActionWrite, Executor, Outcome, Reason};
+use homestate_core::{
+    contract::{self, EffectState, Request},
+    membership,
+    request::Response,
 };
 
 use crate::world::*;

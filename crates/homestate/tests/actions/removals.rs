@@ -3,8 +3,8 @@
 use homestate::{
     Exchange,
     action::{Action, EffectResult, Executor, Outcome, Reason, Report},
-    core::{membership, request::Request, restore},
 };
+use homestate_core::{membership, request::Request, restore};
 
 use crate::world::*;
 

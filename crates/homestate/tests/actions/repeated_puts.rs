@@ -1,15 +1,13 @@
 //! A put that a restored store saves again under its `request_id` is kept once.
 
-use homestate::{
-    Write,
-    core::{contract::WriteId, view::ItemView},
-};
+use homestate::Write;
+use homestate_core::{contract::WriteId, view::ItemView};
 
 use crate::{summaries::summarize_records, world::*};
 
 fn put_once(world: &World) {
     let id = WriteId::new("once".into(), &"retried").unwrap();
-    let save = |transaction: &mut homestate::StoreTransaction<'_>| {
+    let save = |transaction: &mut homestate::internal::StoreTransaction<'_>| {
         id.save_once(transaction, get_device_id(PHONE), |inner| {
             inner.save_transaction(&[Write::put("note", "retried")])
         })
@@ -133,7 +131,7 @@ fn repetition_from_below_the_purge_horizon_is_dropped_without_a_marker() {
         world.log.retained_tombstone_count = Some(0);
         world.authority.request_evaluation();
         world.run_rounds();
-        assert!(homestate::core::system::get_purge_horizon(&mut world.log).unwrap() > 0);
+        assert!(homestate_core::system::get_purge_horizon(&mut world.log).unwrap() > 0);
     });
     assert_only_value(&mut world, "retried", ());
 }

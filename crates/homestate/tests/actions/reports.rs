@@ -1,9 +1,7 @@
 //! Reports that are repeated, that contradict an outcome, or that charge an action which declared the amount 0.
 
-use homestate::{
-    action::{Action, ActionId, ActionWrite, Executor, Outcome, Reason, Report},
-    core::contract::Request,
-};
+use homestate::action::{Action, ActionId, ActionWrite, Executor, Outcome, Reason, Report};
+use homestate_core::contract::Request;
 
 use crate::world::*;
 

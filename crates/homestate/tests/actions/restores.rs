@@ -10,10 +10,8 @@ mod sync_times;
 
 use std::sync::Arc;
 
-use homestate::{
-    action::{Action, ActionWrite, Consistency, Executor, MemoryGuard, OnUnavailable, Outcome, Reason},
-    core::{contract::Request, escrow::MAX_GUARDED_COMMITS, wire::Message},
-};
+use homestate::action::{Action, ActionWrite, Consistency, Executor, MemoryGuard, OnUnavailable, Outcome, Reason};
+use homestate_core::{contract::Request, escrow::MAX_GUARDED_COMMITS, wire::Message};
 
 use crate::world::*;
 
@@ -22,7 +20,7 @@ fn build_trip(request_id: &str, amount: u64) -> Action {
 }
 
 fn override_hold(world: &mut World) {
-    let request = homestate::core::request::Request::Restore(homestate::core::restore::Request::OverrideHold);
+    let request = homestate_core::request::Request::Restore(homestate_core::restore::Request::OverrideHold);
     world.authority.open_session(0, homestate::Principal::for_cloud(homestate::Role::Owner));
     world.authority.receive(0, Message::Request { id: 0, request });
     world.run_rounds();

@@ -7,8 +7,8 @@ use std::time::Duration;
 use homestate::{
     Exchange,
     action::{Action, Reason},
-    core::wire::{Message, Welcome},
 };
+use homestate_core::wire::{Message, Welcome};
 use rand::{RngCore, SeedableRng, rngs::StdRng};
 
 use crate::world::*;

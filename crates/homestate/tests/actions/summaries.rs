@@ -1,14 +1,12 @@
 //! Duplicate records after 90 days, when only their summaries remain.
 
-use homestate::{
-    action::{Action, ActionId, ActionStatus, ActionWrite, Consistency, Executor, Outcome, Reason, Report},
-    core::{
-        contract::{self, ACTION_PREFIX, WriteId},
-        escrow::Funding,
-        item::PreparedWrite,
-        request::{Request, Response},
-        view::Transaction,
-    },
+use homestate::action::{Action, ActionId, ActionStatus, ActionWrite, Consistency, Executor, Outcome, Reason, Report};
+use homestate_core::{
+    contract::{self, ACTION_PREFIX, WriteId},
+    escrow::Funding,
+    item::PreparedWrite,
+    request::{Request, Response},
+    view::Transaction,
 };
 
 use crate::world::*;
@@ -180,7 +178,7 @@ fn restore_keeps_the_summaries_of_both_logs_and_their_charges() {
 
     // The operator does not wait for the laptop, so the new log splits the same nodes.
     world.restore_snapshot(backup);
-    world.send_as_operator(Request::Restore(homestate::core::restore::Request::OverrideHold)).unwrap();
+    world.send_as_operator(Request::Restore(homestate_core::restore::Request::OverrideHold)).unwrap();
     world.authority.set_summary_age_ms(0);
     world.submit_and_sync(PHONE, build_booking("new", 20));
     submit_timers(&mut world, PHONE, "new-");
@@ -216,7 +214,7 @@ fn summaries_take_under_30_bytes_an_action() {
     (0..ACTION_COUNT).for_each(|number| assert_committed(&world.get_status(PHONE, &format!("{number:036}"))));
 }
 
-fn send_write(world: &mut World) -> homestate::core::Result<Response> {
+fn send_write(world: &mut World) -> homestate_core::Result<Response> {
     let write = PreparedWrite { key: "note".into(), value: Some("value".into()), basis: Default::default() };
     world.send_as_operator(Request::WriteOnce(WriteId::new("once".into(), &()).unwrap(), vec![write]))
 }
@@ -244,7 +242,7 @@ fn assert_write_is_kept_once(world: &mut World, expected: Response) {
         let versions = world.get_store(index).get("note").unwrap().item.get_version_ids();
         assert_eq!(Response::Written(versions), expected);
     }
-    assert_eq!(homestate::core::restore::get_awaited_devices(&mut world.log).unwrap(), None);
+    assert_eq!(homestate_core::restore::get_awaited_devices(&mut world.log).unwrap(), None);
     summarize_records(world);
     assert_eq!(send_write(world).unwrap(), expected);
 }
@@ -252,14 +250,14 @@ fn assert_write_is_kept_once(world: &mut World, expected: Response) {
 #[test]
 fn write_that_a_restore_made_the_service_repeat_is_kept_once_if_its_receipt_is_a_summary() {
     let (mut world, original) = lose_summarized_write();
-    assert!(matches!(send_write(&mut world), Err(homestate::core::Error::Unavailable(_))));
+    assert!(matches!(send_write(&mut world), Err(homestate_core::Error::Unavailable(_))));
     assert_write_is_kept_once(&mut world, original);
 }
 
 #[test]
 fn write_that_the_service_repeats_after_an_override_is_kept_once_if_its_receipt_is_a_summary() {
     let (mut world, _) = lose_summarized_write();
-    world.send_as_operator(Request::Restore(homestate::core::restore::Request::OverrideHold)).unwrap();
+    world.send_as_operator(Request::Restore(homestate_core::restore::Request::OverrideHold)).unwrap();
     let repeated = send_write(&mut world).unwrap();
     assert_write_is_kept_once(&mut world, repeated);
 }

@@ -1,15 +1,15 @@
 //! Requests about what release 0.1.0 stored.
 
-use homestate::{
-    action::{Action, ActionState, ActionWrite, BudgetDefinition, Executor, Outcome, PeriodLength, Reason, Report},
-    core::{
-        DeviceId,
-        contract::{self, ActionId},
-        escrow::{BUDGET_PREFIX, Period},
-        item::{CausalContext, PreparedWrite},
-        request::Response,
-        view::{ItemView, Transaction},
-    },
+use homestate::action::{
+    Action, ActionState, ActionWrite, BudgetDefinition, Executor, Outcome, PeriodLength, Reason, Report,
+};
+use homestate_core::{
+    DeviceId,
+    contract::{self, ActionId},
+    escrow::{BUDGET_PREFIX, Period},
+    item::{CausalContext, PreparedWrite},
+    request::Response,
+    view::{ItemView, Transaction},
 };
 
 use crate::world::*;

@@ -8,18 +8,18 @@ use homestate::{
         Action, ActionState, ActionStatus, BudgetDefinition, BudgetStatus, Effect, EffectResult, MemoryGuard, Outcome,
         PeriodLength, Reason, Spend, UnavailableGuard,
     },
-    core::{
-        self, EpochId, contract, escrow,
-        log::LogSource,
-        membership,
-        memory_log::MemoryLog,
-        request::{Request, Response},
-        restore::{Generation, RestoreSource},
-        wire::Message,
-    },
     exchange::Event,
 };
 use homestate_authority::{Authority, Round, begin_generation};
+use homestate_core::{
+    self as core, EpochId, contract, escrow,
+    log::LogSource,
+    membership,
+    memory_log::MemoryLog,
+    request::{Request, Response},
+    restore::{Generation, RestoreSource},
+    wire::Message,
+};
 use parking_lot::Mutex;
 
 pub const LAPTOP: usize = 0;

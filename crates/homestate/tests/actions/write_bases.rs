@@ -5,10 +5,10 @@ use std::{collections::BTreeSet, sync::Arc};
 use homestate::{
     Caller, Store, Write,
     action::{Action, ActionWrite, Executor, Outcome, Reason, Report},
-    core::{
-        token::{Coverage, ReadToken},
-        view::ItemView,
-    },
+};
+use homestate_core::{
+    token::{Coverage, ReadToken},
+    view::ItemView,
 };
 
 use crate::world::*;

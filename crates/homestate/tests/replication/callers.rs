@@ -233,7 +233,7 @@ fn a_write_of_a_copy_of_the_store_is_kept() {
 
 #[test]
 fn the_versions_of_an_imported_conflict_replicate_together() {
-    use homestate::core::{knowledge::VersionVector, log::Replica};
+    use homestate_core::{knowledge::VersionVector, log::Replica};
 
     let build_lines = |key: &str, value_bytes: usize, line_count: usize| {
         let line = serde_json::json!({ "key": key, "value": "x".repeat(value_bytes), "conflict": line_count > 1 });

@@ -12,10 +12,8 @@ use std::{
     path::Path,
 };
 
-use homestate::{
-    Error, Losses, Options, Repair, Store, Version, Write,
-    core::{log::Replica, memory_log::MemoryLog},
-};
+use homestate::{Error, Losses, Options, Repair, Store, Version, Write};
+use homestate_core::{log::Replica, memory_log::MemoryLog};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::{

@@ -9,13 +9,11 @@ use std::{
     },
 };
 
-use homestate::{
-    BootTime, Clock, Options, Store, SystemClock, Write,
-    core::{
-        batch::Operation,
-        log::{LogSource, Replica},
-        view::ItemView,
-    },
+use homestate::{BootTime, Clock, Options, Store, SystemClock, Write};
+use homestate_core::{
+    batch::Operation,
+    log::{LogSource, Replica},
+    view::ItemView,
 };
 use rand::{SeedableRng, rngs::StdRng};
 

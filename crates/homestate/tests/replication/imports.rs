@@ -1,9 +1,7 @@
 //! An import replicates in as few transactions as the size limit allows.
 
-use homestate::{
-    Store, Write,
-    core::{limits::MAX_VALUE_BYTES, log::LogSource},
-};
+use homestate::{Store, Write};
+use homestate_core::{limits::MAX_VALUE_BYTES, log::LogSource};
 use serde_json::json;
 
 use crate::{

@@ -1,9 +1,7 @@
 //! A `Hello` that is larger than a session still gets its device in.
 
-use homestate::{
-    Write,
-    core::{log::Replica, view::ItemView},
-};
+use homestate::Write;
+use homestate_core::{log::Replica, view::ItemView};
 
 use crate::{
     erasure::stage_peer_chunk,

@@ -5,23 +5,23 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use homestate::{
     DeviceId, Error, Exchange, Options, Principal, Role, SeededRandom, Store,
     action::{MemoryGuard, RollbackGuard},
-    core::{
-        EpochId,
-        batch::Operation,
-        escrow::HolderId,
-        membership,
-        memory_log::MemoryLog,
-        request::Request,
-        restore,
-        wire::{
-            Fragment, FragmentKind, Message,
-            resumption::{MIN_PREVIEWED_BYTES, build_preview},
-        },
-    },
     exchange::Event,
 };
 use homestate_authority::{Authority, Round};
 use homestate_core::system::is_reupload_running;
+use homestate_core::{
+    EpochId,
+    batch::Operation,
+    escrow::HolderId,
+    membership,
+    memory_log::MemoryLog,
+    request::Request,
+    restore,
+    wire::{
+        Fragment, FragmentKind, Message,
+        resumption::{MIN_PREVIEWED_BYTES, build_preview},
+    },
+};
 
 const OVERRIDE_SESSION: u64 = u64::MAX;
 const NOW_MS: i64 = 1_800_000_000_000;

@@ -1,18 +1,16 @@
 //! Nothing that a log or a stored prefix holds makes a sender build a batch that its receiver refuses.
 
-use homestate::{
-    DeviceId, Store, Write,
-    core::{
-        ActorId, EpochId, Version,
-        batch::{BatchBuilder, Operation, WriteHeader},
-        contract::{ACTION_PREFIX, ActionId, ActionRecord, Cause, Decision, Reason, write_record},
-        item::{CausalContext, PreparedWrite},
-        knowledge::VersionVector,
-        limits::MAX_MESSAGE_BYTES,
-        log::{LogSource, Replica},
-        record::{Append, Positions, Record},
-        view::{ItemView, Transaction},
-    },
+use homestate::{DeviceId, Store, Write};
+use homestate_core::{
+    ActorId, EpochId, Version,
+    batch::{BatchBuilder, Operation, WriteHeader},
+    contract::{ACTION_PREFIX, ActionId, ActionRecord, Cause, Decision, Reason, write_record},
+    item::{CausalContext, PreparedWrite},
+    knowledge::VersionVector,
+    limits::MAX_MESSAGE_BYTES,
+    log::{LogSource, Replica},
+    record::{Append, Positions, Record},
+    view::{ItemView, Transaction},
 };
 
 use crate::{network::Network, resumption::generate_value};

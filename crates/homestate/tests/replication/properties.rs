@@ -5,10 +5,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use homestate::{
-    Caller, CloseReason, DeviceId, Error, Item, PageRequest, ReadToken, Store, Version, Write,
-    core::{self, knowledge::VersionVector, memory_log::MemoryLog, system::is_system_key},
-};
+use homestate::{Caller, CloseReason, DeviceId, Error, Item, PageRequest, ReadToken, Store, Version, Write};
+use homestate_core::{self as core, knowledge::VersionVector, memory_log::MemoryLog, system::is_system_key};
 use rand::{Rng, RngCore, SeedableRng, rngs::StdRng};
 
 use crate::{

@@ -1,6 +1,7 @@
 //! A purge hides no delete from a write that names no read.
 
-use homestate::{Store, core::view::ItemView};
+use homestate::Store;
+use homestate_core::view::ItemView;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::network::Network;

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use homestate::{DeviceId, Item, Version, core::knowledge::VersionVector};
+use homestate::{DeviceId, Item, Version};
+use homestate_core::knowledge::VersionVector;
 
 #[derive(Debug)]
 pub struct ReferenceWrite {

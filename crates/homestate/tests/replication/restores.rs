@@ -1,10 +1,8 @@
 //! What devices give back to a cloud that was restored from a backup.
 
-use homestate::{
-    Store, Write,
-    core::{memory_log::MemoryLog, view::ItemView},
-};
+use homestate::{Store, Write};
 use homestate_core::system::is_reupload_running;
+use homestate_core::{memory_log::MemoryLog, view::ItemView};
 use rand::{SeedableRng, rngs::StdRng};
 
 use crate::{

@@ -1,6 +1,7 @@
 //! Sessions that end after a few kilobytes still deliver everything, and send little twice.
 
-use homestate::{RandomSource, SeededRandom, Store, Write, core::view::ItemView};
+use homestate::{RandomSource, SeededRandom, Store, Write};
+use homestate_core::view::ItemView;
 
 use crate::network::Network;
 

@@ -1,9 +1,7 @@
 //! Tokens stay small and exact however many actors have writes without a position.
 
-use homestate::{
-    ReadToken, Write,
-    core::{Version, token::ReadSet},
-};
+use homestate::{ReadToken, Write};
+use homestate_core::{Version, token::ReadSet};
 
 use crate::{
     network::Network,

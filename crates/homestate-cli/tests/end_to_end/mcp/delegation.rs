@@ -1,6 +1,6 @@
 //! The cloud checks a model's writes with the model's rights, because its device's policy may be outdated.
 
-use homestate::core::delegation::Delegation;
+use homestate_core::delegation::Delegation;
 use serde_json::{Value, json};
 
 use super::Agent;

@@ -1,6 +1,6 @@
 //! A commit is watched for a week, and until every device has received it.
 
-use homestate::core::{
+use homestate_core::{
     contract::MAX_WATCHED_ACTIONS,
     membership::{self, synced_position::MAX_WAITING_WATCHES},
     view::ItemView,

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use homestate::{
     Exchange, Options, RandomSource, SeededRandom,
     action::{Action, ActionWrite, BudgetDefinition, PeriodLength, UnavailableGuard},
-    core::{contract::Request, escrow::Period, wire::Message},
 };
+use homestate_core::{contract::Request, escrow::Period, wire::Message};
 
 use crate::world::*;
 

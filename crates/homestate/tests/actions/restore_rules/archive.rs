@@ -5,16 +5,16 @@ use std::ops::{Deref, DerefMut};
 use homestate::{
     CloseReason, DeviceId, Exchange, Principal, Role,
     action::{Action, Executor},
-    core::{
-        self, EpochId, membership,
-        memory_log::MemoryLog,
-        request::{Request, Response},
-        restore::{self, ArchiveProgress, Generation, RestoreSource},
-        wire::Message,
-    },
     exchange::Event,
 };
 use homestate_authority::{Authority, begin_generation};
+use homestate_core::{
+    self as core, EpochId, membership,
+    memory_log::MemoryLog,
+    request::{Request, Response},
+    restore::{self, ArchiveProgress, Generation, RestoreSource},
+    wire::Message,
+};
 
 use crate::world::*;
 

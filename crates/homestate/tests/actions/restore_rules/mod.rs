@@ -13,16 +13,16 @@ mod settings;
 use homestate::{
     CloseReason, Error, Role, Version,
     action::{Action, Executor, Outcome, Reason},
-    core::{
-        self, DeviceId,
-        contract::{self, ActionId, EffectState},
-        item::{CausalContext, PreparedWrite},
-        membership,
-        request::{Request, Response},
-        restore::{self, ArchiveProgress},
-        view::ItemView,
-        wire::Message,
-    },
+};
+use homestate_core::{
+    self as core, DeviceId,
+    contract::{self, ActionId, EffectState},
+    item::{CausalContext, PreparedWrite},
+    membership,
+    request::{Request, Response},
+    restore::{self, ArchiveProgress},
+    view::ItemView,
+    wire::Message,
 };
 
 use self::archive::*;

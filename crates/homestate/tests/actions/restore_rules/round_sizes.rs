@@ -1,10 +1,8 @@
 //! The steps of a restore whose writes have no bound take several rounds, and any new leader continues them.
 
-use homestate::{
-    action::Report,
-    core::{EpochId, log::LogSource},
-};
+use homestate::action::Report;
 use homestate_authority::{Authority, Round};
+use homestate_core::{EpochId, log::LogSource};
 
 use super::*;
 

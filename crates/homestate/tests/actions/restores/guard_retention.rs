@@ -1,9 +1,7 @@
 //! Which commits stay in a rollback guard that lists more than its minimum.
 
-use homestate::{
-    action::{Action, ActionState, Executor},
-    core::escrow::MIN_GUARDED_COMMITS,
-};
+use homestate::action::{Action, ActionState, Executor};
+use homestate_core::escrow::MIN_GUARDED_COMMITS;
 
 use super::{build_timer, override_hold};
 use crate::world::*;

@@ -1,9 +1,7 @@
 //! A restored store of whose gated commit only the guard knows.
 
-use homestate::{
-    action::{Action, ActionState, Executor, Outcome, Reason},
-    core::membership,
-};
+use homestate::action::{Action, ActionState, Executor, Outcome, Reason};
+use homestate_core::membership;
 
 use crate::world::*;
 

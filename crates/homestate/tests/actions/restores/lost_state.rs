@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use homestate::{
-    action::{Action, ActionState, ActionWrite, Executor, MemoryGuard, Outcome, Reason, Report, RollbackGuard},
-    core::{
-        contract::GuardedSpends,
-        escrow::{MAX_GUARDED_COMMITS, list_ledgers},
-    },
+use homestate::action::{
+    Action, ActionState, ActionWrite, Executor, MemoryGuard, Outcome, Reason, Report, RollbackGuard,
+};
+use homestate_core::{
+    contract::GuardedSpends,
+    escrow::{MAX_GUARDED_COMMITS, list_ledgers},
 };
 
 use crate::world::*;
@@ -151,7 +151,7 @@ fn report_on_a_lost_commit_stands_when_another_device_delivers_the_record() {
         world.sync_peers(WATCH, PHONE);
         assert_eq!([WATCH, PHONE].map(|index| world.get_status(index, "milk").outcome), [Some(Outcome::Succeeded); 2]);
         assert!(world.get_store(PHONE).report_outcome("milk", Outcome::Failed.into()).is_err());
-        let removal = homestate::core::membership::Request::RemoveDevice { device: get_device_id(WATCH) };
+        let removal = homestate_core::membership::Request::RemoveDevice { device: get_device_id(WATCH) };
         if is_removed {
             world.change_membership(removal.clone());
         }
@@ -191,8 +191,8 @@ fn reports_on_lost_commits_move_their_amounts_once() {
             world.sync(WATCH);
             world.restore_snapshot(world.log.clone());
             world
-                .send_as_operator(homestate::core::request::Request::Restore(
-                    homestate::core::restore::Request::OverrideHold,
+                .send_as_operator(homestate_core::request::Request::Restore(
+                    homestate_core::restore::Request::OverrideHold,
                 ))
                 .unwrap();
             assert_eq!(world.get_budget().spent, 50);
@@ -294,7 +294,7 @@ fn copy_that_became_idle_holds_neither_its_effect_nor_an_earlier_wait() {
 
 /// Returns the index of a copy of the phone's store. Both stores are as an earlier release leaves them.
 fn create_world_with_earlier_copy() -> (World, usize) {
-    use homestate::core::{system, view::ItemView};
+    use homestate_core::{system, view::ItemView};
 
     let mut world = World::create();
     let copy = world.copy_device(PHONE);

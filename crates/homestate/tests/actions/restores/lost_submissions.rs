@@ -1,9 +1,7 @@
 //! What a restored store recovers from the submissions that its guard has logged.
 
-use homestate::{
-    action::{Action, Executor, Outcome, Reason},
-    core::contract::ContestedCause,
-};
+use homestate::action::{Action, Executor, Outcome, Reason};
+use homestate_core::contract::ContestedCause;
 
 use crate::world::*;
 

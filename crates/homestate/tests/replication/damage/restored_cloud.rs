@@ -1,6 +1,6 @@
 //! A repair gives a restored cloud the intact writes that it has lost.
 
-use homestate::core::view::ItemView;
+use homestate_core::view::ItemView;
 
 use super::*;
 use crate::{restores::purge_tombstones, scenarios::assert_values_everywhere};

@@ -3,7 +3,7 @@
 
 mod lost_positions;
 
-use homestate::core::contract::ContestedCause;
+use homestate_core::contract::ContestedCause;
 
 use super::*;
 

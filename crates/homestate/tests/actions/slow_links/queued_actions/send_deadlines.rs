@@ -62,7 +62,7 @@ fn downgrade_unreleased_action(world: &World, is_cancelled: bool) {
     /// The boot id, the uptime and the wall time.
     type LocalTime = (homestate::BootTime, i64);
     /// The phase's variant and cause, the submission's time, `not_before_ms`, `expiry_ms` and the senders.
-    type Progress = (u32, homestate::core::contract::Cause, LocalTime, Option<i64>, i64, Option<Vec<u64>>);
+    type Progress = (u32, homestate_core::contract::Cause, LocalTime, Option<i64>, i64, Option<Vec<u64>>);
     let result = world.get_store(PHONE).write(|transaction| {
         let (name, mut progress) = transaction.list_documents::<Progress>("action/held/")?.pop().unwrap();
         let marker = (progress.5.as_ref().unwrap()[0], progress.2, progress.0 == 1);

@@ -20,7 +20,6 @@ known issues, and `../bugs/` the limits of each fix.
 
 ## Remainders of fixes
 - A large conflict is loaded whole by a replica digest and by `household export`.
-- A merge of ledgers counts only [the larger of two versions' overdrafts](../bugs/late-report-drops-write-off.md) in a period. It can also charge too much: it [joins overlapping periods](../bugs/late-report-charges-previous-week.md), counts [earlier days' escrow spends](../bugs/late-period-change-drops-escrow-spend.md) in a shortened period, and lets [an old, partly refunded escrow spend](../bugs/write-off-cancels-reported-refund.md) cancel a refund.
 - If a forbidden write arrives before an owner's concurrent put or delete, the value that both replaced stays beside them, flagged, as `writers` documents. In the opposite order a forbidden put gets a needless delete marker. In all eight cases on the real programs nothing was lost, and the replicas agreed.
 - A lost policy's flag [can outlast](flag-outlasts-late-relaxation.md) the report of its relaxation after a reported purge, or on a key with another forbidden write.
 - An fd4c218 relay still [withholds the value](../bugs/fd4c218-relay-drops-replaced-value.md) that a forbidden write replaced, if an earlier release saved that write.
@@ -29,7 +28,6 @@ known issues, and `../bugs/` the limits of each fix.
 - A kill [between its release and the socket](../bugs/crash-holds-unsent-refuse-action.md) leaves an unsent action with `on_unavailable: refuse` held.
 - Two shard restores at once, on two sides of a partition, [restore two groups](../bugs/paused-metadata-voter-fences-repeated-restore.md).
 - A stopped archive still [follows the record of a restore](../bugs/dismissed-restore-outdates-archive.md), so it can be called outdated although it is not.
-- Seen by a model tester, with no passing control: a restore loses a holder's report that replaced its write-off, and the next day's merge charges both.
 - Seen in random histories, not traced: `contested` differs after repairs between two restores, and the order of reports decides whether a marker is duplicated.
 - A repeated delete that first arrives in a repair, of a version that was superseded twice, can set `contested` needlessly.
 

@@ -10,7 +10,7 @@ use homestate::{ApplicationState, Options, PageRequest, action::FileGuard};
 use homestate_api::{Availability, Backend, LocalBackend, find_operation, input::expand_path, parse_json};
 use homestate_core::{
     contract::{ActionId, Outcome, Report},
-    escrow::BudgetDefinition,
+    escrow::BudgetChange,
     token::ReadToken,
 };
 use parking_lot::Mutex;
@@ -355,7 +355,8 @@ impl Device {
 
     /// Online and owner only, like the methods that follow. `period` is day, week or month.
     /// Without `escrow`, a budget keeps its cap, and a new one has 0.
-    #[uniffi::method(default(escrow = None))]
+    /// `count_undated` lets a longer period count the amounts for which a release before 0.4.0 stored no day.
+    #[uniffi::method(default(escrow = None, count_undated = false))]
     pub fn set_budget(
         &self,
         name: String,
@@ -363,12 +364,10 @@ impl Device {
         currency: String,
         period: String,
         escrow: Option<u64>,
+        count_undated: bool,
     ) -> Result<()> {
-        let period = period.parse()?;
-        self.run_online(async |device| match escrow {
-            Some(escrow) => device.set_budget(&name, BudgetDefinition { limit, currency, period, escrow }).await,
-            None => device.set_budget_limit(&name, limit, &currency, period).await,
-        })
+        let change = BudgetChange { limit, currency, period: period.parse()?, escrow, count_undated };
+        self.run_online(async |device| device.change_budget(&name, change).await)
     }
 
     /// `shares` maps device ids to amounts. An empty map selects the automatic split.

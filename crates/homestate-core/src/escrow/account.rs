@@ -87,9 +87,11 @@ impl Account {
         let spendable = (self.granted - self.pending_grant.amount).max(other.granted - other.pending_grant.amount);
         self.granted = self.granted.max(other.granted);
         self.pending_grant = PendingGrant::new_unlogged(self.granted - spendable);
+        // The holder may have released a write-off that one version has as a mark. It must not count as outflow twice.
+        let has_mark_only = [&self, &other].iter().any(|own| own.write_off_mark > 0 && own.forfeited == 0);
+        self.forfeited = if has_mark_only { 0 } else { self.forfeited.max(other.forfeited) };
         self.write_off_mark = self.write_off_mark.max(other.write_off_mark);
         self.explained_write_off = self.explained_write_off.max(other.explained_write_off);
-        self.forfeited = self.forfeited.max(other.forfeited);
         self.share = self.share.max(other.share);
         self.spent = self.spent.max(other.spent);
         self.charged_overdraft = self.charged_overdraft.max(other.charged_overdraft);

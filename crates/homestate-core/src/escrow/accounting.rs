@@ -88,7 +88,7 @@ impl Ledger {
             let facts = all_facts.entry(account.holder).or_default();
             facts.include_account(account);
             facts.cache_in_account(account);
-            if account.last_fact_day.is_some() && stored.get(&account.holder) != Some(facts) {
+            if stored.get(&account.holder).unwrap_or(&HolderFacts::default()) != facts {
                 updates.push(FactsUpdate { holder: account.holder, device: account.device, facts: facts.clone() });
             }
         }

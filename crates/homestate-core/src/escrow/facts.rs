@@ -120,15 +120,14 @@ impl HolderFacts {
 
     /// Adds what `account` has cached and these facts lack, as on a device whose ledger is ahead of its log.
     pub(super) fn include_account(&mut self, account: &Account) {
-        let values = [account.spent, account.write_off_mark, account.charged_overdraft, account.forfeited];
+        let values = [account.spent, account.write_off_mark, account.charged_overdraft];
         let day = account.last_fact_day.unwrap_or(Day::FLOOR);
         self.iter_marks_mut().zip(values).for_each(|(marks, value)| marks.append_mark(day, value));
     }
 
     pub(super) fn cache_in_account(&self, account: &mut Account) {
-        let all_marks = [&self.spends, &self.write_offs, &self.overdrafts, &self.forfeits];
-        [account.spent, account.write_off_mark, account.charged_overdraft, account.forfeited] =
-            all_marks.map(Marks::get_value);
+        let all_marks = [&self.spends, &self.write_offs, &self.overdrafts];
+        [account.spent, account.write_off_mark, account.charged_overdraft] = all_marks.map(Marks::get_value);
         account.last_fact_day = all_marks.into_iter().filter_map(Marks::get_last_day).max();
     }
 }

@@ -49,7 +49,12 @@ pub fn run_steps(steps: &[Step]) -> (History, Vec<Replica>) {
     for step in steps {
         match *step {
             Step::SpendAtGate { amount } => history.spend_at_gate(amount),
-            Step::SpendOffline { device, amount, has_proof } => history.spend_offline(device, amount, has_proof),
+            Step::SpendOffline { device, amount, has_proof } => {
+                // Two histories share the units of a counter, so the proof of one says nothing about the other.
+                let is_rollback =
+                    |step: &Step| matches!(step, Step::RollBackStore { device: own, .. } if *own == device);
+                history.spend_offline(device, amount, has_proof && !steps.iter().any(is_rollback));
+            }
             Step::Transfer { device, amount } => history.transfer_share(device, amount),
             Step::Refund { purchase, refund_id } => history.refund_purchase(purchase, refund_id),
             Step::ReportCharge { purchase } => history.report_charge(purchase),

@@ -311,12 +311,14 @@ class Device:
         currency: str,
         period: Literal["day", "week", "month"],
         escrow: int | None = None,
+        count_undated: bool = False,
     ) -> None:
         """Online and owner only, like the methods that follow. Amounts are in minor units.
 
-        Without `escrow`, a budget keeps its cap, and a new one has 0.
+        Without `escrow`, a budget keeps its cap, and a new one has 0. `count_undated` lets a longer period count the
+        amounts for which a release before 0.4.0 stored no day.
         """
-        self._device.set_budget(name, limit, currency, period, escrow)
+        self._device.set_budget(name, limit, currency, period, escrow, count_undated)
 
     @translate_errors
     def split_budget(self, name: str, shares: Mapping[str, int]) -> None:

@@ -1,6 +1,7 @@
 //! Write-offs, former holders, changes of a budget, lost guards and rollbacks of a whole machine.
 
 mod late_settlements;
+mod missing_transfers;
 
 use std::sync::Arc;
 

@@ -57,6 +57,12 @@ def get_time_ms():
     return int(time.time() * 1000)
 
 
+def build_clock_env(offset_s):
+    library = subprocess.check_output(["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"], text=True).strip()
+    options = {"FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_DISABLE_SHM": "1"}
+    return {"LD_PRELOAD": library, "FAKETIME": f"{offset_s:+d}", **options}
+
+
 def flip_last_bit(path):
     content = bytearray(path.read_bytes())
     content[-1] ^= 1
@@ -315,7 +321,26 @@ class Cluster:
         self.stop_nodes()
         for node in self.node_ids:
             self.empty_disk(node)
-        self.start_nodes()
+            self.start_node(node)
+        if self.binary == BINARY:
+            wait_until(lambda: self.try_run("cluster", "bootstrap").exit_code == 0, 60, "a cluster")
+        self.wait_until_healthy()
+
+    def restart_at_offset(self, offset_s, devices):
+        """Restarts the nodes with wall clocks that are `offset_s` ahead, and gives `devices` the same. Needs faketime."""
+        self.stop_nodes()
+        self.env = {**os.environ, **build_clock_env(offset_s)}
+        for device in devices:
+            device.env.update(build_clock_env(offset_s))
+        for node in self.node_ids:
+            self.start_node(node)
+
+        def is_ready():
+            if self.binary == BINARY and self.try_run("cluster", "confirm-clock", env=self.env).exit_code != 0:
+                return False
+            return self.get_status().get("healthy")
+
+        wait_until(is_ready, 60, "a healthy cluster with a confirmed clock")
 
     def lose_quorum(self, lost_nodes=(1, 2)):
         """Empties the disks of `lost_nodes`, and starts every node that is stopped."""

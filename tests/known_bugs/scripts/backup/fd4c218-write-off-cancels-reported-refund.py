@@ -1,15 +1,12 @@
-# Known issue, rank 2: A store reports the lost refund of an earlier period's spend after an override. That stays
-# charged, up to the write-offs of the periods that 0.2.0 ended.
-"""Under fd4c218 a lost watch's share of 300 is written off, and that period ends. After the upgrade, in the next month,
+"""Under 0.2.0 a lost watch's share of 300 is written off, and that period ends. After the upgrade, in the next month,
 the daily budget becomes monthly, and a restore loses the refund of yesterday's spend of 600. The absent laptop reports
-it after an override. `spent` is 310 and not 10, and a spend within the limit is refused.
+it after an override. `spent` must be 10.
 
 In the control the current release runs from the start. Needs faketime and FD4C218_HOMESTATE.
 """
 
 import json
 import os
-import subprocess
 import time
 
 from common import BINARY, IS_CONTROL, Cluster, check_equal, require, run_script
@@ -22,14 +19,7 @@ BASE_OFFSET_S = next(offset for offset in NOON_OFFSETS_S if time.gmtime(NOW_S + 
 
 
 def set_day(cluster, devices, day):
-    library = subprocess.check_output(["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"], text=True).strip()
-    env = {"LD_PRELOAD": library, "FAKETIME": f"+{BASE_OFFSET_S + day * DAY_S}"}
-    env.update(FAKETIME_DONT_FAKE_MONOTONIC="1", FAKETIME_DISABLE_SHM="1")
-    cluster.stop_nodes()
-    cluster.env = {**os.environ, **env}
-    cluster.start_nodes()
-    for device in devices:
-        device.env.update(env)
+    cluster.restart_at_offset(BASE_OFFSET_S + day * DAY_S, devices)
 
 
 def set_budget(device, period):
@@ -75,7 +65,9 @@ def run_scenario(root):
     laptop.run("sync")
 
     cluster.replace_all_disks()
-    cluster.run("cluster", "restore", "--location", location)
+    cluster.run(
+        "cluster", "restore", "--location", location, "--new-lineage", "--archive", cluster.create_location("new")
+    )
     phone.run("sync")
     cluster.run("household", "override-restore-hold", "--household", household)
     phone.run("sync")

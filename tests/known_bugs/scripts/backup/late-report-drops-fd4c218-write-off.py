@@ -1,15 +1,12 @@
-# Known issue, rank 1: A store reports lost spends after an override. A budget whose period is lengthened can then omit
-# a write-off of a period that 0.2.0 ended, and overspend.
-"""Under fd4c218 an owner writes off a lost watch's spent share, 300 of a daily budget. On the next day a restore loses
+"""Under 0.2.0 an owner writes off a lost watch's spent share, 300 of a daily budget. On the next day a restore loses
 the laptop's spends of 310, and after an override the phone spends 300. After the upgrade the budget becomes monthly,
-and the laptop reports. `spent` is 610 and not 910, so 1,210 of 1,000 are spent.
+and the laptop reports. `spent` must be 910.
 
 In the control the current release runs from the start. Needs faketime and FD4C218_HOMESTATE.
 """
 
 import json
 import os
-import subprocess
 import time
 
 from common import BINARY, IS_CONTROL, Cluster, check_equal, require, run_script
@@ -23,14 +20,7 @@ BASE_OFFSET_S = next(offset for offset in MONDAY_OFFSETS_S if time.gmtime(NOW_S 
 
 
 def set_day(cluster, devices, day):
-    library = subprocess.check_output(["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"], text=True).strip()
-    env = {"LD_PRELOAD": library, "FAKETIME": f"+{BASE_OFFSET_S + day * DAY_S}"}
-    env.update(FAKETIME_DONT_FAKE_MONOTONIC="1", FAKETIME_DISABLE_SHM="1")
-    cluster.stop_nodes()
-    cluster.env = {**os.environ, **env}
-    cluster.start_nodes()
-    for device in devices:
-        device.env.update(env)
+    cluster.restart_at_offset(BASE_OFFSET_S + day * DAY_S, devices)
 
 
 def set_budget(device, period):
@@ -71,7 +61,8 @@ def run_scenario(root):
     laptop.run("sync")
 
     cluster.replace_all_disks()
-    cluster.run("cluster", "restore", "--location", location)
+    waiver = ["--new-lineage", "--archive", cluster.create_location("new")] if IS_CONTROL else []
+    cluster.run("cluster", "restore", "--location", location, *waiver)
     phone.run("sync")
     cluster.run("household", "override-restore-hold", "--household", household)
     phone.run("sync")

@@ -299,6 +299,29 @@ fn write_off_adds_to_the_spends_that_both_logs_have_made_on_its_day() {
 }
 
 #[test]
+fn write_off_that_is_repeated_after_the_lost_log_has_closed_its_account_is_charged_once() {
+    let mut world = create_world_with_share(PeriodLength::Day);
+    let device = get_device_id(LAPTOP);
+    world.start_call(Request::Membership(membership::Request::RemoveDevice { device }));
+    world.advance_archive();
+    let request = contract::Request::WriteOffShare { name: BUDGET.into(), device, is_forced: false };
+    world.send_request(request.clone()).unwrap();
+    (0..2).for_each(|_| world.sync(PHONE));
+    assert_eq!(world.get_budget().spent, 300);
+    world.advance_time(DAY_MS);
+    world.sync(PHONE);
+    assert!(world.get_budget().shares.iter().all(|share| share.device != device));
+
+    world.restore();
+    world.start_call(OVERRIDE);
+    world.advance_archive();
+    world.send_request(request).unwrap();
+    set_period(&mut world, PeriodLength::Month);
+    (0..2).for_each(|_| world.activate(PHONE));
+    assert_eq!((world.get_budget().spent, world.get_budget().escrowed), (300, 0));
+}
+
+#[test]
 fn write_off_of_an_earlier_month_does_not_cancel_a_reported_refund() {
     let mut world = create_world_with_share(PeriodLength::Day);
     write_off_share(&mut world);

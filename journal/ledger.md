@@ -1,0 +1,62 @@
+# The ledger is a function of monotone facts
+
+## Problem
+
+Up to 0.3.0 a ledger held what was charged to its current *period*. A restore makes versions of it concurrent, each with its
+own period and its own sums, and the merge had to guess which money both had charged. Five files of such guesses left four
+known issues and four leads: write-offs charged twice or dropped, refunds cancelled, and the larger of two overdrafts counted alone.
+
+## Decision
+
+| Fact | Stored in | Merge |
+|---|---|---|
+| A gated charge and its day, refunds, `charged` | The action's record. The ledger sees only a `ChargeFact` | Union |
+| Grants, spends, releases, transfers | The ledger's account, and the holder's counters | Maximum |
+| Marks: a holder's spends, write-offs and overdrafts through a day | One item per holder and budget | Maximum per day |
+
+Each unit of a counter belongs to the earliest day whose mark covers it. A write-off marks the holder's inflow, and charges the
+part that its outflow does not explain. The ledger caches three sums, and the authority computes them again after any merge.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What identifies a write-off | A mark on the holder's inflow | An id per amount: two logs that write off one share create two ids |
+| The cache | The totals of the day, its week and its month: about 12 bytes | A total per day: about 150 bytes more in every gated spend |
+| A returning holder | Releases what was written off, and gets a new grant | Reverting the write-off lowers a value, so the revert loses every merge |
+| Its gated spend, which arrives before that release | Waits as for a recall | A refusal, where 0.3.0 committed |
+| A proof that arrives after its units have a day | Moves nothing | The spend's credits would stay on the other day until the next merge |
+| An action that two logs have committed | Charged once, on the later day. A gate's debit also outranks an escrow funding | The first version in the log, which depends on the order of the reports |
+| A transfer that no donor has reported | `write-off` refuses | Subtracting it frees money that the lost holder may have spent, if another was the donor |
+| How escrow gets the charges | A projection in the model layer | A trait argument on every function. It was written first, and touched ten call sites of the device |
+
+## Migration
+
+The plan was to give every undated amount the latest day that it can have had. **That does not keep `spent`.** A 0.2.0 budget
+that was lengthened earlier in the month would count each holder's spends of all time. So a sole stored version dates
+nothing that its own past totals include: the difference between those totals and the dated facts is kept as `undated_totals`.
+Only 0.1.0, which has no past totals, and a version beside another one need the latest day and `--count-undated`.
+
+The property tests found four mistakes in the first conversion:
+
+| Mistake | Effect | Fix |
+|---|---|---|
+| It ignored the periods that 0.3.0 had recorded for write-offs | A returning holder's release freed nothing | Read them |
+| It dropped an old write-off of a holder that had a share again | A longer period lacked it | `forfeits` marks |
+| It took a late version's write-off mark from today's counters | A later transfer was dated too early | The part above the version's own bound counts today |
+| It guessed whose write-off 0.1.0 had charged to its period | A merge dropped 10 of 10 from the day | No guess: the amount is undated |
+
+A write-off of an earlier release cannot simply become a mark if its holder has a share again. The holder's next spends would
+explain the write-off and leave the share whole. Such an amount counts as outflow instead.
+
+What remains, until the month of the upgrade ends: a refund or an overcharge of an escrow spend in a period that 0.2.0 ended moves no
+money, as in 0.3.0. A household that went from 0.1.0 through another release to 0.4.0 within one month may lack its 0.1.0 escrow
+spends in a longer period.
+
+## Tests
+
+`crates/homestate-core/tests/escrow_model` runs the real gate and escrow code. A history has up to 40 steps and four logs, with
+refunds, `charged`, transfers, write-offs, clock proofs, rolled back stores and repeated actions. Each log becomes the cloud's in
+turn, and merges the others in every order. `spent` of the day, the week and the month must equal that of an oracle which dates each
+unit from the raw events. The suite runs 256 histories, and `PROPTEST_CASES` raises that.
+
+The native rules passed 6,863 histories at the first attempt. The next one was the oracle's mistake: it applied the proof of a rolled
+back store to the same unit of the store's other history.

@@ -11,7 +11,8 @@ def test_shares_are_transferred_revoked_and_written_off(laptop: homestate.Device
     laptop_id, phone_id = laptop.get_status().device, phone.get_status().device
     laptop.set_budget("weekly", limit=10_000, currency="EUR", period="week", escrow=1_000)
     laptop.split_budget("weekly", {laptop_id: 1_000, phone_id: 0})
-    laptop.sync()
+    for device in (laptop, phone, laptop):
+        device.sync()
     assert {device["name"] for device in laptop.call("device/list")["devices"]} == {"laptop", "phone"}
 
     transfer = {"name": "weekly", "device": phone_id, "amount": 300, "transfer_id": "once"}

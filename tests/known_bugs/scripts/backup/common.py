@@ -327,7 +327,7 @@ class Cluster:
         self.wait_until_healthy()
 
     def restart_at_offset(self, offset_s, devices):
-        """Restarts the nodes with wall clocks that are `offset_s` ahead, and gives `devices` the same. Needs faketime."""
+        """Restarts the nodes, and sets their wall clocks and those of `devices` `offset_s` ahead. Needs faketime."""
         self.stop_nodes()
         self.env = {**os.environ, **build_clock_env(offset_s)}
         for device in devices:

@@ -191,7 +191,7 @@ impl Evaluator<'_> {
             Some(activations) => activations,
             unloaded => unloaded.insert(read_activations(&mut self.overlay)?),
         };
-        let has_replaced = !household.restore.is_held()
+        let has_replaced = !household.recovery.state.is_held()
             && replace_stores(&mut self.overlay, activations, sessions, archived_position)?;
         let connected_stores: Vec<StoreId> = sessions.iter().filter_map(|session| session.get_store()).collect();
         let (position, now_ms) = (self.overlay.get_head_position() + 1, self.overlay.now_ms);
@@ -208,7 +208,8 @@ impl Evaluator<'_> {
             has_activity,
         };
         let is_abandoned = |store: StoreId| {
-            household.restore.is_overridden(store) || household.marker_rules.removed_devices.contains(&store.device)
+            household.recovery.state.is_overridden(store)
+                || household.marker_rules.removed_devices.contains(&store.device)
         };
         if activations.update(&observation, is_abandoned) || has_replaced {
             self.overlay.replace_authority_only_item(ACTIVATIONS_KEY, Some(system::encode_value(activations)?))?;

@@ -67,7 +67,7 @@ impl Evaluator<'_> {
         if self.overlay.get_write_count() == 0 || !self.overlay.has_capacity() || !watches.is_cleanup_due(now_ms) {
             return Ok(());
         }
-        let was_restored = self.household.restore.id != Default::default();
+        let was_restored = self.household.recovery.was_restored();
         self.overlay.run_transaction(DeviceId::CLOUD, |overlay| {
             if was_restored {
                 let items = overlay.list_items(SEEN_COMMITS_PREFIX, None, usize::MAX)?;

@@ -15,6 +15,7 @@ use super::{
     SessionId,
     downtime::TIME_POLL_INTERVAL_MS,
     quota_enforcer::Restriction,
+    recovery::HouseholdMode,
     round::Evaluator,
     session::{Phase, Session},
 };
@@ -78,7 +79,7 @@ impl HeldActions {
     }
 
     pub fn record_upload_progress(&mut self, session: &Session, now_ms: i64) {
-        if !self.is_index_empty && session.phase == Phase::ReceivingBacklog {
+        if !self.is_index_empty && session.phase.is_uploading_backlog() {
             self.upload_times_ms.insert(session.principal.device, now_ms);
         }
     }
@@ -89,7 +90,7 @@ impl HeldActions {
             _ if !session.inbox.is_empty() => now_ms,
             upload_time_ms => upload_time_ms.copied().unwrap_or(session.hello_time_ms),
         };
-        (session.phase == Phase::ReceivingBacklog).then_some(progress_time_ms + UPLOAD_STALL_TIMEOUT_MS)
+        (session.phase.is_uploading_backlog()).then_some(progress_time_ms + UPLOAD_STALL_TIMEOUT_MS)
     }
 
     pub fn get_deadline_ms(&self) -> Option<i64> {
@@ -148,7 +149,7 @@ impl Evaluator<'_> {
         let has_holds = !held.is_index_empty || !held.deferred.is_empty();
         let is_relevant = has_holds || write_count > self.decision_write_count;
         let is_due = is_timer_due || held.needs_evaluation || (is_relevant && self.overlay.has_system_writes());
-        if is_due && !self.household.is_reupload_running {
+        if is_due && self.household.recovery.get_mode() != HouseholdMode::Merging {
             let was_full = !self.overlay.has_capacity();
             self.resume_deferred_requests()?;
             self.resume_stored_actions(sessions)?;

@@ -12,7 +12,7 @@ use homestate_core::{
 
 use super::{
     download::{Download, pin_catch_up_end},
-    reupload::upload::{Upload, is_upload_finished},
+    recovery::{Upload, is_upload_finished},
     round::Evaluator,
     session::{Phase, Session},
 };
@@ -70,7 +70,7 @@ impl Evaluator<'_> {
         }
         let has_diverged = !self.overlay.log.contains_cursor(hello.knowledge.cursor)?;
         self.detect_rollback(hello.restore_id, has_diverged)?;
-        let generation = self.household.restore.id.generation;
+        let generation = self.household.recovery.state.id.generation;
         if has_diverged {
             let (head, mut epochs) = (self.overlay.log.get_head()?.position, self.overlay.log.get_epochs()?);
             epochs.retain_recent(hello.knowledge.cursor.position, MAX_DIVERGED_EPOCH_COUNT);
@@ -107,11 +107,11 @@ impl Evaluator<'_> {
             download.log_sender.record_slow_upload();
         }
         let mut welcome = Welcome { generation, head, seen: seen.clone(), partial };
-        if self.household.restore.is_held() && !seen.is_empty() {
+        if self.household.recovery.state.is_held() && !seen.is_empty() {
             queue_reply(Message::Staged(std::mem::take(&mut welcome.seen)));
         }
         queue_reply(Message::Welcome(welcome));
-        session.phase = Phase::ReceivingBacklog;
+        session.phase = if session.reupload.is_some() { Phase::Reporting } else { Phase::ReceivingBacklog };
         session.download = Some(download);
         (session.awaited_request_count, session.hello_time_ms) = (hello.request_count, self.overlay.now_ms);
         (session.unacknowledged, session.acknowledged) = (hello.knowledge.unpositioned, seen);

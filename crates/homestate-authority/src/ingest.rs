@@ -96,7 +96,7 @@ pub(super) fn ingest_batch(
     let (mut system_keys, mut system_values, mut candidates) = (Vec::new(), Vec::new(), Vec::new());
     let (mut next_transaction_index, mut reports) = (0, UploadedReports::default());
     let (mut repetitions, mut scope) = (Repetitions::default(), DelegationScope::default());
-    let (skipped, mut overwritten) = (SkippedWrites::load(overlay)?, Vec::new());
+    let (mut skipped, mut overwritten) = (SkippedWrites::load(overlay)?, Vec::new());
     batch.visit_writes(|entry, value| {
         let (header, transaction_index) = (entry.header, next_transaction_index);
         if header.ends_transaction {
@@ -106,6 +106,8 @@ pub(super) fn ingest_batch(
         if is_system_key(header.key) {
             repetitions.add_write(overlay, &header, value)?;
             reports.add_write(overlay, &header, value, &rules.removed_devices)?;
+            // A repair's reupload lists its skipped writes ahead of the unsent ones that supersede them.
+            skipped.add_listed_writes(&header, value)?;
             system_keys.push(header.key.to_owned());
             system_values.push((header.version, Bytes::copy_from_slice(value)));
             return Ok(());

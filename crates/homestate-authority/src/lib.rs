@@ -19,9 +19,9 @@ mod continuation;
 pub mod dispatcher;
 mod download;
 mod downtime;
-mod generation;
 mod held;
 mod hello;
+mod household;
 mod ingest;
 mod item_cache;
 mod maintenance;
@@ -30,8 +30,8 @@ mod overlay;
 mod partial_uploads;
 mod probe;
 mod quota_enforcer;
+mod recovery;
 mod returning_holder;
-mod reupload;
 mod reverted_reports;
 mod round;
 mod session;
@@ -43,29 +43,23 @@ use std::collections::BTreeMap;
 use homestate_core::{
     Cursor, DeviceId, EpochId, Error, Position, Principal, Result, Role, contract, escrow,
     log::HouseholdLog,
-    membership,
     record::Append,
-    restore::{Activations, ArchiveProgress, DEFAULT_STORE_IDLE_TIMEOUT_MS, RestoreState},
-    system,
+    restore::{ArchiveProgress, DEFAULT_STORE_IDLE_TIMEOUT_MS},
     view::ItemView,
     wire::Message,
 };
 
 use self::{
-    download::RecentWrites,
-    held::HeldActions,
-    ingest::MarkerRules,
+    household::Household,
     item_cache::ItemCache,
     overlay::Overlay,
-    partial_uploads::PartialUploads,
     quota_enforcer::QuotaEnforcer,
-    reupload::ReportMerge,
+    recovery::HouseholdMode,
     round::Evaluator,
     session::{Phase, Session},
-    summary_scheduler::SummaryScheduler,
 };
 pub use self::{
-    generation::begin_generation, overlay::DEFAULT_MAX_ROUND_BYTES, quota_enforcer::SYSTEM_ALLOWANCE_BYTES,
+    overlay::DEFAULT_MAX_ROUND_BYTES, quota_enforcer::SYSTEM_ALLOWANCE_BYTES, recovery::begin_generation,
     summary_scheduler::DEFAULT_SUMMARY_AGE_MS,
 };
 
@@ -80,76 +74,6 @@ pub enum Round {
     Barrier,
 }
 
-/// The system items that every round needs.
-#[derive(Debug)]
-struct Household {
-    marker_rules: MarkerRules,
-    repair_horizon: Position,
-    is_reupload_running: bool,
-    /// For the next batch of the reupload.
-    copied_versions: markers::CopiedVersions,
-    has_unfinished_step: bool,
-    deadline_ms: Option<i64>,
-    watches: contract::ServiceWatches,
-    held: HeldActions,
-    summary_scheduler: SummaryScheduler,
-    partial_uploads: PartialUploads,
-    recent_writes: RecentWrites,
-    restore: RestoreState,
-    /// Loaded by the first round with an archive.
-    activations: Option<Activations>,
-    /// Log position of a pending grant, which a timer event makes spendable once the archive reaches it.
-    pending_grant_position: Option<Position>,
-    /// A restore from backup can fill an empty log between two rounds.
-    was_log_empty: bool,
-    /// See [`homestate_core::request::Context::reconnect_deadline_ms`].
-    reconnect_deadline_ms: i64,
-    /// Copy of `Authority::is_clock_unconfirmed`, taken when the round starts.
-    is_clock_unconfirmed: bool,
-}
-
-impl Household {
-    fn load(view: &mut Overlay<'_>) -> Result<Self> {
-        Ok(Self {
-            restore: generation::load_restore_state(view)?,
-            activations: None,
-            pending_grant_position: escrow::find_pending_grant(view, 0)?,
-            marker_rules: MarkerRules {
-                positioned_versions: Default::default(),
-                purge_horizon: system::get_purge_horizon(view)?,
-                removed_devices: membership::list_removed_devices(view)?,
-                policy: Default::default(),
-            },
-            repair_horizon: system::get_repair_horizon(view)?,
-            is_reupload_running: system::is_reupload_running(view)?,
-            copied_versions: Default::default(),
-            has_unfinished_step: continuation::has_unfinished_step(view, false)?,
-            deadline_ms: contract::get_next_deadline_ms(view)?,
-            watches: Default::default(),
-            summary_scheduler: SummaryScheduler::default(),
-            held: HeldActions::load(view)?,
-            partial_uploads: PartialUploads::load(view)?,
-            recent_writes: RecentWrites::new(view.get_head_position(), view.now_ms),
-            was_log_empty: view.get_knowledge()?.cursor.position == 0,
-            reconnect_deadline_ms: i64::MIN,
-            is_clock_unconfirmed: false,
-        })
-    }
-
-    /// Reads the system items again, and keeps what the sessions have sent and the log does not hold.
-    fn reload(&mut self, view: &mut Overlay<'_>) -> Result<()> {
-        let previous = std::mem::replace(self, Self::load(view)?);
-        self.partial_uploads = previous.partial_uploads;
-        self.is_clock_unconfirmed = previous.is_clock_unconfirmed;
-        self.held.adopt_requests(previous.held);
-        Ok(())
-    }
-
-    fn get_deadline_ms(&self) -> Option<i64> {
-        self.deadline_ms.into_iter().chain(self.held.get_deadline_ms()).min()
-    }
-}
-
 #[derive(Debug)]
 pub struct Authority {
     epoch: EpochId,
@@ -158,7 +82,6 @@ pub struct Authority {
     /// Loaded by the first round.
     household: Option<Household>,
     item_cache: ItemCache,
-    report_merge: Option<Box<ReportMerge>>,
     is_evaluation_requested: bool,
     /// The head that the log has once the round in flight has committed.
     expected_head: Option<Cursor>,
@@ -185,7 +108,6 @@ impl Authority {
             sessions: BTreeMap::new(),
             household: None,
             item_cache: ItemCache::default(),
-            report_merge: None,
             is_evaluation_requested: false,
             expected_head: None,
             last_head: Cursor::default(),
@@ -272,7 +194,7 @@ impl Authority {
             true => session.is_activation_due(self.archive_progress),
             false => !session.inbox.is_empty(),
         };
-        self.is_reupload_running()
+        self.is_merging()
             || self.is_timer_due(now_ms)
             || self.sessions.values().map(Box::as_ref).any(has_input)
             || self
@@ -322,32 +244,28 @@ impl Authority {
             }
             self.quota_enforcer.forget_usage();
         }
-        self.household.as_mut().expect("loaded above").is_clock_unconfirmed = self.is_clock_unconfirmed;
-        if self.is_reupload_running() {
-            let household = self.household.as_mut().expect("loaded above");
-            let mut evaluator = Evaluator::new(overlay, household, Vec::new(), self.archive_progress);
-            evaluator.continue_reupload(&mut self.report_merge)?;
-            evaluator.household.record_unfinished_step(&mut evaluator.overlay)?;
-            self.quota_enforcer.forget_usage();
-            // The reupload may retire the markers of a batch that is waiting.
-            self.sessions.values_mut().for_each(|session| session.copied_versions.clear());
-            self.sessions.values_mut().for_each(|session| session.queue_keepalive());
-            self.sessions.values_mut().for_each(|session| session.close_if_removed(evaluator.household));
-            self.expected_head = Some(evaluator.overlay.get_knowledge()?.cursor);
-            return Ok(Some(evaluator.overlay.finish().map_or(Round::Barrier, Round::Append)));
+        let household = self.household.as_mut().expect("loaded above");
+        household.is_clock_unconfirmed = self.is_clock_unconfirmed;
+        match household.recovery.get_mode() {
+            HouseholdMode::Merging => return self.prepare_merge_round(overlay).map(Some),
+            // A reported policy or removal may forbid a delete of the hold, and the recheck flags only live writes.
+            HouseholdMode::AwaitingReports => {}
+            HouseholdMode::Serving => {
+                let rules = &mut household.marker_rules;
+                rules.purge_horizon = maintenance::purge_tombstones(&mut overlay, rules.purge_horizon)?;
+            }
         }
+        self.evaluate_sessions(overlay, now_ms)
+    }
+
+    /// Fills a round with the due steps and the sessions' messages.
+    fn evaluate_sessions<'a>(&'a mut self, overlay: Overlay<'a>, now_ms: i64) -> Result<Option<Round>> {
         let is_timer_due = self.is_timer_due(now_ms) && overlay.get_head_position() > 0;
         self.is_evaluation_requested = false;
         let has_only_hellos = self.sessions.values().all(|session| session.has_at_most_hello());
-        let connected_devices = self.list_connected_devices();
-        let household = self.household.as_mut().expect("loaded above");
-        household.recent_writes.begin_round(overlay.get_head_position(), now_ms);
-        // A reported policy or removal may forbid a delete of the hold, and the recheck flags only live writes.
-        if !household.restore.is_held() {
-            let rules = &mut household.marker_rules;
-            rules.purge_horizon = maintenance::purge_tombstones(&mut overlay, rules.purge_horizon)?;
-        }
-
+        let (connected_devices, progress) = (self.list_connected_devices(), self.archive_progress);
+        let household = self.household.as_mut().expect("the round has loaded it");
+        household.recent_writes.begin_round(self.last_head.position, now_ms);
         let mut evaluator = Evaluator::new(overlay, household, connected_devices, self.archive_progress);
         evaluator.quota_enforcer = self.quota_enforcer;
         evaluator.continue_unfinished_steps()?;
@@ -386,7 +304,7 @@ impl Authority {
         )?;
         download::queue_out_of_band_ledgers(&mut overlay, &mut sessions, upload_bytes)?;
         for session in sessions {
-            session.acknowledge_writes(&mut overlay, household.restore.is_held())?;
+            session.acknowledge_writes(&mut overlay, household.recovery.state.is_held())?;
         }
         if is_timer_due || (progress != ArchiveProgress::Disabled && archive::has_ledger_writes(&overlay)) {
             household.pending_grant_position = escrow::find_pending_grant(&mut overlay, progress.get_position())?;
@@ -453,10 +371,11 @@ impl Authority {
             return Ok(None);
         };
         // The repair horizon is above the head until the last round of a reupload has committed.
-        if household.is_reupload_running || log.get_head()?.position < household.repair_horizon {
+        let recovery = &household.recovery;
+        if recovery.get_mode() == HouseholdMode::Merging || log.get_head()?.position < recovery.repair_horizon {
             return Ok(None);
         }
-        if download.log_sender.get_sent_position() < household.repair_horizon {
+        if download.log_sender.get_sent_position() < recovery.repair_horizon {
             download.log_sender.start_staging();
         }
         let message = download.poll_message(log, self.now_ms)?;
@@ -464,8 +383,8 @@ impl Authority {
         Ok(message)
     }
 
-    fn is_reupload_running(&self) -> bool {
-        self.household.as_ref().is_some_and(|household| household.is_reupload_running)
+    fn is_merging(&self) -> bool {
+        self.household.as_ref().is_some_and(|household| household.recovery.get_mode() == HouseholdMode::Merging)
     }
 
     fn is_timer_due(&self, now_ms: i64) -> bool {

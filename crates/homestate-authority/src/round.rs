@@ -1,15 +1,12 @@
 //! Evaluates the messages of one round against the log and the round's own writes.
 
 use homestate_core::{
-    DeviceId, Error, Principal, Result,
-    batch::Batch,
-    contract, enrollment, escrow,
+    DeviceId, Error, Principal, Result, contract, enrollment, escrow,
     item::PreparedWrite,
     membership,
     quota::{self, Limit},
-    recovery,
     request::{Context, Request, Response},
-    restore::{self, ArchiveProgress},
+    restore::ArchiveProgress,
     sync::check_sequences,
     view::ItemView,
     wire::{CloseReason, Message, Writes, packing::unpack_message},
@@ -21,7 +18,7 @@ use super::{
     ingest,
     overlay::Overlay,
     quota_enforcer::{QuotaEnforcer, Restriction},
-    reupload::upload::discard_uploads,
+    recovery::{HouseholdMode, discard_uploads},
     session::{Phase, Session},
     shared_scan::SharedScan,
 };
@@ -96,7 +93,7 @@ impl<'a> Evaluator<'a> {
 
     /// Returns the session's next message if the round has room for it. The round has unpacked `read_bytes` of its reads.
     fn take_message(&mut self, session: &mut Session, read_bytes: usize) -> Result<Option<Message>> {
-        if self.household.is_reupload_running {
+        if self.household.recovery.get_mode() == HouseholdMode::Merging {
             return Ok(None);
         }
         if let Some((Request::Contract(request), _)) = session.inbox.front().and_then(Message::get_request) {
@@ -131,6 +128,8 @@ impl<'a> Evaluator<'a> {
                 self.evaluate_opening(session, message)?
             }
             (Phase::AwaitingHello, _) if !is_cloud => {}
+            (Phase::Reporting, Message::Writes(writes)) => self.store_reported_writes(session, writes)?,
+            (Phase::Reporting, Message::BacklogEnd) => self.finish_report(session)?,
             (Phase::ReceivingBacklog | Phase::Synchronized, Message::Writes(writes)) => {
                 self.evaluate_writes(session, writes)?;
             }
@@ -186,19 +185,12 @@ impl<'a> Evaluator<'a> {
 
     fn evaluate_writes(&mut self, session: &mut Session, Writes { cursor, batch }: Writes) -> Result<()> {
         // A peer may have given the device a log from before a restore. The next `Hello` rewinds it.
-        if !self.overlay.contains_cursor(cursor)? || session.is_upload_replaced(&mut self.overlay)? {
+        if !self.overlay.contains_cursor(cursor)? {
             session.close(CloseReason::Unavailable);
             return Ok(());
         }
-        let refusal = match &session.reupload {
-            Some(upload) => self.find_reupload_refusal(&batch, |overlay| upload.is_largest(overlay))?,
-            None => self.find_upload_refusal(&batch)?,
-        };
-        if let Some(error) = refusal {
-            if session.reupload.is_some() {
-                // A rewound store takes no download before its upload is applied.
-                session.close(CloseReason::Failed(error));
-            } else if self.upload_bytes == 0 {
+        if let Some(error) = self.find_upload_refusal(&batch)? {
+            if self.upload_bytes == 0 {
                 session.refuse_upload(error);
             } else {
                 // The next round sees what this one's uploads have deleted.
@@ -208,12 +200,6 @@ impl<'a> Evaluator<'a> {
             return Ok(());
         }
         self.upload_bytes += batch.get_encoded_bytes();
-        if let Some(upload) = &mut session.reupload {
-            upload.store_batch(&mut self.overlay, &batch)?;
-            session.unconfirmed_replies.push(Message::Staged(batch.versions.iter_last_versions().collect()));
-            session.record_upload(&batch);
-            return Ok(());
-        }
         check_sequences(&mut self.overlay, &batch)?;
         let unknown_actions = self.list_unknown_actions(&batch)?;
         session.record_upload(&batch);
@@ -239,40 +225,7 @@ impl<'a> Evaluator<'a> {
         })
     }
 
-    /// Returns the actions whose record `batch` writes and whose gated charge a restore may have lost.
-    fn list_unknown_actions(&mut self, batch: &Batch) -> Result<Vec<contract::ActionId>> {
-        let mut ids = Vec::new();
-        // The end of a hold charges every commit.
-        if self.household.restore.id != Default::default() && !self.household.restore.is_held() {
-            for id in batch.iter_entries().filter_map(|entry| contract::ActionId::parse_key(entry.header.key)) {
-                if !has_gated_charge(&mut self.overlay, &id)? {
-                    ids.push(id);
-                }
-            }
-        }
-        Ok(ids)
-    }
-
-    /// Rebuilds the ledgers if one of `ids` is a gated spend. A peer may deliver it for a store that never reports.
-    fn charge_lost_commits(&mut self, principal: &Principal, ids: &[contract::ActionId]) -> Result<()> {
-        for id in ids {
-            if has_gated_charge(&mut self.overlay, id)? {
-                return self.run_step(principal, escrow::rebuild_ledgers);
-            }
-        }
-        Ok(())
-    }
-
     fn evaluate_backlog_end(&mut self, session: &mut Session) -> Result<()> {
-        if session.is_upload_replaced(&mut self.overlay)? {
-            session.close(CloseReason::Unavailable);
-            return Ok(());
-        }
-        if let Some(upload) = session.reupload.take() {
-            // It is evaluated again after the reupload.
-            session.inbox.push_front(Message::BacklogEnd);
-            return self.start_reupload(&session.principal, *upload);
-        }
         self.add_unlisted_device(&session.principal)?;
         session.phase = Phase::Synchronized;
         let device = session.principal.device;
@@ -294,9 +247,7 @@ impl<'a> Evaluator<'a> {
             return Ok(Some(Response::Contract(contract::Response::Done { position, now_ms })));
         }
         let principal = &session.principal;
-        if self.household.restore.is_held() {
-            self.run_step(principal, |context| recovery::check_request(context, &request))?;
-        }
+        self.check_hold(principal, &request)?;
         let response = match request {
             Request::Membership(request) => {
                 // Each invite can become a device's record, which stays after its removal.
@@ -311,15 +262,11 @@ impl<'a> Evaluator<'a> {
                 let removed_devices = membership::list_removed_devices(&mut self.overlay)?;
                 discard_uploads(&mut self.overlay, &removed_devices)?;
                 self.household.marker_rules.removed_devices = removed_devices;
-                self.household.restore = restore::get_state(&mut self.overlay)?;
+                self.household.recovery.reload_state(&mut self.overlay)?;
                 Ok(Response::Membership(response))
             }
             _ if self.overlay.get_head_position() == 0 => Err(Error::NotFound("the household".to_owned())),
-            Request::Restore(request) => {
-                self.run_step(principal, |context| recovery::handle_request(context, request))?;
-                self.household.restore = restore::get_state(&mut self.overlay)?;
-                Ok(Response::Done)
-            }
+            Request::Restore(request) => self.evaluate_restore_request(principal, request).map(|()| Response::Done),
             Request::Change(change, request) if request.is_owner_change() => {
                 return self.evaluate_change(session, id, Some(change), *request);
             }
@@ -365,7 +312,7 @@ impl<'a> Evaluator<'a> {
     }
 
     fn get_time_ms(&self) -> i64 {
-        self.overlay.now_ms.max(self.household.restore.start_time_ms)
+        self.overlay.now_ms.max(self.household.recovery.state.start_time_ms)
     }
 
     /// Fails if the writes of `step` do not fit. So a retry of what is already stored is still answered.
@@ -393,12 +340,6 @@ impl<'a> Evaluator<'a> {
             quota_enforcer.check_request(transaction, start_position, restriction).map(|()| output)
         })
     }
-}
-
-fn has_gated_charge(view: &mut dyn ItemView, id: &contract::ActionId) -> Result<bool> {
-    let record = contract::get_record(view, id)?;
-    let commit = record.as_ref().and_then(|record| record.get_commit());
-    Ok(commit.is_some_and(|commit| commit.class == contract::Consistency::Gated && commit.charge.is_some()))
 }
 
 fn is_spend(message: &Message) -> bool {

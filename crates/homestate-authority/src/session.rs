@@ -14,8 +14,8 @@ use homestate_core::{
 };
 
 use super::{
-    Household, SessionId, archive::ArchiveWait, download::Download, markers::CopiedVersions, overlay::Overlay,
-    probe::Probe, reupload::upload::Upload,
+    Household, SessionId, archive::ArchiveWait, download::Download, markers::CopiedVersions, probe::Probe,
+    recovery::Upload,
 };
 
 /// As many as a device holds actions.
@@ -25,9 +25,17 @@ const MAX_POLICY_REFRESHES: usize = 10_000;
 pub(super) enum Phase {
     /// Before `Hello`. After `Diverged`, everything up to the next `Hello` is dropped.
     AwaitingHello,
+    /// A rewound store uploads what a restore has lost, into [`Session::reupload`].
+    Reporting,
     ReceivingBacklog,
     Synchronized,
     Closed,
+}
+
+impl Phase {
+    pub fn is_uploading_backlog(self) -> bool {
+        matches!(self, Self::Reporting | Self::ReceivingBacklog)
+    }
 }
 
 #[derive(Debug)]
@@ -47,7 +55,7 @@ pub(super) struct Session {
     /// When `Hello` was evaluated.
     pub hello_time_ms: i64,
     pub is_downloading: bool,
-    /// The upload of a rewound device, until its end.
+    /// Present in [`Phase::Reporting`].
     pub reupload: Option<Box<Upload>>,
     /// Writes that the device holds and has not been told that the log has.
     pub unacknowledged: VersionVector,
@@ -147,11 +155,6 @@ impl Session {
 
     pub fn has_at_most_welcome(&self) -> bool {
         self.unconfirmed_replies.iter().all(|message| matches!(message, Message::Welcome(_)))
-    }
-
-    /// Reports whether another session of the rewound device has taken over its upload.
-    pub fn is_upload_replaced(&self, overlay: &mut Overlay<'_>) -> Result<bool> {
-        self.reupload.as_ref().map_or(Ok(false), |upload| upload.is_replaced(overlay))
     }
 
     /// Keeps a waiting device from timing out. A rewound one would start its reupload again.

@@ -53,7 +53,7 @@ impl Authority {
     pub(super) fn is_summary_due(&self) -> bool {
         self.household
             .as_ref()
-            .is_some_and(|household| household.summary_scheduler.pass.is_some() && !household.restore.is_held())
+            .is_some_and(|household| household.summary_scheduler.pass.is_some() && !household.recovery.state.is_held())
     }
 
     pub(super) fn prepare_summary_round(&mut self, log: &mut dyn HouseholdLog, now_ms: i64) -> Result<Round> {

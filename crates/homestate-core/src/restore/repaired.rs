@@ -32,9 +32,20 @@ pub struct FormerKnowledge {
     pub replaced_puts: BTreeMap<ActorId, BTreeSet<u64>>,
     /// Otherwise `replaced_puts` may lack some.
     pub has_all_replaced_puts: bool,
+    /// If it may, the writes of the replaced items that an intact write had superseded, and so were not live.
+    pub superseded_writes: BTreeSet<Version>,
 }
 
-impl SystemValue for FormerKnowledge {}
+impl SystemValue for FormerKnowledge {
+    const FORMAT_VERSION: u8 = 2;
+
+    fn decode_older(_version: u8, document: &[u8]) -> Result<Self> {
+        let (restore_id, sequences, unpositioned, replaced_puts, has_all_replaced_puts) =
+            postcard::from_bytes(document)?;
+        let superseded_writes = BTreeSet::new();
+        Ok(Self { restore_id, sequences, unpositioned, replaced_puts, has_all_replaced_puts, superseded_writes })
+    }
+}
 
 impl FormerKnowledge {
     /// Omits what exceeds the size of a value, because an error would block the repair.
@@ -42,6 +53,7 @@ impl FormerKnowledge {
         let is_too_large = |former: &Self| system::encode_value(former).map(|bytes| bytes.len() > MAX_VALUE_BYTES);
         if is_too_large(&self)? {
             (self.replaced_puts, self.has_all_replaced_puts) = (BTreeMap::new(), false);
+            self.superseded_writes.clear();
         }
         if is_too_large(&self)? { Ok(()) } else { system::write_value(transaction, FORMER_KNOWLEDGE_KEY, &self) }
     }

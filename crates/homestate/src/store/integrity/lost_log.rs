@@ -77,6 +77,8 @@ pub(super) struct LostLog {
     pub has_lost_reads: bool,
     /// The puts that were live in the damaged store, and that a downloaded write has replaced.
     pub replaced_puts: BTreeSet<Version>,
+    /// The writes that an intact write had superseded, of the items that a downloaded write has changed.
+    pub replaced_predecessors: BTreeSet<Version>,
     /// What the reupload adds to the log's sequences.
     pub sequences: VersionVector,
     /// See [`FormerLog::uncertain_sequences`].
@@ -464,6 +466,15 @@ impl StoreTransaction<'_> {
             held.contains(version)
                 && changed_rows.get(key).is_some_and(|row| row.entries.iter().all(|live| live.version != version))
         })?;
+        visit_positioned_writes(self.connection, log, |_, header, _| {
+            lost.replaced_predecessors
+                .extend(header.supersedes.iter().filter(|_| changed_rows.contains_key(header.key)));
+            Ok(())
+        })?;
+        let shadowed = liveness.shadowed_versions.iter().filter(|(_, key)| changed_rows.contains_key(*key));
+        let overwritten =
+            shadowed.map(|(version, _)| version).filter(|version| liveness.overwritten_versions.contains(version));
+        lost.replaced_predecessors.extend(overwritten);
         Ok(lost)
     }
 

@@ -48,6 +48,7 @@ impl StoreTransaction<'_> {
             unpositioned,
             replaced_puts,
             has_all_replaced_puts,
+            superseded_writes: lost.replaced_predecessors.iter().copied().filter(|_| !has_all_replaced_puts).collect(),
         })
     }
 

@@ -72,3 +72,24 @@ fn value_does_not_return_if_its_intact_delete_was_purged() {
     (0..3).for_each(|_| _ = try_sync(&mut world, PHONE));
     assert!(world.get_store(PHONE).get("note").unwrap().item.is_absent());
 }
+
+#[test]
+fn skipped_write_that_its_own_reupload_supersedes_does_not_return_as_a_copy() {
+    let mut world = ArchivedWorld::create();
+    for (key, name) in [("note", "a"), ("later", "b")] {
+        world.get_store(LAPTOP).put(key, build_value(name)).unwrap();
+        [LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
+    }
+    world.get_store(LAPTOP).put("note", "second").unwrap();
+    world.restore();
+    world.start_call(OVERRIDE);
+    world.advance_archive();
+    damage_values(&mut world, LAPTOP, &["a"]);
+    for _ in 0..4 {
+        assert!(matches!(try_sync(&mut world, LAPTOP), Ok(()) | Err(Error::Damaged(_))));
+        world.advance_archive();
+    }
+    assert!(!world.get_store(LAPTOP).is_repairing());
+    world.activate(PHONE);
+    assert!(world.log.get_item("note").unwrap().iter_values().eq(["second"]));
+}

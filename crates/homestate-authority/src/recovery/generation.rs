@@ -12,7 +12,7 @@ use homestate_core::{
     wire::CloseReason,
 };
 
-use super::{Household, overlay::Overlay, round::Evaluator};
+use crate::{Household, overlay::Overlay, round::Evaluator};
 
 /// Returns the append that begins `generation` in a restored household, before any authority runs on it. `epoch` is
 /// new, so that a device that has more of the earlier log detects the fork. Returns `None` if the log has already
@@ -26,10 +26,10 @@ pub fn begin_generation(
 ) -> Result<Option<Append>> {
     let mut overlay = Overlay::new(log, epoch, now_ms)?;
     let mut household = Household::load(&mut overlay)?;
-    if generation == household.restore.id.generation && generation != Generation::default() {
+    if generation == household.recovery.state.id.generation && generation != Generation::default() {
         return Ok(None);
     }
-    let id = RestoreId { generation, rollback_count: 0 }.max(household.restore.id.add_rollback());
+    let id = RestoreId { generation, rollback_count: 0 }.max(household.recovery.state.id.add_rollback());
     let mut evaluator = Evaluator::new(overlay, &mut household, Vec::new(), ArchiveProgress::Through(0));
     evaluator.begin_restore(id, source)?;
     Ok(evaluator.overlay.finish())
@@ -54,7 +54,7 @@ impl Evaluator<'_> {
     pub fn find_rejection(&self, device: DeviceId, generation: Generation) -> Option<CloseReason> {
         if self.overlay.get_head_position() == 0 {
             Some(CloseReason::UnknownHousehold)
-        } else if generation > self.household.restore.id.generation {
+        } else if generation > self.household.recovery.state.id.generation {
             Some(CloseReason::StaleGeneration)
         } else {
             self.household.marker_rules.removed_devices.contains(&device).then_some(CloseReason::DeviceRemoved)
@@ -63,7 +63,7 @@ impl Evaluator<'_> {
 
     /// Begins a restore if a store that has seen the restore `seen_id` has a part of the log that no known restore lost.
     pub fn detect_rollback(&mut self, seen_id: RestoreId, has_diverged: bool) -> Result<()> {
-        let own_id = self.household.restore.id;
+        let own_id = self.household.recovery.state.id;
         if seen_id > own_id || (seen_id == own_id && has_diverged) {
             self.begin_restore(seen_id.add_rollback(), RestoreSource::Snapshot)?;
         }
@@ -72,7 +72,7 @@ impl Evaluator<'_> {
 
     /// Lists the device of `principal`, whose backlog has ended, if a restore has lost its enrollment.
     pub fn add_unlisted_device(&mut self, principal: &Principal) -> Result<()> {
-        if self.household.restore.may_lack_enrollments()
+        if self.household.recovery.state.may_lack_enrollments()
             && principal.device != DeviceId::CLOUD
             && membership::get_device(&mut self.overlay, principal.device)?.is_none()
         {
@@ -91,7 +91,6 @@ impl Evaluator<'_> {
 
     pub fn apply_restore_input(&mut self, input: Input) -> Result<()> {
         self.run_step(&Principal::for_cloud(Role::Owner), |context| recovery::apply_input(context, input))?;
-        self.household.restore = restore::get_state(&mut self.overlay)?;
-        Ok(())
+        self.household.recovery.reload_state(&mut self.overlay)
     }
 }

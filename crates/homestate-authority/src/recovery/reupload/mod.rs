@@ -34,7 +34,7 @@ use serde::{Deserialize, Serialize};
 
 pub(super) use self::report_merge::ReportMerge;
 use self::{accepted::AcceptedWrites, upload::Upload};
-use super::{ingest, overlay::Overlay, round::Evaluator};
+use crate::{ingest, overlay::Overlay, round::Evaluator};
 
 /// A round appends no further batch once it holds this much.
 const MAX_ROUND_BYTES: usize = 1 << 20;
@@ -94,16 +94,17 @@ impl Evaluator<'_> {
             batch_count,
             appended_batch_count: 0,
         };
-        self.household.is_reupload_running = true;
+        self.household.recovery.merge = Some(Box::default());
         write_private(&mut self.overlay, REUPLOAD_KEY, &reupload)
     }
 
-    /// Fills the round with the next step of the second phase. `repair` persists between the steps.
-    pub(super) fn continue_reupload(&mut self, report_merge: &mut Option<Box<ReportMerge>>) -> Result<()> {
+    /// Fills the round with the next step of the second phase.
+    pub(in crate::recovery) fn continue_reupload(&mut self) -> Result<()> {
         let reupload: Reupload = require_private(&mut self.overlay, REUPLOAD_KEY)?;
         if reupload.appended_batch_count < reupload.batch_count {
             return self.append_uploaded_batches(reupload);
         }
+        let report_merge = self.household.recovery.get_merge().report_merge.take();
         if report_merge.is_none()
             && let Some(copies) = skipped::copy_passed_writes(&mut self.overlay, &reupload)?
         {
@@ -111,18 +112,18 @@ impl Evaluator<'_> {
                 self.load_accepted_writes(&reupload)?.build_rules(&mut self.overlay, reupload.get_purge_horizon())?;
             return self.append_uploaded_writes(&reupload.principal, &rules, copies).map(drop);
         }
-        let mut current = match report_merge.take() {
+        let mut current = match report_merge {
             Some(current) => current,
-            None => Box::new(ReportMerge::start(&mut self.overlay, &reupload, &self.household.restore)?),
+            None => Box::new(ReportMerge::start(&mut self.overlay, &reupload, &self.household.recovery.state)?),
         };
-        let restore_position = self.household.restore.start_position;
+        let restore_position = self.household.recovery.state.start_position;
         let is_repaired = current.run_step(&mut self.overlay)?
             && self.overlay.run_transaction(DeviceId::CLOUD, |overlay| {
                 duplicates::retire_duplicate_writes(overlay, &current, restore_position, reupload.start_position)
             })?
             && upload::delete_batches(&mut self.overlay, reupload.principal.device, reupload.batch_count)?;
         if !is_repaired {
-            *report_merge = Some(current);
+            self.household.recovery.get_merge().report_merge = Some(current);
             return Ok(());
         }
         let removed_devices = membership::list_devices_removed_after(&mut self.overlay, reupload.start_position)?;
@@ -154,7 +155,7 @@ impl Evaluator<'_> {
     }
 
     fn load_accepted_writes(&mut self, reupload: &Reupload) -> Result<AcceptedWrites> {
-        AcceptedWrites::load(&mut self.overlay, reupload.principal.device, self.household.restore.start_time_ms)
+        AcceptedWrites::load(&mut self.overlay, reupload.principal.device, self.household.recovery.state.start_time_ms)
     }
 
     fn append_uploaded_batches(&mut self, mut reupload: Reupload) -> Result<()> {
@@ -188,7 +189,9 @@ impl Evaluator<'_> {
                 break;
             }
             // The recheck may need a value of which the log has only the version.
-            if !self.household.restore.is_held() && !later_rules::has_rule_after(&mut self.overlay, reupload.fork)? {
+            if !self.household.recovery.state.is_held()
+                && !later_rules::has_rule_after(&mut self.overlay, reupload.fork)?
+            {
                 upload::delete_batch(&mut self.overlay, device, index)?;
             }
             reupload.appended_batch_count += 1;
@@ -203,7 +206,7 @@ impl Evaluator<'_> {
         rules: &ingest::MarkerRules,
         batch: Batch,
     ) -> Result<bool> {
-        let copied_versions = &mut self.household.copied_versions;
+        let copied_versions = &mut self.household.recovery.get_merge().copied_versions;
         let Some(system_keys) = ingest::ingest_batch(&mut self.overlay, rules, batch, copied_versions)? else {
             return Ok(false);
         };

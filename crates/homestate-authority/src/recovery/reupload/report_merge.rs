@@ -260,7 +260,7 @@ impl ReportMerge {
             _ if !self.was_seen_before_download(version) => None,
             _ if !self.is_superseded_on_device(version) => Some(true),
             Some(former) if former.is_replaced_put(version) => Some(true),
-            Some(former) if !former.has_all_replaced_puts => None,
+            Some(former) if !former.has_all_replaced_puts && !former.superseded_writes.contains(&version) => None,
             _ => Some(false),
         }
     }

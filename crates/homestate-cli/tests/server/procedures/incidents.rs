@@ -73,24 +73,26 @@ async fn clients_cannot_use_up_the_descriptors_of_the_log() {
     let (load, node) = (Load::start(&admin).await, &directory.get_nodes()[0]);
 
     let creation = homestate_server::admin::CreateHousehold { name: "idle".to_owned(), ..Default::default() };
-    let household = admin.create_household(&creation).await.unwrap();
     let authority = homestate_server::credentials::ClusterSecrets::load(root.path()).unwrap().authority;
     let principal = homestate::Principal {
         device: homestate::DeviceId(1),
         member: "gisela".to_owned(),
         role: homestate::Role::Owner,
     };
-    let credentials =
-        authority.issue_device_credentials(&homestate_net::DeviceIdentity { household, principal }, 1 << 34).unwrap();
     let (mut sessions, mut sockets) = (Vec::new(), Vec::new());
     loop {
-        let mut session = crate::fixture::Client::connect(&node.device_address, &credentials).await;
-        match session.receive().await {
-            Ok(_) => sessions.push(session),
-            Err(reason) => {
-                break assert!(matches!(reason, Some(homestate::CloseReason::Overloaded { .. })), "{reason:?}");
-            }
+        let connections = admin.get_node_status(1).await.unwrap().connections;
+        if connections.count == connections.max_count {
+            break;
         }
+        assert!(sessions.len() < DESCRIPTOR_LIMIT, "{connections:?}");
+        // A session of the same device would displace the earlier ones.
+        let household = admin.create_household(&creation).await.unwrap();
+        let identity = homestate_net::DeviceIdentity { household, principal: principal.clone() };
+        let credentials = authority.issue_device_credentials(&identity, 1 << 34).unwrap();
+        let mut session = crate::fixture::Client::connect(&node.device_address, &credentials).await;
+        session.receive().await.unwrap();
+        sessions.push(session);
     }
     for address in [&node.device_address, &node.http_address].repeat(DESCRIPTOR_LIMIT) {
         sockets.push(tokio::net::TcpStream::connect(address).await.unwrap());

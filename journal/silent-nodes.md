@@ -1,0 +1,63 @@
+# Finding a silent node
+
+In `workloads/region-loss.toml` idle devices noticed a paused node only at their next ping, so a write took 23 s to reach them, and each
+paid for the failover with its next action. Yet TCP keepalive cost every idle device 480 packets an hour. The targets were 4 s in
+the foreground and 15 packets an hour in the background. No one interval meets both, so the application says which it is in.
+
+## Designs for the foreground
+
+`measure_liveness_designs` has 15,000 connections in 3,000 households on three nodes, with an interval of 2 s. Two runs of an
+unoptimized build over loopback, where the sender also pays for the receiver's TCP, at a machine load of 130 to 160:
+
+| Design | Cores | For each connection and interval | Scaled to 180,000 connections |
+|---|---|---|---|
+| Silence | 0.013, 0.013 | | |
+| The existing ping, which a quorum confirms | 0.77, 0.82 | 104 µs | 9.3 cores |
+| A ping that the leader answers alone, as one frame in each direction | 0.35, 0.39 | 48 µs | 4.3 cores |
+| **A heartbeat from the leader** | 0.19, 0.20 | 24 µs | 2.2 cores |
+| The same, for one device of each household | 0.12, 0.12 | 73 µs | 1.3 cores |
+
+The last column is linear, and not measured. It probably overstates: much of the cost is the wake-up for a household's timer, of which
+a node has at most 1,000 a second. The guess before measuring was 8 µs for each heartbeat, and a cost in proportion to their number.
+
+| Rejected on paper | |
+|---|---|
+| TCP keepalive every 2 s | The kernel answers for a paused process, and a load balancer for a dead one |
+| A second connection, on which another node reports the failure | It doubles the connections, and behind a load balancer both may lead to one zone |
+| Heartbeats from the relaying node | They would hide a relay that has lost its leader |
+| An interval of 2.5 s | At a round trip of 130 ms, a second silent address would take the total past 4 s |
+
+A heartbeat does not count as an answer, or a node that sends and cannot receive would never be left. It stops after 130 s
+without input, so a suspended application does not keep its radio awake.
+
+| `region-loss.toml`, p99 | 0.3.0 at load 25, 135, 145 | After, at load 80, 150, 140 | Limit |
+|---|---|---|---|
+| Propagation during the outage | 23.3, 22.1, 23.7 s | 0.84, 0.84, 1.5 s | 4.2 s |
+| Gate after the failover | 973, 1,125, 1,089 ms | 104, 91, 182 ms | 160 ms |
+| Gate before the fault | 81, 82, 122 ms | 79, 79, 96 ms | 70 ms |
+| Reconnect | 1.7, 12, 29 s | 3.3, 13, 24 s | 2.4 s |
+| Server CPU time | 28, 31, 31 s | 36, 34, 34 s | |
+
+The first run after the change was unoptimized, and its longest propagation was 3.8 s. The load generator lagged in the last two runs of
+0.3.0 and in the last one after the change. Reconnects follow the machine's load, because those devices run at idle priority. A fourth
+run, at load 170, timed out in setup.
+
+## The background
+
+The device pings once in 21 to 28 minutes, and the node's TCP keepalive starts after 30. An idle daemon's socket had 3 packets in 30
+minutes, against 63 a minute in the foreground. A lost connection is replaced at most once in that interval while there is nothing to
+send, because a load balancer with a short idle timeout would otherwise cause a handshake every minute.
+
+## Degraded nodes
+
+One run of `workloads/degraded-servers.toml` at load 50, before leaders had a hold-down:
+
+| Fault | Leaders | Sessions | Gate p99 from 8 s on |
+|---|---|---|---|
+| 400 ms of delay | Left in 1 s, and one returned once | Left within 22 s | 412 ms |
+| 20% loss | Left in 1 s, and returned four times | Left within 28 s | 215 ms |
+| Cut outbound, or inbound | Left once | Left within 4 s | 22 ms, 46 ms |
+| Cut off from devices only | Stayed | Relayed within 4 s | 45 ms |
+
+The 870 devices opened 1,862 connections in five faults. Leaving and returning once takes about 1,450. A session leaves a node that still
+answers only by the ordinary move to its leader, so the first two rows miss the workload's 100 ms. Behind one shared address it stays.

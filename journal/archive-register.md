@@ -18,7 +18,8 @@ confirmed service writes after 5 s of an outage. None of that code ran in the si
 The rules are in [`register.rs`](../crates/homestate-backup/src/register.rs) and
 [`procedures.rs`](../crates/homestate-backup/src/procedures.rs). The simulator runs both, and has a
 [trace for each rule](../crates/homestate-sim/src/simulate/register/tests.rs). Its data path is a model: logs are sets of
-actions, and it has no Raft, device or shard restore. Real clusters test those.
+actions, and it has no Raft, device or shard restore. Real clusters test those. With each of the four conditions of
+`require_restorable` removed in turn, both its trace and the random seeds fail.
 
 The cost is availability. In an outage of the archive the service's writes get 503.
 

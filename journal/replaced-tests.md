@@ -278,5 +278,5 @@ as it did before: its repair named a version of an action's write that no status
 
 ## An undone fix
 
-`take_over_without_a_later_write_outdates_an_abandoned_location` was removed with [its fix](open-bugs/taken-over-location-counts-as-idle.md),
+`take_over_without_a_later_write_outdates_an_abandoned_location` was removed with [its fix](archive-register.md),
 and the tester's script is an expected failure. No second model has checked that.

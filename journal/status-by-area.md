@@ -41,7 +41,7 @@ A lead counts as run if a test or a script tried it.
 ## Backup
 
 - **Remains:** the model test drives the library on one shard, so no random sequence has the commands or `add-shards`.
-- **Limits:** a [silent second location](limits/silent-second-location.md), [an old copy of a location](limits/old-copy-of-location.md), [a survivor without the archive's record](limits/survivor-without-archive-record.md),
+- **Limits:** a [silent second location](archive-register.md), [an old copy of a location](archive-register.md), [a survivor without the archive's record](archive-register.md),
   [a pause inside the send call](limits/pause-in-send-call.md), and two refused exports.
 - **Only read:** the other users of an incomplete listing, and the restore of a household that 0.1.0 deleted. `replay_household` goes on to earlier manifests.
 

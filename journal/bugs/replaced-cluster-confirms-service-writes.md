@@ -7,4 +7,4 @@
 - **Fix:** A shard that has met the fence answers the service's writes and decisions with 503. An idle node looks for a fence
   every 3 s. `stop-archive` and `move-archive` end the refusal.
 - **Test:** `idle_replaced_cluster_confirms_no_service_write_until_its_archive_is_stopped` failed with the previous binary.
-- **Cost:** One more request every 3 s for an idle node. [The archive's lag remains](../limits/unarchived-service-writes.md).
+- **Cost:** One more request every 3 s for an idle node. [The archive's lag remains](../archive-register.md).

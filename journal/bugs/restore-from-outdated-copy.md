@@ -8,4 +8,4 @@
   owner. A copy that is behind is a gap, and with `--allow-gaps` its households await every device.
 - **Test:** `restore_refuses_a_copy_that_is_behind_the_location`.
 - **Cost:** Such a restore waits up to 3 s for the recorded location.
-- **Limits:** [A copy whose original is gone](../limits/old-copy-of-location.md).
+- **Limits:** [A copy whose original is gone](../archive-register.md).

@@ -13,5 +13,5 @@
   two requests more, and a busy node writes up to 40 segments a second in place of one. In an outage the first of 200 puts
   took 5 s, and the median was 3 ms. There is one more request between nodes; a leader of fd4c218 lacks it, and confirms at
   once.
-- **Limits:** [An outage and a replaced cluster](../limits/unarchived-service-writes.md). A first attempt waited inside the
+- **Limits:** [An outage and a replaced cluster](../archive-register.md). A first attempt waited inside the
   write, so a leader change failed a committed put with 503.

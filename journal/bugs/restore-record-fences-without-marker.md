@@ -10,4 +10,4 @@
 - **Test:** `record_of_a_restore_from_a_copy_does_not_fence_the_owner_of_the_original` and
   `dismissal_covers_the_record_of_an_earlier_attempt` failed without the fix.
 - **Cost:** A few reads for each new record. If the named location is silent, the record fences 5 s later.
-- **Limits:** Such a record [still fences](../open-bugs/stale-restore-record-fences-cluster.md) if the named location is unreadable.
+- **Limits:** Such a record [still fences](../archive-register.md) if the named location is unreadable.

@@ -8,4 +8,4 @@
   which lost archived writes. The command now refuses that if `archive.json` in the cluster directory has a later archive than the map.
 - **Test:** `survivor_that_missed_the_first_backup_restores_only_from_its_own_cluster`.
 - **Cost:** Such a restore reads up to one more manifest for each shard.
-- **Limits:** A node with no such household is still refused. [A directory without the record](../limits/survivor-without-archive-record.md) shows nothing.
+- **Limits:** A node with no such household is still refused. [A directory without the record](../archive-register.md) shows nothing.

@@ -11,4 +11,4 @@
   `restore_is_recorded_at_an_archive_that_returns` failed with the previous program. The tester's script passes.
 - **Cost:** That object and the map record `unmarked_restore/<location>`, which fd4c218 ignores. A location that never returns is asked
   every 2 s. One that hangs delays a restore by 3 s.
-- **Limits:** If the archive never returned, and the second location is unreachable now, the archive is an [old copy](../limits/old-copy-of-location.md).
+- **Limits:** If the archive never returned, and the second location is unreachable now, the archive is an [old copy](../archive-register.md).

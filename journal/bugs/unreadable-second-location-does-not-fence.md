@@ -1,6 +1,6 @@
 # A replaced cluster served although its archive had the record of the restore
 
-- **Found by:** a model developer, as a case of a [known limit](../limits/silent-second-location.md).
+- **Found by:** a model developer, as a case of a [known limit](../archive-register.md).
 - **How it showed:** A cluster was down during a restore from its second location, and could not read that when it started. Both
   clusters then served.
 - **Cause:** The record at the archive only made the nodes poll the second location, and one that fails or is silent blocks nothing.

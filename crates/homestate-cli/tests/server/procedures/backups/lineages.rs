@@ -221,9 +221,13 @@ async fn cluster_is_restored_with_the_recovery_key_after_the_loss_of_its_directo
     assert!(!list_files(&location.path).iter().any(has_token));
 
     let credentials = cluster.issue_credentials(household, homestate::DeviceId(1), 0);
+    let authority = fs::read(cluster.get_path().join("authority.json")).unwrap();
+    wait_until("the location has the current directory", async || {
+        let _ = fs::remove_dir_all(&path);
+        recover(&key).await.status.success() && fs::read(path.join("authority.json")).unwrap() == authority
+    })
+    .await;
     drop(cluster);
-    let output = recover(&key).await;
-    assert!(output.status.success(), "{output:?}");
     assert_eq!(fs::read(path.join("admin.token")).unwrap(), admin_token);
     let restored = Cluster::start_successor_of(&ClusterDirectory::open(&path).unwrap()).await;
     assert_eq!(run_at(&restored, "restore", &location).await["snapshot_count"], 0);

@@ -12,7 +12,17 @@ import subprocess
 import time
 from pathlib import Path
 
-from common import BINARY, IS_CONTROL, WEBHOOK_PORT, Cluster, WebhookTarget, check_equal, run_cli, run_script, wait_until
+from common import (
+    BINARY,
+    IS_CONTROL,
+    WEBHOOK_PORT,
+    Cluster,
+    WebhookTarget,
+    check_equal,
+    run_cli,
+    run_script,
+    wait_until,
+)
 
 SOURCE = """
 #define _GNU_SOURCE
@@ -44,7 +54,17 @@ def run_scenario(root):
     # A restore needs a directory of the archive's lineage, and a cluster's first one follows from its authority.
     successor.stop_nodes()
     shutil.rmtree(successor.directory)
-    run_cli(BINARY, "cluster", "init", "--dir", successor.directory, "--from", replaced.directory, "--node", "a=127.0.0.1:22000")
+    run_cli(
+        BINARY,
+        "cluster",
+        "init",
+        "--dir",
+        successor.directory,
+        "--from",
+        replaced.directory,
+        "--node",
+        "a=127.0.0.1:22000",
+    )
     successor.node_ids = [2]
     successor.start_nodes()
     location, household = replaced.create_location("backups"), replaced.create_household()

@@ -9,7 +9,7 @@ and report, the deleted value was live again. It was a regression of 96be7935.
 the forbidden write for one that the store had seen, and so returned whatever it named.
 
 **Fix.** [The authority decides](repaired-report-drops-replaced-value.md) from what was live before the download. That excludes a put which an
-intact unsent transaction supersedes. If damage hides which puts were live, the value returns.
+intact unsent transaction supersedes. If damage hides which puts were live, the report lists the writes that an intact one has superseded.
 
 **Test.** `repaired_reports::value_that_the_reporting_store_has_deleted_does_not_return` failed without the fix.
 

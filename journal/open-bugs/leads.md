@@ -22,7 +22,7 @@ known issues, and `../bugs/` the limits of each fix.
 - If a forbidden write arrives before an owner's concurrent put or delete, the value that both replaced stays beside them, flagged, as `writers` documents. In the opposite order a forbidden put gets a needless delete marker. In all eight cases on the real programs nothing was lost, and the replicas agreed.
 - A lost policy's flag [can outlast](flag-outlasts-late-relaxation.md) the report of its relaxation after a reported purge, or on a key with another forbidden write.
 - An fd4c218 relay still [withholds the value](../bugs/fd4c218-relay-drops-replaced-value.md) that a forbidden write replaced, if an earlier release saved that write.
-- If damage hides which puts were live, a repaired store's report [returns a value that it deleted](../bugs/repair-returns-own-deleted-value.md), or [keeps a repeated put](../bugs/repaired-report-drops-repetition.md) as a conflict.
+- If damage hides which puts were live, a repaired store's report [keeps a repeated put](../bugs/repaired-report-drops-repetition.md) as a conflict.
 - An unsent write that follows a destroyed one [sets `contested` needlessly](../bugs/write-after-destroyed-one-contests-seen-commit.md) if its key is not among the last 2,048.
 - A kill [between its release and the socket](../bugs/crash-holds-unsent-refuse-action.md) leaves an unsent action with `on_unavailable: refuse` held.
 - Two shard restores at once, on two sides of a partition, [restore two groups](../bugs/paused-metadata-voter-fences-repeated-restore.md).

@@ -1,16 +1,16 @@
 """A store that fd4c218 synchronized is rolled back and upgraded, and a restore hold awaits it until the override.
 
-In the control fd4c218 writes only the backup, and the new release sends the put. Needs FD4C218_HOMESTATE.
+Needs FD4C218_HOMESTATE.
 """
 
 import os
 import shutil
 
-from common import BINARY, IS_CONTROL, Cluster, Device, check_equal, require, run_script
+from common import BINARY, Cluster, Device, check_equal, require, run_script
 
 
 def run_scenario(root):
-    cluster = Cluster(root)
+    cluster = Cluster(root, binary=os.environ["FD4C218_HOMESTATE"])
     location, household = cluster.create_location("backups"), cluster.create_household()
     cluster.run("cluster", "backup", "--location", location)
     phone = Device(root, "phone", os.environ["FD4C218_HOMESTATE"])
@@ -22,16 +22,17 @@ def run_scenario(root):
     location.rename(root / "unreachable")
     location.touch()
 
-    if IS_CONTROL:
-        phone.binary = BINARY
     phone.run("put", "rule", "no red-eye flights")
     phone.run("sync")
     require(cluster.get_values(household, "rule"), "the cloud has the put")
     cluster.stop_nodes()
     location.unlink()
     (root / "unreachable").rename(location)
+    cluster.binary = BINARY
     cluster.replace_all_disks()
-    cluster.run("cluster", "restore", "--location", location)
+    archive = cluster.create_location("next")
+    cluster.run("cluster", "restore", "--location", location, "--new-lineage", "--archive", archive)
+    cluster.service_token = (cluster.directory / "service.token").read_text().strip()
     require(cluster.get_values(household, "rule") == [], "the restore lost the put")
 
     shutil.rmtree(phone.directory)

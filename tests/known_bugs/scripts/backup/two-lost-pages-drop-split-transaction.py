@@ -7,6 +7,7 @@ In the control only the page of the state is lost. Needs FD4C218_HOMESTATE.
 
 import contextlib
 import os
+import signal
 import sqlite3
 import subprocess
 
@@ -40,7 +41,7 @@ def zero_root_pages(path, table_names):
 
 
 def run_scenario(root):
-    cluster = Cluster(root, node_count=1)
+    cluster = Cluster(root, node_count=1, binary=os.environ["FD4C218_HOMESTATE"])
     household = cluster.create_household()
 
     def join_device(name):
@@ -69,6 +70,9 @@ def run_scenario(root):
     path = tablet.directory / "store.sqlite"
     zero_root_pages(path, ["state"] if IS_CONTROL else ["state", "conflict_keys"])
     require(VALUE.encode() in path.read_bytes(), "the page of the write is intact")
+    cluster.stop_nodes(signal.SIGTERM)
+    cluster.binary = BINARY
+    cluster.start_nodes()
     for device in (tablet, *devices):
         device.binary = BINARY
     for device in (tablet, *devices) * 2:

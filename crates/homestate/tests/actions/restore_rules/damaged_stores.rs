@@ -26,7 +26,7 @@ fn damage_text(world: &mut ArchivedWorld, index: usize, text: &str) {
 }
 
 /// Runs a session until it is idle or fails.
-fn try_sync(world: &mut ArchivedWorld, index: usize) -> Result<(), Error> {
+pub(super) fn try_sync(world: &mut ArchivedWorld, index: usize) -> Result<(), Error> {
     let (session, mut exchange, mut incoming) = (u64::MAX, Exchange::for_cloud(), Vec::new());
     let world = &mut **world;
     world.authority.open_session(session, world.get_store(index).get_principal().clone());

@@ -1,6 +1,7 @@
 //! The report of a store that was repaired without a loss has the same result as that of an intact store.
 
 use super::*;
+use crate::restore_rules::damaged_stores::try_sync;
 
 const KEY: &str = "rule/door";
 
@@ -64,6 +65,46 @@ fn value_returns_although_the_forbidden_write_does_not_name_it() {
         world.restore();
         world.sync(WATCH);
         case.assert_report_result(&mut world, &["kim", "owner"]);
+    }
+}
+
+#[test]
+fn value_that_an_intact_delete_has_replaced_does_not_return_whichever_other_pages_are_damaged() {
+    let cases = Case::iter_all().filter(|case| case.is_repaired);
+    for (case, is_delete_sent) in cases.flat_map(|case| [(case, false), (case, true)]) {
+        let (mut page_index, mut page_count) = (1, 2);
+        while page_index < page_count {
+            let mut world = case.create_world();
+            // The delete names only this put, which no report uploads.
+            world.get_store(LAPTOP).put(KEY, "second").unwrap();
+            world.sync(LAPTOP);
+            world.get_store(LAPTOP).delete(KEY).unwrap();
+            if is_delete_sent {
+                world.sync(LAPTOP);
+            }
+            world.restore();
+            upload_forbidden_put(&mut world, "kim");
+            // With a record and a page of the index destroyed, nothing shows which puts were live.
+            world.damage_device(LAPTOP, |bytes| {
+                let photo_part = build_value("d");
+                let offset = bytes.windows(32).position(|window| *window == photo_part[..32]).unwrap();
+                bytes[offset] ^= 0xff;
+                bytes[page_index * 4096..][..4096].fill(0);
+                page_count = bytes.len() / 4096;
+            });
+            // The repair waits for the other stores, and ends a session for each reupload.
+            for index in [LAPTOP, PHONE, WATCH, LAPTOP, LAPTOP, LAPTOP, LAPTOP] {
+                assert!(matches!(try_sync(&mut world, index), Ok(()) | Err(Error::Damaged(_))));
+            }
+            let values = list_values(&mut world, KEY);
+            let is_delete_lost =
+                !values.contains(&"<deleted>".to_owned()) && !world.get_store(LAPTOP).get_losses().unwrap().is_empty();
+            assert!(
+                is_delete_lost || values == ["<deleted>", "kim"],
+                "{case:?}, {is_delete_sent}, page {page_index}: {values:?}"
+            );
+            page_index += 1;
+        }
     }
 }
 

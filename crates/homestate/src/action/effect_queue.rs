@@ -50,8 +50,8 @@ impl Store {
             let permitted = coordinator.permitted_effects.pop_front()?;
             let request_id = &permitted.effect.request_id;
             let is_started = coordinator.run_step(self, |step, entries| {
-                // The session requests further permits as the queue shrinks.
-                step.output.needs_session = true;
+                // The session requests further permits once the queue is empty, if no outcome has woken it.
+                step.output.needs_session = step.count_queued_effects() == 0;
                 let Some(entry) = find_entry(entries, request_id).map(|index| &mut entries[index]) else {
                     return Ok(false);
                 };

@@ -5,14 +5,12 @@ mod missing_transfers;
 
 use std::sync::Arc;
 
-use homestate::{
-    action::{Action, BudgetChange, BudgetDefinition, MemoryGuard, PeriodLength, Reason, RollbackGuard},
-    core::{
-        contract::Request,
-        escrow::{self, HOLDER_PREFIX, Period},
-        membership,
-        view::ItemView,
-    },
+use homestate::action::{Action, BudgetChange, BudgetDefinition, MemoryGuard, PeriodLength, Reason, RollbackGuard};
+use homestate_core::{
+    contract::Request,
+    escrow::{self, HOLDER_PREFIX, Period},
+    membership,
+    view::ItemView,
 };
 
 use crate::world::*;

@@ -1,9 +1,7 @@
 //! A write-off beside a transfer that its recipient has spent and forgotten, and that its donor has not reported.
 
-use homestate::{
-    action::RollbackGuard,
-    core::{Error, contract::Request, escrow},
-};
+use homestate::action::RollbackGuard;
+use homestate_core::{Error, contract::Request, escrow};
 
 use crate::world::*;
 

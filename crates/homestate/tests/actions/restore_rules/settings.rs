@@ -1,6 +1,6 @@
 //! The last change of a budget, the policy or the quota applies, whatever the clocks and the order of the reports.
 
-use homestate::core::{
+use homestate_core::{
     escrow::{self, BudgetDefinition, Period, PeriodLength},
     quota::get_quota_bytes,
 };

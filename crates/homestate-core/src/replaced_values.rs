@@ -1,9 +1,7 @@
-//! Carries a pending put's value past a relay that runs fd4c218.
+//! Reads the copies of a pending put's value that release 0.3.0 stored for relays of release 0.2.0.
 //!
-//! That relay's catch-up withholds each pending put that the same device supersedes, even with
-//! [lesser rights](crate::delegation). The authority needs the value if it forbids the later write. So the device repeats it
-//! between the two writes, in a system item that it deletes at once. The relay withholds no system value, and merges all
-//! of them into one transaction.
+//! Such a relay withheld each pending put that the same device superseded, even with [lesser rights](crate::delegation).
+//! The authority needs the value if it forbids the later write. Stores that have not uploaded since still hold these writes.
 
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -11,21 +9,10 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::{
     Error, Result, Version,
     batch::{Batch, BatchBuilder, Operation, WriteHeader},
-    item::{CausalContext, PreparedWrite},
-    system,
-    view::Transaction,
 };
 
 /// Followed by the put's version. The value is the put's, without a format version, so that it fits the same limit.
 const KEY_PREFIX: &str = "\0replaced/";
-
-/// Repeats the `value` of the pending put `version`.
-pub fn write_value_copy(transaction: &mut dyn Transaction, version: Version, value: Bytes) -> Result<()> {
-    let key = format!("{KEY_PREFIX}{version}");
-    let basis = CausalContext { supersedes: transaction.get_item(&key)?.get_version_ids(), read_position: 0 };
-    transaction.write(PreparedWrite { key: key.clone(), value: Some(value), basis })?;
-    system::delete_value(transaction, &key)
-}
 
 /// Returns the put whose value the write `header` repeats.
 fn find_original_version(header: &WriteHeader<'_>) -> Option<Version> {

@@ -229,7 +229,6 @@ fn save_writes(backend: &LocalBackend, write: Write, delegation: Option<Delegati
             return Err(homestate_core::Error::InvalidInput(refusal.insert(error).to_string()).into());
         }
         if let Some(delegation) = &delegation {
-            transaction.begin_delegated_writes(delegation, writes.iter().map(|write| write.key.as_str()))?;
             delegation.declare_for_writes(transaction, writes.len())?;
         }
         // The receipt must replicate, and be lost, together with the writes.

@@ -230,10 +230,6 @@ impl Store {
                     step.transaction.check_record_quota()?;
                     step.transaction.check_quota(&submission.writes)?;
                     let context = step.get_local_context(&submission);
-                    if let Some(delegation) = Delegation::from_reads(submission.reads.iter()) {
-                        let keys = submission.writes.iter().map(|write| write.key.as_str());
-                        step.transaction.begin_delegated_writes(&delegation, keys)?;
-                    }
                     let record = contract::commit_locally(step.transaction, &context, &submission, class)?;
                     super::declare_overwrites(
                         step.transaction,

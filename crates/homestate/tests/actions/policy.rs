@@ -1,8 +1,9 @@
 //! The policy has no way around it.
 
 use homestate::action::{Action, Executor, Outcome, Policy, Reason};
+use homestate_core as core;
 use homestate_core::{
-    self as core, HouseholdId,
+    HouseholdId,
     batch::{BatchBuilder, Operation, WriteHeader},
     contract::Request,
     delegation::Delegation,
@@ -10,6 +11,7 @@ use homestate_core::{
     limits::MAX_VALUE_BYTES,
     log::Replica,
     membership,
+    view::Transaction,
 };
 
 use crate::world::*;
@@ -191,7 +193,8 @@ fn write_with_lesser_rights_has_another_actor_than_the_pending_put_that_it_repla
     assert_committed(&world.get_status(PHONE, "second"));
 }
 
-/// The catch-up of fd4c218 is one transaction, without the values that their own device supersedes.
+/// A catch-up from release 0.2.0 is one transaction, without the values that their own device supersedes. Release 0.3.0
+/// stored a copy of such a value.
 #[test]
 fn value_that_a_forbidden_write_replaced_survives_a_relay_that_withholds_it() {
     for (is_restarted, is_forbidden) in [(false, true), (true, true), (false, false)] {
@@ -206,7 +209,9 @@ fn value_that_a_forbidden_write_replaced_survives_a_relay_that_withholds_it() {
             world.restart_device(LAPTOP);
         }
         let pending = world.get_store(LAPTOP).write(|transaction| {
-            transaction.begin_delegated_writes(&Delegation::default(), ["rule"])?;
+            let (key, value) = (format!("\0replaced/{withheld_version}"), Some(rule.clone().into()));
+            transaction.write(core::item::PreparedWrite { key: key.clone(), value, basis: Default::default() })?;
+            core::system::delete_value(transaction, &key)?;
             Delegation::default().declare_for_writes(transaction, 1)?;
             transaction.add_writes(&[homestate::Write::delete("rule")])?;
             Ok(transaction.read_unpositioned(&VersionVector::default(), usize::MAX)?)

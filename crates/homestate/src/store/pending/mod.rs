@@ -1,6 +1,5 @@
 //! Pending writes: those without a position, one row each, in the order of their arrival.
 
-mod delegated_writes;
 mod deletion;
 mod row;
 

@@ -162,8 +162,7 @@ fn replace_stores(
     if stores.is_empty() {
         return Ok(false);
     }
-    let mut replaced: ReplacedStores =
-        system::read_value(overlay, REPLACED_STORES_KEY, |first, _| first)?.unwrap_or_default();
+    let mut replaced: ReplacedStores = system::read_first_value(overlay, REPLACED_STORES_KEY)?.unwrap_or_default();
     let predecessors =
         Vec::from_iter(stores.into_iter().flat_map(|store| activations.remove_predecessors(store, &mut replaced)));
     if predecessors.is_empty() {

@@ -7,7 +7,7 @@ use homestate_core::{
     DeviceId, Error, Position, Result,
     contract::{self, ContestedCause, ContestedWatches},
     encoding::{decode_positions, encode_positions},
-    system,
+    system::{self, SystemKey},
     token::SelectorSet,
     view::ItemView,
 };
@@ -16,9 +16,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{overlay::Overlay, round::Evaluator};
 
-const UNMARKED_KEY: &str = "\0contested";
+const UNMARKED_KEY: &str = SystemKey::UnmarkedContested.get_key();
 /// Release 0.3.0 described the commits of lost logs in these items.
-const SEEN_COMMITS_PREFIX: &str = "\0seen-commits/";
+const SEEN_COMMITS_PREFIX: &str = SystemKey::SeenCommits.get_prefix();
 /// Even a full round marks this many actions. The record of one has about 20 KiB at most.
 const MIN_CONTESTED_PER_ROUND: usize = 64;
 
@@ -79,8 +79,7 @@ impl Evaluator<'_> {
 
     /// Marks the service's actions of `watches` and those that earlier rounds left, and stores those that do not fit.
     pub fn contest_actions(&mut self, watches: ContestedWatches) -> Result<()> {
-        let stored: UnmarkedActions =
-            system::read_value(&mut self.overlay, UNMARKED_KEY, |first, _| first)?.unwrap_or_default();
+        let stored: UnmarkedActions = system::read_first_value(&mut self.overlay, UNMARKED_KEY)?.unwrap_or_default();
         let (mut positions, mut request_ids) = (BTreeMap::<_, RoaringTreemap>::new(), BTreeMap::new());
         for (cause, encoded) in stored.0 {
             positions.insert(cause, decode_positions(&encoded)?);

@@ -9,7 +9,7 @@ use homestate_core::{
         LogSender,
         fragments::{FragmentSender, MIN_FRAGMENTED_BYTES, has_low_bandwidth},
     },
-    system,
+    system::{self, SystemKey},
     view::ItemView,
     wire::{CloseReason, Hello, Message, OutOfBandLedger, packing::is_link_slow, resumption::RemotePartial},
 };
@@ -19,7 +19,7 @@ use super::{
     session::{Phase, Session},
 };
 
-const CATCH_UP_ENDS_KEY: &str = "\0pinned-ends";
+const CATCH_UP_ENDS_KEY: &str = SystemKey::CatchUpEnds.get_key();
 /// Longer than a device needs to connect at 32 kbit/s.
 const RECENT_DURATION_MS: i64 = 5_000;
 
@@ -117,7 +117,7 @@ impl Download {
 /// Lets a device resume the end of its catch-up on any leader. Other sessions cost no lookup.
 pub(super) fn pin_catch_up_end(overlay: &mut Overlay<'_>, log_sender: &mut LogSender, hello: &Hello) -> Result<()> {
     if log_sender.needs_pinned_end(hello) {
-        let mut pinned = system::read_value(overlay, CATCH_UP_ENDS_KEY, |first, _| first)?.unwrap_or_default();
+        let mut pinned = system::read_first_value(overlay, CATCH_UP_ENDS_KEY)?.unwrap_or_default();
         if log_sender.pin_end(overlay.log, hello, &mut pinned)? {
             overlay.replace_authority_only_item(CATCH_UP_ENDS_KEY, Some(system::encode_value(&pinned)?))?;
         }

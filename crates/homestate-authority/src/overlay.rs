@@ -9,7 +9,7 @@ use homestate_core::{
     item::{CausalContext, Item, LiveVersion, PreparedWrite},
     log::HouseholdLog,
     record::{Append, Positions, Record},
-    system::{self, RETIREMENT_KEY, is_system_key},
+    system::{self, Audience, Declaration, RETIREMENT_KEY, SystemKey, Writer, is_system_key},
     token::{SelectorSet, is_under_prefix},
     view::{ItemView, Transaction},
 };
@@ -333,6 +333,9 @@ impl<'a> Overlay<'a> {
         value: Bytes,
         basis: CausalContext,
     ) -> Result<Version> {
+        let audience = if device == DeviceId::PRIVATE { Audience::Authority } else { Audience::Household };
+        let is_allowed = |kind: Declaration| kind.audience == audience && kind.writer != Writer::Device;
+        debug_assert!(operation != Operation::Put || SystemKey::check_declaration(&key, is_allowed), "{key:?}");
         let version = self.allocate_version(actor)?;
         let write = PendingWrite { version, device, operation, key, value, basis, ends_transaction: false };
         self.item_cache.apply_write(&write.get_header(self.now_ms), self.get_head_position() + 1, &write.value)?;

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use homestate_core::{
     DeviceId, Result,
     quota::Limit,
-    system::{self, SystemValue},
+    system::{self, SystemKey, SystemValue},
     view::ItemView,
     wire::{
         FragmentKind, Message,
@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{overlay::Overlay, quota_enforcer::QuotaEnforcer, session::Session};
 
-const INDEX_KEY: &str = "\0partial";
+const INDEX_KEY: &str = SystemKey::PartialUploads.get_key();
 const STORE_DELAY_MS: i64 = 2_000;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -64,7 +64,7 @@ fn build_part_key((device, content): Slot, index: u32) -> String {
 
 impl PartialUploads {
     pub fn load(view: &mut dyn ItemView) -> Result<Self> {
-        let UploadIndex(stored) = system::read_value(view, INDEX_KEY, |first, _| first)?.unwrap_or_default();
+        let UploadIndex(stored) = system::read_first_value(view, INDEX_KEY)?.unwrap_or_default();
         Ok(Self { stored, unstored: BTreeMap::new() })
     }
 
@@ -187,7 +187,7 @@ impl PartialUploads {
         self.stored.entry(slot).and_modify(|stored| stored.used_at_ms = overlay.now_ms);
         let mut parts = Vec::new();
         for index in 0..self.stored.get(&slot).map_or(0, |stored| stored.part_count) {
-            parts.extend(system::read_value::<Part>(overlay, &build_part_key(slot, index), |first, _| first)?);
+            parts.extend(system::read_first_value::<Part>(overlay, &build_part_key(slot, index))?);
         }
         parts.extend(self.unstored.get(&slot).map(|unstored| unstored.part.clone()));
         Ok(Part::assemble(parts))

@@ -6,7 +6,7 @@ use homestate_core::{
     DeviceId, Error, Result, Version,
     batch::WriteHeader,
     contract::{self, ActionId, ActionRecord, UntrustedResult},
-    system,
+    system::{self, SystemKey},
     view::ItemView,
 };
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::overlay::Overlay;
 
 /// Holds the [`ReportVersions`] of an action, because a copy may be uploaded after the revert.
-const REVERTED_PREFIX: &str = "\0reverted/";
+const REVERTED_PREFIX: &str = SystemKey::RevertedReport.get_prefix();
 
 /// The versions of one action's record that have a result from a removed device.
 #[derive(Debug, Default, Serialize, Deserialize)]

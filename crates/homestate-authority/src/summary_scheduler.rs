@@ -4,14 +4,19 @@
 //! week, in shard time, and only in a round that appends anyway. A household that writes nothing does not grow either.
 
 use homestate_core::{
-    DeviceId, Error, Position, Result, contract::SummaryPass, log::HouseholdLog, membership, system, view::ItemView,
+    DeviceId, Error, Position, Result,
+    contract::SummaryPass,
+    log::HouseholdLog,
+    membership,
+    system::{self, SystemKey},
+    view::ItemView,
 };
 use serde::{Deserialize, Serialize};
 
 use super::{Authority, Round, overlay::Overlay};
 
 pub const DEFAULT_SUMMARY_AGE_MS: i64 = 90 * 24 * 3600 * 1000;
-const MARKS_KEY: &str = "\0ages";
+const MARKS_KEY: &str = SystemKey::Ages.get_key();
 const MARKS_PER_AGE: i64 = 12;
 
 /// A private item.
@@ -27,7 +32,7 @@ impl system::SystemValue for Marks {}
 
 impl Marks {
     fn load(overlay: &mut Overlay<'_>) -> Result<Self> {
-        Ok(system::read_value(overlay, MARKS_KEY, |first, _| first)?.unwrap_or_default())
+        Ok(system::read_first_value(overlay, MARKS_KEY)?.unwrap_or_default())
     }
 
     fn store(&self, overlay: &mut Overlay<'_>) -> Result<()> {

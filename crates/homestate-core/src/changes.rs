@@ -9,11 +9,11 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Result,
     request::{ChangeId, Response},
-    system,
+    system::{self, SystemKey},
     view::{ItemView, Transaction},
 };
 
-const CHANGES_KEY: &str = "\0changes";
+const CHANGES_KEY: &str = SystemKey::Changes.get_key();
 
 const MAX_RECENT_CHANGES: usize = 64;
 

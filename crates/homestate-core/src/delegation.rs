@@ -14,7 +14,7 @@ use crate::{
     item::Item,
     limits,
     model::Policy,
-    system,
+    system::{self, SystemKey},
     token::{Read, ReadPoint, ReadToken},
     view::Transaction,
 };
@@ -23,7 +23,7 @@ use crate::{
 const READ_PREFIX: &str = "\u{10FFFF}delegation";
 /// Followed by the transaction's id, of [`ID_DIGITS`], so that no later declaration supersedes it. Then
 /// follows, in [`COUNT_DIGITS`], how many later writes of its actor it covers, because a relay may merge transactions.
-const WRITE_PREFIX: &str = "\0delegation/";
+const WRITE_PREFIX: &str = SystemKey::Delegation.get_prefix();
 const ID_DIGITS: usize = 16;
 const COUNT_DIGITS: usize = 8;
 const MAX_ALLOWED_PREFIX_BYTES: usize = limits::MAX_KEY_BYTES - WRITE_PREFIX.len() - ID_DIGITS - COUNT_DIGITS - 1;

@@ -7,13 +7,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     DeviceId, Error, Principal, Result, Role,
-    system::{self, SystemValue},
+    system::{self, SystemKey, SystemValue},
     view::{ItemView, Transaction},
 };
 
 pub const DEFAULT_QUOTA_BYTES: u64 = 1 << 30;
 pub const MIN_QUOTA_BYTES: u64 = 1 << 20;
-pub const QUOTA_KEY: &str = "\0quota";
+pub const QUOTA_KEY: &str = SystemKey::Quota.get_key();
 
 /// The usage at which a kind of write is refused. Each leaves room for the next, which is more important.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -9,10 +9,11 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::{
     Error, Result, Version,
     batch::{Batch, BatchBuilder, Operation, WriteHeader},
+    system::SystemKey,
 };
 
 /// Followed by the put's version. The value is the put's, without a format version, so that it fits the same limit.
-const KEY_PREFIX: &str = "\0replaced/";
+const KEY_PREFIX: &str = SystemKey::ReplacedValue.get_prefix();
 
 /// Returns the put whose value the write `header` repeats.
 fn find_original_version(header: &WriteHeader<'_>) -> Option<Version> {

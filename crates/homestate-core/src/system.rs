@@ -2,11 +2,14 @@
 //!
 //! Their keys start with [`PREFIX`], which no user key may contain. A value is its type's format
 //! version byte and a `postcard` document. A system item has more than one live version only after a
-//! restore, so each type states how its versions merge.
+//! restore, and [`SystemKey`] states how they merge.
+
+mod keys;
 
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
+pub use self::keys::{Audience, Declaration, MergeRule, SystemKey, Writer};
 use crate::{
     Error, Position, Result,
     encoding::append_document,
@@ -16,16 +19,16 @@ use crate::{
 
 pub const PREFIX: char = '\0';
 /// Holds the highest position of a purged tombstone.
-pub const PURGE_HORIZON_KEY: &str = "\0purge";
+pub const PURGE_HORIZON_KEY: &str = SystemKey::PurgeHorizon.get_key();
 /// Written by a repair whose reupload may lack the markers of a forbidden write. Only its position matters.
-pub const DAMAGED_REPORT_KEY: &str = "\0damaged-report";
+pub const DAMAGED_REPORT_KEY: &str = SystemKey::DamagedReport.get_key();
 /// Holds the position of the last reupload's end. A receiver behind it gets a staged catch-up,
 /// because it may hold superseded writes that the log counts as seen but never got back.
-pub const REPAIR_HORIZON_KEY: &str = "\0repair";
+pub const REPAIR_HORIZON_KEY: &str = SystemKey::RepairHorizon.get_key();
 /// Written with each retirement that may change a user item's values. Only its position matters.
-pub const RETIREMENT_KEY: &str = "\0retirement";
+pub const RETIREMENT_KEY: &str = SystemKey::Retirement.get_key();
 /// Holds the progress of a running reupload. Format version 1 chose the key.
-pub const REUPLOAD_KEY: &str = "\0recovery";
+pub const REUPLOAD_KEY: &str = SystemKey::Reupload.get_key();
 
 /// Holds an action's record, or a ledger with a few accounts, without a reallocation.
 const TYPICAL_VALUE_BYTES: usize = 256;
@@ -96,7 +99,14 @@ pub fn read_value<T: SystemValue>(
     key: &str,
     merge: impl Fn(T, T) -> T,
 ) -> Result<Option<T>> {
+    debug_assert!(SystemKey::check_declaration(key, |kind| kind.merge_rule == MergeRule::ByValue), "{key:?}");
     with_item(view, key, |_, item| decode_item(item, merge))
+}
+
+/// Reads a system item whose rule is [`MergeRule::First`].
+pub fn read_first_value<T: SystemValue>(view: &mut (impl ItemView + ?Sized), key: &str) -> Result<Option<T>> {
+    debug_assert!(SystemKey::check_declaration(key, |kind| kind.merge_rule == MergeRule::First), "{key:?}");
+    with_item(view, key, |_, item| decode_item(item, |first, _| first))
 }
 
 /// Calls `read` with the item at `key`, which it does not copy if the view has it cached.

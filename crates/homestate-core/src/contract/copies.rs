@@ -11,7 +11,7 @@ use crate::{
     DeviceId, Position, Result,
     escrow::HolderId,
     restore::DEFAULT_STORE_IDLE_TIMEOUT_MS,
-    system,
+    system::{self, SystemKey},
     view::{ItemView, Transaction},
 };
 
@@ -36,11 +36,11 @@ impl StoreRecord {
 }
 
 fn build_prefix(device: DeviceId) -> String {
-    format!("\0copies/{device}/")
+    format!("{}{device}/", SystemKey::StoreCopy.get_prefix())
 }
 
 fn build_announcement_prefix(device: DeviceId) -> String {
-    format!("\0upgraded-store/{device}/")
+    format!("{}{device}/", SystemKey::UpgradedStore.get_prefix())
 }
 
 /// Lets the other stores of `device` find `holder`, which an earlier release has created.

@@ -14,11 +14,11 @@ use crate::{
     Principal, Result, escrow,
     model::{hold_index::INDEX_KEY, record::select_records},
     request::Context,
-    system,
+    system::{self, SystemKey},
     view::ItemView,
 };
 
-const CONTENT_PREFIX: &str = "\0held/";
+const CONTENT_PREFIX: &str = SystemKey::HeldContent.get_prefix();
 
 /// What the gate needs to decide an action without its submitter.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -106,7 +106,7 @@ pub fn get_held_submission(view: &mut dyn ItemView, id: &ActionId) -> Result<Opt
 }
 
 pub(super) fn get_content(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<Content>> {
-    system::read_value(view, &id.build_key(CONTENT_PREFIX), |left, _| left)
+    system::read_first_value(view, &id.build_key(CONTENT_PREFIX))
 }
 
 /// Stores `content` unless `id` has its content already.

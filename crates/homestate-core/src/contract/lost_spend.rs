@@ -10,14 +10,13 @@ use super::{ActionId, ActionRecord, Charge, Fingerprint, Spend, Submission, find
 use crate::{
     DeviceId, Result,
     escrow::{ChargeFact, Funding, GuardState, HolderCounters, HolderId},
-    model::charge::list_charges,
-    model::{action::compute_hash, lost::list_possible_commits, summary::hash_request_id},
-    system,
+    model::{action::compute_hash, charge::list_charges, lost::list_possible_commits, summary::hash_request_id},
+    system::{self, SystemKey},
     view::{ItemView, Transaction},
 };
 
-pub(super) const LOST_SPEND_PREFIX: &str = "\0lost-spend/";
-const UNKNOWN_SPENDS_PREFIX: &str = "\0unknown-spends/";
+pub(super) const LOST_SPEND_PREFIX: &str = SystemKey::LostSpend.get_prefix();
+const UNKNOWN_SPENDS_PREFIX: &str = SystemKey::UnknownSpends.get_prefix();
 /// With its counters, a guard of this many entries fits in 256 KiB. The oldest spends make room.
 const MAX_GUARD_ENTRIES: usize = 19_000;
 
@@ -219,7 +218,7 @@ fn has_foreign_record(
 }
 
 pub(super) fn get_lost_charge(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<Charge>> {
-    system::read_value(view, &build_key(id.device, hash_request_id(&id.request_id)), |first, _| first)
+    system::read_first_value(view, &build_key(id.device, hash_request_id(&id.request_id)))
 }
 
 #[cfg(test)]

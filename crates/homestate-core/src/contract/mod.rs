@@ -1,28 +1,5 @@
 //! Contracts and the commit gate.
 //!
-//! | Key | Writer | Value |
-//! |---|---|---|
-//! | `\0policy` | authority | [`Policy`] |
-//! | `\0action/<request id>\x01<device>` | authority or device | [`ActionRecord`] |
-//! | `\0holds`, `\0held/...` | authority | the index of the held actions, and the content of each |
-//! | `\0idempotency/<hash>` | authority | the [`ActionId`] that took the key |
-//! | `\0permit-expiries` | authority | the expiries of pending effects whose submitters compute later ones |
-//! | `\0lost/<device>/<hash>` | device | the [`Fingerprint`] of a commit whose record a restore has lost |
-//! | `\0lost-report/<request id>\x01<device>` | device | the reports on such a commit |
-//! | `\0lost-spend/<device>/<hash>` | device | the [`Charge`] of such a commit |
-//! | `\0predecessors/<request id>\x01<device>` | device | the [`Predecessors`] of a held action |
-//! | `\0overwrites/<version>` | device | the [`Overwrites`] of a transaction |
-//! | `\0unknown-spends/<device>/...` | device | the lost commits whose amounts a guard lacks |
-//! | `\0copies/<device>/<holder>` | device | when that store of a copied device last synchronized |
-//! | `\0upgraded-store/<device>/<holder>` | device | that a store of an earlier release has synchronized under this one |
-//! | `\0reported/<request id>\x01<device>` | device | the writes of a commit that a cloud restore may have lost |
-//! | `\0settlement` | authority | that later rounds continue the outcomes and credits which follow a restore |
-//! | `\0receipt/<hash>` | authority or device | the versions of a transaction that has a [`WriteId`], or of a report |
-//! | `\0summaries...` | authority | what remains of old records, idempotency keys and receipts |
-//! | `\0watch...` | authority | the reads of the cloud service's recent commits |
-//! | `\0barriers` | authority | the waits for devices to synchronize |
-//! | `\0outbox`, `\0effect/...`, `\0effect-retry/...` | authority | the cloud's pending effects |
-//!
 //! [`handle_request`] and [`handle_event`] are the authority's side, and [`evaluate_locally`] and
 //! [`commit_locally`] the device's. Every request is idempotent, and [`crate::request::Request::Change`] orders an owner's.
 

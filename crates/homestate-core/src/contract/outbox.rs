@@ -15,12 +15,19 @@ use super::{
     outcome::{credit_action, record_not_run, record_outcome},
     restore::build_removal_cause,
 };
-use crate::{Cursor, DeviceId, EpochId, Result, request::Context, restore, system, token::ReadSet, view::ItemView};
+use crate::{
+    Cursor, DeviceId, EpochId, Result,
+    request::Context,
+    restore,
+    system::{self, SystemKey},
+    token::ReadSet,
+    view::ItemView,
+};
 
-pub const OUTBOX_KEY: &str = "\0outbox";
-const EFFECT_PREFIX: &str = "\0effect/";
+pub const OUTBOX_KEY: &str = SystemKey::Outbox.get_key();
+const EFFECT_PREFIX: &str = SystemKey::Effect.get_prefix();
 /// Holds the authority's time before which the target wants no further attempt.
-const RETRY_TIME_PREFIX: &str = "\0effect-retry/";
+const RETRY_TIME_PREFIX: &str = SystemKey::EffectRetry.get_prefix();
 /// No attempt has this id, so none can take the start record back.
 const SEVERAL_ATTEMPTS: u64 = 0;
 /// An effect that has waited this long for the archive says so in its status, which costs a write.

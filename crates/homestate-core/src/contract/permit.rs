@@ -19,11 +19,11 @@ use super::{
 use crate::{
     DeviceId, Position, Result,
     request::Context,
-    system,
+    system::{self, SystemKey},
     view::{ItemView, Transaction},
 };
 
-const EXPIRIES_KEY: &str = "\0permit-expiries";
+const EXPIRIES_KEY: &str = SystemKey::PermitExpiries.get_key();
 /// Two requests of one entry yield expiries that differ by their delays on the link.
 const EXPIRY_TOLERANCE_MS: i64 = 1000;
 

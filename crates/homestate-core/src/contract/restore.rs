@@ -22,13 +22,13 @@ use crate::{
     },
     request::Context,
     restore::{self, RestoreId},
-    system,
+    system::{self, SystemKey},
     token::SelectorSet,
     view::{ItemView, Transaction},
 };
 
-pub(super) const REPORTED_WRITES_PREFIX: &str = "\0reported/";
-const SETTLEMENT_KEY: &str = "\0settlement";
+pub(super) const REPORTED_WRITES_PREFIX: &str = SystemKey::ReportedWrites.get_prefix();
+const SETTLEMENT_KEY: &str = SystemKey::Settlement.get_key();
 
 /// The writes of a commit, from a submitter that received the decision and not the log.
 #[derive(Serialize, Deserialize)]

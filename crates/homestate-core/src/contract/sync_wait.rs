@@ -21,11 +21,12 @@ use crate::{
     escrow::{self, HolderId, Ledger},
     membership::{DeviceRecord, list_devices, list_removed_devices},
     request::Context,
-    restore, system,
+    restore,
+    system::{self, SystemKey},
     view::ItemView,
 };
 
-const SYNC_WAITS_KEY: &str = "\0barriers";
+const SYNC_WAITS_KEY: &str = SystemKey::SyncWaits.get_key();
 
 /// An action that the gate holds for `fresh_from`, with what is needed to refuse it later.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

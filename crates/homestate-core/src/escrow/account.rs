@@ -12,11 +12,11 @@ use super::{Day, HolderId, Ledger, archive::PendingGrant, holders::Holders, migr
 use crate::{
     DeviceId, Result,
     item::Item,
-    system,
+    system::{self, SystemKey},
     view::{ItemView, Transaction},
 };
 
-const CLOSED_PREFIX: &str = "\0closed/";
+const CLOSED_PREFIX: &str = SystemKey::ClosedAccount.get_prefix();
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Account {

@@ -18,11 +18,12 @@ use crate::{
     DeviceId, Result, membership,
     model::{Spend, hold_index::list_held_amounts},
     request::Context,
-    restore, system,
+    restore,
+    system::{self, SystemKey},
     view::{ItemView, Transaction},
 };
 
-const DIRECTIVE_KEY: &str = "\0directive";
+const DIRECTIVE_KEY: &str = SystemKey::Directive.get_key();
 const MAX_RESERVATIONS: usize = 64;
 /// How long a gated spend waits for connected holders to release.
 pub const RECALL_TIMEOUT_MS: i64 = 5_000;

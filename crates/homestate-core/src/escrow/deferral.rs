@@ -4,9 +4,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Result, request::Context, system, view::ItemView};
+use crate::{
+    Result,
+    request::Context,
+    system::{self, SystemKey},
+    view::ItemView,
+};
 
-const DEFERRAL_KEY: &str = "\0deferral";
+const DEFERRAL_KEY: &str = SystemKey::Deferral.get_key();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Deferral {

@@ -8,11 +8,12 @@ use serde::{Deserialize, Serialize};
 
 use super::{Account, ChargeFact, Day, Funding, HolderId, Totals};
 use crate::{
-    DeviceId, Result, membership, system,
+    DeviceId, Result, membership,
+    system::{self, SystemKey},
     view::{ItemView, Transaction},
 };
 
-const FACTS_PREFIX: &str = "\0facts/";
+const FACTS_PREFIX: &str = SystemKey::BudgetFacts.get_prefix();
 /// Covers a month and the week that overlaps its start.
 const RETAINED_DAY_COUNT: i32 = 38;
 

@@ -13,11 +13,11 @@ use crate::{
     id::HolderId,
     item::Item,
     model::{Process, Spend, charge::list_charges, find_repeated_charges},
-    system,
+    system::{self, SystemKey},
     view::{ItemView, Transaction},
 };
 
-pub const HOLDER_PREFIX: &str = "\0holder/";
+pub const HOLDER_PREFIX: &str = SystemKey::Holder.get_prefix();
 
 /// Cumulative amounts by recipient.
 pub(super) type Transfers = BTreeMap<HolderId, u64>;

@@ -13,11 +13,11 @@ use crate::{
     DeviceId, Error, Result,
     item::Item,
     restore::LastChange,
-    system::{self, SystemValue},
+    system::{self, SystemKey, SystemValue},
     view::ItemView,
 };
 
-pub const BUDGET_PREFIX: &str = "\0budget/";
+pub const BUDGET_PREFIX: &str = SystemKey::Budget.get_prefix();
 const DAY_MS: i64 = 24 * 3600 * 1000;
 /// Demand loses one part in this many each day, which is a half-life of about two weeks.
 const DEMAND_DECAY_DIVISOR: u64 = 20;

@@ -14,7 +14,11 @@ use super::{
     get_counters,
     holders::{Holders, clamp_amount},
 };
-use crate::{DeviceId, Result, system, view::ItemView};
+use crate::{
+    DeviceId, Result,
+    system::{self, SystemKey},
+    view::ItemView,
+};
 
 /// The layout of 0.2.0 and 0.3.0.
 #[derive(Clone, Serialize, Deserialize)]
@@ -246,8 +250,9 @@ impl LegacyLedger {
         // Spends get no such exception: empty past charges may stem from an upgrade from 0.1.0.
         let is_expired = !self.is_version_1 && self.past_charges.is_empty();
         let adjustment_day = if is_in_totals || is_expired { Day::FLOOR } else { previous_day };
-        let ranges = read_past_entries::<PastSpend>(view, &format!("\0past-spends/{name}"))?;
-        let adjustments = read_past_entries::<PastAdjustment>(view, &format!("\0past-adjustments/{name}"))?;
+        let ranges = read_past_entries::<PastSpend>(view, &format!("{}{name}", SystemKey::PastSpends.get_prefix()))?;
+        let adjustments =
+            read_past_entries::<PastAdjustment>(view, &format!("{}{name}", SystemKey::PastAdjustments.get_prefix()))?;
         let mut accounts = self.accounts.clone();
         for item in view.list_items(&build_closed_prefix(name), None, usize::MAX)? {
             accounts.extend(item.iter_values().filter_map(|value| system::decode_value::<LegacyAccount>(value).ok()));

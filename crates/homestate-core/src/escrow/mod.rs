@@ -1,16 +1,5 @@
 //! Budgets and escrow: bounded counters that let a device spend offline.
 //!
-//! | Key | Writer | Value |
-//! |---|---|---|
-//! | `\0budget/<name>` | authority | [`Ledger`]: the settings, each holder's cumulative grant, and the cached [`Totals`] |
-//! | `\0facts/<name>\x01<holder id>` | authority | the days of the holder's spends, write-offs and overdrafts |
-//! | `\0holder/<holder id>` | that holder | [`HolderCounters`]: cumulative spends, releases and transfers, and its spends per history |
-//! | `\0closed/<name>\x01<holder id>` | authority | the [`Account`] of a former holder that had money and has none left |
-//! | `\0received/<name>` | authority | the transfers that their recipients keep above their targets |
-//! | `\0recorded-spends` | authority | the `spent` counters that only action records show |
-//! | `\0deferral` | authority | what awaits the end of a time that may be behind |
-//! | `\0directive` | authority | the last fleet-wide [`Directive`] |
-//!
 //! A holder's share is what it was granted or received, minus what it spent, released or
 //! transferred. Every term only grows, so a replayed or reordered message changes nothing. The
 //! authority grants or debits only if afterwards `spent + outstanding <= limit`, and grants only

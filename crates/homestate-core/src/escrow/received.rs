@@ -10,7 +10,8 @@ use super::{
     holders::{Holders, clamp_amount},
 };
 use crate::{
-    Result, restore, system,
+    Result, restore,
+    system::{self, SystemKey},
     view::{ItemView, Transaction},
 };
 
@@ -46,7 +47,7 @@ impl ReceivedTransfers {
 }
 
 fn build_key(budget: &str) -> String {
-    format!("\0received/{budget}")
+    format!("{}{budget}", SystemKey::ReceivedTransfers.get_prefix())
 }
 
 /// Returns the share above which the holder of `account` must release, if it has a recall. That spares the transfers which

@@ -8,11 +8,11 @@ use super::{Funding, HolderId, get_counters};
 use crate::{
     DeviceId, Result,
     model::Spend,
-    system::{self, is_reupload_running},
+    system::{self, SystemKey, is_reupload_running},
     view::{ItemView, Transaction},
 };
 
-const RECORDED_SPENDS_KEY: &str = "\0recorded-spends";
+const RECORDED_SPENDS_KEY: &str = SystemKey::RecordedSpends.get_key();
 
 /// By holder and budget, a lower bound of the `spent` counter, and the holder's device.
 #[derive(Default, Serialize, Deserialize)]

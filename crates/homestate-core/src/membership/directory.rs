@@ -4,11 +4,12 @@
 //! placed on a random shard. An external id always belongs to the same directories.
 
 use crate::{
-    HouseholdId, Result, system,
+    HouseholdId, Result,
+    system::{self, SystemKey},
     view::{ItemView, Transaction},
 };
 
-const KEY_PREFIX: &str = "\0external/";
+const KEY_PREFIX: &str = SystemKey::ExternalId.get_prefix();
 const LIST_PAGE_ITEMS: usize = 256;
 
 pub fn get_directory_id(shard: u32) -> HouseholdId {

@@ -1,11 +1,5 @@
 //! The household record, invites and the device list, as system items.
 //!
-//! | Key | Value |
-//! |---|---|
-//! | `\0household` | [`HouseholdRecord`] |
-//! | `\0invite/<secret hash>` | [`InviteRecord`] |
-//! | `\0device/<device id>` | [`DeviceRecord`] |
-//!
 //! Only the authority writes them. Every request is idempotent, so a caller that lost a reply
 //! sends the same request again.
 

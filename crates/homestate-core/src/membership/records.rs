@@ -4,11 +4,15 @@ use std::fmt::Write;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DeviceId, Position, Principal, Result, Role, system, view::ItemView};
+use crate::{
+    DeviceId, Position, Principal, Result, Role,
+    system::{self, SystemKey},
+    view::ItemView,
+};
 
-pub(crate) const HOUSEHOLD_KEY: &str = "\0household";
-const DEVICE_PREFIX: &str = "\0device/";
-const INVITE_PREFIX: &str = "\0invite/";
+pub(crate) const HOUSEHOLD_KEY: &str = SystemKey::Household.get_key();
+const DEVICE_PREFIX: &str = SystemKey::Device.get_prefix();
+const INVITE_PREFIX: &str = SystemKey::Invite.get_prefix();
 
 /// A SHA-256 hash.
 pub type Digest = [u8; 32];

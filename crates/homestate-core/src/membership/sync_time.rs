@@ -7,7 +7,7 @@ use crate::{
     DeviceId, Result, Version,
     id::HolderId,
     item::{CausalContext, LiveVersion, PreparedWrite},
-    system,
+    system::{self, SystemKey},
     view::{ItemView, Transaction},
 };
 
@@ -15,7 +15,7 @@ use crate::{
 pub const SYNC_TIME_RESOLUTION_MS: u64 = 15 * 60_000;
 
 fn build_key(device: DeviceId) -> String {
-    format!("\0sync/{device}")
+    format!("{}{device}", SystemKey::SyncTime.get_prefix())
 }
 
 pub fn get_sync_time_ms(view: &mut (impl ItemView + ?Sized), device: DeviceId) -> Result<Option<i64>> {
@@ -34,8 +34,8 @@ pub const ORIGINAL_STORE: HolderId = HolderId(0);
 
 fn build_request_key(target: SyncTarget) -> String {
     match target {
-        (device, None) => format!("\0sync-request/{device}"),
-        (device, Some(holder)) => format!("\0sync-request/{device}/{holder}"),
+        (device, None) => format!("{}{device}", SystemKey::SyncRequest.get_prefix()),
+        (device, Some(holder)) => format!("{}{device}/{holder}", SystemKey::SyncRequest.get_prefix()),
     }
 }
 

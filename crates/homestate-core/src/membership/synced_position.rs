@@ -7,7 +7,7 @@ use super::list_devices;
 use crate::{
     Cursor, DeviceId, Knowledge, Position, Result,
     item::LiveVersion,
-    system,
+    system::{self, SystemKey},
     view::{ItemView, Transaction},
 };
 
@@ -16,12 +16,12 @@ pub const MAX_WAIT_MS: i64 = 30 * 24 * 3600 * 1000;
 pub const MAX_WAITING_WATCHES: usize = 4096;
 
 /// Only its position and its time matter.
-const REQUEST_KEY: &str = "\0synced-request";
+const REQUEST_KEY: &str = SystemKey::SyncedPositionRequest.get_key();
 
 impl system::SystemValue for Cursor {}
 
 fn build_key(device: DeviceId) -> String {
-    format!("\0synced/{device}")
+    format!("{}{device}", SystemKey::SyncedPosition.get_prefix())
 }
 
 /// Returns 0 if `device` has recorded no cursor of this log.

@@ -3,9 +3,13 @@
 use serde::{Deserialize, Serialize};
 
 use super::{ActionId, Cause, ContentHash, Decision, action::compute_hash, get_record_or_hold};
-use crate::{DeviceId, Result, system, view::ItemView};
+use crate::{
+    DeviceId, Result,
+    system::{self, SystemKey},
+    view::ItemView,
+};
 
-pub(crate) const INDEX_KEY: &str = "\0holds";
+pub(crate) const INDEX_KEY: &str = SystemKey::Holds.get_key();
 /// Of each household. A device keeps its further actions until there is room.
 pub const MAX_HELD_ACTIONS: usize = 256;
 

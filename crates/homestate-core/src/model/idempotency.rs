@@ -9,11 +9,11 @@ use super::{
 use crate::{
     Result,
     item::{CausalContext, PreparedWrite},
-    system,
+    system::{self, SystemKey},
     view::{ItemView, Transaction},
 };
 
-pub(crate) const IDEMPOTENCY_PREFIX: &str = "\0idempotency/";
+pub(crate) const IDEMPOTENCY_PREFIX: &str = SystemKey::IdempotencyKey.get_prefix();
 
 /// Returns the system key that stands for the submission's idempotency key, if it has one.
 pub(crate) fn build_idempotency_key(submission: &Submission) -> Result<Option<String>> {

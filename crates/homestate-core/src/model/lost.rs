@@ -15,11 +15,11 @@ use super::{
 use crate::{
     DeviceId, Result,
     id::HolderId,
-    system,
+    system::{self, SystemKey},
     view::{ItemView, Transaction},
 };
 
-const LOST_PREFIX: &str = "\0lost/";
+const LOST_PREFIX: &str = SystemKey::LostCommit.get_prefix();
 /// In the fingerprint of a refusal, the bytes of `request_hash` after these are from the content hash.
 const REFUSAL_ID_BYTES: usize = 6;
 /// Takes the place of the content hash in the fingerprint of a refusal. The byte after it is the [`Reason`].
@@ -179,13 +179,13 @@ pub fn get_lost_commit(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<
     }
     let mut commits = list_commit_hashes(hash_request_id(&id.request_id))
         .into_iter()
-        .map(|request_hash| system::read_value(view, &build_key(id.device, request_hash), |left, _| left));
+        .map(|request_hash| system::read_first_value(view, &build_key(id.device, request_hash)));
     commits.find_map(Result::transpose).transpose()
 }
 
 /// Reports whether the guard of `device` had `expected` at a restore of its store.
 pub fn has_lost_fingerprint(view: &mut dyn ItemView, device: DeviceId, expected: Fingerprint) -> Result<bool> {
-    Ok(system::read_value(view, &build_key(device, expected.request_hash), |left, _| left)? == Some(expected))
+    Ok(system::read_first_value(view, &build_key(device, expected.request_hash))? == Some(expected))
 }
 
 /// Returns the actions of `device` that the log records as held or committed.

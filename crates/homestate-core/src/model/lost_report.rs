@@ -1,9 +1,13 @@
 //! Merges the reports on [lost commits](super::lost) into their records.
 
 use super::{ActionId, ActionRecord};
-use crate::{Result, membership, system, view::ItemView};
+use crate::{
+    Result, membership,
+    system::{self, SystemKey},
+    view::ItemView,
+};
 
-pub(crate) const LOST_REPORT_PREFIX: &str = "\0lost-report/";
+pub(crate) const LOST_REPORT_PREFIX: &str = SystemKey::LostReport.get_prefix();
 
 pub(crate) fn find_reports(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<ActionRecord>> {
     if !view.may_have_items(LOST_REPORT_PREFIX)? {

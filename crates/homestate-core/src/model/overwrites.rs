@@ -5,9 +5,13 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Result, Version, system, view::Transaction};
+use crate::{
+    Result, Version,
+    system::{self, SystemKey},
+    view::Transaction,
+};
 
-pub const OVERWRITES_PREFIX: &str = "\0overwrites/";
+pub const OVERWRITES_PREFIX: &str = SystemKey::Overwrites.get_prefix();
 /// Per transaction. Any further version stays as a conflict.
 pub const MAX_OVERWRITES: usize = 256;
 

@@ -12,12 +12,12 @@ use crate::{
     item::{LiveVersion, PreparedWrite},
     limits,
     model::budget::validate_budget_name,
-    system,
+    system::{self, SystemKey},
     view::{ItemView, Transaction},
 };
 
-pub const POLICY_KEY: &str = "\0policy";
-const REPLACED_POLICY_PREFIX: &str = "\0replaced-policy/";
+pub const POLICY_KEY: &str = SystemKey::Policy.get_key();
+const REPLACED_POLICY_PREFIX: &str = SystemKey::ReplacedPolicy.get_prefix();
 /// Only an owner puts an item under this prefix. Any member may delete one.
 pub const GRANT_PREFIX: &str = "grant/";
 /// Stands for every kind that the policy does not list.

@@ -13,11 +13,11 @@ use super::{ActionId, ContentHash, get_record, is_same_content};
 use crate::{
     DeviceId, Result,
     item::PreparedWrite,
-    system,
+    system::{self, SystemKey},
     view::{ItemView, Transaction},
 };
 
-const PREDECESSORS_PREFIX: &str = "\0predecessors/";
+const PREDECESSORS_PREFIX: &str = SystemKey::Predecessors.get_prefix();
 /// Below the length at which a device truncates the predecessors of one key.
 const MIN_RETAINED_LENGTH: usize = 8;
 /// Per write. Each commit has superseded its own predecessors, so the search for omitted ones ends after this many.
@@ -39,7 +39,7 @@ impl Predecessors {
     }
 
     fn load(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<Self>> {
-        system::read_value(view, &id.build_key(PREDECESSORS_PREFIX), |first, _| first)
+        system::read_first_value(view, &id.build_key(PREDECESSORS_PREFIX))
     }
 
     /// Call it after the decision on `id` is written.

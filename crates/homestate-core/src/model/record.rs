@@ -22,11 +22,12 @@ use crate::{
     Cursor, DeviceId, Error, Position, Result, Version,
     id::HolderId,
     item::{CausalContext, Item, PreparedWrite},
-    membership, system,
+    membership,
+    system::{self, SystemKey},
     view::{ItemView, Transaction},
 };
 
-pub const ACTION_PREFIX: &str = "\0action/";
+pub const ACTION_PREFIX: &str = SystemKey::Action.get_prefix();
 /// Separates the request id from the device in a key. No request id contains it.
 const KEY_SEPARATOR: char = '\u{1}';
 /// The separator and the device.

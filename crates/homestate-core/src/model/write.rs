@@ -16,12 +16,13 @@ use super::{
     },
 };
 use crate::{
-    DeviceId, Error, Position, Result, Version, system,
+    DeviceId, Error, Position, Result, Version,
+    system::{self, SystemKey},
     token::SelectorSet,
     view::{ItemView, Transaction},
 };
 
-pub(crate) const RECEIPT_PREFIX: &str = "\0receipt/";
+pub(crate) const RECEIPT_PREFIX: &str = SystemKey::Receipt.get_prefix();
 
 /// The identity of a transaction among those of its principal.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,7 +92,7 @@ impl WriteId {
     pub fn find_versions(&self, view: &mut (impl ItemView + ?Sized), device: DeviceId) -> Result<Option<Vec<Version>>> {
         let id = ActionId::new(&self.request_id, device);
         let key = build_receipt_key(&id)?;
-        let known = match system::read_value(view, &key, |left: Receipt, _| left)? {
+        let known = match system::read_first_value::<Receipt>(view, &key)? {
             None => find_summarized_receipt(view, &key)?,
             stored => stored,
         };

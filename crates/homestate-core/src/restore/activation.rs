@@ -11,12 +11,12 @@ use serde::{Deserialize, Serialize};
 use super::StoreId;
 use crate::{
     DeviceId, Position, Result,
-    system::{self, SystemValue},
+    system::{self, SystemKey, SystemValue},
     view::ItemView,
 };
 
-pub const ACTIVATIONS_KEY: &str = "\0activations";
-pub const REPLACED_STORES_KEY: &str = "\0replaced-stores";
+pub const ACTIVATIONS_KEY: &str = SystemKey::Activations.get_key();
+pub const REPLACED_STORES_KEY: &str = SystemKey::ReplacedStores.get_key();
 /// Past this many, the stores that were connected least recently are deactivated early.
 const MAX_STORES: usize = 256;
 /// `seen_at_ms` is rewritten by a round that writes anyway or completes a handshake, once it lags by the idle timeout
@@ -64,7 +64,7 @@ pub struct Observation<'a> {
 
 /// No device holds the item, so it never has concurrent versions.
 pub fn read_activations(view: &mut (impl ItemView + ?Sized)) -> Result<Activations> {
-    Ok(system::read_value(view, ACTIVATIONS_KEY, |first, _| first)?.unwrap_or_default())
+    Ok(system::read_first_value(view, ACTIVATIONS_KEY)?.unwrap_or_default())
 }
 
 pub fn list_active_stores(view: &mut (impl ItemView + ?Sized)) -> Result<Vec<StoreId>> {

@@ -8,11 +8,11 @@ use serde::{Deserialize, Serialize};
 use crate::{
     ActorId, Result, Version,
     batch::Batch,
-    system,
+    system::{self, SystemKey},
     view::{ItemView, Transaction},
 };
 
-const COPIED_PREFIX: &str = "\0copied/";
+const COPIED_PREFIX: &str = SystemKey::CopiedWrite.get_prefix();
 
 /// The versions of one write's copies. Two repairs may give it different ones.
 #[derive(Serialize, Deserialize)]

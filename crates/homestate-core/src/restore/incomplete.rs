@@ -4,14 +4,18 @@ use super::{RestoreId, StoreId, get_state};
 use crate::{
     DeviceId, Result,
     id::HolderId,
-    system::{self, SystemValue},
+    system::{self, SystemKey, SystemValue},
     view::{ItemView, Transaction},
 };
 
 impl SystemValue for RestoreId {}
 
 fn build_key(StoreId { device, holder }: StoreId) -> String {
-    format!("\0incomplete/{device}/{}", holder.map(|holder| format!("{:016x}", holder.0)).unwrap_or_default())
+    format!(
+        "{}{device}/{}",
+        SystemKey::IncompleteReport.get_prefix(),
+        holder.map(|holder| format!("{:016x}", holder.0)).unwrap_or_default()
+    )
 }
 
 /// Records that the store `holder` of `device` has lost data, if the hold awaits it. Returns whether it does.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{RestoreId, get_restore_id};
 use crate::{
     Result,
-    system::{self, SystemValue},
+    system::{self, SystemKey, SystemValue},
     view::{ItemView, Transaction},
 };
 
@@ -19,7 +19,7 @@ pub struct LastChange(Option<(RestoreId, i64)>);
 impl SystemValue for LastChange {}
 
 fn build_key(setting_key: &str) -> String {
-    format!("\0last-change/{}", setting_key.trim_start_matches('\0'))
+    format!("{}{}", SystemKey::LastChange.get_prefix(), setting_key.trim_start_matches('\0'))
 }
 
 impl LastChange {

@@ -6,21 +6,6 @@
 //! A store's report is its ordinary upload, followed by [`Request::Report`]: it rewinds to the fork, uploads the lost
 //! writes and system items, and writes the decisions that it knows only from replies. Concurrent versions of a system
 //! item merge, so the authority's state is the union of the archive and the reports, whatever their order.
-//!
-//! | Key | Value |
-//! |---|---|
-//! | `\0restore` | [`RestoreState`]. Absent until the first restore. On a device it is also the generation fence |
-//! | `\0activations` | [`Activations`]. Private to the authority |
-//! | `\0replaced-stores` | [`ReplacedStores`]. Private to the authority |
-//! | `\0incomplete/<device>/<holder>` | The last [`RestoreId`] whose hold awaited the store after it had lost data |
-//! | `\0reuploads` | [`Reuploads`] |
-//! | `\0skipped/<actor>` | That actor's part of the [`SkippedWrites`] |
-//! | `\0copied/<actor>/<sequence>` | The versions under which repairs have [copied](record_copy) that write |
-//! | `\0former-knowledge` | [`FormerKnowledge`] |
-//! | `\0last-change/<setting>` | [`LastChange`] |
-//! | `\0rule-origins` | [`RuleOrigins`] |
-//! | `\0rule-markers/<actor>` | That actor's part of the [`RuleMarkers`] |
-//! | `\0positioned/<epoch>/<position>` | The writes that a rewound store had downloaded, and the last restore that it had seen |
 
 mod activation;
 mod archive;
@@ -56,11 +41,11 @@ use crate::{
     item::Item,
     membership,
     model::{Cause, Reason},
-    system,
+    system::{self, SystemKey},
     view::ItemView,
 };
 
-pub const RESTORE_KEY: &str = "\0restore";
+pub const RESTORE_KEY: &str = SystemKey::Restore.get_key();
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {

@@ -14,11 +14,11 @@ use crate::{
     batch::WriteHeader,
     knowledge::VersionVector,
     limits::MAX_VALUE_BYTES,
-    system::{self, SystemValue},
+    system::{self, SystemKey, SystemValue},
     view::{ItemView, Transaction},
 };
 
-const FORMER_KNOWLEDGE_KEY: &str = "\0former-knowledge";
+const FORMER_KNOWLEDGE_KEY: &str = SystemKey::FormerKnowledge.get_key();
 
 /// What a store had seen before its repair.
 #[derive(Debug, Serialize, Deserialize)]

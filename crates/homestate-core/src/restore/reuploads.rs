@@ -9,11 +9,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Cursor, EpochId, Position, Result,
-    system::{self, SystemValue},
+    system::{self, SystemKey, SystemValue},
     view::{ItemView, Transaction},
 };
 
-const REUPLOADS_KEY: &str = "\0reuploads";
+const REUPLOADS_KEY: &str = SystemKey::Reuploads.get_key();
 /// Four for each device of a household. The oldest are dropped.
 const MAX_RANGES: usize = 4 * crate::limits::MAX_DEVICES_PER_HOUSEHOLD;
 

@@ -14,12 +14,12 @@ use crate::{
     ActorId, Result, Version,
     encoding::{decode_positions, encode_positions},
     item::Item,
-    system::{self, SystemValue},
+    system::{self, SystemKey, SystemValue},
     view::{ItemView, Transaction},
 };
 
-const ORIGINS_KEY: &str = "\0rule-origins";
-const MARKERS_PREFIX: &str = "\0rule-markers/";
+const ORIGINS_KEY: &str = SystemKey::RuleOrigins.get_key();
+const MARKERS_PREFIX: &str = SystemKey::RuleMarkers.get_prefix();
 /// The oldest are dropped.
 const MAX_ORIGINS: usize = 256;
 

@@ -13,11 +13,11 @@ use crate::{
     ActorId, Position, Result, Version,
     batch::{Operation, WriteHeader},
     encoding::{decode_positions, encode_positions},
-    system::{self, SystemValue},
+    system::{self, SystemKey, SystemValue},
     view::{ItemView, Transaction},
 };
 
-const SKIPPED_PREFIX: &str = "\0skipped/";
+const SKIPPED_PREFIX: &str = SystemKey::SkippedWrites.get_prefix();
 /// The top bits of the actor of each copy. The others are a hash of the original's version.
 const COPY_ACTOR_TAG: u64 = 0xc0b1;
 const COPY_HASH_BITS: u32 = 48;

@@ -8,11 +8,11 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Cursor, DeviceId, Error, Knowledge, Position, Result, Version,
     knowledge::{EpochHistory, VersionVector},
-    system,
+    system::{self, SystemKey},
     view::{ItemView, Transaction},
 };
 
-const LOST_LOG_PREFIX: &str = "\0lost-log/";
+const LOST_LOG_PREFIX: &str = SystemKey::LostLog.get_prefix();
 /// These bound an item to about 20 KiB.
 const MAX_RUNS: usize = 1024;
 const MAX_EPOCHS: usize = 64;

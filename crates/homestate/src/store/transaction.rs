@@ -2,12 +2,14 @@
 
 use std::{cell::Cell, collections::BTreeMap, ops::ControlFlow, sync::Arc};
 
+use homestate_core as core;
 use homestate_core::{
-    self as core, ActorId, Cursor, HouseholdId, Knowledge, Position, Version,
+    ActorId, Cursor, HouseholdId, Knowledge, Position, Version,
     batch::{self, Operation, WriteHeader},
     item::{Item, PreparedWrite},
     knowledge::VersionVector,
     limits::MAX_PAGE_VALUE_BYTES,
+    system::{SystemKey, Writer},
     token::{JournalRange, ReadPoint, SelectorSet},
     view::{ItemView, Transaction},
 };
@@ -245,6 +247,11 @@ impl<'a> StoreTransaction<'a> {
     }
 
     pub(super) fn add_local_write(&mut self, write: &PreparedWrite) -> Result<Version> {
+        debug_assert!(
+            SystemKey::check_declaration(&write.key, |kind| kind.writer != Writer::Authority),
+            "{:?}",
+            write.key
+        );
         self.check_complete()?;
         if self.last_local_version.is_none() && !self.state.is_repairing {
             self.acknowledge_own_commits(&write.key)?;

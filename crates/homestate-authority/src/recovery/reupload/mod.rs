@@ -69,7 +69,7 @@ impl Reupload {
 
 /// No device holds a private item, so it never has concurrent versions.
 fn read_private<T: system::SystemValue>(overlay: &mut Overlay<'_>, key: &str) -> Result<Option<T>> {
-    system::read_value(overlay, key, |first, _| first)
+    system::read_first_value(overlay, key)
 }
 
 fn require_private<T: system::SystemValue>(overlay: &mut Overlay<'_>, key: &str) -> Result<T> {

@@ -16,7 +16,7 @@ use homestate_core::{
     knowledge::VersionVector,
     membership,
     restore::{RestoreId, RuleMarkers, RuleOrigins},
-    system::{self, SystemValue},
+    system::{self, SystemKey, SystemValue},
     view::ItemView,
 };
 use serde::{Deserialize, Serialize};
@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use super::{later_rules::ReturnedPuts, relaxed_policy::RelaxedPolicy, report_merge::STEP_BYTES, upload};
 use crate::overlay::Overlay;
 
-const POSITIONED_PREFIX: &str = "\0positioned/";
+const POSITIONED_PREFIX: &str = SystemKey::PositionedWrites.get_prefix();
 
 /// What one store had downloaded when it was rewound.
 #[derive(Debug, Serialize, Deserialize)]

@@ -7,6 +7,7 @@ use homestate_core::{
     knowledge::VersionVector,
     restore::RestoreId,
     sync::manifest::collect_knowledge,
+    system::SystemKey,
     view::ItemView,
     wire::{ReuploadActor, resumption::PrefixHash},
 };
@@ -49,7 +50,7 @@ pub struct Upload {
 }
 
 fn build_key(device: DeviceId, name: impl std::fmt::Display) -> String {
-    format!("\0upload/{device}/{name}")
+    format!("{}{device}/{name}", SystemKey::Upload.get_prefix())
 }
 
 fn build_progress_key(device: DeviceId) -> String {
@@ -63,7 +64,7 @@ fn build_knowledge_key(device: DeviceId) -> String {
 
 /// The item holds the hash of the manifest whose upload was finished last. It outlasts the upload.
 fn build_finished_key(device: DeviceId) -> String {
-    format!("\0uploaded/{device}")
+    format!("{}{device}", SystemKey::FinishedUpload.get_prefix())
 }
 
 /// Reports whether the log has the whole upload of the manifest with `manifest_hash`. Its device is then still rewound

@@ -13,7 +13,7 @@ use crate::{
     membership::synced_position::get_synced_position,
     request::Context,
     restore::Reuploads,
-    system,
+    system::{self, SystemKey},
     token::{Read, ReadSet},
     view::{ItemView, Transaction},
 };
@@ -21,9 +21,9 @@ use crate::{
 /// The size of the ring.
 pub const MAX_WATCHED_ACTIONS: usize = 1024;
 /// Holds the number of watches ever added. A slot's key appends its index.
-const WATCH_COUNT_KEY: &str = "\0watch";
+const WATCH_COUNT_KEY: &str = SystemKey::Watch.get_key();
 /// Holds [`Queue`]. The key of a queued watch appends its index.
-const QUEUE_KEY: &str = "\0watch-overflow";
+const QUEUE_KEY: &str = SystemKey::WatchQueue.get_key();
 /// Longer reads are watched as their common prefix.
 const MAX_WATCHED_NAME_BYTES: usize = 16 << 10;
 

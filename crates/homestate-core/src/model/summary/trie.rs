@@ -17,13 +17,13 @@ use crate::{
     Error, Position, Result,
     batch::ValueColumn,
     item::Item,
-    system,
+    system::{self, SystemKey},
     token::SelectorSet,
     view::{ItemView, Transaction},
 };
 
-const ROOT_KEY: &str = "\0summaries";
-const CHILD_PREFIX: &str = "\0summaries/";
+const ROOT_KEY: &str = SystemKey::Summaries.get_key();
+const CHILD_PREFIX: &str = SystemKey::Summaries.get_prefix();
 const DIGIT_BITS: u32 = 4;
 const MAX_DEPTH: u32 = u64::BITS / DIGIT_BITS;
 /// A node is full beyond this size before compression, which is about 300 actions.

@@ -11,7 +11,7 @@ use homestate_core::{
     contract::{ACTION_PREFIX, ActionId, get_record, has_had_copies, have_stores_coexisted},
     item::{CausalContext, PreparedWrite},
     knowledge::VersionVector,
-    system,
+    system::{self, SystemKey},
     view::{ItemView, Transaction},
 };
 use rustc_hash::FxHashMap;
@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// Followed by `SCOPE/ACTOR/SEQUENCE/`, and by a suffix that keeps another store from superseding it.
-const KEY_PREFIX: &str = "\0acknowledged/";
+const KEY_PREFIX: &str = SystemKey::Acknowledged.get_prefix();
 /// Covers every later write of the author's device.
 const DEVICE_SCOPE: &str = "device";
 /// Covers the later writes of the author's actor.
@@ -35,9 +35,9 @@ const LINK_SCOPE: &str = "link";
 /// Has the version of this store's last acknowledgement with [`DEVICE_SCOPE`].
 const LAST_ACKNOWLEDGEMENT_DOCUMENT: &str = "last_acknowledgement";
 /// Followed by an action's id. As [`COPY_SCOPE`], for a commit that the store had only from the gate's reply.
-const REPLY_PREFIX: &str = "\0acknowledged-by-copy/";
+const REPLY_PREFIX: &str = SystemKey::AcknowledgedByCopy.get_prefix();
 /// Followed by an action's id. The writes that the gate makes for it count as made where this key was deleted.
-const SUBMISSION_PREFIX: &str = "\0acknowledged-by-action/";
+const SUBMISSION_PREFIX: &str = SystemKey::AcknowledgedByAction.get_prefix();
 /// Bounds what each process of a long offline period adds.
 const MAX_ACKNOWLEDGEMENTS_PER_ACTOR: usize = 16;
 

@@ -21,7 +21,21 @@ use homestate_core::{
 use tokio::sync::watch;
 
 use self::{comparison::Comparison, pings::Pings, repair::RepairSession};
-use crate::{BootTime, Error, Result, Store, StoreTransaction, action::ActionSession, partial_messages};
+use crate::{
+    BootTime, Error, Result, Store, StoreTransaction,
+    action::{
+        ActionSession, contested::acknowledgements::acknowledge_delivered_commits, download_count::count_download,
+    },
+    partial_messages,
+    store::{
+        integrity::{
+            arrivals::{record_peer_copies, record_peer_delivery, record_peer_transfer},
+            completion::check_peer_log,
+            repair::enter_session,
+        },
+        revocations::read_revocations,
+    },
+};
 
 /// What a step reports to its driver.
 #[derive(Clone, Debug, PartialEq)]
@@ -305,7 +319,7 @@ impl Exchange {
         if let Counterpart::Peer(peer) = self.counterpart
             && outgoing.iter().any(|message| message.get_bulk_bytes() > 0)
             && let Err(error) = store
-                .write_without_maintenance(|transaction| transaction.record_peer_transfer((peer, self.peer_holder)))
+                .write_without_maintenance(|transaction| record_peer_transfer(transaction, (peer, self.peer_holder)))
         {
             tracing::warn!(%error, %peer, "the transfer to a peer was not recorded");
         }
@@ -331,7 +345,7 @@ impl Exchange {
         let counterpart = if let Counterpart::Peer(peer) = self.counterpart { peer } else { DeviceId::CLOUD };
         let now_ms = store.get_clock().get_wall_time_ms();
         let committed = store.write_without_maintenance(|transaction| {
-            transaction.enter_session(self.repair.rebuild_count)?;
+            enter_session(transaction, self.repair.rebuild_count)?;
             if self.state == ConnectionState::New {
                 self.state = ConnectionState::AwaitingWelcome;
                 partial_messages::restore_session(transaction, counterpart, &mut self.session, now_ms)?;
@@ -342,14 +356,14 @@ impl Exchange {
             // The messages before a bad one are kept. The store refuses to commit half of one.
             result = self.receive_messages(transaction, incoming, following_messages, step, &mut events);
             if let Some(versions) = previous_versions {
-                transaction.record_peer_delivery((counterpart, self.peer_holder), &versions)?;
-                transaction.acknowledge_delivered_commits(versions)?;
+                record_peer_delivery(transaction, (counterpart, self.peer_holder), &versions)?;
+                acknowledge_delivered_commits(transaction, versions)?;
             }
             partial_messages::store_progress(transaction, counterpart, &mut self.session, now_ms)?;
             let has_download = self.is_cloud()
                 && (position != transaction.get_received_position()
                     || !acknowledged.contains_all(transaction.get_acknowledged_versions()));
-            Ok((transaction.get_received_position(), if has_download { transaction.count_download()? } else { None }))
+            Ok((transaction.get_received_position(), if has_download { count_download(transaction)? } else { None }))
         });
         match committed {
             Ok((position, count)) => (step.position, self.download_count) = (position, self.download_count.max(count)),
@@ -413,7 +427,7 @@ impl Exchange {
         max_output_bytes: usize,
         step: &mut Step,
     ) -> Result<()> {
-        transaction.enter_session(self.repair.rebuild_count)?;
+        enter_session(transaction, self.repair.rebuild_count)?;
         let mut output_bytes = 0;
         while output_bytes < max_output_bytes {
             let Some(message) = self.session.poll_message(transaction)? else { break };
@@ -432,16 +446,16 @@ impl Exchange {
         match (&self.counterpart, &message) {
             (Counterpart::Peer(_), Message::Hello(hello)) => {
                 self.peer_holder = hello.holder;
-                transaction.check_peer_log(hello.knowledge.cursor.position)?
+                check_peer_log(transaction, hello.knowledge.cursor.position)?
             }
             (Counterpart::Peer(peer), Message::Seen(seen) | Message::Welcome(Welcome { seen, .. })) => {
-                transaction.record_peer_copies((*peer, self.peer_holder), seen)?
+                record_peer_copies(transaction, (*peer, self.peer_holder), seen)?
             }
             (Counterpart::Peer(_), _) => {}
             // The session finds the last restore in the log, which a rebuilt store lacks.
             (_, Message::Welcome(Welcome { generation, .. }) | Message::Diverged { generation, .. })
                 if transaction.get_store().is_repairing()
-                    && *generation < transaction.read_revocations()?.unwrap_or_default().restore_id.generation =>
+                    && *generation < read_revocations(transaction)?.unwrap_or_default().restore_id.generation =>
             {
                 return Err(CloseReason::StaleGeneration.into());
             }
@@ -456,7 +470,7 @@ impl Exchange {
 
     fn check_peer(&self, transaction: &mut StoreTransaction<'_>, step: &mut Step) -> Result<()> {
         let Counterpart::Peer(peer) = self.counterpart else { return Ok(()) };
-        if transaction.read_revocations()?.is_some_and(|revocations| revocations.removed_devices.contains(&peer))
+        if read_revocations(transaction)?.is_some_and(|revocations| revocations.removed_devices.contains(&peer))
             || membership::get_device(transaction, peer)?.is_some_and(|record| record.is_removed())
         {
             step.messages.push(Message::Close(CloseReason::DeviceRemoved));

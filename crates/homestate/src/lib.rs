@@ -53,8 +53,8 @@ pub use self::{
     },
     options::Options,
     store::{
-        Caller, Change, ChangePage, FORMAT_VERSION, ItemPage, ItemRead, PageRequest, Status, Store, VersionSummary,
-        Write,
+        Caller, Change, ChangePage, FORMAT_VERSION, ImportSummary, ItemPage, ItemRead, PageRequest, Status, Store,
+        VersionSummary, Write,
     },
     subscription::Subscription,
 };

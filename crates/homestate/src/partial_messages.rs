@@ -11,7 +11,7 @@ use homestate_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Result, Store, StoreTransaction};
+use crate::{Result, Store, StoreTransaction, store::integrity::completion::update_document};
 
 const INDEX_DOCUMENT: &str = "partial";
 /// The device's own manifest, for its sessions with every counterpart.
@@ -100,7 +100,7 @@ pub(crate) fn restore_session(
 pub(crate) fn record_interrupted_upload(transaction: &StoreTransaction<'_>, now_ms: i64) -> Result<()> {
     let mut index = read_index(transaction)?;
     index.entry(DeviceId::CLOUD).or_insert(Entry { part_count: 0, byte_count: 0, stored_at_ms: now_ms });
-    transaction.update_document(INDEX_DOCUMENT, &index)
+    update_document(transaction, INDEX_DOCUMENT, &index)
 }
 
 /// Stores what has changed in `session` since the last call.

@@ -4,7 +4,7 @@
 //! to superseded writes too. Where the evidence is missing, the [cause](causes) is unverifiable: after a
 //! [cloud restore](lost_logs), after a [loss of the reads](lost_reads), and for a write that a download has omitted.
 
-mod acknowledgements;
+pub(crate) mod acknowledgements;
 mod causes;
 mod changes;
 mod lost_logs;
@@ -26,10 +26,10 @@ use self::{
 };
 use super::{
     entry::LocalTime,
-    own_actors::delete_own_actors,
+    own_actors::{delete_own_actors, record_own_actor},
     watch_index::{SelectorId, Watch, WatchIndex, WatchKind, list_watches, read_watch, visit_unseen_watches},
 };
-use crate::{Result, StoreTransaction};
+use crate::{Result, StoreTransaction, store::rewind::is_reuploading};
 
 const CHECKED_POSITION_DOCUMENT: &str = "action/checked-position";
 /// Bounds the writes that the next process checks again.
@@ -123,7 +123,7 @@ impl Watches {
         if is_first {
             delete_own_actors(transaction)?;
         }
-        transaction.get_local_actor().map_or(Ok(()), |actor| transaction.record_own_actor(actor))?;
+        transaction.get_local_actor().map_or(Ok(()), |actor| record_own_actor(transaction, actor))?;
         self.checked_position = self.checked_position.min(watch.position);
         self.save_position(transaction, is_first)
     }
@@ -132,7 +132,7 @@ impl Watches {
     pub fn take_contested(&mut self, transaction: &mut StoreTransaction<'_>, now: LocalTime) -> Result<Contested> {
         let Knowledge { cursor, unpositioned } = transaction.get_knowledge()?;
         let (mut contested, mut new_watches) = (Contested::new(), std::mem::take(&mut self.new_gated_watches));
-        if transaction.is_reuploading() {
+        if is_reuploading(transaction) {
             return Ok(contested);
         }
         let mut has_changes = self.apply_rewind(transaction, cursor.position)?;

@@ -36,7 +36,13 @@ use super::{
     send_deadlines::SendDeadlines,
     version_2::migrate_unreleased_markers,
 };
-use crate::{Error, Options, Result, Store, StoreTransaction};
+use crate::{
+    Error, Options, Result, Store, StoreTransaction,
+    store::{
+        integrity::completion::{check_complete, read_losses},
+        rewind::is_reuploading,
+    },
+};
 
 /// Exists while the household is known to be deleted.
 const DELETION_DOCUMENT_NAME: &str = "household_deleted";
@@ -271,10 +277,10 @@ impl Coordinator {
         self.state = None;
         let guard = &*store.actions.guard;
         let mut state = store.write_without_maintenance(|transaction| {
-            transaction.check_complete()?;
+            check_complete(transaction)?;
             let mut holder = Holder::load(transaction, guard)?;
             let mut entries = Entry::load_all(transaction)?;
-            if holder.is_salvaged && !transaction.read_losses()?.is_empty() {
+            if holder.is_salvaged && !read_losses(transaction)?.is_empty() {
                 entries.iter_mut().try_for_each(|entry| entry.apply(transaction, Event::Unreplicate))?;
             }
             let is_restored = holder.is_restored;
@@ -522,7 +528,7 @@ impl<'a> Step<'a, '_> {
 
     /// A position above a rewind's fork belongs to the lost log, so the next audit starts at the fork.
     fn rewind_audited_position(&mut self) -> Result<()> {
-        if self.transaction.is_reuploading() {
+        if is_reuploading(self.transaction) {
             let position = Some(self.transaction.get_knowledge()?.cursor.position);
             if self.holder.document.audited_position > position {
                 self.holder.document.audited_position = position;

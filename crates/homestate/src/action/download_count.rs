@@ -7,7 +7,10 @@ use std::io::ErrorKind;
 
 use homestate_core::escrow::HolderId;
 
-use super::{RollbackGuard, report};
+use super::{
+    RollbackGuard,
+    report::{self, read_holder_id},
+};
 use crate::{Result, Store, StoreTransaction};
 
 const DOCUMENT_NAME: &str = "download_count";
@@ -33,7 +36,7 @@ impl DownloadCount {
         };
         if saved_count.is_none() && guarded_count == Some(0) {
             // Releases before 0.3.0 counted nothing, so no guard shows a rollback of their stores.
-            if transaction.read_holder_id()?.is_some() || transaction.get_received_position() > 0 {
+            if read_holder_id(transaction)?.is_some() || transaction.get_received_position() > 0 {
                 report::record_data_loss(transaction)?;
             }
             transaction.write_document(DOCUMENT_NAME, &stored_count)?;
@@ -64,16 +67,14 @@ impl DownloadCount {
     }
 }
 
-impl StoreTransaction<'_> {
-    /// Counts one step, and returns the count for [`Store::guard_download_count`]. A store that was not compared with its
-    /// guard counts nothing, because it could overtake the guard.
-    pub(crate) fn count_download(&self) -> Result<Option<u64>> {
-        if !self.get_store().actions.is_guard_compared(self.get_store()) {
-            return Ok(None);
-        }
-        let count = self.read_document(DOCUMENT_NAME)?.unwrap_or(0u64) + 1;
-        self.write_document(DOCUMENT_NAME, &count).map(|()| Some(count))
+/// Counts one step, and returns the count for [`Store::guard_download_count`]. A store that was not compared with its
+/// guard counts nothing, because it could overtake the guard.
+pub(crate) fn count_download(transaction: &StoreTransaction<'_>) -> Result<Option<u64>> {
+    if !transaction.get_store().actions.is_guard_compared(transaction.get_store()) {
+        return Ok(None);
     }
+    let count = transaction.read_document(DOCUMENT_NAME)?.unwrap_or(0u64) + 1;
+    transaction.write_document(DOCUMENT_NAME, &count).map(|()| Some(count))
 }
 
 impl Store {

@@ -13,7 +13,7 @@ use super::{
     entry::{Entry, Submitter},
     phase::Phase,
 };
-use crate::{Result, StoreTransaction};
+use crate::{Result, StoreTransaction, store::caller::authorship::is_own_action};
 
 /// Per write. Each of a caller's commits supersedes the earlier ones, unless the gate has reordered them.
 const MAX_OVERWRITTEN_COMMITS: usize = 16;
@@ -62,7 +62,7 @@ pub(crate) fn declare_overwrites<'a>(
             if overwrites.0.len() < MAX_OVERWRITES
                 && early.version.sequence > transaction.get_highest_sequence(early.version.actor)?
                 && ((caller.is_some() && early.submitter == caller)
-                    || transaction.is_own_action(key, &early.request_id)?)
+                    || is_own_action(transaction, key, &early.request_id)?)
             {
                 overwrites.0.push((key.to_owned(), early.version));
             }

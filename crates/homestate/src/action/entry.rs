@@ -18,7 +18,10 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::phase::{EffectPhase, Event, Phase};
-use crate::{BootTime, Clock, Result, StoreTransaction};
+use crate::{
+    BootTime, Clock, Result, StoreTransaction,
+    store::{caller::authorship::get_caller_name_hash, integrity::completion::add_lost_record},
+};
 
 pub(super) const CONTENT_PREFIX: &str = "action/content/";
 const HELD_PREFIX: &str = "action/held/";
@@ -91,7 +94,7 @@ pub(super) enum Submitter {
 impl Submitter {
     pub fn from_transaction(transaction: &StoreTransaction<'_>) -> Option<Self> {
         match transaction.has_caller() {
-            true => transaction.get_caller_name_hash().map(|name_hash| Self::Named { name_hash }),
+            true => get_caller_name_hash(transaction).map(|name_hash| Self::Named { name_hash }),
             false => Some(Self::Handle),
         }
     }
@@ -182,7 +185,7 @@ impl Entry {
         let record = get_record(transaction, &ActionId::new(&submission.request_id, store.get_principal().device))?;
         if record.is_none() && !submission.writes.is_empty() {
             let keys = Vec::from_iter(submission.writes.iter().map(|write| &write.key));
-            transaction.add_lost_record(format!("action {:?} with writes of {keys:?}", submission.request_id))?;
+            add_lost_record(transaction, format!("action {:?} with writes of {keys:?}", submission.request_id))?;
         }
         let commit = record.filter(|record| {
             record.get_commit().is_some() && is_same_content(&record.content_hash, &submission.content_hash)
@@ -384,21 +387,22 @@ pub(crate) fn count_held_actions(transaction: &StoreTransaction<'_>) -> Result<u
     transaction.count_documents(HELD_PREFIX)
 }
 
-impl StoreTransaction<'_> {
-    /// Makes each stored action that supersedes a key of `new_versions` supersede its value too. A repair calls it before the
-    /// entries are loaded.
-    pub(crate) fn extend_action_bases(&self, new_versions: &BTreeMap<Version, Version>) -> Result<()> {
-        for (name, Content { mut submission, submitter }) in self.list_documents(CONTENT_PREFIX)? {
-            let mut is_changed = false;
-            for supersedes in submission.writes.iter_mut().map(|write| &mut write.basis.supersedes) {
-                let added = Vec::from_iter(supersedes.iter().filter_map(|version| new_versions.get(version)));
-                is_changed |= !added.is_empty();
-                supersedes.extend(added);
-            }
-            if is_changed {
-                self.write_document(&name, &(submission, submitter))?;
-            }
+/// Makes each stored action that supersedes a key of `new_versions` supersede its value too. A repair calls it before the
+/// entries are loaded.
+pub(crate) fn extend_action_bases(
+    transaction: &StoreTransaction<'_>,
+    new_versions: &BTreeMap<Version, Version>,
+) -> Result<()> {
+    for (name, Content { mut submission, submitter }) in transaction.list_documents(CONTENT_PREFIX)? {
+        let mut is_changed = false;
+        for supersedes in submission.writes.iter_mut().map(|write| &mut write.basis.supersedes) {
+            let added = Vec::from_iter(supersedes.iter().filter_map(|version| new_versions.get(version)));
+            is_changed |= !added.is_empty();
+            supersedes.extend(added);
         }
-        Ok(())
+        if is_changed {
+            transaction.write_document(&name, &(submission, submitter))?;
+        }
     }
+    Ok(())
 }

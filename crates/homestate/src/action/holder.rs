@@ -24,8 +24,12 @@ use super::{
     guard::{Candidates, FileIdentity, GuardLocation, GuardWrite, RelatedGuards, Search},
     lost_submissions::LostSubmissions,
     report,
+    unguarded_debits::{has_unguarded_debit, mark_unguarded_debit},
 };
-use crate::{BootTime, Error, Result, Store, StoreTransaction};
+use crate::{
+    BootTime, Error, Result, Store, StoreTransaction,
+    store::integrity::completion::{read_losses, take_salvage_marker, update_document},
+};
 
 const DOCUMENT_NAME: &str = "holder";
 const REPLACED_DOCUMENT_NAME: &str = "replaced_holder";
@@ -128,7 +132,7 @@ impl Holder {
         let mut saved: Option<HolderDocument> = transaction.read_document(DOCUMENT_NAME)?;
         let mut salvaged_sequence = None;
         // A salvaged store may have lost any counter or start record. Behind its guard, it counts as restored.
-        let is_salvaged = transaction.take_salvage_marker()?;
+        let is_salvaged = take_salvage_marker(transaction)?;
         if is_salvaged && let Some(document) = &mut saved {
             salvaged_sequence = Some(std::mem::take(&mut document.sequence));
             // An entry that the last audit found may be lost too.
@@ -154,10 +158,10 @@ impl Holder {
         if let Some(sequence) = salvaged_sequence.max(transaction.read_document(REPAIRED_DOCUMENT_NAME)?) {
             let was_restored = guarded.sequence > sequence || replaced.is_some();
             if was_restored || salvaged_sequence.is_some() {
-                report::record_salvage(transaction, was_restored || !transaction.read_losses()?.is_empty())?;
+                report::record_salvage(transaction, was_restored || !read_losses(transaction)?.is_empty())?;
             }
             match is_restored && !was_restored {
-                true => transaction.update_document(REPAIRED_DOCUMENT_NAME, &sequence)?,
+                true => update_document(transaction, REPAIRED_DOCUMENT_NAME, &sequence)?,
                 false => transaction.delete_document(REPAIRED_DOCUMENT_NAME)?,
             }
         }
@@ -199,7 +203,7 @@ impl Holder {
             has_dropped_commits: false,
         };
         // A write whose sync has failed can still be read.
-        if !is_restored && !has_new_debit && transaction.has_unguarded_debit()? {
+        if !is_restored && !has_new_debit && has_unguarded_debit(transaction)? {
             holder.record_revertible_change(transaction)?;
             holder.has_new_debit = Some(true);
         }
@@ -215,7 +219,7 @@ impl Holder {
         }
         let (sequence, counters) = (self.guarded.sequence, self.guarded.counters.clone());
         let state = GuardState { sequence, counters, commits: self.document.last_commit.into_iter().collect() };
-        transaction.mark_unguarded_debit(self.document.id, state)
+        mark_unguarded_debit(transaction, self.document.id, state)
     }
 
     pub fn save(&mut self, transaction: &mut StoreTransaction<'_>) -> Result<()> {

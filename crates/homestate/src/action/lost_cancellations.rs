@@ -9,7 +9,7 @@ use super::{
     entry::Entry,
     operations::{cancel_known_action, find_entry},
 };
-use crate::Result;
+use crate::{Result, store::rewind::is_reuploading};
 
 /// Has the request ids.
 const DOCUMENT_NAME: &str = "lost_cancellations";
@@ -38,7 +38,7 @@ pub(super) fn recover_cancellations(step: &mut Step<'_, '_>) -> Result<()> {
 
 /// Cancels the commits that this process would claim if it had their entries, and so their payloads.
 fn cancel_forgotten_effects(step: &mut Step<'_, '_>, entries: &[Entry]) -> Result<()> {
-    if step.holder.is_restored || step.transaction.is_reuploading() {
+    if step.holder.is_restored || is_reuploading(step.transaction) {
         return Ok(());
     }
     let (is_tracked, has_handler) = (|request_id: &str| find_entry(entries, request_id).is_some(), step.get_capacity());

@@ -21,7 +21,7 @@ use super::{
     entry::{Entry, LocalTime},
     watch_index::{Watch, WatchKind, list_watches},
 };
-use crate::{BootTime, Result, StoreTransaction};
+use crate::{BootTime, Result, StoreTransaction, store::rewind::is_reuploading};
 
 /// Followed by the request id.
 const DOCUMENT_PREFIX: &str = "lost-submission/";
@@ -139,7 +139,7 @@ fn list_watched_ids(transaction: &StoreTransaction<'_>) -> Result<BTreeSet<Strin
 /// Watches the lost submissions that have committed, and drops those that have ended. Returns whether it added a watch.
 pub(super) fn recover_watches(step: &mut Step<'_, '_>, entries: &[Entry]) -> Result<bool> {
     let state = &mut step.holder.lost_submissions;
-    if !std::mem::take(&mut state.is_check_due) || step.transaction.is_reuploading() {
+    if !std::mem::take(&mut state.is_check_due) || is_reuploading(step.transaction) {
         return Ok(false);
     }
     let tracked_ids = LazyCell::new(|| BTreeSet::from_iter(entries.iter().map(|entry| &*entry.submission.request_id)));

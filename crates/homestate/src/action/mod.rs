@@ -30,24 +30,24 @@
 //! ```
 
 mod clock_history;
-mod contested;
+pub(crate) mod contested;
 mod coordinator;
-mod download_count;
+pub(crate) mod download_count;
 mod early_writes;
 mod effect_queue;
-mod entry;
-mod guard;
+pub(crate) mod entry;
+pub(crate) mod guard;
 mod handler;
 mod holder;
 mod lost_cancellations;
 mod lost_submissions;
 mod online;
 mod operations;
-mod own_actors;
+pub(crate) mod own_actors;
 mod phase;
 mod plan;
 mod progress;
-mod report;
+pub(crate) mod report;
 mod retained_predecessors;
 mod send_deadlines;
 mod session;

@@ -17,7 +17,7 @@ use super::{
     progress::{advance_actions, cancel_entry, record_late_cancellation},
     submission::{find_predecessors, track_submission},
 };
-use crate::{Caller, Error, Result, Store};
+use crate::{Caller, Error, Result, Store, store::quota::check_report_quota};
 
 impl Store {
     /// Returns the status of this device's action, or else of the household's only action with that id.
@@ -145,7 +145,7 @@ impl Store {
                 )));
             }
             let decided = (!is_lost).then(|| resolve_decided_action(step, entries, request_id)).transpose()?;
-            step.transaction.check_report_quota(report)?;
+            check_report_quota(step.transaction, report)?;
             let prepared = match prepared {
                 Some((mut prepared, predecessors)) => {
                     predecessors.supersede_versions(

@@ -11,15 +11,13 @@ use crate::{Result, StoreTransaction};
 
 const ACTOR_PREFIX: &str = "action/own-actor/";
 
-impl StoreTransaction<'_> {
-    /// Call it for each new actor of this store, and for the current one when a watch begins.
-    pub(crate) fn record_own_actor(&self, actor: ActorId) -> Result<()> {
-        let name = build_document_name(ACTOR_PREFIX, actor.0);
-        if has_watches(self)? && self.read_document::<()>(&name)?.is_none() {
-            self.write_document(&name, &())?;
-        }
-        Ok(())
+/// Call it for each new actor of this store, and for the current one when a watch begins.
+pub(crate) fn record_own_actor(transaction: &StoreTransaction<'_>, actor: ActorId) -> Result<()> {
+    let name = build_document_name(ACTOR_PREFIX, actor.0);
+    if has_watches(transaction)? && transaction.read_document::<()>(&name)?.is_none() {
+        transaction.write_document(&name, &())?;
     }
+    Ok(())
 }
 
 pub(super) fn delete_own_actors(transaction: &StoreTransaction<'_>) -> Result<()> {
@@ -34,7 +32,7 @@ pub(super) fn recover_own_actors(transaction: &mut StoreTransaction<'_>, positio
             |header: &WriteHeader<'_>, _| actors.extend((header.device == device).then_some(header.version.actor));
         transaction.scan_headers(position, &VersionVector::default(), |_| true, add_actor)?;
     }
-    actors.into_iter().try_for_each(|actor| transaction.record_own_actor(actor))
+    actors.into_iter().try_for_each(|actor| record_own_actor(transaction, actor))
 }
 
 /// Reports whether another store has uploaded this device's write `version`, or this one before it watched anything.

@@ -22,7 +22,10 @@ use super::{
     retained_predecessors::{delete_entry, release_predecessors},
     session::PERMIT_LIFETIME_MS,
 };
-use crate::{BootTime, Result};
+use crate::{
+    BootTime, Result,
+    store::{integrity::arrivals::answer_sync_requests, rewind::is_reuploading},
+};
 
 /// A permit that is valid at the start record stays so for at least this long, in which that record becomes durable.
 const MIN_START_TIMEOUT_MS: u64 = 2000;
@@ -62,9 +65,9 @@ pub(super) fn advance_actions(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>)
     step.output.has_recall = !step.holder.is_restored && escrow::has_recalls(step.transaction, step.process.holder)?;
     // A connected store may download its replacement, and be offline before its next confirmation.
     step.output.needs_session |= !step.holder.is_restored && step.holder.record_store_sync(step.transaction)?;
-    step.output.needs_session |= step.transaction.answer_sync_requests(Some(step.process.holder))?;
+    step.output.needs_session |= answer_sync_requests(step.transaction, Some(step.process.holder))?;
     step.output.needs_session |=
-        !step.transaction.is_reuploading() && synced_position::answer_request(step.transaction, step.principal.device)?;
+        !is_reuploading(step.transaction) && synced_position::answer_request(step.transaction, step.principal.device)?;
     step.transaction.end_local_transaction()?;
     step.watches.record_possible_loss(step.transaction, step.holder)?;
     // The recovered watches have positions of this log, so a rewind is applied first.

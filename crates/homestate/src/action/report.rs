@@ -99,33 +99,31 @@ impl Store {
     /// Returns the id under which the cloud activates this store, or `None` while its guard is unavailable.
     pub(crate) fn find_holder_id(&self) -> Option<HolderId> {
         if self.is_repairing() {
-            return self.read(|transaction| transaction.read_holder_id()).ok()?;
+            return self.read(|transaction| read_holder_id(transaction)).ok()?;
         }
         self.actions.lock().run_query(self, |step, _| Ok(step.process.holder)).ok()
     }
 }
 
-impl StoreTransaction<'_> {
-    /// Returns the stored id, without consulting the guard. It also works during a repair.
-    pub(crate) fn read_holder_id(&self) -> Result<Option<HolderId>> {
-        super::holder::Holder::read_id(self)
-    }
+/// Returns the stored id, without consulting the guard. It also works during a repair.
+pub(crate) fn read_holder_id(transaction: &StoreTransaction<'_>) -> Result<Option<HolderId>> {
+    super::holder::Holder::read_id(transaction)
+}
 
-    /// As [`Self::read_holder_id`], but returns `None` for a store that may be a copy.
-    pub(crate) fn read_guarded_holder_id(&self) -> Result<Option<HolderId>> {
-        super::holder::Holder::read_guarded_id(self)
-    }
+/// As [`read_holder_id`], but returns `None` for a store that may be a copy.
+pub(crate) fn read_guarded_holder_id(transaction: &StoreTransaction<'_>) -> Result<Option<HolderId>> {
+    super::holder::Holder::read_guarded_id(transaction)
+}
 
-    /// Reports whether an action of this store has writes, and no record in the log. It also works during a repair.
-    pub(crate) fn has_undecided_action_writes(&mut self) -> Result<bool> {
-        let device = self.get_store().get_principal().device;
-        for (_, submission) in self.list_documents::<Submission>(CONTENT_PREFIX)? {
-            if !submission.writes.is_empty()
-                && get_record(self, &ActionId::new(&submission.request_id, device))?.is_none()
-            {
-                return Ok(true);
-            }
+/// Reports whether an action of this store has writes, and no record in the log. It also works during a repair.
+pub(crate) fn has_undecided_action_writes(transaction: &mut StoreTransaction<'_>) -> Result<bool> {
+    let device = transaction.get_store().get_principal().device;
+    for (_, submission) in transaction.list_documents::<Submission>(CONTENT_PREFIX)? {
+        if !submission.writes.is_empty()
+            && get_record(transaction, &ActionId::new(&submission.request_id, device))?.is_none()
+        {
+            return Ok(true);
         }
-        Ok(false)
     }
+    Ok(false)
 }

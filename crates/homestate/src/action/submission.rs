@@ -8,7 +8,6 @@ use homestate_core::{
         self, Action, ActionId, ActionRecord, ActionState, ActionStatus, Cause, Commit, Decision, Executor,
         Fingerprint, GuardedSpends, LocalDecision, OnUnavailable, Predecessors, Reason, Submission, WATCH_DURATION_MS,
     },
-    delegation::Delegation,
     escrow,
     item::PreparedWrite,
     view::ItemView,
@@ -23,7 +22,13 @@ use super::{
     phase::{EffectPhase, Event, Phase},
     progress::{awaits_permit, mark_contested_actions},
 };
-use crate::{Caller, Error, Result, Store};
+use crate::{
+    Caller, Error, Result, Store,
+    store::{
+        caller::authorship::is_own_action,
+        quota::{check_quota, check_record_quota},
+    },
+};
 
 const MAX_UNFINISHED_ACTIONS: usize = 10_000;
 const MAX_UNFINISHED_BYTES: usize = 64 << 20;
@@ -87,8 +92,8 @@ impl Store {
             let build_status = |state| ActionStatus::for_submission(&submission, device, state);
             Ok(match apply_availability(step, action, &submission, decision, find_restore_delay(step)) {
                 LocalDecision::Commit(class) => {
-                    step.transaction.check_record_quota()?;
-                    step.transaction.check_quota(&submission.writes)?;
+                    check_record_quota(step.transaction)?;
+                    check_quota(step.transaction, &submission.writes)?;
                     ActionStatus { consistency: Some(class), ..build_status(ActionState::Committed) }
                 }
                 LocalDecision::Refuse(cause) => {
@@ -227,8 +232,8 @@ impl Store {
                     contract::record_locally(step.transaction, step.principal, &submission, Decision::Refused(cause))?
                 }
                 LocalDecision::Commit(class) => {
-                    step.transaction.check_record_quota()?;
-                    step.transaction.check_quota(&submission.writes)?;
+                    check_record_quota(step.transaction)?;
+                    check_quota(step.transaction, &submission.writes)?;
                     let context = step.get_local_context(&submission);
                     let record = contract::commit_locally(step.transaction, &context, &submission, class)?;
                     super::declare_overwrites(
@@ -291,7 +296,7 @@ fn check_refusal(step: &mut Step<'_, '_>, action: &Action, cause: &Cause) -> Res
             action.request_id
         )));
     }
-    step.transaction.check_record_quota()?;
+    check_record_quota(step.transaction)?;
     // No replica commits an action of a removed device, and no sync makes room in its guard.
     if step.is_removed()? {
         return Ok(());
@@ -452,7 +457,7 @@ pub(super) fn find_predecessors(
         let is_inherited = entry.is_from_caller(step.transaction);
         for write in writes {
             if let Some(free_count @ 1..) = free_counts.get_mut(&write.key)
-                && (is_inherited || step.transaction.is_own_action(&write.key, request_id)?)
+                && (is_inherited || is_own_action(step.transaction, &write.key, request_id)?)
             {
                 (*free_count, is_predecessor) = (*free_count - 1, true);
             }

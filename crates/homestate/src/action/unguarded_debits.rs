@@ -10,7 +10,13 @@ use super::{
     guard::{Candidates, Search},
     holder::Holder,
 };
-use crate::{Result, Store, StoreTransaction};
+use crate::{
+    Result, Store, StoreTransaction,
+    store::integrity::{
+        completion::update_document,
+        salvage::{may_have_lost_document, visit_salvaged_puts},
+    },
+};
 
 /// Exists from the commit of a debit until the guard has it. It has the holder, and the guard's next state with only its last
 /// entry. A load writes the guard again while it exists.
@@ -30,7 +36,7 @@ impl Store {
     }
 
     fn is_debit_marked(&self) -> Result<bool> {
-        Ok(self.read(|transaction| transaction.read_unguarded_debit())?.is_some())
+        Ok(self.read(|transaction| read_unguarded_debit(transaction))?.is_some())
     }
 
     /// Fails while the guard lacks a debit and cannot be written.
@@ -61,7 +67,7 @@ impl Store {
     fn guard_salvaged_debit(&self) -> Result<()> {
         let configured = &*self.actions.guard;
         self.read(|transaction| {
-            if let Some((holder, marked)) = transaction.find_salvaged_debit()?
+            if let Some((holder, marked)) = find_salvaged_debit(transaction)?
                 && let Search::Found(location, mut state) =
                     Candidates::load(transaction, configured)?.find_guard(self, holder, marked.sequence)?
                 && marked.counters.has_debit_beyond(&state.counters)
@@ -78,28 +84,30 @@ impl Store {
     }
 }
 
-impl StoreTransaction<'_> {
-    pub(super) fn mark_unguarded_debit(&self, holder: HolderId, state: GuardState) -> Result<()> {
-        self.update_document(DOCUMENT_NAME, &(holder, state))
-    }
+pub(super) fn mark_unguarded_debit(
+    transaction: &StoreTransaction<'_>,
+    holder: HolderId,
+    state: GuardState,
+) -> Result<()> {
+    update_document(transaction, DOCUMENT_NAME, &(holder, state))
+}
 
-    fn read_unguarded_debit(&self) -> Result<Option<(HolderId, GuardState)>> {
-        self.read_document(DOCUMENT_NAME)
-    }
+fn read_unguarded_debit(transaction: &StoreTransaction<'_>) -> Result<Option<(HolderId, GuardState)>> {
+    transaction.read_document(DOCUMENT_NAME)
+}
 
-    /// As [`Self::read_unguarded_debit`]. If damage may have destroyed that document, the salvaged writes give the counters.
-    fn find_salvaged_debit(&self) -> Result<Option<(HolderId, GuardState)>> {
-        let marked = self.read_unguarded_debit()?;
-        if marked.is_some() || !self.may_have_lost_document(DOCUMENT_NAME)? {
-            return Ok(marked);
-        }
-        let Some(holder) = Holder::read_id(self)? else { return Ok(None) };
-        let mut state = GuardState::default();
-        self.visit_salvaged_puts(|key, value| Ok(state.merge_write(holder, key, value)?))?;
-        Ok(state.counters.has_debit_beyond(&Default::default()).then_some((holder, state)))
+/// As [`read_unguarded_debit`]. If damage may have destroyed that document, the salvaged writes give the counters.
+fn find_salvaged_debit(transaction: &StoreTransaction<'_>) -> Result<Option<(HolderId, GuardState)>> {
+    let marked = read_unguarded_debit(transaction)?;
+    if marked.is_some() || !may_have_lost_document(transaction, DOCUMENT_NAME)? {
+        return Ok(marked);
     }
+    let Some(holder) = Holder::read_id(transaction)? else { return Ok(None) };
+    let mut state = GuardState::default();
+    visit_salvaged_puts(transaction, |key, value| Ok(state.merge_write(holder, key, value)?))?;
+    Ok(state.counters.has_debit_beyond(&Default::default()).then_some((holder, state)))
+}
 
-    pub(super) fn has_unguarded_debit(&self) -> Result<bool> {
-        Ok(self.get_store().has_unguarded_debit.load(SeqCst) || self.read_unguarded_debit()?.is_some())
-    }
+pub(super) fn has_unguarded_debit(transaction: &StoreTransaction<'_>) -> Result<bool> {
+    Ok(transaction.get_store().has_unguarded_debit.load(SeqCst) || read_unguarded_debit(transaction)?.is_some())
 }

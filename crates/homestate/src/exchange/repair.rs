@@ -17,7 +17,10 @@ use homestate_core::{
 };
 
 use super::{Event, Step};
-use crate::{Error, Result, Store};
+use crate::{
+    Error, Result, Store,
+    store::{revocations::read_revocations, rewind::is_reuploading},
+};
 
 #[derive(Debug)]
 pub(super) struct RepairSession {
@@ -47,7 +50,7 @@ impl RebuildHandshake {
     fn check_cloud(&mut self, store: &Store) -> Result<bool> {
         for message in &self.received {
             if let Message::Welcome(welcome) = message {
-                let revocations = store.read(|transaction| transaction.read_revocations()).unwrap_or_default();
+                let revocations = store.read(|transaction| read_revocations(transaction)).unwrap_or_default();
                 let seen_generation = revocations.unwrap_or_default().restore_id.generation;
                 self.is_cloud_restored = welcome.generation > seen_generation;
                 let is_replaced = welcome.generation < seen_generation;
@@ -101,7 +104,7 @@ impl RepairSession {
         if self.kind == SessionKind::Peer
             && !store.is_repairing()
             && let Ok((cursor, is_reuploading)) =
-                store.read(|transaction| Ok((transaction.get_head()?, transaction.is_reuploading())))
+                store.read(|transaction| Ok((transaction.get_head()?, is_reuploading(transaction))))
             && cursor.position > 0
         {
             if is_reuploading {

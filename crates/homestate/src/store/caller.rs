@@ -2,7 +2,7 @@
 //!
 //! Otherwise a write that sync delivers between a `get` and a `put` would be overwritten unseen.
 
-mod authorship;
+pub(crate) mod authorship;
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -20,7 +20,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
-use self::authorship::Origin;
+use self::authorship::{Origin, list_origins, record_origin};
 use super::{StoreTransaction, Write};
 use crate::Result;
 
@@ -245,7 +245,7 @@ impl StoreTransaction<'_> {
         }
         self.record_action_bases(action)?;
         for write in &action.writes {
-            self.record_origin(&write.key, Origin::Action { request_id: action.request_id.clone() })?;
+            record_origin(self, &write.key, Origin::Action { request_id: action.request_id.clone() })?;
         }
         let caller = self.get_caller();
         let (request_id, mut writes) = (Arc::<str>::from(action.request_id.as_str()), caller.writes.lock());
@@ -271,7 +271,7 @@ impl StoreTransaction<'_> {
         }
         self.record_basis(&write.key, &write.basis);
         let origin = if write.value.is_some() { Origin::Put(version) } else { Origin::Delete(version) };
-        self.record_origin(&write.key, origin)
+        record_origin(self, &write.key, origin)
     }
 
     /// Counts a write as a read of what it supersedes, so that the caller's next write keeps any later version. That
@@ -311,7 +311,7 @@ impl StoreTransaction<'_> {
             let writes = caller.writes.lock();
             writes.action_writes.iter().rev().filter(|write| write.0 == key_hash).map(|write| write.1.clone()).collect()
         };
-        for origin in self.list_origins(key)? {
+        for origin in list_origins(self, key)? {
             match origin {
                 Origin::Put(own) | Origin::Delete(own) if own == version => return Ok(true),
                 Origin::Put(_) | Origin::Delete(_) => {}

@@ -12,7 +12,7 @@ use rustc_hash::FxHashSet;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Store, StoreTransaction, history, pending, records};
-use crate::{Error, Result};
+use crate::{Error, Result, store::integrity::completion::check_complete};
 
 /// A put or delete that became visible on this device. Read the item for its current versions.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
@@ -111,7 +111,7 @@ impl StoreTransaction<'_> {
         seen: &Knowledge,
         mut visit: impl FnMut(&WriteHeader<'_>, bool) -> ControlFlow<()>,
     ) -> Result<Option<Knowledge>> {
-        self.check_complete()?;
+        check_complete(self)?;
         let (connection, state, after) = (self.connection, &self.state, seen.cursor.position);
         let mut next_position = None;
         records::scan_headers(connection, after, state.head.position, |record, _| {

@@ -56,79 +56,78 @@ impl CompactionPass {
     }
 }
 
-impl StoreTransaction<'_> {
-    /// A pass is due when half the live size is reclaimable, or an eighth if values compress so
-    /// poorly that the file is already larger than the live keys and values.
-    pub(super) fn is_compaction_due(&self) -> Result<bool> {
-        let (reclaimable_bytes, live_bytes) = (self.state.reclaimable_bytes, self.state.live_bytes);
-        if reclaimable_bytes < MIN_RECLAIMABLE_BYTES.max(live_bytes / 8) || self.state.staged.is_some() {
-            return Ok(false);
-        }
-        let file_bytes = database::query_count(self.connection, "PRAGMA page_count")?
-            * database::query_count(self.connection, "PRAGMA page_size")?;
-        Ok(reclaimable_bytes > live_bytes / 2 || file_bytes > live_bytes + live_bytes / 8)
+/// A pass is due when half the live size is reclaimable, or an eighth if values compress so
+/// poorly that the file is already larger than the live keys and values.
+pub(super) fn is_compaction_due(transaction: &StoreTransaction<'_>) -> Result<bool> {
+    let (reclaimable_bytes, live_bytes) = (transaction.state.reclaimable_bytes, transaction.state.live_bytes);
+    if reclaimable_bytes < MIN_RECLAIMABLE_BYTES.max(live_bytes / 8) || transaction.state.staged.is_some() {
+        return Ok(false);
     }
+    let file_bytes = database::query_count(transaction.connection, "PRAGMA page_count")?
+        * database::query_count(transaction.connection, "PRAGMA page_size")?;
+    Ok(reclaimable_bytes > live_bytes / 2 || file_bytes > live_bytes + live_bytes / 8)
+}
 
-    pub(super) fn start_compaction(&mut self, is_exhaustive: bool) -> Result<CompactionPass> {
-        let live_positions = self.get_live_positions()?;
-        if is_exhaustive {
-            MapEditor::new(self.connection, usize::MAX)?.finish()?;
-            crate::partial_messages::discard_all_parts(self)?;
-        }
-        let (end, reclaimable_bytes) = (self.state.head, self.state.reclaimable_bytes);
-        let started_at_ms = self.store.get_clock().get_wall_time_ms();
-        Ok(CompactionPass { live_positions, end, position: 0, reclaimable_bytes, is_exhaustive, started_at_ms })
+pub(super) fn start_compaction(transaction: &mut StoreTransaction<'_>, is_exhaustive: bool) -> Result<CompactionPass> {
+    let live_positions = transaction.get_live_positions()?;
+    if is_exhaustive {
+        MapEditor::new(transaction.connection, usize::MAX)?.finish()?;
+        crate::partial_messages::discard_all_parts(transaction)?;
     }
+    let (end, reclaimable_bytes) = (transaction.state.head, transaction.state.reclaimable_bytes);
+    let started_at_ms = transaction.store.get_clock().get_wall_time_ms();
+    Ok(CompactionPass { live_positions, end, position: 0, reclaimable_bytes, is_exhaustive, started_at_ms })
+}
 
-    /// Runs one step of `pass`, and returns whether the pass is complete.
-    pub(super) fn continue_compaction(&mut self, pass: &mut CompactionPass) -> Result<bool> {
-        // A rewind has given the snapshot's positions to other writes.
-        if !self.contains_cursor(pass.end)? {
-            return Ok(true);
-        }
-        let (mut plan, mut step_bytes) = (Vec::new(), 0);
-        records::scan_headers(self.connection, pass.position, pass.end.position, |record, value_bytes| {
-            let needs_rewrite = pass.needs_rewrite(&record, value_bytes);
-            plan.push((record.positions.get_last(), needs_rewrite));
-            step_bytes += record.keys.get_encoded_bytes() + if needs_rewrite { value_bytes } else { 0 };
-            if step_bytes < STEP_BYTES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-        })?;
-        let mut builder = RecordBuilder::default();
-        for (last_position, needs_rewrite) in plan {
-            pass.position = last_position;
-            if needs_rewrite {
-                self.rewrite_record(last_position, &pass.live_positions, &mut builder)?;
-            } else {
-                builder.flush(self.connection)?;
-            }
-        }
-        builder.flush(self.connection)?;
-        let is_complete = step_bytes < STEP_BYTES;
-        if is_complete {
-            self.state.reclaimable_bytes = self.state.reclaimable_bytes.saturating_sub(pass.reclaimable_bytes);
-            if pass.is_exhaustive {
-                self.state.erased_at_ms = pass.started_at_ms;
-            }
-        }
-        Ok(is_complete)
+/// Runs one step of `pass`, and returns whether the pass is complete.
+pub(super) fn continue_compaction(transaction: &mut StoreTransaction<'_>, pass: &mut CompactionPass) -> Result<bool> {
+    // A rewind has given the snapshot's positions to other writes.
+    if !transaction.contains_cursor(pass.end)? {
+        return Ok(true);
     }
+    let (mut plan, mut step_bytes) = (Vec::new(), 0);
+    records::scan_headers(transaction.connection, pass.position, pass.end.position, |record, value_bytes| {
+        let needs_rewrite = pass.needs_rewrite(&record, value_bytes);
+        plan.push((record.positions.get_last(), needs_rewrite));
+        step_bytes += record.keys.get_encoded_bytes() + if needs_rewrite { value_bytes } else { 0 };
+        if step_bytes < STEP_BYTES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    })?;
+    let mut builder = RecordBuilder::default();
+    for (last_position, needs_rewrite) in plan {
+        pass.position = last_position;
+        if needs_rewrite {
+            rewrite_record(transaction, last_position, &pass.live_positions, &mut builder)?;
+        } else {
+            builder.flush(transaction.connection)?;
+        }
+    }
+    builder.flush(transaction.connection)?;
+    let is_complete = step_bytes < STEP_BYTES;
+    if is_complete {
+        transaction.state.reclaimable_bytes =
+            transaction.state.reclaimable_bytes.saturating_sub(pass.reclaimable_bytes);
+        if pass.is_exhaustive {
+            transaction.state.erased_at_ms = pass.started_at_ms;
+        }
+    }
+    Ok(is_complete)
+}
 
-    fn rewrite_record(
-        &mut self,
-        last_position: Position,
-        live_positions: &RoaringTreemap,
-        builder: &mut RecordBuilder,
-    ) -> Result<()> {
-        let stored = records::read_next_record(self.connection, last_position - 1)?
-            .ok_or_else(|| Error::from_corruption(format!("the record that ends at {last_position} is missing")))?;
-        records::delete_record(self.connection, last_position)?;
-        stored.visit_writes(|position, header, value| {
-            if live_positions.contains(position) {
-                return builder.store_write(self.connection, position, header, value);
-            }
-            builder.skip_write(self.connection, position, header)?;
-            self.state.compaction_horizon = self.state.compaction_horizon.max(position);
-            Ok(())
-        })
-    }
+fn rewrite_record(
+    transaction: &mut StoreTransaction<'_>,
+    last_position: Position,
+    live_positions: &RoaringTreemap,
+    builder: &mut RecordBuilder,
+) -> Result<()> {
+    let stored = records::read_next_record(transaction.connection, last_position - 1)?
+        .ok_or_else(|| Error::from_corruption(format!("the record that ends at {last_position} is missing")))?;
+    records::delete_record(transaction.connection, last_position)?;
+    stored.visit_writes(|position, header, value| {
+        if live_positions.contains(position) {
+            return builder.store_write(transaction.connection, position, header, value);
+        }
+        builder.skip_write(transaction.connection, position, header)?;
+        transaction.state.compaction_horizon = transaction.state.compaction_horizon.max(position);
+        Ok(())
+    })
 }

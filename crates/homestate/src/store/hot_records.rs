@@ -56,34 +56,32 @@ fn is_splittable(raw_bytes: usize) -> bool {
     raw_bytes >= 3 * MIN_RECORD_BYTES
 }
 
-impl StoreTransaction<'_> {
-    /// Splits some of the records that are due.
-    pub(super) fn split_hot_records(&mut self) -> Result<()> {
-        for _ in 0..MAX_SPLITS_PER_STEP {
-            let mut hot = self.store.hot_records.lock();
-            let Some(last_position) = hot.due_positions.pop() else { break };
-            hot.sparse_read_counts.remove(&last_position);
-            drop(hot);
-            self.split_record(last_position)?;
-        }
-        Ok(())
+/// Splits some of the records that are due.
+pub(super) fn split_hot_records(transaction: &mut StoreTransaction<'_>) -> Result<()> {
+    for _ in 0..MAX_SPLITS_PER_STEP {
+        let mut hot = transaction.store.hot_records.lock();
+        let Some(last_position) = hot.due_positions.pop() else { break };
+        hot.sparse_read_counts.remove(&last_position);
+        drop(hot);
+        split_record(transaction, last_position)?;
     }
+    Ok(())
+}
 
-    fn split_record(&mut self, last_position: Position) -> Result<()> {
-        // A compaction or a rewind may have replaced the record since it was read.
-        let Some(stored) = records::read_next_record(self.connection, last_position - 1)?.filter(|stored| {
-            stored.record.positions.get_last() == last_position && is_splittable(records::get_raw_bytes(&stored.record))
-        }) else {
-            return Ok(());
-        };
-        records::delete_record(self.connection, last_position)?;
-        let mut builder = RecordBuilder::default();
-        stored.visit_writes(|position, header, value| {
-            if builder.get_raw_bytes() >= MIN_RECORD_BYTES {
-                builder.flush(self.connection)?;
-            }
-            builder.store_write(self.connection, position, header, value)
-        })?;
-        builder.flush(self.connection)
-    }
+fn split_record(transaction: &mut StoreTransaction<'_>, last_position: Position) -> Result<()> {
+    // A compaction or a rewind may have replaced the record since it was read.
+    let Some(stored) = records::read_next_record(transaction.connection, last_position - 1)?.filter(|stored| {
+        stored.record.positions.get_last() == last_position && is_splittable(records::get_raw_bytes(&stored.record))
+    }) else {
+        return Ok(());
+    };
+    records::delete_record(transaction.connection, last_position)?;
+    let mut builder = RecordBuilder::default();
+    stored.visit_writes(|position, header, value| {
+        if builder.get_raw_bytes() >= MIN_RECORD_BYTES {
+            builder.flush(transaction.connection)?;
+        }
+        builder.store_write(transaction.connection, position, header, value)
+    })?;
+    builder.flush(transaction.connection)
 }

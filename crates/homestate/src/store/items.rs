@@ -12,6 +12,8 @@ use homestate_core::{
 use super::{
     Store, StoreTransaction,
     index::{self, KeyRange, RowFilter},
+    loader::find_items,
+    quota::check_quota,
     reading::Priority,
 };
 use crate::{Error, Result};
@@ -184,7 +186,7 @@ impl StoreTransaction<'_> {
     pub(super) fn add_permitted_write(&mut self, write: PreparedWrite) -> Result<Version> {
         let principal = self.store.get_principal();
         contract::check_write_permission(self, principal, std::slice::from_ref(&write))?;
-        self.check_quota(std::slice::from_ref(&write))?;
+        check_quota(self, std::slice::from_ref(&write))?;
         let version = self.add_local_write(&write)?;
         // Several calls may share one replicated transaction.
         self.user_write_bytes += limits::count_write_bytes(&write.key, write.value.as_deref());
@@ -232,7 +234,7 @@ impl StoreTransaction<'_> {
         }
         let max_value_bytes = page.limit.map_or(usize::MAX, |_| limits::MAX_PAGE_VALUE_BYTES);
         let (items, is_exhausted) =
-            self.find_items(prefix, page.after_key.as_deref(), limit, max_value_bytes, filter)?;
+            find_items(self, prefix, page.after_key.as_deref(), limit, max_value_bytes, filter)?;
         let next_after_key = items.last().filter(|_| !is_exhausted).map(|item| item.key.clone());
         let coverage = match (filter, &page.after_key) {
             (RowFilter::Conflicts, _) => Coverage::Conflicts,

@@ -2,7 +2,12 @@
 
 use std::sync::atomic::Ordering;
 
-use super::{Store, StoreTransaction, compaction::CompactionPass, database};
+use super::{
+    Store, StoreTransaction,
+    compaction::{CompactionPass, continue_compaction, is_compaction_due, start_compaction},
+    database,
+    hot_records::split_hot_records,
+};
 use crate::Result;
 
 impl Store {
@@ -53,11 +58,11 @@ impl Store {
         let step = self.write_without_maintenance(|transaction| {
             let mut pass = match pass {
                 Some(pass) => pass,
-                None if transaction.state.is_erasure_due(now_ms) => transaction.start_compaction(true)?,
-                None if transaction.is_compaction_due()? => transaction.start_compaction(false)?,
-                None => return transaction.split_hot_records().map(|()| None),
+                None if transaction.state.is_erasure_due(now_ms) => start_compaction(transaction, true)?,
+                None if is_compaction_due(transaction)? => start_compaction(transaction, false)?,
+                None => return split_hot_records(transaction).map(|()| None),
             };
-            Ok(Some((transaction.continue_compaction(&mut pass)?, pass)))
+            Ok(Some((continue_compaction(transaction, &mut pass)?, pass)))
         })?;
         match step {
             Some((true, pass)) => self.writer.lock().is_release_due |= pass.is_exhaustive,
@@ -69,7 +74,7 @@ impl Store {
     /// Drops every superseded write that the cloud has confirmed, and removes it from the files.
     pub fn compact(&self) -> Result<()> {
         let mut pass = self.compaction.lock();
-        *pass = Some(self.write_without_maintenance(|transaction| transaction.start_compaction(true))?);
+        *pass = Some(self.write_without_maintenance(|transaction| start_compaction(transaction, true))?);
         while pass.is_some() {
             self.continue_compaction(&mut pass)?;
             self.writer.lock().limit_wal()?;

@@ -14,8 +14,8 @@
 //! commit, so sync never delays a read: see [`reading`].
 
 mod blocks;
-mod caller;
-mod catch_up_start;
+pub(crate) mod caller;
+pub(crate) mod catch_up_start;
 mod changes;
 mod chunk;
 mod commits;
@@ -27,7 +27,7 @@ mod files;
 mod history;
 mod hot_records;
 mod index;
-mod integrity;
+pub(crate) mod integrity;
 mod item_cache;
 mod items;
 mod journal;
@@ -36,7 +36,7 @@ mod loader;
 mod maintenance;
 mod migration;
 mod pending;
-mod quota;
+pub(crate) mod quota;
 mod read_ahead;
 #[cfg(test)]
 mod read_tests;
@@ -44,8 +44,8 @@ mod reading;
 mod records;
 mod replica;
 mod required_parts;
-mod revocations;
-mod rewind;
+pub(crate) mod revocations;
+pub(crate) mod rewind;
 mod spill;
 mod state;
 mod status;
@@ -79,6 +79,7 @@ pub use self::{
     items::{ItemPage, ItemRead, PageRequest, Write},
     status::{Status, VersionSummary},
     transaction::StoreTransaction,
+    transfer::ImportSummary,
 };
 use self::{
     commits::CommitCounter, compaction::CompactionPass, files::Files, hot_records::HotRecords, item_cache::ItemCache,

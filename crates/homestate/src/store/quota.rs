@@ -10,56 +10,54 @@ use homestate_core::{
 use super::StoreTransaction;
 use crate::Result;
 
-impl StoreTransaction<'_> {
-    /// Fails if `writes` add more than they supersede, and the quota has no room for the difference.
-    pub(crate) fn check_quota(&mut self, writes: &[PreparedWrite]) -> Result<()> {
-        let count_put_bytes = |write: &PreparedWrite| Some((write.key.len() + write.value.as_ref()?.len()) as u64);
-        let put_bytes: u64 = writes.iter().filter_map(count_put_bytes).sum();
-        if put_bytes == 0 {
-            return Ok(());
-        }
-        let quota_bytes = quota::get_quota_bytes(self)?;
-        let limit_bytes = self.get_limit_bytes(Limit::NewPut, quota_bytes);
-        if self.state.get_used_bytes() + self.get_buffered_bytes() + put_bytes <= limit_bytes {
-            return Ok(());
-        }
-        self.flush_index()?;
-        let mut freed_bytes = 0;
-        for write in writes {
-            let row = self.read_index_row(&write.key)?;
-            let entries = row.iter_visible(self.state.head.position);
-            let superseded = entries.filter(|entry| write.basis.supersedes.contains(&entry.version));
-            freed_bytes += superseded.map(|entry| entry.get_raw_bytes(&write.key)).sum::<u64>();
-        }
-        let used_bytes = self.state.get_used_bytes();
-        if put_bytes > freed_bytes && used_bytes + put_bytes - freed_bytes > limit_bytes {
-            return Err(quota::build_quota_error(used_bytes, quota_bytes).into());
-        }
-        Ok(())
+/// Fails if `writes` add more than they supersede, and the quota has no room for the difference.
+pub(crate) fn check_quota(transaction: &mut StoreTransaction<'_>, writes: &[PreparedWrite]) -> Result<()> {
+    let count_put_bytes = |write: &PreparedWrite| Some((write.key.len() + write.value.as_ref()?.len()) as u64);
+    let put_bytes: u64 = writes.iter().filter_map(count_put_bytes).sum();
+    if put_bytes == 0 {
+        return Ok(());
     }
+    let quota_bytes = quota::get_quota_bytes(transaction)?;
+    let limit_bytes = get_limit_bytes(transaction, Limit::NewPut, quota_bytes);
+    if transaction.state.get_used_bytes() + transaction.get_buffered_bytes() + put_bytes <= limit_bytes {
+        return Ok(());
+    }
+    transaction.flush_index()?;
+    let mut freed_bytes = 0;
+    for write in writes {
+        let row = transaction.read_index_row(&write.key)?;
+        let entries = row.iter_visible(transaction.state.head.position);
+        let superseded = entries.filter(|entry| write.basis.supersedes.contains(&entry.version));
+        freed_bytes += superseded.map(|entry| entry.get_raw_bytes(&write.key)).sum::<u64>();
+    }
+    let used_bytes = transaction.state.get_used_bytes();
+    if put_bytes > freed_bytes && used_bytes + put_bytes - freed_bytes > limit_bytes {
+        return Err(quota::build_quota_error(used_bytes, quota_bytes).into());
+    }
+    Ok(())
+}
 
-    /// Fails if there is no room for the record of an action that this device decides. Its upload would have to wait,
-    /// and every later delete with it.
-    pub(crate) fn check_record_quota(&mut self) -> Result<()> {
-        let (used_bytes, quota_bytes) = (self.state.get_used_bytes(), quota::get_quota_bytes(self)?);
-        if used_bytes > self.get_limit_bytes(Limit::SavedPut, quota_bytes) {
-            return Err(quota::build_quota_error(used_bytes, quota_bytes).into());
-        }
-        Ok(())
+/// Fails if there is no room for the record of an action that this device decides. Its upload would have to wait,
+/// and every later delete with it.
+pub(crate) fn check_record_quota(transaction: &mut StoreTransaction<'_>) -> Result<()> {
+    let (used_bytes, quota_bytes) = (transaction.state.get_used_bytes(), quota::get_quota_bytes(transaction)?);
+    if used_bytes > get_limit_bytes(transaction, Limit::SavedPut, quota_bytes) {
+        return Err(quota::build_quota_error(used_bytes, quota_bytes).into());
     }
+    Ok(())
+}
 
-    pub(crate) fn check_report_quota(&mut self, report: &Report) -> Result<()> {
-        let (device, mut writes) = (self.get_store().get_principal().device, Vec::new());
-        for write in &report.writes {
-            let basis = self.get_item(&write.key)?.get_blind_basis(device, 0);
-            writes.push(PreparedWrite { key: write.key.clone(), value: write.value.clone(), basis });
-        }
-        self.check_quota(&writes)?;
-        if report.result.is_some() { self.check_record_quota() } else { Ok(()) }
+pub(crate) fn check_report_quota(transaction: &mut StoreTransaction<'_>, report: &Report) -> Result<()> {
+    let (device, mut writes) = (transaction.get_store().get_principal().device, Vec::new());
+    for write in &report.writes {
+        let basis = transaction.get_item(&write.key)?.get_blind_basis(device, 0);
+        writes.push(PreparedWrite { key: write.key.clone(), value: write.value.clone(), basis });
     }
+    check_quota(transaction, &writes)?;
+    if report.result.is_some() { check_record_quota(transaction) } else { Ok(()) }
+}
 
-    /// Until a staged catch-up is visible, the index may list each item twice.
-    fn get_limit_bytes(&self, limit: Limit, quota_bytes: u64) -> u64 {
-        limit.get_bytes(quota_bytes).saturating_mul(if self.state.staged.is_some() { 2 } else { 1 })
-    }
+/// Until a staged catch-up is visible, the index may list each item twice.
+fn get_limit_bytes(transaction: &StoreTransaction<'_>, limit: Limit, quota_bytes: u64) -> u64 {
+    limit.get_bytes(quota_bytes).saturating_mul(if transaction.state.staged.is_some() { 2 } else { 1 })
 }

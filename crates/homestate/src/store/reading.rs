@@ -8,7 +8,7 @@
 use parking_lot::MutexGuard;
 use rusqlite::Connection;
 
-use super::{Store, StoreTransaction, database, files::Files, state::State};
+use super::{Store, StoreTransaction, database, files::Files, loader::has_more_keys, state::State};
 use crate::Result;
 
 const READ_CACHE_KIB: u32 = 512;
@@ -32,7 +32,7 @@ impl Store {
     /// As [`Self::read`], for `read` that lists items under `prefix`. However many they are, it delays no write.
     pub fn read_prefix<T>(&self, prefix: &str, read: impl FnOnce(&mut StoreTransaction<'_>) -> Result<T>) -> Result<T> {
         let attempt = self.read_with_priority(Priority::Low, |transaction| {
-            let is_long = transaction.has_more_keys(prefix, MAX_SHORT_READ_ITEMS)?;
+            let is_long = has_more_keys(transaction, prefix, MAX_SHORT_READ_ITEMS)?;
             Ok(if is_long { Err(read) } else { Ok(read(transaction)?) })
         })?;
         attempt.or_else(|read| {

@@ -20,14 +20,24 @@ use roaring::RoaringTreemap;
 
 use super::{
     StoreTransaction,
+    catch_up_start::record_catch_up_start,
     chunk::ChunkWriter,
     history,
     index::{self, IndexRow, KeyRange, Location, Placement, RowFilter, RowWriter},
     pending::{self, Deletion},
     records::{self, RecordBuilder},
-    withholding::ElidedPuts,
+    required_parts::{delete_required_parts, read_part_writes, store_required_part},
+    rewind::{list_reupload_actors, unposition_writes},
+    withholding::{
+        ElidedPuts, add_catch_up_writes, add_relayed_required_writes, extend_required_closure,
+        read_log_required_writes, read_pending_required_writes, read_required_batch, read_required_writes,
+        select_withheld, update_required_writes,
+    },
 };
-use crate::Result;
+use crate::{
+    Result,
+    store::integrity::skipped_writes::{add_copies, read_dropped_writes},
+};
 
 const CATCH_UP_ENDS_DOCUMENT: &str = "pinned-ends";
 const TAKEOVERS_DOCUMENT: &str = "takeovers";
@@ -79,11 +89,11 @@ impl LogSource for StoreTransaction<'_> {
     }
 
     fn get_required_writes(&mut self) -> core::Result<VersionVector> {
-        Ok(self.read_log_required_writes()?)
+        Ok(read_log_required_writes(self)?)
     }
 
     fn plan_withholding(&mut self, held: &VersionVector) -> core::Result<Withholding> {
-        Ok(self.select_withheld(held)?)
+        Ok(select_withheld(self, held)?)
     }
 
     fn read_required(
@@ -92,7 +102,7 @@ impl LogSource for StoreTransaction<'_> {
         held: &VersionVector,
         max_raw_bytes: usize,
     ) -> core::Result<RequiredBatch> {
-        Ok(self.read_required_batch(required, held, max_raw_bytes)?)
+        Ok(read_required_batch(self, required, held, max_raw_bytes)?)
     }
 
     fn read_required_part(&mut self, excluded: &VersionVector, max_raw_bytes: usize) -> core::Result<Option<Batch>> {
@@ -152,7 +162,7 @@ impl Replica for StoreTransaction<'_> {
             if elided_puts.is_empty() {
                 return Ok(());
             }
-            this.add_relayed_required_writes(&batch.versions.iter_last_versions().collect(), elided_puts)
+            add_relayed_required_writes(this, &batch.versions.iter_last_versions().collect(), elided_puts)
         })?)
     }
 
@@ -165,23 +175,23 @@ impl Replica for StoreTransaction<'_> {
                     if staged.through.position > chunk.through.position
                         && history::find_epoch(this.connection, chunk.through.position)? == chunk.through.epoch =>
                 {
-                    this.unstage_records(chunk.through.position)?
+                    unstage_records(this, chunk.through.position)?
                 }
                 Some(_) => this.discard_staged()?,
                 None => {}
             }
-            let lacks_values = !this.state.unpositioned.is_empty() && !this.read_pending_required_writes()?.is_empty();
+            let lacks_values = !this.state.unpositioned.is_empty() && !read_pending_required_writes(this)?.is_empty();
             let start = std::mem::replace(&mut this.state.head, chunk.through).position;
             let summary = ChunkWriter::store_chunk(this, chunk, start)?;
-            let has_dropped_writes = this.record_positioned_actors(summary.actors.values(), summary.deletion)?;
+            let has_dropped_writes = record_positioned_actors(this, summary.actors.values(), summary.deletion)?;
             if lacks_values {
                 this.state.compaction_horizon = chunk.through.position;
-                this.update_required_writes(|_| {})?;
+                update_required_writes(this, |_| {})?;
             }
             if has_dropped_writes {
-                this.rebuild_overlay(None)
+                rebuild_overlay(this, None)
             } else if summary.has_purge_horizon {
-                this.reapply_pending_writes()
+                reapply_pending_writes(this)
             } else {
                 Ok(())
             }
@@ -198,7 +208,7 @@ impl Replica for StoreTransaction<'_> {
     }
 
     fn get_staged_required_writes(&mut self) -> core::Result<VersionVector> {
-        Ok(if self.state.staged.is_some() { self.read_required_writes()?.staged } else { VersionVector::default() })
+        Ok(if self.state.staged.is_some() { read_required_writes(self)?.staged } else { VersionVector::default() })
     }
 
     fn stage_chunk(&mut self, chunk: &LogChunk, staged: StagedCatchUp) -> core::Result<()> {
@@ -210,30 +220,30 @@ impl Replica for StoreTransaction<'_> {
             }
             // A repair keeps the document, but not the catch-up that it describes.
             if this.state.staged.is_none() {
-                this.delete_required_parts()?;
+                delete_required_parts(this)?;
             }
             let mut required_writes = this.get_staged_required_writes()?;
             required_writes.extend(chunk.required_writes.iter());
             this.state.staged = Some(staged);
-            this.update_required_writes(|required| required.staged = required_writes)
+            update_required_writes(this, |required| required.staged = required_writes)
         })?)
     }
 
     fn stage_required_part(&mut self, batch: &Batch) -> core::Result<()> {
-        Ok(self.run_mutation(|this| this.store_required_part(batch))?)
+        Ok(self.run_mutation(|this| store_required_part(this, batch))?)
     }
 
     fn get_staged_part_writes(&mut self) -> core::Result<VersionVector> {
-        Ok(if self.state.staged.is_some() { self.read_part_writes()? } else { VersionVector::default() })
+        Ok(if self.state.staged.is_some() { read_part_writes(self)? } else { VersionVector::default() })
     }
 
     fn discard_staged(&mut self) -> core::Result<()> {
         Ok(self.run_mutation(|this| {
             if this.state.staged.take().is_some() {
-                this.unstage_records(Position::MAX)?;
-                this.delete_required_parts()?;
+                unstage_records(this, Position::MAX)?;
+                delete_required_parts(this)?;
                 history::delete_epochs_after(this.connection, this.state.head.position)?;
-                this.update_required_writes(|_| {})?;
+                update_required_writes(this, |_| {})?;
             }
             Ok(())
         })?)
@@ -265,117 +275,118 @@ impl Replica for StoreTransaction<'_> {
             this.flush_index()?;
             let mut required = this.get_staged_required_writes()?;
             required.extend(end.required_writes.iter());
-            this.record_catch_up_start(&end.actors)?;
+            record_catch_up_start(this, &end.actors)?;
             (this.state.head, this.state.compaction_horizon, this.state.staged) = (end.head, end.head.position, None);
             this.state.is_reuploading = false;
-            let dropped_writes = this.read_dropped_writes(&end.actors)?;
-            this.record_positioned_actors(&end.actors, Deletion::default())?;
-            this.rebuild_overlay(Some(live_positions))?;
-            this.add_catch_up_writes(has_parts, end.writes.as_ref(), &required)?;
-            this.add_copies(&dropped_writes)
+            let dropped_writes = read_dropped_writes(this, &end.actors)?;
+            record_positioned_actors(this, &end.actors, Deletion::default())?;
+            rebuild_overlay(this, Some(live_positions))?;
+            add_catch_up_writes(this, has_parts, end.writes.as_ref(), &required)?;
+            add_copies(this, &dropped_writes)
         })?)
     }
 
     fn record_required_closure(&mut self, required: &VersionVector) -> core::Result<()> {
-        Ok(self.extend_required_closure(required)?)
+        Ok(extend_required_closure(self, required)?)
     }
 
     fn rewind(&mut self, fork: Position) -> core::Result<()> {
         self.discard_staged()?;
         self.state.is_reuploading = true;
-        Ok(self.run_mutation(|this| this.unposition_writes(fork))?)
+        Ok(self.run_mutation(|this| unposition_writes(this, fork))?)
     }
 
     fn get_reupload_actors(&mut self) -> core::Result<Option<Vec<core::wire::ReuploadActor>>> {
-        Ok(self.state.is_reuploading.then(|| self.list_reupload_actors()).transpose()?)
+        Ok(self.state.is_reuploading.then(|| list_reupload_actors(self)).transpose()?)
     }
 }
 
-impl StoreTransaction<'_> {
-    /// Updates the actor table and finishes `deletion`. Returns whether that dropped pending writes, which happens if the log
-    /// has a later write of the same actor, but not them.
-    fn record_positioned_actors<'e>(
-        &mut self,
-        entries: impl IntoIterator<Item = &'e ActorEntry>,
-        mut deletion: Deletion,
-    ) -> Result<bool> {
-        let (mut positioned, mut dropped_count) = (VersionVector::default(), 0);
-        for entry in entries {
-            self.state.actors.raise_entry(self.connection, entry)?;
-            if self.state.unpositioned.get_sequence(entry.actor) > 0 {
-                let version = Version { actor: entry.actor, sequence: entry.sequence };
-                dropped_count += deletion.delete_writes_through(self.connection, version)?;
-                positioned.insert(version);
+/// Updates the actor table and finishes `deletion`. Returns whether that dropped pending writes, which happens if the log
+/// has a later write of the same actor, but not them.
+fn record_positioned_actors<'e>(
+    transaction: &mut StoreTransaction<'_>,
+    entries: impl IntoIterator<Item = &'e ActorEntry>,
+    mut deletion: Deletion,
+) -> Result<bool> {
+    let (mut positioned, mut dropped_count) = (VersionVector::default(), 0);
+    for entry in entries {
+        transaction.state.actors.raise_entry(transaction.connection, entry)?;
+        if transaction.state.unpositioned.get_sequence(entry.actor) > 0 {
+            let version = Version { actor: entry.actor, sequence: entry.sequence };
+            dropped_count += deletion.delete_writes_through(transaction.connection, version)?;
+            positioned.insert(version);
+        }
+    }
+    deletion.finish(transaction.connection)?;
+    transaction.state.unpositioned.retain(|version| !positioned.contains(version));
+    transaction.state.acknowledged.retain(|version| transaction.state.unpositioned.get_sequence(version.actor) > 0);
+    Ok(dropped_count > 0)
+}
+
+/// Deletes the staged writes through `through`.
+fn unstage_records(transaction: &mut StoreTransaction<'_>, through: Position) -> Result<()> {
+    while let Some(stored) = records::read_next_record(transaction.connection, transaction.state.head.position)?
+        && stored.record.positions.get_first() <= through
+    {
+        records::delete_record(transaction.connection, stored.record.positions.get_last())?;
+        let mut remainder = RecordBuilder::default();
+        stored.visit_writes(|position, header, value| {
+            if position > through {
+                return remainder.store_write(transaction.connection, position, header, value);
             }
-        }
-        deletion.finish(self.connection)?;
-        self.state.unpositioned.retain(|version| !positioned.contains(version));
-        self.state.acknowledged.retain(|version| self.state.unpositioned.get_sequence(version.actor) > 0);
-        Ok(dropped_count > 0)
-    }
-
-    /// Deletes the staged writes through `through`.
-    fn unstage_records(&mut self, through: Position) -> Result<()> {
-        while let Some(stored) = records::read_next_record(self.connection, self.state.head.position)?
-            && stored.record.positions.get_first() <= through
-        {
-            records::delete_record(self.connection, stored.record.positions.get_last())?;
-            let mut remainder = RecordBuilder::default();
-            stored.visit_writes(|position, header, value| {
-                if position > through {
-                    return remainder.store_write(self.connection, position, header, value);
-                }
-                self.update_index(header, value.len(), Placement::Unstaged { position })
-            })?;
-            remainder.flush(self.connection)?;
-        }
-        self.flush_index()
-    }
-
-    /// Removes the index entries of dropped pending writes and of positions outside
-    /// `live_positions`, and recomputes what the remaining pending writes supersede.
-    fn rebuild_overlay(&mut self, live_positions: Option<&RoaringTreemap>) -> Result<()> {
-        let mut positioned = VersionVector::default();
-        for Version { actor, .. } in self.state.unpositioned.iter() {
-            positioned.insert(Version { actor, sequence: self.state.actors.read_sequence(self.connection, actor)? });
-        }
-        let unpositioned = self.state.unpositioned.clone();
-        self.rewrite_index(|row| {
-            row.entries.retain(|entry| match &mut entry.location {
-                Location::Pending { .. } => unpositioned.contains(entry.version) && !positioned.contains(entry.version),
-                Location::Log { position, is_shadowed } => {
-                    *is_shadowed = false;
-                    live_positions.is_none_or(|live| live.contains(*position))
-                }
-            });
+            transaction.update_index(header, value.len(), Placement::Unstaged { position })
         })?;
-        self.reapply_pending_writes()
+        remainder.flush(transaction.connection)?;
     }
+    transaction.flush_index()
+}
 
-    /// Scans the index, and stores the rows that `change` modifies or whose conflict flag is out of date.
-    pub(super) fn rewrite_index(&mut self, change: impl Fn(&mut IndexRow)) -> Result<()> {
-        self.flush_index()?;
-        self.item_cache.clear();
-        let mut changed_keys = Vec::new();
-        index::scan_rows(self.connection, &KeyRange::for_all_keys(), RowFilter::All, |key, row, is_conflict| {
-            let mut changed_row = IndexRow { entries: smallvec::SmallVec::from_slice(&row.entries) };
-            change(&mut changed_row);
-            if changed_row != row || changed_row.is_conflict(&self.state) != is_conflict {
-                changed_keys.push(Box::<str>::from(key));
+/// Removes the index entries of dropped pending writes and of positions outside
+/// `live_positions`, and recomputes what the remaining pending writes supersede.
+fn rebuild_overlay(transaction: &mut StoreTransaction<'_>, live_positions: Option<&RoaringTreemap>) -> Result<()> {
+    let mut positioned = VersionVector::default();
+    for Version { actor, .. } in transaction.state.unpositioned.iter() {
+        positioned.insert(Version {
+            actor,
+            sequence: transaction.state.actors.read_sequence(transaction.connection, actor)?,
+        });
+    }
+    let unpositioned = transaction.state.unpositioned.clone();
+    rewrite_index(transaction, |row| {
+        row.entries.retain(|entry| match &mut entry.location {
+            Location::Pending { .. } => unpositioned.contains(entry.version) && !positioned.contains(entry.version),
+            Location::Log { position, is_shadowed } => {
+                *is_shadowed = false;
+                live_positions.is_none_or(|live| live.contains(*position))
             }
-            ControlFlow::Continue(())
-        })?;
-        let mut writer = RowWriter::new(self.connection, changed_keys.len())?;
-        changed_keys.iter().try_for_each(|key| writer.update_row(key, &mut self.state, &change))?;
-        writer.finish(&mut self.state)
-    }
+        });
+    })?;
+    reapply_pending_writes(transaction)
+}
 
-    /// Reloads the purge horizon, and updates the row of each pending write.
-    pub(super) fn reapply_pending_writes(&mut self) -> Result<()> {
-        self.state.purge_horizon = system::get_purge_horizon(self)?;
-        let unpositioned = self.state.unpositioned.clone();
-        pending::scan_writes(self.connection, &unpositioned, &VersionVector::default(), |header, _| {
-            self.update_index(&header, 0, Placement::Reapplied).map(ControlFlow::Continue)
-        })
-    }
+/// Scans the index, and stores the rows that `change` modifies or whose conflict flag is out of date.
+pub(super) fn rewrite_index(transaction: &mut StoreTransaction<'_>, change: impl Fn(&mut IndexRow)) -> Result<()> {
+    transaction.flush_index()?;
+    transaction.item_cache.clear();
+    let mut changed_keys = Vec::new();
+    index::scan_rows(transaction.connection, &KeyRange::for_all_keys(), RowFilter::All, |key, row, is_conflict| {
+        let mut changed_row = IndexRow { entries: smallvec::SmallVec::from_slice(&row.entries) };
+        change(&mut changed_row);
+        if changed_row != row || changed_row.is_conflict(&transaction.state) != is_conflict {
+            changed_keys.push(Box::<str>::from(key));
+        }
+        ControlFlow::Continue(())
+    })?;
+    let mut writer = RowWriter::new(transaction.connection, changed_keys.len())?;
+    changed_keys.iter().try_for_each(|key| writer.update_row(key, &mut transaction.state, &change))?;
+    writer.finish(&mut transaction.state)
+}
+
+/// Reloads the purge horizon, and updates the row of each pending write.
+pub(super) fn reapply_pending_writes(transaction: &mut StoreTransaction<'_>) -> Result<()> {
+    transaction.state.purge_horizon = system::get_purge_horizon(transaction)?;
+    let unpositioned = transaction.state.unpositioned.clone();
+    pending::scan_writes(transaction.connection, &unpositioned, &VersionVector::default(), |header, _| {
+        transaction.update_index(&header, 0, Placement::Reapplied).map(ControlFlow::Continue)
+    })
 }

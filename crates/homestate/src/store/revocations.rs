@@ -38,7 +38,7 @@ impl Store {
     /// Writes the document if the store has none yet. A store without it is repaired only by the cloud.
     pub(super) fn initialize_revocations(&self) {
         let result = self.write_without_maintenance(|transaction| {
-            transaction.may_change_revocations = transaction.read_revocations()?.is_none();
+            transaction.may_change_revocations = read_revocations(transaction)?.is_none();
             Ok(())
         });
         if let Err(error) = result {
@@ -47,25 +47,23 @@ impl Store {
     }
 }
 
-impl StoreTransaction<'_> {
-    /// Returns `None` if they are unknown.
-    pub(crate) fn read_revocations(&self) -> Result<Option<Revocations>> {
-        self.read_document(DOCUMENT_NAME)
-    }
+/// Returns `None` if they are unknown.
+pub(crate) fn read_revocations(transaction: &StoreTransaction<'_>) -> Result<Option<Revocations>> {
+    transaction.read_document(DOCUMENT_NAME)
+}
 
-    /// Adds those that the log shows.
-    pub(super) fn update_revocations(&mut self) -> Result<()> {
-        let stored = self.read_revocations()?;
-        if stored.is_none() && self.state.is_repairing {
-            return Ok(());
-        }
-        self.is_in_session = true;
-        let shown = match (membership::list_removed_devices(self), restore::get_restore_id(self)) {
-            // Its readers report a malformed item. It must not stop the download.
-            (Err(core::Error::Malformed(_)), _) | (_, Err(core::Error::Malformed(_))) => return Ok(()),
-            (devices, id) => Revocations { removed_devices: BTreeSet::from_iter(devices?), restore_id: id? },
-        };
-        let merged = stored.iter().cloned().fold(shown, Revocations::merge);
-        if stored.as_ref() == Some(&merged) { Ok(()) } else { self.write_document(DOCUMENT_NAME, &merged) }
+/// Adds those that the log shows.
+pub(super) fn update_revocations(transaction: &mut StoreTransaction<'_>) -> Result<()> {
+    let stored = read_revocations(transaction)?;
+    if stored.is_none() && transaction.state.is_repairing {
+        return Ok(());
     }
+    transaction.is_in_session = true;
+    let shown = match (membership::list_removed_devices(transaction), restore::get_restore_id(transaction)) {
+        // Its readers report a malformed item. It must not stop the download.
+        (Err(core::Error::Malformed(_)), _) | (_, Err(core::Error::Malformed(_))) => return Ok(()),
+        (devices, id) => Revocations { removed_devices: BTreeSet::from_iter(devices?), restore_id: id? },
+    };
+    let merged = stored.iter().cloned().fold(shown, Revocations::merge);
+    if stored.as_ref() == Some(&merged) { Ok(()) } else { transaction.write_document(DOCUMENT_NAME, &merged) }
 }

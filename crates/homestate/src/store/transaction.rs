@@ -9,7 +9,6 @@ use homestate_core::{
     item::{Item, PreparedWrite},
     knowledge::VersionVector,
     limits::MAX_PAGE_VALUE_BYTES,
-    system::{SystemKey, Writer},
     token::{JournalRange, ReadPoint, SelectorSet},
     view::{ItemView, Transaction},
 };
@@ -21,13 +20,22 @@ use super::{
     history,
     index::{self, Placement, RowFilter, UpdateBuffer},
     item_cache::ItemCache,
-    journal, pending,
+    journal,
+    loader::{find_items, load_items},
+    pending,
     read_ahead::ReadAhead,
     records,
-    revocations::Revocations,
+    revocations::{Revocations, update_revocations},
     state::State,
 };
-use crate::Result;
+use crate::{
+    Result,
+    action::{contested::acknowledgements::acknowledge_own_commits, own_actors::record_own_actor},
+    store::integrity::{
+        arrivals::{record_arrival, store_relayed_actors},
+        completion::check_complete,
+    },
+};
 
 /// A consistent view of the store. See [`Store::read`] and [`Store::write`].
 pub struct StoreTransaction<'a> {
@@ -122,7 +130,7 @@ impl<'a> StoreTransaction<'a> {
 
     /// Reports whether the cloud durably has the write `version`.
     pub fn is_confirmed(&self, version: Version) -> Result<bool> {
-        self.check_complete()?;
+        check_complete(self)?;
         Ok(self.state.acknowledged.contains(version)
             || self.state.actors.read_sequence(self.connection, version.actor)? >= version.sequence)
     }
@@ -198,11 +206,11 @@ impl<'a> StoreTransaction<'a> {
         if !self.contains_cursor(initial_state.head)? {
             self.state.journal.restart_range(self.connection, &self.state.unpositioned)?;
         }
-        self.store_relayed_actors()?;
+        store_relayed_actors(self)?;
         // The end of a catch-up reveals what earlier transactions have staged.
         self.may_change_revocations |= initial_state.staged.is_some() && self.state.head != initial_state.head;
         if self.may_change_revocations {
-            self.update_revocations()?;
+            update_revocations(self)?;
         }
         if self.state == *initial_state && self.connection.total_changes() == initial_change_count {
             return Ok(());
@@ -234,7 +242,7 @@ impl<'a> StoreTransaction<'a> {
         value: &[u8],
     ) -> Result<i64> {
         let id = pending::insert_write(self.connection, id, header, value)?;
-        self.record_arrival(header);
+        record_arrival(self, header);
         self.state.unpositioned.insert(header.version);
         self.state.journal.add_version(self.connection, &self.state.unpositioned, header.version)?;
         self.update_index(header, value.len(), Placement::Pending { read_position: header.read_position })?;
@@ -247,14 +255,9 @@ impl<'a> StoreTransaction<'a> {
     }
 
     pub(super) fn add_local_write(&mut self, write: &PreparedWrite) -> Result<Version> {
-        debug_assert!(
-            SystemKey::check_declaration(&write.key, |kind| kind.writer != Writer::Authority),
-            "{:?}",
-            write.key
-        );
-        self.check_complete()?;
+        check_complete(self)?;
         if self.last_local_version.is_none() && !self.state.is_repairing {
-            self.acknowledge_own_commits(&write.key)?;
+            acknowledge_own_commits(self, &write.key)?;
         }
         self.run_mutation(|this| {
             let Version { actor, sequence } = this.last_local_version.unwrap_or_else(|| Version {
@@ -262,7 +265,7 @@ impl<'a> StoreTransaction<'a> {
                 sequence: 0,
             });
             if sequence == 0 {
-                this.record_own_actor(actor)?;
+                record_own_actor(this, actor)?;
             }
             let header = WriteHeader {
                 version: Version { actor, sequence: sequence + 1 },
@@ -291,7 +294,7 @@ impl<'a> StoreTransaction<'a> {
         mut visit: impl FnMut(&WriteHeader<'_>, Option<Position>),
     ) -> Result<u64> {
         let mut write_count = 0;
-        self.check_complete()?;
+        check_complete(self)?;
         records::scan_headers(self.connection, after, self.state.head.position, |record, _| {
             write_count += match record.positions.get_first() > after {
                 true => record.versions.get_write_count(),
@@ -344,7 +347,7 @@ impl ItemView for StoreTransaction<'_> {
     }
 
     fn get_read_point(&mut self) -> core::Result<ReadPoint> {
-        self.check_complete()?;
+        check_complete(self)?;
         let (unpositioned, journal_range) = self.state.journal.summarize_versions(&self.state.unpositioned);
         let knowledge = Knowledge { cursor: self.state.head, unpositioned };
         Ok(ReadPoint { journal_range, ..ReadPoint::new(self.get_household(), knowledge) })
@@ -368,23 +371,23 @@ impl ItemView for StoreTransaction<'_> {
     }
 
     fn get_item(&mut self, key: &str) -> core::Result<Item> {
-        self.check_complete()?;
+        check_complete(self)?;
         if let Some(item) = self.item_cache.get_item(key) {
             return Ok(item.clone());
         }
         let row = self.read_index_row(key)?;
-        let item = self.load_items(vec![(key.to_owned(), row)])?.swap_remove(0);
+        let item = load_items(self, vec![(key.to_owned(), row)])?.swap_remove(0);
         self.item_cache.insert_item(&item);
         Ok(item)
     }
 
     fn list_items(&mut self, prefix: &str, after_key: Option<&str>, limit: usize) -> core::Result<Vec<Item>> {
-        self.check_complete()?;
+        check_complete(self)?;
         let is_complete = after_key.is_none() && limit == usize::MAX;
         if let Some(items) = self.item_cache.get_listing(prefix).filter(|_| is_complete) {
             return Ok(items.to_vec());
         }
-        let (items, _) = self.find_items(prefix, after_key, limit, usize::MAX, RowFilter::All)?;
+        let (items, _) = find_items(self, prefix, after_key, limit, usize::MAX, RowFilter::All)?;
         if is_complete {
             self.item_cache.insert_listing(prefix, &items);
         }
@@ -392,19 +395,19 @@ impl ItemView for StoreTransaction<'_> {
     }
 
     fn fetch_items(&mut self, prefix: &str, after_key: Option<&str>, limit: usize) -> core::Result<(Vec<Item>, bool)> {
-        self.check_complete()?;
-        Ok(self.find_items(prefix, after_key, limit, MAX_PAGE_VALUE_BYTES, RowFilter::All)?)
+        check_complete(self)?;
+        Ok(find_items(self, prefix, after_key, limit, MAX_PAGE_VALUE_BYTES, RowFilter::All)?)
     }
 
     fn fetch_keys(&mut self, keys: &[String]) -> core::Result<Vec<Item>> {
-        self.check_complete()?;
+        check_complete(self)?;
         let (mut rows, mut value_bytes) = (Vec::new(), 0);
         while let Some(key) = keys.get(rows.len()).filter(|_| value_bytes < MAX_PAGE_VALUE_BYTES) {
             let row = self.read_index_row(key)?;
             value_bytes += row.count_value_bytes(self.state.head.position);
             rows.push((key.clone(), row));
         }
-        Ok(self.load_items(rows)?)
+        Ok(load_items(self, rows)?)
     }
 
     fn read_initial_policy(&mut self) -> core::Result<Option<Vec<u8>>> {

@@ -21,8 +21,9 @@ use homestate_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Caller, Store, Write, index::RowFilter, integrity::SalvagedItems};
-use crate::{Error, Result};
+pub use self::import::ImportSummary;
+use super::{Caller, Store, Write, index::RowFilter, integrity::SalvagedItems, loader::find_items};
+use crate::{Error, Result, store::integrity::salvaged_items::read_salvaged_items};
 
 /// JSON escapes a control character in six bytes.
 const MAX_LINE_BYTES: usize = 7 * limits::MAX_VALUE_BYTES;
@@ -123,7 +124,7 @@ impl Store {
     /// As [`Self::export`], but it is no read until the returned token is passed to [`Caller::record_read`].
     pub fn export_with_token(&self, mut output: impl io::Write) -> Result<(u64, ReadToken)> {
         self.read_snapshot(|transaction| {
-            if let Some(salvaged) = transaction.read_salvaged_items()? {
+            if let Some(salvaged) = read_salvaged_items(transaction)? {
                 let token = ReadToken::for_prefix("", false, Knowledge::default());
                 return Ok((write_salvaged_items(&salvaged, &mut output)?, token));
             }
@@ -131,7 +132,8 @@ impl Store {
             let token = transaction.get_prefix_token("")?;
             let (mut after_key, mut line_count) = (None, 0);
             loop {
-                let (mut items, is_exhausted) = transaction.find_items(
+                let (mut items, is_exhausted) = find_items(
+                    transaction,
                     "",
                     after_key.as_deref(),
                     EXPORT_PAGE_ITEMS,

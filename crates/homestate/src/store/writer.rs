@@ -11,7 +11,9 @@ use std::sync::{
 use homestate_core::Version;
 use rusqlite::{Connection, config::DbConfig};
 
-use super::{Store, StoreTransaction, database, files::Files, item_cache::ItemCache, state::State};
+use super::{
+    Store, StoreTransaction, compaction::is_compaction_due, database, files::Files, item_cache::ItemCache, state::State,
+};
 use crate::Result;
 
 pub(super) struct Writer {
@@ -114,7 +116,15 @@ impl Writer {
         store.files.iter().try_for_each(|files| files.monitor.sync_loaded_record())?;
         let (initial_state, initial_change_count) = (self.begin_transaction(store)?, self.connection.total_changes());
         self.item_cache.shrink_if_idle(store.get_clock().get_wall_time_ms());
-        let Self { connection, item_cache, state, last_local_version, is_compaction_due, has_old_format, .. } = self;
+        let Self {
+            connection,
+            item_cache,
+            state,
+            last_local_version,
+            is_compaction_due: needs_compaction,
+            has_old_format,
+            ..
+        } = self;
         // A read or a token may name the versions of a transaction that fails, so the next write then takes a new actor.
         let initial_version = last_local_version.take();
         let mut transaction =
@@ -123,7 +133,7 @@ impl Writer {
             transaction.prepare_commit(&initial_state, initial_change_count)?;
             let has_changed = connection.total_changes() != initial_change_count;
             if has_changed || transaction.is_connection_exposed.get() {
-                *is_compaction_due = transaction.is_compaction_due()?;
+                *needs_compaction = is_compaction_due(&transaction)?;
                 if *has_old_format {
                     connection.pragma_update(None, "user_version", database::FORMAT_VERSION)?;
                 }

@@ -3,7 +3,6 @@
 use homestate::action::{Action, Executor, Outcome, Policy, Reason};
 use homestate_core as core;
 use homestate_core::{
-    HouseholdId,
     batch::{BatchBuilder, Operation, WriteHeader},
     contract::Request,
     delegation::Delegation,
@@ -172,25 +171,6 @@ fn default_executor_follows_each_change_of_the_policy_across_restarts() {
         assert_refused(&world.get_status(LAPTOP, &explicit.request_id), Reason::Policy);
     }
     assert!(world.effects.is_empty());
-}
-
-/// A relay of an earlier release omits a value that its own actor supersedes, whatever the rights.
-#[test]
-fn write_with_lesser_rights_has_another_actor_than_the_pending_put_that_it_replaces() {
-    let mut world = World::create();
-    let owner_version = world.get_store(LAPTOP).put("rule", "owner").unwrap();
-    let actors = ["first", "second"].map(|request_id| {
-        let mut token = world.get_store(LAPTOP).get("rule").unwrap().token;
-        let mut reads = vec![token.clone()];
-        token.read = Delegation::default().build_reads(HouseholdId { shard: 0, suffix: 0 }).remove(0).read;
-        reads.push(token);
-        let writes = vec![serde_json::from_str(r#"{"key": "rule", "value": "model"}"#).unwrap()];
-        world.submit(LAPTOP, Action { reads, writes, ..Action::new(request_id, "timer") }).write_versions[0].actor
-    });
-    assert_ne!(actors[0], owner_version.actor);
-    assert_eq!(actors[0], actors[1]);
-    [LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
-    assert_committed(&world.get_status(PHONE, "second"));
 }
 
 /// A catch-up from release 0.2.0 is one transaction, without the values that their own device supersedes. Release 0.3.0

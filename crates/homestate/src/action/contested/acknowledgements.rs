@@ -19,6 +19,7 @@ use rustc_hash::FxHashMap;
 use crate::{
     Result, StoreTransaction,
     action::watch_index::{WatchKind, has_watches, list_watches},
+    store::rewind::is_reuploading,
 };
 
 /// Followed by `SCOPE/ACTOR/SEQUENCE/`, and by a suffix that keeps another store from superseding it.
@@ -119,7 +120,7 @@ impl Acknowledger {
 
     /// Call it before a copied or restored store uploads its writes.
     pub fn acknowledge_inherited_commits(&mut self, transaction: &mut StoreTransaction<'_>) -> Result<()> {
-        if !transaction.is_reuploading() && !std::mem::replace(&mut self.has_checked_replies, true) {
+        if !is_reuploading(transaction) && !std::mem::replace(&mut self.has_checked_replies, true) {
             let (device, head) = (transaction.get_store().get_principal().device, transaction.get_knowledge()?.cursor);
             for (_, watch) in list_watches(transaction)? {
                 let id = ActionId::new(&watch.request_id, device);
@@ -141,7 +142,7 @@ impl Acknowledger {
         scope: &str,
         checked: &mut VersionVector,
     ) -> Result<Vec<Version>> {
-        if transaction.is_reuploading() {
+        if is_reuploading(transaction) {
             return Ok(Vec::new());
         }
         let own_device = transaction.get_store().get_principal().device;
@@ -153,37 +154,38 @@ impl Acknowledger {
     }
 }
 
-impl StoreTransaction<'_> {
-    /// Acknowledges the commits that a peer has delivered beyond `previous_versions`. Call it in the transaction that
-    /// stores them, so that no write that has seen them precedes the acknowledgement.
-    pub(crate) fn acknowledge_delivered_commits(&mut self, mut previous_versions: VersionVector) -> Result<()> {
-        if self.get_store().is_repairing() {
-            return Ok(());
-        }
-        Acknowledger::acknowledge_commits(self, DEVICE_SCOPE, &mut previous_versions).map(drop)
+/// Acknowledges the commits that a peer has delivered beyond `previous_versions`. Call it in the transaction that
+/// stores them, so that no write that has seen them precedes the acknowledgement.
+pub(crate) fn acknowledge_delivered_commits(
+    transaction: &mut StoreTransaction<'_>,
+    mut previous_versions: VersionVector,
+) -> Result<()> {
+    if transaction.get_store().is_repairing() {
+        return Ok(());
     }
+    Acknowledger::acknowledge_commits(transaction, DEVICE_SCOPE, &mut previous_versions).map(drop)
+}
 
-    /// Call it before a new actor first writes, to `key`. A restore loses the local list of this store's actors, and beside
-    /// a copy only the log then tells their writes from the copy's.
-    pub(crate) fn acknowledge_own_commits(&mut self, key: &str) -> Result<()> {
-        let own_device = self.get_store().get_principal().device;
-        if parse_key(key).is_none_or(|(scope, _)| scope != LINK_SCOPE)
-            && let Some(last) = self.read_document(LAST_ACKNOWLEDGEMENT_DOCUMENT)?
-            && self.get_unpositioned_versions().contains(last)
-        {
-            write_acknowledgements(self, LINK_SCOPE, &[last], self.get_store().get_random().generate_u64())?;
-        }
-        if key.starts_with(KEY_PREFIX)
-            || self.is_reuploading()
-            || !has_watches(self)?
-            || !have_stores_coexisted(self, own_device, Position::MAX)?
-        {
-            return Ok(());
-        }
-        let versions = list_pending_records(self, &VersionVector::default(), |device| device == own_device)?;
-        let newest = &versions[versions.len().saturating_sub(MAX_ACKNOWLEDGEMENTS_PER_ACTOR)..];
-        write_acknowledgements(self, ACTOR_SCOPE, newest, self.get_store().get_random().generate_u64())
+/// Call it before a new actor first writes, to `key`. A restore loses the local list of this store's actors, and beside
+/// a copy only the log then tells their writes from the copy's.
+pub(crate) fn acknowledge_own_commits(transaction: &mut StoreTransaction<'_>, key: &str) -> Result<()> {
+    let own_device = transaction.get_store().get_principal().device;
+    if parse_key(key).is_none_or(|(scope, _)| scope != LINK_SCOPE)
+        && let Some(last) = transaction.read_document(LAST_ACKNOWLEDGEMENT_DOCUMENT)?
+        && transaction.get_unpositioned_versions().contains(last)
+    {
+        write_acknowledgements(transaction, LINK_SCOPE, &[last], transaction.get_store().get_random().generate_u64())?;
     }
+    if key.starts_with(KEY_PREFIX)
+        || is_reuploading(transaction)
+        || !has_watches(transaction)?
+        || !have_stores_coexisted(transaction, own_device, Position::MAX)?
+    {
+        return Ok(());
+    }
+    let versions = list_pending_records(transaction, &VersionVector::default(), |device| device == own_device)?;
+    let newest = &versions[versions.len().saturating_sub(MAX_ACKNOWLEDGEMENTS_PER_ACTOR)..];
+    write_acknowledgements(transaction, ACTOR_SCOPE, newest, transaction.get_store().get_random().generate_u64())
 }
 
 /// Whose later writes an acknowledgement covers.

@@ -18,6 +18,7 @@ use crate::{
         own_actors::{is_write_of_copy, list_gate_actors},
         watch_index::{SelectorId, Watch, read_watch, visit_unseen_watches},
     },
+    store::catch_up_start::read_catch_up_start,
 };
 
 pub(super) struct Change {
@@ -152,7 +153,7 @@ fn mark_omitted_versions(
             checked_versions.extend(header.supersedes.iter().copied().chain([header.version]));
         }
     })?;
-    let (catch_up_start, known_versions) = transaction.read_catch_up_start()?;
+    let (catch_up_start, known_versions) = read_catch_up_start(transaction)?;
     let mut examined_ids = FxHashSet::default();
     for change in changes {
         let has_omitted = |omitted: &FxHashSet<_>| change.header.supersedes.iter().any(|old| omitted.contains(old));

@@ -13,7 +13,7 @@ use super::{Watches, lost_reads::rewind_unwatched_position};
 use crate::{
     Result, StoreTransaction,
     action::watch_index::{WatchKind, find_commit_position, list_watches, move_watch, read_watch},
-    store::Rewind,
+    store::{Rewind, rewind::take_rewind},
 };
 
 const CHECKED_VERSIONS_DOCUMENT: &str = "action/checked-versions";
@@ -57,7 +57,7 @@ pub(super) fn find_fork_of_commit(
 impl Watches {
     /// Applies the restore that has lost positions since the last check, if any. The log ends at `head`.
     pub(super) fn apply_rewind(&mut self, transaction: &mut StoreTransaction<'_>, head: Position) -> Result<bool> {
-        let fork = match transaction.take_rewind()? {
+        let fork = match take_rewind(transaction)? {
             Some(Rewind { fork, mut versions }) => {
                 versions.extend(read_checked_versions(transaction)?.iter());
                 transaction.write_document(CHECKED_VERSIONS_DOCUMENT, &versions)?;

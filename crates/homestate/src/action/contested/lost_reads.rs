@@ -22,6 +22,7 @@ use crate::{
         own_actors::recover_own_actors,
         watch_index::{WATCH_PREFIX, Watch, WatchKind, find_watch, list_watches},
     },
+    store::integrity::completion::{read_losses, update_document},
 };
 
 /// Has the position after which a commit of this device may lack its watch, until the store's next confirmed sync.
@@ -44,15 +45,18 @@ impl Watches {
     pub fn record_possible_loss(&mut self, transaction: &mut StoreTransaction<'_>, holder: &Holder) -> Result<()> {
         let position = self.loaded_position.take().filter(|_| holder.is_restored || holder.is_salvaged);
         let Some(mut position) = position else { return Ok(()) };
-        let losses = transaction.read_losses()?;
+        let losses = read_losses(transaction)?;
         let has_lost_watch = losses.is_incomplete || losses.records.iter().any(|name| name.starts_with(WATCH_PREFIX));
         if holder.is_salvaged && has_lost_watch {
             let device = transaction.get_store().get_principal().device;
             position = get_synced_position(transaction, device)?;
         }
         let recorded: Option<Position> = transaction.read_document(UNWATCHED_POSITION_DOCUMENT)?;
-        transaction
-            .update_document(UNWATCHED_POSITION_DOCUMENT, &recorded.map_or(position, |known| known.min(position)))
+        update_document(
+            transaction,
+            UNWATCHED_POSITION_DOCUMENT,
+            &recorded.map_or(position, |known| known.min(position)),
+        )
     }
 
     /// Adds the watches that the guard's log has brought back.

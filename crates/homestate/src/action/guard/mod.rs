@@ -7,7 +7,7 @@ mod directory;
 mod file;
 mod identity;
 mod location;
-mod related;
+pub(crate) mod related;
 mod slots;
 mod status;
 mod submission_log;

@@ -33,11 +33,9 @@ pub(in crate::action) struct RelatedGuards {
     index_lock: Option<GuardWrite>,
 }
 
-impl StoreTransaction<'_> {
-    /// Reports whether `holder` has replaced no other holder of this store.
-    pub(crate) fn is_first_holder(&self, holder: HolderId) -> Result<bool> {
-        Ok(self.read_document::<HolderId>(FIRST_HOLDER_DOCUMENT_NAME)?.is_none_or(|first| first == holder))
-    }
+/// Reports whether `holder` has replaced no other holder of this store.
+pub(crate) fn is_first_holder(transaction: &StoreTransaction<'_>, holder: HolderId) -> Result<bool> {
+    Ok(transaction.read_document::<HolderId>(FIRST_HOLDER_DOCUMENT_NAME)?.is_none_or(|first| first == holder))
 }
 
 impl RelatedGuards {

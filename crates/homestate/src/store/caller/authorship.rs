@@ -42,60 +42,58 @@ impl Caller {
     }
 }
 
-impl StoreTransaction<'_> {
-    pub(crate) fn get_caller_name_hash(&self) -> Option<u64> {
-        self.get_caller().name_hash
-    }
+pub(crate) fn get_caller_name_hash(transaction: &StoreTransaction<'_>) -> Option<u64> {
+    transaction.get_caller().name_hash
+}
 
-    /// Returns the entries oldest first. A check of a put renews its entry.
-    fn read_bucket(&self, key: &str) -> Result<Vec<Entry>> {
-        Ok(self.read_document(&build_bucket_name(key))?.unwrap_or_default())
-    }
+/// Returns the entries oldest first. A check of a put renews its entry.
+fn read_bucket(transaction: &StoreTransaction<'_>, key: &str) -> Result<Vec<Entry>> {
+    Ok(transaction.read_document(&build_bucket_name(key))?.unwrap_or_default())
+}
 
-    /// Attributes `origin` to this transaction's caller if it is named, and forgets the superseded versions of `key`.
-    pub(super) fn record_origin(&mut self, key: &str, origin: Origin) -> Result<()> {
-        let Some(name_hash) = self.get_caller().name_hash else { return Ok(()) };
-        let (mut bucket, entry) = (self.read_bucket(key)?, Entry { key: key.to_owned(), name_hash, origin });
-        if bucket.contains(&entry) {
-            return Ok(());
+/// Attributes `origin` to this transaction's caller if it is named, and forgets the superseded versions of `key`.
+pub(super) fn record_origin(transaction: &mut StoreTransaction<'_>, key: &str, origin: Origin) -> Result<()> {
+    let Some(name_hash) = transaction.get_caller().name_hash else { return Ok(()) };
+    let (mut bucket, entry) = (read_bucket(transaction, key)?, Entry { key: key.to_owned(), name_hash, origin });
+    if bucket.contains(&entry) {
+        return Ok(());
+    }
+    let live_versions = transaction.get_item_versions(key)?.get_version_ids();
+    bucket.retain(|earlier| match &earlier.origin {
+        Origin::Put(version) | Origin::Delete(version) if earlier.key == key => live_versions.contains(version),
+        _ => true,
+    });
+    prune_puts(transaction, &mut bucket)?;
+    bucket.push(entry);
+    let is_evictable = |entry: &Entry| !matches!(entry.origin, Origin::Put(_));
+    if bucket.iter().filter(|entry| is_evictable(entry)).count() > MAX_EVICTABLE_COUNT {
+        bucket.extract_if(.., |entry| is_evictable(entry)).next();
+    }
+    transaction.write_document(&build_bucket_name(key), &bucket)
+}
+
+/// Checks the oldest puts, and forgets those that another writer has superseded.
+fn prune_puts(transaction: &mut StoreTransaction<'_>, bucket: &mut Vec<Entry>) -> Result<()> {
+    let puts = bucket.extract_if(.., |entry| matches!(entry.origin, Origin::Put(_)));
+    for entry in Vec::from_iter(puts.take(CHECKED_PUT_COUNT)) {
+        let versions = transaction.get_item_versions(&entry.key)?.versions;
+        if versions.iter().any(|live| entry.origin == Origin::Put(live.version)) {
+            bucket.push(entry);
         }
-        let live_versions = self.get_item_versions(key)?.get_version_ids();
-        bucket.retain(|earlier| match &earlier.origin {
-            Origin::Put(version) | Origin::Delete(version) if earlier.key == key => live_versions.contains(version),
-            _ => true,
-        });
-        self.prune_puts(&mut bucket)?;
-        bucket.push(entry);
-        let is_evictable = |entry: &Entry| !matches!(entry.origin, Origin::Put(_));
-        if bucket.iter().filter(|entry| is_evictable(entry)).count() > MAX_EVICTABLE_COUNT {
-            bucket.extract_if(.., |entry| is_evictable(entry)).next();
-        }
-        self.write_document(&build_bucket_name(key), &bucket)
     }
+    Ok(())
+}
 
-    /// Checks the oldest puts, and forgets those that another writer has superseded.
-    fn prune_puts(&mut self, bucket: &mut Vec<Entry>) -> Result<()> {
-        let puts = bucket.extract_if(.., |entry| matches!(entry.origin, Origin::Put(_)));
-        for entry in Vec::from_iter(puts.take(CHECKED_PUT_COUNT)) {
-            let versions = self.get_item_versions(&entry.key)?.versions;
-            if versions.iter().any(|live| entry.origin == Origin::Put(live.version)) {
-                bucket.push(entry);
-            }
-        }
-        Ok(())
-    }
+/// Reports whether this transaction's caller submitted the action `request_id`, which writes `key`.
+pub(crate) fn is_own_action(transaction: &StoreTransaction<'_>, key: &str, request_id: &str) -> Result<bool> {
+    let write = (xxh3_64(key.as_bytes()), request_id.into());
+    let is_remembered = transaction.get_caller().writes.lock().action_writes.iter().rev().any(|own| *own == write);
+    Ok(is_remembered || list_origins(transaction, key)?.contains(&Origin::Action { request_id: request_id.to_owned() }))
+}
 
-    /// Reports whether this transaction's caller submitted the action `request_id`, which writes `key`.
-    pub(crate) fn is_own_action(&self, key: &str, request_id: &str) -> Result<bool> {
-        let write = (xxh3_64(key.as_bytes()), request_id.into());
-        let is_remembered = self.get_caller().writes.lock().action_writes.iter().rev().any(|own| *own == write);
-        Ok(is_remembered || self.list_origins(key)?.contains(&Origin::Action { request_id: request_id.to_owned() }))
-    }
-
-    /// Returns the stored origins of the writes of this transaction's caller to `key`.
-    pub(super) fn list_origins(&self, key: &str) -> Result<Vec<Origin>> {
-        let Some(name_hash) = self.get_caller().name_hash else { return Ok(Vec::new()) };
-        let is_match = |entry: &Entry| entry.key == key && entry.name_hash == name_hash;
-        Ok(self.read_bucket(key)?.into_iter().filter(is_match).map(|entry| entry.origin).collect())
-    }
+/// Returns the stored origins of the writes of this transaction's caller to `key`.
+pub(super) fn list_origins(transaction: &StoreTransaction<'_>, key: &str) -> Result<Vec<Origin>> {
+    let Some(name_hash) = transaction.get_caller().name_hash else { return Ok(Vec::new()) };
+    let is_match = |entry: &Entry| entry.key == key && entry.name_hash == name_hash;
+    Ok(read_bucket(transaction, key)?.into_iter().filter(is_match).map(|entry| entry.origin).collect())
 }

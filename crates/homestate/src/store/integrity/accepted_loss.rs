@@ -11,7 +11,10 @@ use homestate_core::{Principal, damage::Losses};
 use rusqlite::Connection;
 
 use super::{completion::predict_losses, replay::scan_transactions};
-use crate::{Error, Result, Store, StoreTransaction, store::documents};
+use crate::{
+    Error, Result, Store, StoreTransaction,
+    store::{documents, revocations::read_revocations},
+};
 
 /// Where the confirmed writes of a store are besides on that store.
 #[derive(Clone, Copy, PartialEq)]
@@ -47,27 +50,25 @@ pub(super) fn check_unreadable_pages(salvaged: &Connection, confirmed_writes: Co
     ))
 }
 
-impl StoreTransaction<'_> {
-    /// Fails if the end of the repair would discard intact rows of a transaction that may have lost none.
-    pub(super) fn check_split_transactions(&mut self, losses: &Losses) -> Result<()> {
-        if self.store.accepts_loss() || !self.has_doubtful_transaction()? {
-            return Ok(());
-        }
-        let cause = "a transaction that release 0.2.0 saved may lack a write. An export has its intact writes";
-        Err(build_refusal(cause, losses))
+/// Fails if the end of the repair would discard intact rows of a transaction that may have lost none.
+pub(super) fn check_split_transactions(transaction: &mut StoreTransaction<'_>, losses: &Losses) -> Result<()> {
+    if transaction.store.accepts_loss() || !has_doubtful_transaction(transaction)? {
+        return Ok(());
     }
+    let cause = "a transaction that release 0.2.0 saved may lack a write. An export has its intact writes";
+    Err(build_refusal(cause, losses))
+}
 
-    /// Each later release stores the revocations at its first open, and keeps the rows of a transaction consecutive.
-    pub(super) fn has_doubtful_transaction(&self) -> Result<bool> {
-        let mut has_gap = false;
-        if self.read_revocations()?.is_none() {
-            scan_transactions(self.connection, |rows, is_intact| {
-                has_gap |= !is_intact && !rows.is_empty();
-                Ok(())
-            })?;
-        }
-        Ok(has_gap)
+/// Each later release stores the revocations at its first open, and keeps the rows of a transaction consecutive.
+pub(super) fn has_doubtful_transaction(transaction: &StoreTransaction<'_>) -> Result<bool> {
+    let mut has_gap = false;
+    if read_revocations(transaction)?.is_none() {
+        scan_transactions(transaction.connection, |rows, is_intact| {
+            has_gap |= !is_intact && !rows.is_empty();
+            Ok(())
+        })?;
     }
+    Ok(has_gap)
 }
 
 fn build_refusal(cause: &str, losses: &Losses) -> Error {

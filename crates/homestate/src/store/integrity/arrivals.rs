@@ -22,7 +22,8 @@ use homestate_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Result, StoreTransaction};
+use super::{completion::update_document, lost_log::read_sequences};
+use crate::{Result, StoreTransaction, action::guard::related::is_first_holder};
 
 pub(super) const DOCUMENT_NAME: &str = "repair/arrivals";
 /// The actors that have a pending write. It names the author of a write whose row is destroyed, and shows that the
@@ -91,144 +92,165 @@ impl Arrivals {
     }
 }
 
-impl StoreTransaction<'_> {
-    /// Notes the author of a write that is about to become pending.
-    pub(in crate::store) fn record_arrival(&mut self, header: &WriteHeader<'_>) {
-        let actor = header.version.actor;
-        if self.state.unpositioned.get_sequence(actor) == 0 {
-            self.relayed_actors.insert(actor, header.device);
+/// Notes the author of a write that is about to become pending.
+pub(in crate::store) fn record_arrival(transaction: &mut StoreTransaction<'_>, header: &WriteHeader<'_>) {
+    let actor = header.version.actor;
+    if transaction.state.unpositioned.get_sequence(actor) == 0 {
+        transaction.relayed_actors.insert(actor, header.device);
+    }
+}
+
+/// Call it before a message to `peer` leaves, because its acknowledgement may never arrive.
+pub(crate) fn record_peer_transfer(transaction: &mut StoreTransaction<'_>, peer: SyncTarget) -> Result<()> {
+    record_peer_copies(transaction, peer, &transaction.state.unpositioned.clone())
+}
+
+/// Records that `peer` has the writes that became pending since `previous_versions` were the last pending ones.
+pub(crate) fn record_peer_delivery(
+    transaction: &mut StoreTransaction<'_>,
+    peer: SyncTarget,
+    previous_versions: &VersionVector,
+) -> Result<()> {
+    let delivered = transaction.state.unpositioned.iter().filter(|last| !previous_versions.contains(*last)).collect();
+    record_peer_copies(transaction, peer, &delivered)
+}
+
+/// Records that `peer` may have the writes that `seen` covers.
+pub(crate) fn record_peer_copies(
+    transaction: &mut StoreTransaction<'_>,
+    peer: SyncTarget,
+    seen: &VersionVector,
+) -> Result<()> {
+    let is_pending = |version: Version| transaction.state.unpositioned.get_sequence(version.actor) > 0;
+    if !seen.iter().any(is_pending) {
+        return Ok(());
+    }
+    let mut copies: PeerCopies = transaction.read_document(PEER_COPIES_DOCUMENT)?.unwrap_or_default();
+    copies.entry(peer).or_default().extend(seen.iter().filter(|version| version.sequence > 0));
+    copies.values_mut().for_each(|versions| versions.retain(is_pending));
+    copies.retain(|_, versions| !versions.is_empty());
+    update_document(transaction, PEER_COPIES_DOCUMENT, &copies)
+}
+
+pub(in crate::store) fn store_relayed_actors(transaction: &mut StoreTransaction<'_>) -> Result<()> {
+    if transaction.relayed_actors.is_empty() {
+        return Ok(());
+    }
+    let mut actors: BTreeMap<ActorId, DeviceId> =
+        transaction.read_document(RELAYED_ACTORS_DOCUMENT)?.unwrap_or_default();
+    actors.append(&mut transaction.relayed_actors);
+    actors.retain(|actor, _| transaction.state.unpositioned.get_sequence(*actor) > 0);
+    update_document(transaction, RELAYED_ACTORS_DOCUMENT, &actors)
+}
+
+/// Returns `arrivals` with each enrolled device in place of [`ANY_PEER`].
+pub(super) fn resolve_unknown_peers(transaction: &mut StoreTransaction<'_>, arrivals: &Arrivals) -> Result<Arrivals> {
+    let mut arrivals = arrivals.clone();
+    if let Some(versions) = arrivals.peer_copies.remove(&(ANY_PEER, None)) {
+        for record in membership::list_devices(transaction)? {
+            arrivals.peer_copies.entry((record.device, None)).or_default().extend(versions.iter());
         }
     }
+    Ok(arrivals)
+}
 
-    /// Call it before a message to `peer` leaves, because its acknowledgement may never arrive.
-    pub(crate) fn record_peer_transfer(&mut self, peer: SyncTarget) -> Result<()> {
-        self.record_peer_copies(peer, &self.state.unpositioned.clone())
-    }
-
-    /// Records that `peer` has the writes that became pending since `previous_versions` were the last pending ones.
-    pub(crate) fn record_peer_delivery(&mut self, peer: SyncTarget, previous_versions: &VersionVector) -> Result<()> {
-        let delivered = self.state.unpositioned.iter().filter(|last| !previous_versions.contains(*last)).collect();
-        self.record_peer_copies(peer, &delivered)
-    }
-
-    /// Records that `peer` may have the writes that `seen` covers.
-    pub(crate) fn record_peer_copies(&mut self, peer: SyncTarget, seen: &VersionVector) -> Result<()> {
-        let is_pending = |version: Version| self.state.unpositioned.get_sequence(version.actor) > 0;
-        if !seen.iter().any(is_pending) {
-            return Ok(());
-        }
-        let mut copies: PeerCopies = self.read_document(PEER_COPIES_DOCUMENT)?.unwrap_or_default();
-        copies.entry(peer).or_default().extend(seen.iter().filter(|version| version.sequence > 0));
-        copies.values_mut().for_each(|versions| versions.retain(is_pending));
-        copies.retain(|_, versions| !versions.is_empty());
-        self.update_document(PEER_COPIES_DOCUMENT, &copies)
-    }
-
-    pub(in crate::store) fn store_relayed_actors(&mut self) -> Result<()> {
-        if self.relayed_actors.is_empty() {
-            return Ok(());
-        }
-        let mut actors: BTreeMap<ActorId, DeviceId> = self.read_document(RELAYED_ACTORS_DOCUMENT)?.unwrap_or_default();
-        actors.append(&mut self.relayed_actors);
-        actors.retain(|actor, _| self.state.unpositioned.get_sequence(*actor) > 0);
-        self.update_document(RELAYED_ACTORS_DOCUMENT, &actors)
-    }
-
-    /// Returns `arrivals` with each enrolled device in place of [`ANY_PEER`].
-    pub(super) fn resolve_unknown_peers(&mut self, arrivals: &Arrivals) -> Result<Arrivals> {
-        let mut arrivals = arrivals.clone();
-        if let Some(versions) = arrivals.peer_copies.remove(&(ANY_PEER, None)) {
-            for record in membership::list_devices(self)? {
-                arrivals.peer_copies.entry((record.device, None)).or_default().extend(versions.iter());
+/// Asks each of `devices` once for a write at its next sync, which ends the wait for it.
+pub(super) fn request_syncs(
+    transaction: &mut StoreTransaction<'_>,
+    devices: &BTreeSet<DeviceId>,
+    arrivals: &mut Arrivals,
+) -> Result<()> {
+    for &device in devices {
+        for target in list_awaited_stores(transaction, arrivals, device)?.into_iter().chain([(device, None)]) {
+            if find_request_version(transaction, arrivals, target)?.is_none() {
+                arrivals.requests.insert(target, sync_time::request_sync(transaction, target)?);
             }
         }
-        Ok(arrivals)
     }
+    Ok(())
+}
 
-    /// Asks each of `devices` once for a write at its next sync, which ends the wait for it.
-    pub(super) fn request_syncs(&mut self, devices: &BTreeSet<DeviceId>, arrivals: &mut Arrivals) -> Result<()> {
-        for &device in devices {
-            for target in self.list_awaited_stores(arrivals, device)?.into_iter().chain([(device, None)]) {
-                if self.find_request_version(arrivals, target)?.is_none() {
-                    arrivals.requests.insert(target, sync_time::request_sync(self, target)?);
-                }
-            }
+/// Answers the other stores' requests to this device, and to its store `holder`. Returns whether there was one.
+pub(crate) fn answer_sync_requests(transaction: &mut StoreTransaction<'_>, holder: Option<HolderId>) -> Result<bool> {
+    let is_original = holder.map_or(Ok(false), |holder| is_first_holder(transaction, holder))?;
+    let (device, mut has_answered) = (transaction.store.get_principal().device, false);
+    for holder in [holder, is_original.then_some(ORIGINAL_STORE)].into_iter().filter(Option::is_some).chain([None]) {
+        has_answered |= sync_time::answer_sync_request(transaction, (device, holder))?;
+    }
+    Ok(has_answered)
+}
+
+/// Returns the stores of `device` that may have a write which this store lacks, and have yet to answer the repair's
+/// request. A copy of such a store may lack that write. So no answer counts for a store that named no holder, and only
+/// the original store's if the recipients are unknown.
+fn list_awaited_stores(
+    transaction: &mut StoreTransaction<'_>,
+    arrivals: &Arrivals,
+    device: DeviceId,
+) -> Result<Vec<SyncTarget>> {
+    let mut stores = Vec::new();
+    for (&target, copies) in &arrivals.peer_copies {
+        let target @ (peer, holder) = if target.0 == ANY_PEER { (device, Some(ORIGINAL_STORE)) } else { target };
+        if peer != device || read_sequences(transaction, copies.iter())?.contains_all(copies) {
+            continue;
         }
-        Ok(())
+        let is_answered = match find_request_version(transaction, arrivals, target)? {
+            Some(version) if holder.is_some() => sync_time::find_sync_request(transaction, target, version)?.is_none(),
+            _ => false,
+        };
+        stores.extend((!is_answered).then_some(target));
     }
+    Ok(stores)
+}
 
-    /// Answers the other stores' requests to this device, and to its store `holder`. Returns whether there was one.
-    pub(crate) fn answer_sync_requests(&mut self, holder: Option<HolderId>) -> Result<bool> {
-        let is_original = holder.map_or(Ok(false), |holder| self.is_first_holder(holder))?;
-        let (device, mut has_answered) = (self.store.get_principal().device, false);
-        for holder in [holder, is_original.then_some(ORIGINAL_STORE)].into_iter().filter(Option::is_some).chain([None])
+/// Omits a request that was discarded with the repair's download.
+fn find_request_version(
+    transaction: &mut StoreTransaction<'_>,
+    arrivals: &Arrivals,
+    target: SyncTarget,
+) -> Result<Option<Version>> {
+    let Some(&version) = arrivals.requests.get(&target) else { return Ok(None) };
+    Ok((version.sequence <= transaction.get_highest_sequence(version.actor)?).then_some(version))
+}
+
+/// Reports whether a store of `device` has answered the repair's request.
+fn has_followed_request(transaction: &mut StoreTransaction<'_>, arrivals: &Arrivals, device: DeviceId) -> Result<bool> {
+    let Some(version) = find_request_version(transaction, arrivals, (device, None))? else { return Ok(false) };
+    Ok(sync_time::find_sync_request(transaction, (device, None), version)?.is_none())
+}
+
+/// Returns the devices from which no lost write can be expected: this one, the cloud, the removed ones, and those
+/// that have uploaded a write which the damaged store had not seen. That write followed all that the store had from
+/// its device. It may precede what its device had from the store, so a peer must also have followed the request.
+pub(super) fn list_drained_devices(
+    transaction: &mut StoreTransaction<'_>,
+    arrivals: &Arrivals,
+) -> Result<BTreeSet<DeviceId>> {
+    let mut devices = BTreeSet::from([transaction.store.get_principal().device, DeviceId::CLOUD]);
+    devices.extend(membership::list_removed_devices(transaction)?);
+    for &author in &arrivals.unchecked_authors {
+        // A corrupt id never syncs, and cannot be removed.
+        if membership::get_device(transaction, author)?.is_none() {
+            devices.insert(author);
+        }
+    }
+    let mut uploaders = BTreeSet::new();
+    for entry in transaction.state.actors.read_entries(transaction.connection, arrivals.shared_position)? {
+        // The gate writes for an action's submitter also while that is offline.
+        let cloud_actor = entry.actor.get_cloud_actor(entry.device);
+        let is_by_gate = transaction.state.actors.read_sequence(transaction.connection, cloud_actor)? > 0;
+        let last = Version { actor: entry.actor, sequence: entry.sequence };
+        // Any store uploads the copy of a skipped write.
+        if !is_by_gate && !may_be_copy_version(last) && !arrivals.known.contains(last) {
+            uploaders.insert(entry.device);
+        }
+    }
+    for device in uploaders {
+        if (!arrivals.may_have_received(device) || has_followed_request(transaction, arrivals, device)?)
+            && list_awaited_stores(transaction, arrivals, device)?.is_empty()
         {
-            has_answered |= sync_time::answer_sync_request(self, (device, holder))?;
+            devices.insert(device);
         }
-        Ok(has_answered)
     }
-
-    /// Returns the stores of `device` that may have a write which this store lacks, and have yet to answer the repair's
-    /// request. A copy of such a store may lack that write. So no answer counts for a store that named no holder, and only
-    /// the original store's if the recipients are unknown.
-    fn list_awaited_stores(&mut self, arrivals: &Arrivals, device: DeviceId) -> Result<Vec<SyncTarget>> {
-        let mut stores = Vec::new();
-        for (&target, copies) in &arrivals.peer_copies {
-            let target @ (peer, holder) = if target.0 == ANY_PEER { (device, Some(ORIGINAL_STORE)) } else { target };
-            if peer != device || self.read_sequences(copies.iter())?.contains_all(copies) {
-                continue;
-            }
-            let is_answered = match self.find_request_version(arrivals, target)? {
-                Some(version) if holder.is_some() => sync_time::find_sync_request(self, target, version)?.is_none(),
-                _ => false,
-            };
-            stores.extend((!is_answered).then_some(target));
-        }
-        Ok(stores)
-    }
-
-    /// Omits a request that was discarded with the repair's download.
-    fn find_request_version(&mut self, arrivals: &Arrivals, target: SyncTarget) -> Result<Option<Version>> {
-        let Some(&version) = arrivals.requests.get(&target) else { return Ok(None) };
-        Ok((version.sequence <= self.get_highest_sequence(version.actor)?).then_some(version))
-    }
-
-    /// Reports whether a store of `device` has answered the repair's request.
-    fn has_followed_request(&mut self, arrivals: &Arrivals, device: DeviceId) -> Result<bool> {
-        let Some(version) = self.find_request_version(arrivals, (device, None))? else { return Ok(false) };
-        Ok(sync_time::find_sync_request(self, (device, None), version)?.is_none())
-    }
-
-    /// Returns the devices from which no lost write can be expected: this one, the cloud, the removed ones, and those
-    /// that have uploaded a write which the damaged store had not seen. That write followed all that the store had from
-    /// its device. It may precede what its device had from the store, so a peer must also have followed the request.
-    pub(super) fn list_drained_devices(&mut self, arrivals: &Arrivals) -> Result<BTreeSet<DeviceId>> {
-        let mut devices = BTreeSet::from([self.store.get_principal().device, DeviceId::CLOUD]);
-        devices.extend(membership::list_removed_devices(self)?);
-        for &author in &arrivals.unchecked_authors {
-            // A corrupt id never syncs, and cannot be removed.
-            if membership::get_device(self, author)?.is_none() {
-                devices.insert(author);
-            }
-        }
-        let mut uploaders = BTreeSet::new();
-        for entry in self.state.actors.read_entries(self.connection, arrivals.shared_position)? {
-            // The gate writes for an action's submitter also while that is offline.
-            let cloud_actor = entry.actor.get_cloud_actor(entry.device);
-            let is_by_gate = self.state.actors.read_sequence(self.connection, cloud_actor)? > 0;
-            let last = Version { actor: entry.actor, sequence: entry.sequence };
-            // Any store uploads the copy of a skipped write.
-            if !is_by_gate && !may_be_copy_version(last) && !arrivals.known.contains(last) {
-                uploaders.insert(entry.device);
-            }
-        }
-        for device in uploaders {
-            if (!arrivals.may_have_received(device) || self.has_followed_request(arrivals, device)?)
-                && self.list_awaited_stores(arrivals, device)?.is_empty()
-            {
-                devices.insert(device);
-            }
-        }
-        Ok(devices)
-    }
+    Ok(devices)
 }

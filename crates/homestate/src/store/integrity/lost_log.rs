@@ -32,15 +32,19 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::{
     arrivals::Arrivals,
     former_log::{self, FormerLog},
-    replay::scan_transactions,
+    replay::{scan_transactions, visit_independent_writes},
+    reported_rules::{add_value_carriers, read_former_knowledge},
     salvage::Salvage,
+    skipped_writes::add_copies,
 };
 use crate::{
     Result, StoreTransaction, partial_messages,
     store::{
         index::{self, IndexEntry, IndexRow, KeyRange, RowFilter},
         pending,
-        rewind::Rewind,
+        replica::rewrite_index,
+        revocations::read_revocations,
+        rewind::{Rewind, add_rewound_actors, save_rewind, take_rewind},
         state::State,
     },
 };
@@ -331,280 +335,297 @@ impl LostLog {
     }
 }
 
-impl StoreTransaction<'_> {
-    /// Returns the end of what the store's log shares with `log`, unless it has all of that and nothing is `skipped`.
-    pub(super) fn find_fork(
-        &mut self,
-        log: &FormerLog,
-        salvage: &Salvage,
-        skipped: &BTreeSet<Version>,
-    ) -> Result<Option<Position>> {
-        let former_head = salvage.head.unwrap_or(0);
-        let fork = log.epochs.find_fork(&self.get_epochs()?, former_head.min(self.state.head.position));
-        let has_cursor = match (log.cursor, restore::get_restore_id(self)?.cmp(&log.restore_id)) {
-            (Some(cursor), _) => self.contains_cursor(cursor)?,
-            (None, Ordering::Less) => false,
-            (None, Ordering::Greater) if log.epochs != Default::default() => salvage.head <= Some(fork),
-            // The last epochs may be lost with the state, so they show no fork without a restore.
-            (None, _) => salvage.head <= Some(self.state.head.position),
-        };
-        let has_writes =
-            skipped.is_empty() && self.read_sequences(log.positioned.iter())?.contains_all(&log.positioned);
-        // Every log starts with the household's creation.
-        Ok((log.was_reuploading || !has_cursor || !has_writes).then_some(fork.max(1)))
-    }
+/// Returns the end of what the store's log shares with `log`, unless it has all of that and nothing is `skipped`.
+pub(super) fn find_fork(
+    transaction: &mut StoreTransaction<'_>,
+    log: &FormerLog,
+    salvage: &Salvage,
+    skipped: &BTreeSet<Version>,
+) -> Result<Option<Position>> {
+    let former_head = salvage.head.unwrap_or(0);
+    let fork = log.epochs.find_fork(&transaction.get_epochs()?, former_head.min(transaction.state.head.position));
+    let has_cursor = match (log.cursor, restore::get_restore_id(transaction)?.cmp(&log.restore_id)) {
+        (Some(cursor), _) => transaction.contains_cursor(cursor)?,
+        (None, Ordering::Less) => false,
+        (None, Ordering::Greater) if log.epochs != Default::default() => salvage.head <= Some(fork),
+        // The last epochs may be lost with the state, so they show no fork without a restore.
+        (None, _) => salvage.head <= Some(transaction.state.head.position),
+    };
+    let has_writes =
+        skipped.is_empty() && read_sequences(transaction, log.positioned.iter())?.contains_all(&log.positioned);
+    // Every log starts with the household's creation.
+    Ok((log.was_reuploading || !has_cursor || !has_writes).then_some(fork.max(1)))
+}
 
-    /// Returns the highest sequence that the store has of each actor of `versions`.
-    pub(super) fn read_sequences(&mut self, versions: impl Iterator<Item = Version>) -> Result<VersionVector> {
-        versions
-            .map(|Version { actor, .. }| Ok(Version { actor, sequence: self.get_highest_sequence(actor)? }))
-            .collect()
-    }
+/// Returns the highest sequence that the store has of each actor of `versions`.
+pub(super) fn read_sequences(
+    transaction: &mut StoreTransaction<'_>,
+    versions: impl Iterator<Item = Version>,
+) -> Result<VersionVector> {
+    versions
+        .map(|Version { actor, .. }| Ok(Version { actor, sequence: transaction.get_highest_sequence(actor)? }))
+        .collect()
+}
 
-    /// `skipped` are the salvaged writes that the store counts as seen and lacks.
-    pub(super) fn read_lost_log(
-        &mut self,
-        log: &FormerLog,
-        salvage: &Salvage,
-        arrivals: &Arrivals,
-        skipped: &BTreeSet<Version>,
-        fork: Position,
-    ) -> Result<LostLog> {
-        let held = self.read_sequences(log.positioned.iter().chain(salvage.pending.iter()))?;
-        let is_missing = |version| !held.contains(version) || skipped.contains(&version);
-        let mut liveness = Liveness::load(self.connection, log, salvage.head.unwrap_or(Position::MAX), is_missing)?;
-        let mut lost = LostLog {
-            damaged_writes: liveness.list_damaged_writes(&held),
-            has_unknown_damage: !log.has_all_blocks && !log.has_all_records,
-            ..LostLog::default()
-        };
-        let all_skipped = SkippedWrites::load(self)?;
-        lost.has_unlisted_writes = log.may_lack_rewound_writes()
-            && (lost.has_damage() || liveness.has_lost_unsent_write(&salvage.pending, &held));
-        liveness.damaged_keys.extend(lost.damaged_writes.values().cloned());
-        // The log counts a write that another damaged store has skipped as seen, and lacks it too.
-        for (key, row) in &liveness.rows {
-            for version in
-                row.entries.iter().map(|entry| entry.version).filter(|version| all_skipped.contains(*version))
-            {
-                if !liveness.is_intact(version) && self.get_highest_sequence(get_copy_version(version).actor)? == 0 {
-                    liveness.damaged_keys.insert(key.clone());
-                }
-            }
-        }
-        let (listed_keys, mut unlisted_writes) = (liveness.damaged_keys.clone(), FxHashMap::default());
-        // The index omits a lost write that a pending one supersedes, and the latter may follow only after the reupload.
-        for (&version, key) in liveness.shadowed_versions.iter().filter(|_| lost.has_unlisted_writes) {
-            let is_missing = !held.contains(version) || all_skipped.contains(version);
-            if is_missing && !liveness.is_intact(version) && !liveness.superseded_versions.contains_key(&version) {
+/// `skipped` are the salvaged writes that the store counts as seen and lacks.
+pub(super) fn read_lost_log(
+    transaction: &mut StoreTransaction<'_>,
+    log: &FormerLog,
+    salvage: &Salvage,
+    arrivals: &Arrivals,
+    skipped: &BTreeSet<Version>,
+    fork: Position,
+) -> Result<LostLog> {
+    let held = read_sequences(transaction, log.positioned.iter().chain(salvage.pending.iter()))?;
+    let is_missing = |version| !held.contains(version) || skipped.contains(&version);
+    let mut liveness = Liveness::load(transaction.connection, log, salvage.head.unwrap_or(Position::MAX), is_missing)?;
+    let mut lost = LostLog {
+        damaged_writes: liveness.list_damaged_writes(&held),
+        has_unknown_damage: !log.has_all_blocks && !log.has_all_records,
+        ..LostLog::default()
+    };
+    let all_skipped = SkippedWrites::load(transaction)?;
+    lost.has_unlisted_writes =
+        log.may_lack_rewound_writes() && (lost.has_damage() || liveness.has_lost_unsent_write(&salvage.pending, &held));
+    liveness.damaged_keys.extend(lost.damaged_writes.values().cloned());
+    // The log counts a write that another damaged store has skipped as seen, and lacks it too.
+    for (key, row) in &liveness.rows {
+        for version in row.entries.iter().map(|entry| entry.version).filter(|version| all_skipped.contains(*version)) {
+            if !liveness.is_intact(version) && transaction.get_highest_sequence(get_copy_version(version).actor)? == 0 {
                 liveness.damaged_keys.insert(key.clone());
-                unlisted_writes.insert(version, key.clone());
             }
         }
-        lost.damaged_writes
-            .retain(|version, _| !salvage.pending.contains(*version) || log.positioned.contains(*version));
-        let mut uploaded_keys = BTreeSet::new();
-        for (position, version, key) in &liveness.missing_writes {
-            if !liveness.is_superseded(key, *version, None) {
-                lost.intact_writes.insert((*position, *version));
-                lost.copied_writes.extend(skipped.get(version));
-                uploaded_keys.insert(key.as_str());
-            }
-        }
-        for (key, row) in liveness.rows.iter().filter(|(key, _)| log.has_all_blocks && !is_system_key(key)) {
-            let is_lost_put = |entry: &&IndexEntry| {
-                entry.value_bytes.is_some() && entry.get_position().is_none_or(|position| position > fork)
-            };
-            for version in row.entries.iter().filter(is_lost_put).map(|entry| entry.version) {
-                let is_older = |live: &IndexEntry| live.version != version && log.positioned.contains(live.version);
-                if held.contains(version)
-                    && !liveness.overwritten_versions.contains(&version)
-                    && self.read_index_row(key)?.entries.iter().all(is_older)
-                {
-                    lost.passed_writes.insert(version, key.clone());
-                }
-            }
-            let versions = row.entries.iter().map(|entry| entry.version);
-            lost.passed_writes.extend(
-                versions.filter(|version| all_skipped.contains(*version)).map(|version| (version, key.clone())),
-            );
-        }
-        if !uploaded_keys.contains(PURGE_HORIZON_KEY)
-            && (lost.has_unknown_damage || lost.damaged_writes.values().any(|key| key == PURGE_HORIZON_KEY))
-        {
-            let horizon: Option<Position> = self.read_document(former_log::PURGE_HORIZON_DOCUMENT)?;
-            lost.purge_horizon = horizon.filter(|horizon| *horizon > fork.min(self.state.purge_horizon));
-        }
-        lost.may_lack_marker = lost.has_damage() && self.may_have_rule_for(&uploaded_keys)?;
-        let sequences = lost.find_sequences(&liveness);
-        lost.set_sequences(&liveness, &sequences, &self.read_sequences(sequences.iter())?);
-        lost.sequences.extend(lost.copied_writes.iter().copied().map(get_copy_version));
-        let (mut unsent_keys, mut overwritten_versions) = (BTreeSet::new(), Vec::new());
-        self.visit_independent_writes(salvage, arrivals, &lost.sequences, |header| {
-            lost.has_lost_reads |= header.read_position > fork && !is_system_key(header.key);
-            overwritten_versions.extend(header.supersedes);
-            unsent_keys.insert(header.key.to_owned());
-        })?;
-        lost.has_lost_reads &= log.is_forked(salvage, fork);
-        if lost.has_lost_reads || (log.may_lack_rewound_writes() && lost.needs_reupload() && !lost.has_only_copies()) {
-            overwritten_versions.iter().for_each(|version| _ = unlisted_writes.remove(version));
-        } else {
-            unsent_keys.clear();
-        }
-        liveness.damaged_keys = listed_keys.into_iter().chain(unlisted_writes.into_values()).collect();
-        self.flush_index()?;
-        let mut changed_rows = BTreeMap::new();
-        index::scan_rows(self.connection, &KeyRange::for_all_keys(), RowFilter::All, |key, mut row, _| {
-            row.entries = row.iter_visible(self.state.head.position).copied().collect();
-            lost.compare_item(&liveness, key, &row, fork, uploaded_keys.contains(key), unsent_keys.contains(key));
-            if !is_system_key(key) && row.entries.iter().any(|live| !log.positioned.contains(live.version)) {
-                changed_rows.insert(key.to_owned(), row);
-            }
-            ControlFlow::Continue(())
-        })?;
-        lost.replaced_puts = liveness.list_live_puts(self.connection, |key, version| {
-            held.contains(version)
-                && changed_rows.get(key).is_some_and(|row| row.entries.iter().all(|live| live.version != version))
-        })?;
-        visit_positioned_writes(self.connection, log, |_, header, _| {
-            lost.replaced_predecessors
-                .extend(header.supersedes.iter().filter(|_| changed_rows.contains_key(header.key)));
-            Ok(())
-        })?;
-        let shadowed = liveness.shadowed_versions.iter().filter(|(_, key)| changed_rows.contains_key(*key));
-        let overwritten =
-            shadowed.map(|(version, _)| version).filter(|version| liveness.overwritten_versions.contains(version));
-        lost.replaced_predecessors.extend(overwritten);
-        Ok(lost)
     }
-
-    /// Reports whether a policy or a removal may forbid a write of `uploaded_keys`.
-    fn may_have_rule_for(&mut self, uploaded_keys: &BTreeSet<&str>) -> Result<bool> {
-        let policy = contract::get_policy(self)?;
-        Ok(uploaded_keys.iter().any(|key| *key == POLICY_KEY || policy.may_forbid_write(key))
-            || !membership::list_removed_devices(self)?.is_empty()
-            || self.read_revocations()?.is_some_and(|revocations| !revocations.removed_devices.is_empty()))
-    }
-
-    /// Returns the devices that may have a damaged write of `lost`: its author, and those that have yet to report.
-    pub(super) fn list_possible_holders(&mut self, log: &FormerLog, lost: &LostLog) -> Result<BTreeSet<DeviceId>> {
-        if !lost.has_damage() {
-            return Ok(BTreeSet::new());
+    let (listed_keys, mut unlisted_writes) = (liveness.damaged_keys.clone(), FxHashMap::default());
+    // The index omits a lost write that a pending one supersedes, and the latter may follow only after the reupload.
+    for (&version, key) in liveness.shadowed_versions.iter().filter(|_| lost.has_unlisted_writes) {
+        let is_missing = !held.contains(version) || all_skipped.contains(version);
+        if is_missing && !liveness.is_intact(version) && !liveness.superseded_versions.contains_key(&version) {
+            liveness.damaged_keys.insert(key.clone());
+            unlisted_writes.insert(version, key.clone());
         }
-        let is_restore_known = log.was_reuploading || restore::get_restore_id(self)? > log.restore_id;
-        let unreported = match restore::get_awaited_devices(self)? {
-            // The hold after a rollback of the replicas' disks begins only when an intact store connects.
-            None if !is_restore_known => membership::list_devices(self)?.iter().map(|record| record.device).collect(),
-            awaited => awaited.unwrap_or_default(),
+    }
+    lost.damaged_writes.retain(|version, _| !salvage.pending.contains(*version) || log.positioned.contains(*version));
+    let mut uploaded_keys = BTreeSet::new();
+    for (position, version, key) in &liveness.missing_writes {
+        if !liveness.is_superseded(key, *version, None) {
+            lost.intact_writes.insert((*position, *version));
+            lost.copied_writes.extend(skipped.get(version));
+            uploaded_keys.insert(key.as_str());
+        }
+    }
+    for (key, row) in liveness.rows.iter().filter(|(key, _)| log.has_all_blocks && !is_system_key(key)) {
+        let is_lost_put = |entry: &&IndexEntry| {
+            entry.value_bytes.is_some() && entry.get_position().is_none_or(|position| position > fork)
         };
-        let authors = lost.damaged_writes.keys().filter_map(|version| log.devices.get(&version.actor).copied());
-        Ok(authors.chain(unreported).collect())
-    }
-
-    /// See [`FormerLog::uncertain_sequences`].
-    pub(in crate::store) fn read_uncertain_sequences(&self) -> Result<BTreeMap<ActorId, Bytes>> {
-        Ok(self.read_document::<FormerLog>(former_log::DOCUMENT_NAME)?.unwrap_or_default().uncertain_sequences)
-    }
-
-    /// Returns what the reupload states of the `rewound` writes: that the lost log has flagged them for its purged deletes.
-    /// A repair also rewinds the writes that it has downloaded from the restored log, which may hide such a delete.
-    pub(in crate::store) fn select_lost_positions(&self, rewound: VersionVector) -> Result<VersionVector> {
-        if self.read_document(former_log::PURGE_HORIZON_DOCUMENT)? <= Some(self.state.head.position) {
-            return Ok(rewound);
+        for version in row.entries.iter().filter(is_lost_put).map(|entry| entry.version) {
+            let is_older = |live: &IndexEntry| live.version != version && log.positioned.contains(live.version);
+            if held.contains(version)
+                && !liveness.overwritten_versions.contains(&version)
+                && transaction.read_index_row(key)?.entries.iter().all(is_older)
+            {
+                lost.passed_writes.insert(version, key.clone());
+            }
         }
-        let log: FormerLog = self.read_document(former_log::DOCUMENT_NAME)?.unwrap_or_default();
-        let limit_sequence = |last: Version| match may_be_copy_version(last) {
-            true => last,
-            false => Version { sequence: last.sequence.min(log.positioned.get_sequence(last.actor)), ..last },
-        };
-        Ok(rewound.iter().map(limit_sequence).collect())
+        let versions = row.entries.iter().map(|entry| entry.version);
+        lost.passed_writes
+            .extend(versions.filter(|version| all_skipped.contains(*version)).map(|version| (version, key.clone())));
     }
-
-    /// Empties what the repair has downloaded. The cloud omits the writes that a reupload's sequences cover.
-    pub(super) fn discard_download(&mut self) -> Result<()> {
-        self.flush_index()?;
-        for table in ["records", "pending", "actors", "epochs", "base_blocks", "recent_blocks", "conflict_keys"] {
-            self.connection.execute(&format!("DELETE FROM {table}"), [])?;
+    if !uploaded_keys.contains(PURGE_HORIZON_KEY)
+        && (lost.has_unknown_damage || lost.damaged_writes.values().any(|key| key == PURGE_HORIZON_KEY))
+    {
+        let horizon: Option<Position> = transaction.read_document(former_log::PURGE_HORIZON_DOCUMENT)?;
+        lost.purge_horizon = horizon.filter(|horizon| *horizon > fork.min(transaction.state.purge_horizon));
+    }
+    lost.may_lack_marker = lost.has_damage() && may_have_rule_for(transaction, &uploaded_keys)?;
+    let sequences = lost.find_sequences(&liveness);
+    lost.set_sequences(&liveness, &sequences, &read_sequences(transaction, sequences.iter())?);
+    lost.sequences.extend(lost.copied_writes.iter().copied().map(get_copy_version));
+    let (mut unsent_keys, mut overwritten_versions) = (BTreeSet::new(), Vec::new());
+    visit_independent_writes(transaction, salvage, arrivals, &lost.sequences, |header| {
+        lost.has_lost_reads |= header.read_position > fork && !is_system_key(header.key);
+        overwritten_versions.extend(header.supersedes);
+        unsent_keys.insert(header.key.to_owned());
+    })?;
+    lost.has_lost_reads &= log.is_forked(salvage, fork);
+    if lost.has_lost_reads || (log.may_lack_rewound_writes() && lost.needs_reupload() && !lost.has_only_copies()) {
+        overwritten_versions.iter().for_each(|version| _ = unlisted_writes.remove(version));
+    } else {
+        unsent_keys.clear();
+    }
+    liveness.damaged_keys = listed_keys.into_iter().chain(unlisted_writes.into_values()).collect();
+    transaction.flush_index()?;
+    let mut changed_rows = BTreeMap::new();
+    index::scan_rows(transaction.connection, &KeyRange::for_all_keys(), RowFilter::All, |key, mut row, _| {
+        row.entries = row.iter_visible(transaction.state.head.position).copied().collect();
+        lost.compare_item(&liveness, key, &row, fork, uploaded_keys.contains(key), unsent_keys.contains(key));
+        if !is_system_key(key) && row.entries.iter().any(|live| !log.positioned.contains(live.version)) {
+            changed_rows.insert(key.to_owned(), row);
         }
-        self.item_cache.clear();
-        self.state = State { is_repairing: true, commit_count: self.state.commit_count, ..State::default() };
-        self.last_local_version = None;
+        ControlFlow::Continue(())
+    })?;
+    lost.replaced_puts = liveness.list_live_puts(transaction.connection, |key, version| {
+        held.contains(version)
+            && changed_rows.get(key).is_some_and(|row| row.entries.iter().all(|live| live.version != version))
+    })?;
+    visit_positioned_writes(transaction.connection, log, |_, header, _| {
+        lost.replaced_predecessors.extend(header.supersedes.iter().filter(|_| changed_rows.contains_key(header.key)));
         Ok(())
-    }
+    })?;
+    let shadowed = liveness.shadowed_versions.iter().filter(|(_, key)| changed_rows.contains_key(*key));
+    let overwritten =
+        shadowed.map(|(version, _)| version).filter(|version| liveness.overwritten_versions.contains(version));
+    lost.replaced_predecessors.extend(overwritten);
+    Ok(lost)
+}
 
-    /// Makes the copies of `lost` pending, after which it needs no reupload.
-    pub(super) fn add_lost_copies(&mut self, log: &FormerLog, lost: &mut LostLog) -> Result<()> {
-        let mut rows = Vec::new();
-        visit_positioned_writes(self.connection, log, |_, header, value| {
-            if lost.copied_writes.remove(&header.version) {
-                rows.push(pending::PendingRow::from_write(header, value)?);
-            }
-            Ok(())
-        })?;
-        (lost.intact_writes, lost.sequences) = Default::default();
-        self.add_copies(&rows)
-    }
+/// Reports whether a policy or a removal may forbid a write of `uploaded_keys`.
+fn may_have_rule_for(transaction: &mut StoreTransaction<'_>, uploaded_keys: &BTreeSet<&str>) -> Result<bool> {
+    let policy = contract::get_policy(transaction)?;
+    Ok(uploaded_keys.iter().any(|key| *key == POLICY_KEY || policy.may_forbid_write(key))
+        || !membership::list_removed_devices(transaction)?.is_empty()
+        || read_revocations(transaction)?.is_some_and(|revocations| !revocations.removed_devices.is_empty()))
+}
 
-    /// Returns what a rewind of the intact store would have recorded. Its watches have yet to be compared with the download.
-    pub(super) fn build_former_rewind(&mut self, log: &FormerLog, fork: Position) -> Result<Rewind> {
-        if let Some(earlier) = self.take_rewind()? {
-            return Ok(Rewind { fork: earlier.fork.min(fork), ..earlier });
+/// Returns the devices that may have a damaged write of `lost`: its author, and those that have yet to report.
+pub(super) fn list_possible_holders(
+    transaction: &mut StoreTransaction<'_>,
+    log: &FormerLog,
+    lost: &LostLog,
+) -> Result<BTreeSet<DeviceId>> {
+    if !lost.has_damage() {
+        return Ok(BTreeSet::new());
+    }
+    let is_restore_known = log.was_reuploading || restore::get_restore_id(transaction)? > log.restore_id;
+    let unreported = match restore::get_awaited_devices(transaction)? {
+        // The hold after a rollback of the replicas' disks begins only when an intact store connects.
+        None if !is_restore_known => {
+            membership::list_devices(transaction)?.iter().map(|record| record.device).collect()
         }
-        Ok(Rewind { fork, versions: log.positioned.clone() })
-    }
+        awaited => awaited.unwrap_or_default(),
+    };
+    let authors = lost.damaged_writes.keys().filter_map(|version| log.devices.get(&version.actor).copied());
+    Ok(authors.chain(unreported).collect())
+}
 
-    /// Rewinds the store to `fork`, and adds `lost` to what it uploads again.
-    pub(super) fn start_reupload(
-        &mut self,
-        log: &FormerLog,
-        salvage: &Salvage,
-        lost: &LostLog,
-        fork: Position,
-    ) -> Result<()> {
-        let knowledge = self.read_former_knowledge(log, salvage, lost, fork)?;
-        let has_purged_since_fork = self.state.purge_horizon > fork;
-        self.rewrite_index(|row| row.entries.retain(|entry| !lost.superseded_versions.contains(&entry.version)))?;
-        let rewind = self.build_former_rewind(log, fork)?;
-        self.rewind(fork)?;
-        self.save_rewind(&Rewind { fork: rewind.fork.min(self.state.head.position), ..rewind })?;
-        // That of an earlier reupload from the same fork would pass for this one's.
-        partial_messages::discard_own_manifest(self)?;
-        // A reupload takes effect as a whole, so a transaction may end where its next write is missing.
-        let (mut placements, mut writes) = (FxHashMap::default(), lost.intact_writes.iter().peekable());
-        let mut id = pending::get_last_id(self.connection)?;
-        while let Some(&(position, version)) = writes.next() {
-            id += 1;
-            placements.insert(version, (id, writes.peek().is_none_or(|(next, _)| *next != position + 1)));
+/// See [`FormerLog::uncertain_sequences`].
+pub(in crate::store) fn read_uncertain_sequences(
+    transaction: &StoreTransaction<'_>,
+) -> Result<BTreeMap<ActorId, Bytes>> {
+    Ok(transaction.read_document::<FormerLog>(former_log::DOCUMENT_NAME)?.unwrap_or_default().uncertain_sequences)
+}
+
+/// Returns what the reupload states of the `rewound` writes: that the lost log has flagged them for its purged deletes.
+/// A repair also rewinds the writes that it has downloaded from the restored log, which may hide such a delete.
+pub(in crate::store) fn select_lost_positions(
+    transaction: &StoreTransaction<'_>,
+    rewound: VersionVector,
+) -> Result<VersionVector> {
+    if transaction.read_document(former_log::PURGE_HORIZON_DOCUMENT)? <= Some(transaction.state.head.position) {
+        return Ok(rewound);
+    }
+    let log: FormerLog = transaction.read_document(former_log::DOCUMENT_NAME)?.unwrap_or_default();
+    let limit_sequence = |last: Version| match may_be_copy_version(last) {
+        true => last,
+        false => Version { sequence: last.sequence.min(log.positioned.get_sequence(last.actor)), ..last },
+    };
+    Ok(rewound.iter().map(limit_sequence).collect())
+}
+
+/// Empties what the repair has downloaded. The cloud omits the writes that a reupload's sequences cover.
+pub(super) fn discard_download(transaction: &mut StoreTransaction<'_>) -> Result<()> {
+    transaction.flush_index()?;
+    for table in ["records", "pending", "actors", "epochs", "base_blocks", "recent_blocks", "conflict_keys"] {
+        transaction.connection.execute(&format!("DELETE FROM {table}"), [])?;
+    }
+    transaction.item_cache.clear();
+    transaction.state = State { is_repairing: true, commit_count: transaction.state.commit_count, ..State::default() };
+    transaction.last_local_version = None;
+    Ok(())
+}
+
+/// Makes the copies of `lost` pending, after which it needs no reupload.
+pub(super) fn add_lost_copies(
+    transaction: &mut StoreTransaction<'_>,
+    log: &FormerLog,
+    lost: &mut LostLog,
+) -> Result<()> {
+    let mut rows = Vec::new();
+    visit_positioned_writes(transaction.connection, log, |_, header, value| {
+        if lost.copied_writes.remove(&header.version) {
+            rows.push(pending::PendingRow::from_write(header, value)?);
         }
-        visit_positioned_writes(self.connection, log, |_, header, value| {
-            let Some((id, precedes_gap)) = placements.remove(&header.version) else { return Ok(()) };
-            let mut header =
-                WriteHeader { ends_transaction: header.ends_transaction || precedes_gap, ..header.clone() };
-            if lost.copied_writes.contains(&header.version) {
-                header.version = get_copy_version(header.version);
-            }
-            // A further restore may lose that purge, which the reupload then brings back together with this put.
-            if has_purged_since_fork && header.operation == Operation::Put {
-                header.read_position = Reuploads::FOREIGN_READ_POSITION;
-            }
-            self.insert_pending_write(Some(id), &header, value).map(drop)
-        })?;
-        let position = self.state.head.position;
-        self.add_rewound_actors(lost.sequences.iter().map(|Version { actor, sequence }| ActorEntry {
+        Ok(())
+    })?;
+    (lost.intact_writes, lost.sequences) = Default::default();
+    add_copies(transaction, &rows)
+}
+
+/// Returns what a rewind of the intact store would have recorded. Its watches have yet to be compared with the download.
+pub(super) fn build_former_rewind(
+    transaction: &mut StoreTransaction<'_>,
+    log: &FormerLog,
+    fork: Position,
+) -> Result<Rewind> {
+    if let Some(earlier) = take_rewind(transaction)? {
+        return Ok(Rewind { fork: earlier.fork.min(fork), ..earlier });
+    }
+    Ok(Rewind { fork, versions: log.positioned.clone() })
+}
+
+/// Rewinds the store to `fork`, and adds `lost` to what it uploads again.
+pub(super) fn start_reupload(
+    transaction: &mut StoreTransaction<'_>,
+    log: &FormerLog,
+    salvage: &Salvage,
+    lost: &LostLog,
+    fork: Position,
+) -> Result<()> {
+    let knowledge = read_former_knowledge(transaction, log, salvage, lost, fork)?;
+    let has_purged_since_fork = transaction.state.purge_horizon > fork;
+    rewrite_index(transaction, |row| row.entries.retain(|entry| !lost.superseded_versions.contains(&entry.version)))?;
+    let rewind = build_former_rewind(transaction, log, fork)?;
+    transaction.rewind(fork)?;
+    save_rewind(transaction, &Rewind { fork: rewind.fork.min(transaction.state.head.position), ..rewind })?;
+    // That of an earlier reupload from the same fork would pass for this one's.
+    partial_messages::discard_own_manifest(transaction)?;
+    // A reupload takes effect as a whole, so a transaction may end where its next write is missing.
+    let (mut placements, mut writes) = (FxHashMap::default(), lost.intact_writes.iter().peekable());
+    let mut id = pending::get_last_id(transaction.connection)?;
+    while let Some(&(position, version)) = writes.next() {
+        id += 1;
+        placements.insert(version, (id, writes.peek().is_none_or(|(next, _)| *next != position + 1)));
+    }
+    visit_positioned_writes(transaction.connection, log, |_, header, value| {
+        let Some((id, precedes_gap)) = placements.remove(&header.version) else { return Ok(()) };
+        let mut header = WriteHeader { ends_transaction: header.ends_transaction || precedes_gap, ..header.clone() };
+        if lost.copied_writes.contains(&header.version) {
+            header.version = get_copy_version(header.version);
+        }
+        // A further restore may lose that purge, which the reupload then brings back together with this put.
+        if has_purged_since_fork && header.operation == Operation::Put {
+            header.read_position = Reuploads::FOREIGN_READ_POSITION;
+        }
+        transaction.insert_pending_write(Some(id), &header, value).map(drop)
+    })?;
+    let position = transaction.state.head.position;
+    add_rewound_actors(
+        transaction,
+        lost.sequences.iter().map(|Version { actor, sequence }| ActorEntry {
             actor,
             device: log.devices.get(&actor).copied().unwrap_or(DeviceId::CLOUD),
             sequence,
             position,
-        }))?;
-        self.add_value_carriers(log, lost)?;
-        knowledge.save(self)?;
-        // The authority flags the puts that may hide a purged delete only if the reupload has this item.
-        if let Some(horizon) = lost.purge_horizon.map(|horizon| horizon.max(self.state.purge_horizon)) {
-            system::write_value(self, PURGE_HORIZON_KEY, &horizon)?;
-        }
-        if lost.may_lack_marker {
-            system::write_value(self, DAMAGED_REPORT_KEY, &true)?;
-        }
-        Ok(lost.skipped_writes.save(self)?)
+        }),
+    )?;
+    add_value_carriers(transaction, log, lost)?;
+    knowledge.save(transaction)?;
+    // The authority flags the puts that may hide a purged delete only if the reupload has this item.
+    if let Some(horizon) = lost.purge_horizon.map(|horizon| horizon.max(transaction.state.purge_horizon)) {
+        system::write_value(transaction, PURGE_HORIZON_KEY, &horizon)?;
     }
+    if lost.may_lack_marker {
+        system::write_value(transaction, DAMAGED_REPORT_KEY, &true)?;
+    }
+    Ok(lost.skipped_writes.save(transaction)?)
 }

@@ -13,23 +13,23 @@
 //! cloud has its [`lost_log`] back, and [`replay`] has put the pending writes back.
 
 mod accepted_loss;
-mod arrivals;
+pub(crate) mod arrivals;
 mod cells;
-mod completion;
+pub(crate) mod completion;
 mod former_log;
 mod image;
-mod lost_log;
+pub(crate) mod lost_log;
 mod monitor;
 pub(super) mod page;
 mod page_table;
 mod read_errors;
 mod recovery;
-mod repair;
+pub(crate) mod repair;
 mod replay;
 mod reported_rules;
-mod salvage;
-mod salvaged_items;
-mod skipped_writes;
+pub(crate) mod salvage;
+pub(crate) mod salvaged_items;
+pub(crate) mod skipped_writes;
 pub(super) mod spare;
 mod split_transactions;
 pub(super) mod vfs;

@@ -13,7 +13,7 @@ use rusqlite::Connection;
 
 use super::{
     ConfirmedWrites,
-    completion::{self, LOSSES_DOCUMENT, RepairProgress},
+    completion::{self, LOSSES_DOCUMENT, RepairProgress, advance_repair, read_losses},
     former_log,
     image::{Image, PageSource, get_page_offset},
     page::{self, Condition},
@@ -137,7 +137,7 @@ impl Store {
 
     /// Returns what the last repair could not bring back.
     pub fn get_losses(&self) -> Result<Losses> {
-        self.read(|transaction| transaction.read_losses())
+        self.read(|transaction| read_losses(transaction))
     }
 
     /// Reports whether the store was rebuilt, and shows nothing until a sync has fetched its log again.
@@ -236,7 +236,7 @@ impl Store {
                 return Ok((RepairProgress::Waiting, false));
             }
             transaction.is_in_session = true;
-            let progress = transaction.advance_repair(is_cloud_session)?;
+            let progress = advance_repair(transaction, is_cloud_session)?;
             if let RepairProgress::Reuploading = progress {
                 // It ends the other sessions.
                 self.rebuild_count.fetch_add(1, SeqCst);
@@ -261,13 +261,11 @@ impl Store {
     }
 }
 
-impl StoreTransaction<'_> {
-    /// Lets a session that began at `rebuild_count` read items during a repair, or ends it if the store was rebuilt since.
-    pub(crate) fn enter_session(&mut self, rebuild_count: u64) -> Result<()> {
-        self.is_in_session = true;
-        match self.store.get_rebuild_count() == rebuild_count {
-            true => Ok(()),
-            false => Err(Error::Damaged("it was rebuilt during this session".to_owned())),
-        }
+/// Lets a session that began at `rebuild_count` read items during a repair, or ends it if the store was rebuilt since.
+pub(crate) fn enter_session(transaction: &mut StoreTransaction<'_>, rebuild_count: u64) -> Result<()> {
+    transaction.is_in_session = true;
+    match transaction.store.get_rebuild_count() == rebuild_count {
+        true => Ok(()),
+        false => Err(Error::Damaged("it was rebuilt during this session".to_owned())),
     }
 }

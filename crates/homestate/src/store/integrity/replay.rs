@@ -23,11 +23,13 @@ use homestate_core::{
 use rusqlite::Connection;
 
 use super::{
-    arrivals::{Arrivals, Gap},
+    arrivals::{Arrivals, Gap, list_drained_devices, resolve_unknown_peers},
+    lost_log::read_sequences,
     salvage::Salvage,
 };
 use crate::{
     Result, StoreTransaction,
+    action::{entry::extend_action_bases, report::has_undecided_action_writes},
     store::pending::{self, PendingRow},
 };
 
@@ -139,203 +141,218 @@ impl Replay {
     }
 }
 
-impl StoreTransaction<'_> {
-    pub(super) fn plan_replay(&mut self, salvage: &Salvage, arrivals: &Arrivals) -> Result<Replay> {
-        self.plan_replay_after(salvage, arrivals, &VersionVector::default())
-    }
+pub(super) fn plan_replay(
+    transaction: &mut StoreTransaction<'_>,
+    salvage: &Salvage,
+    arrivals: &Arrivals,
+) -> Result<Replay> {
+    plan_replay_after(transaction, salvage, arrivals, &VersionVector::default())
+}
 
-    /// Calls `visit` with each write that [`Self::replay_independent_writes`] puts back once the store has seen `added`.
-    pub(super) fn visit_independent_writes(
-        &mut self,
-        salvage: &Salvage,
-        arrivals: &Arrivals,
-        added: &VersionVector,
-        mut visit: impl FnMut(WriteHeader<'_>),
-    ) -> Result<()> {
-        let replay = self.plan_replay_after(salvage, arrivals, added)?;
-        scan_transactions(self.connection, |rows, _| {
-            for row in rows.iter().filter(|_| replay.dispositions.get(&rows[0].id) == Some(&Disposition::Independent)) {
-                if !added.contains(row.version) && !self.has_write(row.version)? {
-                    visit(row.decode_header()?);
-                }
-            }
-            Ok(())
-        })
-    }
-
-    fn plan_replay_after(&mut self, salvage: &Salvage, arrivals: &Arrivals, added: &VersionVector) -> Result<Replay> {
-        let (connection, device) = (self.connection, self.store.get_principal().device);
-        let mut versions = salvage.pending.clone();
-        pending::scan_salvaged(connection, |row| {
-            versions.extend(row.decode_header()?.supersedes.into_iter().chain([row.version]));
-            Ok(())
-        })?;
-        let (mut held, drained) = (self.read_sequences(versions.iter())?, self.list_drained_devices(arrivals)?);
-        held.extend(added.iter());
-        let enrolled = membership::list_devices(self)?.into_iter().map(|record| record.device);
-        let undrained = Vec::from_iter(enrolled.filter(|device| !drained.contains(device)));
-        let mut replay = Replay::plan(
-            connection,
-            device,
-            salvage,
-            &self.resolve_unknown_peers(arrivals)?,
-            held,
-            &undrained,
-            |author| drained.contains(&author),
-        )?;
-        replay.has_action = self.state.is_repairing && self.has_undecided_action_writes()?;
-        if replay.has_action {
-            replay.awaited_devices.append(&mut replay.last_write_holders);
-        }
-        Ok(replay)
-    }
-
-    /// Puts back the writes that wait for nothing, and keeps every salvaged row.
-    pub(super) fn replay_independent_writes(&mut self, replay: &Replay) -> Result<()> {
-        scan_transactions(self.connection, |rows, _| match replay.dispositions.get(&rows[0].id) {
-            Some(Disposition::Independent) => self.add_salvaged_writes(rows, replay.fork),
-            _ => Ok(()),
-        })
-    }
-
-    /// Puts the writes back, and keeps only the salvaged rows of deferred ones. Returns whether there are none.
-    pub(super) fn replay_writes(&mut self, replay: &Replay) -> Result<bool> {
-        let (connection, mut new_versions) = (self.connection, BTreeMap::new());
-        let rewritten_keys = self.list_keys_rewritten_by_author(replay)?;
-        scan_transactions(connection, |rows, _| {
-            match replay.dispositions.get(&rows[0].id) {
-                Some(Disposition::Independent | Disposition::KeepsVersions) => {
-                    self.add_salvaged_writes(rows, replay.fork)?
-                }
-                Some(Disposition::TakesNewVersions) => {
-                    self.rewrite_salvaged_writes(rows, replay.fork, &mut new_versions)?
-                }
-                Some(Disposition::Copied) => {
-                    self.copy_salvaged_writes(rows, replay.fork, &rewritten_keys, &mut new_versions)?
-                }
-                Some(Disposition::Deferred) if replay.fork.is_none() => return Ok(()),
-                Some(Disposition::Deferred) => {
-                    return rows.iter().try_for_each(|row| {
-                        row.replace_salvaged_header(connection, &decode_salvaged_header(row, replay.fork)?)
-                    });
-                }
-                None => {}
-            }
-            rows.iter().try_for_each(|row| row.delete_salvaged(connection))
-        })?;
-        if !new_versions.is_empty() {
-            self.extend_action_bases(&new_versions)?;
-        }
-        Ok(replay.dispositions.values().all(|disposition| *disposition != Disposition::Deferred))
-    }
-
-    fn has_write(&mut self, version: Version) -> Result<bool> {
-        Ok(version.sequence <= self.get_highest_sequence(version.actor)?)
-    }
-
-    fn add_salvaged_writes(&mut self, rows: &[PendingRow<'_>], fork: Option<Position>) -> Result<()> {
-        let mut last_id = None;
-        for row in rows {
-            if !self.has_write(row.version)? {
-                last_id = Some(self.add_pending_write(&decode_salvaged_header(row, fork)?, &row.value)?);
+/// Calls `visit` with each write that [`replay_independent_writes`] puts back once the store has seen `added`.
+pub(super) fn visit_independent_writes(
+    transaction: &mut StoreTransaction<'_>,
+    salvage: &Salvage,
+    arrivals: &Arrivals,
+    added: &VersionVector,
+    mut visit: impl FnMut(WriteHeader<'_>),
+) -> Result<()> {
+    let replay = plan_replay_after(transaction, salvage, arrivals, added)?;
+    scan_transactions(transaction.connection, |rows, _| {
+        for row in rows.iter().filter(|_| replay.dispositions.get(&rows[0].id) == Some(&Disposition::Independent)) {
+            if !added.contains(row.version) && !has_write(transaction, row.version)? {
+                visit(row.decode_header()?);
             }
         }
-        last_id.map_or(Ok(()), |id| pending::end_transaction(self.connection, id))
-    }
+        Ok(())
+    })
+}
 
-    /// `new_versions` maps the versions of the writes that were rewritten so far.
-    fn rewrite_salvaged_writes(
-        &mut self,
-        rows: &[PendingRow<'_>],
-        fork: Option<Position>,
-        new_versions: &mut BTreeMap<Version, Version>,
-    ) -> Result<()> {
-        for row in rows {
-            let header = decode_salvaged_header(row, fork)?;
-            if header.operation == Operation::Retire || self.has_write(row.version)? {
-                continue;
+fn plan_replay_after(
+    transaction: &mut StoreTransaction<'_>,
+    salvage: &Salvage,
+    arrivals: &Arrivals,
+    added: &VersionVector,
+) -> Result<Replay> {
+    let (connection, device) = (transaction.connection, transaction.store.get_principal().device);
+    let mut versions = salvage.pending.clone();
+    pending::scan_salvaged(connection, |row| {
+        versions.extend(row.decode_header()?.supersedes.into_iter().chain([row.version]));
+        Ok(())
+    })?;
+    let (mut held, drained) =
+        (read_sequences(transaction, versions.iter())?, list_drained_devices(transaction, arrivals)?);
+    held.extend(added.iter());
+    let enrolled = membership::list_devices(transaction)?.into_iter().map(|record| record.device);
+    let undrained = Vec::from_iter(enrolled.filter(|device| !drained.contains(device)));
+    let mut replay = Replay::plan(
+        connection,
+        device,
+        salvage,
+        &resolve_unknown_peers(transaction, arrivals)?,
+        held,
+        &undrained,
+        |author| drained.contains(&author),
+    )?;
+    replay.has_action = transaction.state.is_repairing && has_undecided_action_writes(transaction)?;
+    if replay.has_action {
+        replay.awaited_devices.append(&mut replay.last_write_holders);
+    }
+    Ok(replay)
+}
+
+/// Puts back the writes that wait for nothing, and keeps every salvaged row.
+pub(super) fn replay_independent_writes(transaction: &mut StoreTransaction<'_>, replay: &Replay) -> Result<()> {
+    scan_transactions(transaction.connection, |rows, _| match replay.dispositions.get(&rows[0].id) {
+        Some(Disposition::Independent) => add_salvaged_writes(transaction, rows, replay.fork),
+        _ => Ok(()),
+    })
+}
+
+/// Puts the writes back, and keeps only the salvaged rows of deferred ones. Returns whether there are none.
+pub(super) fn replay_writes(transaction: &mut StoreTransaction<'_>, replay: &Replay) -> Result<bool> {
+    let (connection, mut new_versions) = (transaction.connection, BTreeMap::new());
+    let rewritten_keys = list_keys_rewritten_by_author(transaction, replay)?;
+    scan_transactions(connection, |rows, _| {
+        match replay.dispositions.get(&rows[0].id) {
+            Some(Disposition::Independent | Disposition::KeepsVersions) => {
+                add_salvaged_writes(transaction, rows, replay.fork)?
             }
-            let is_record = header.key.starts_with(ACTION_PREFIX);
-            let read_position = if is_record { ActionRecord::REWRITE_READ_POSITION } else { header.read_position };
-            let mut basis = CausalContext { read_position, ..CausalContext::default() };
-            basis.supersedes.extend(self.map_predecessors(&header, new_versions)?);
-            let value = (header.operation == Operation::Put).then(|| Bytes::copy_from_slice(&row.value));
-            let write = PreparedWrite { key: header.key.to_owned(), value, basis };
-            new_versions.insert(row.version, self.add_local_write(&write)?);
+            Some(Disposition::TakesNewVersions) => {
+                rewrite_salvaged_writes(transaction, rows, replay.fork, &mut new_versions)?
+            }
+            Some(Disposition::Copied) => {
+                copy_salvaged_writes(transaction, rows, replay.fork, &rewritten_keys, &mut new_versions)?
+            }
+            Some(Disposition::Deferred) if replay.fork.is_none() => return Ok(()),
+            Some(Disposition::Deferred) => {
+                return rows.iter().try_for_each(|row| {
+                    row.replace_salvaged_header(connection, &decode_salvaged_header(row, replay.fork)?)
+                });
+            }
+            None => {}
         }
-        self.end_local_transaction()
+        rows.iter().try_for_each(|row| row.delete_salvaged(connection))
+    })?;
+    if !new_versions.is_empty() {
+        extend_action_bases(transaction, &new_versions)?;
     }
+    Ok(replay.dispositions.values().all(|disposition| *disposition != Disposition::Deferred))
+}
 
-    /// Returns the versions under which the store has the writes that `header` supersedes.
-    fn map_predecessors(
-        &mut self,
-        header: &WriteHeader<'_>,
-        new_versions: &BTreeMap<Version, Version>,
-    ) -> Result<Vec<Version>> {
-        let mut versions = Vec::new();
-        for &old in &header.supersedes {
-            versions.extend(new_versions.get(&old).copied().or(self.has_write(old)?.then_some(old)));
+fn has_write(transaction: &mut StoreTransaction<'_>, version: Version) -> Result<bool> {
+    Ok(version.sequence <= transaction.get_highest_sequence(version.actor)?)
+}
+
+fn add_salvaged_writes(
+    transaction: &mut StoreTransaction<'_>,
+    rows: &[PendingRow<'_>],
+    fork: Option<Position>,
+) -> Result<()> {
+    let mut last_id = None;
+    for row in rows {
+        if !has_write(transaction, row.version)? {
+            last_id = Some(transaction.add_pending_write(&decode_salvaged_header(row, fork)?, &row.value)?);
         }
-        Ok(versions)
     }
+    last_id.map_or(Ok(()), |id| pending::end_transaction(transaction.connection, id))
+}
 
-    /// Returns each key and author for which the store has the last write to be copied under another version, as after
-    /// the author's own repair.
-    fn list_keys_rewritten_by_author(&mut self, replay: &Replay) -> Result<BTreeSet<(String, DeviceId)>> {
-        let mut rewritten = BTreeSet::new();
-        scan_transactions(self.connection, |rows, _| {
-            for row in rows.iter().filter(|_| replay.dispositions.get(&rows[0].id) == Some(&Disposition::Copied)) {
-                let header = row.decode_header()?;
-                let value = (header.operation == Operation::Put).then_some(&row.value[..]);
-                let is_rewrite = |live: &LiveVersion| {
-                    (live.device, live.value.as_deref()) == (header.device, value)
-                        && live.timestamp_ms >= header.timestamp_ms
-                        && live.version.actor != header.version.actor
-                };
-                match self.get_item(header.key)?.versions.iter().any(is_rewrite) {
-                    true => rewritten.insert((header.key.to_owned(), header.device)),
-                    false => rewritten.remove(&(header.key.to_owned(), header.device)),
-                };
-            }
-            Ok(())
-        })?;
-        Ok(rewritten)
-    }
-
-    /// Adds a copy of each write, with its author, unless `rewritten_keys` has its key.
-    fn copy_salvaged_writes(
-        &mut self,
-        rows: &[PendingRow<'_>],
-        fork: Option<Position>,
-        rewritten_keys: &BTreeSet<(String, DeviceId)>,
-        new_versions: &mut BTreeMap<Version, Version>,
-    ) -> Result<()> {
-        let (mut last_id, mut copied) = (None, Vec::new());
-        for row in rows {
-            let header = decode_salvaged_header(row, fork)?;
-            if header.operation == Operation::Retire
-                || self.has_write(row.version)?
-                || rewritten_keys.contains(&(header.key.to_owned(), header.device))
-            {
-                continue;
-            }
-            let supersedes = self.map_predecessors(&header, new_versions)?;
-            let version = get_relinked_copy_version(&header, &supersedes);
-            new_versions.insert(row.version, version);
-            if !self.has_write(version)? {
-                let supersedes = supersedes.into_iter().collect();
-                let copy = WriteHeader { version, supersedes, ends_transaction: false, ..header };
-                last_id = Some(self.add_pending_write(&copy, &row.value)?);
-                // The versions of a system item merge.
-                copied.extend((!is_system_key(copy.key)).then_some((row.version, version)));
-            }
+/// `new_versions` maps the versions of the writes that were rewritten so far.
+fn rewrite_salvaged_writes(
+    transaction: &mut StoreTransaction<'_>,
+    rows: &[PendingRow<'_>],
+    fork: Option<Position>,
+    new_versions: &mut BTreeMap<Version, Version>,
+) -> Result<()> {
+    for row in rows {
+        let header = decode_salvaged_header(row, fork)?;
+        if header.operation == Operation::Retire || has_write(transaction, row.version)? {
+            continue;
         }
-        last_id.map_or(Ok(()), |id| pending::end_transaction(self.connection, id))?;
-        copied.into_iter().try_for_each(|(original, copy)| {
-            record_copy(self, original, copy)?;
-            self.end_local_transaction()
-        })
+        let is_record = header.key.starts_with(ACTION_PREFIX);
+        let read_position = if is_record { ActionRecord::REWRITE_READ_POSITION } else { header.read_position };
+        let mut basis = CausalContext { read_position, ..CausalContext::default() };
+        basis.supersedes.extend(map_predecessors(transaction, &header, new_versions)?);
+        let value = (header.operation == Operation::Put).then(|| Bytes::copy_from_slice(&row.value));
+        let write = PreparedWrite { key: header.key.to_owned(), value, basis };
+        new_versions.insert(row.version, transaction.add_local_write(&write)?);
     }
+    transaction.end_local_transaction()
+}
+
+/// Returns the versions under which the store has the writes that `header` supersedes.
+fn map_predecessors(
+    transaction: &mut StoreTransaction<'_>,
+    header: &WriteHeader<'_>,
+    new_versions: &BTreeMap<Version, Version>,
+) -> Result<Vec<Version>> {
+    let mut versions = Vec::new();
+    for &old in &header.supersedes {
+        versions.extend(new_versions.get(&old).copied().or(has_write(transaction, old)?.then_some(old)));
+    }
+    Ok(versions)
+}
+
+/// Returns each key and author for which the store has the last write to be copied under another version, as after
+/// the author's own repair.
+fn list_keys_rewritten_by_author(
+    transaction: &mut StoreTransaction<'_>,
+    replay: &Replay,
+) -> Result<BTreeSet<(String, DeviceId)>> {
+    let mut rewritten = BTreeSet::new();
+    scan_transactions(transaction.connection, |rows, _| {
+        for row in rows.iter().filter(|_| replay.dispositions.get(&rows[0].id) == Some(&Disposition::Copied)) {
+            let header = row.decode_header()?;
+            let value = (header.operation == Operation::Put).then_some(&row.value[..]);
+            let is_rewrite = |live: &LiveVersion| {
+                (live.device, live.value.as_deref()) == (header.device, value)
+                    && live.timestamp_ms >= header.timestamp_ms
+                    && live.version.actor != header.version.actor
+            };
+            match transaction.get_item(header.key)?.versions.iter().any(is_rewrite) {
+                true => rewritten.insert((header.key.to_owned(), header.device)),
+                false => rewritten.remove(&(header.key.to_owned(), header.device)),
+            };
+        }
+        Ok(())
+    })?;
+    Ok(rewritten)
+}
+
+/// Adds a copy of each write, with its author, unless `rewritten_keys` has its key.
+fn copy_salvaged_writes(
+    transaction: &mut StoreTransaction<'_>,
+    rows: &[PendingRow<'_>],
+    fork: Option<Position>,
+    rewritten_keys: &BTreeSet<(String, DeviceId)>,
+    new_versions: &mut BTreeMap<Version, Version>,
+) -> Result<()> {
+    let (mut last_id, mut copied) = (None, Vec::new());
+    for row in rows {
+        let header = decode_salvaged_header(row, fork)?;
+        if header.operation == Operation::Retire
+            || has_write(transaction, row.version)?
+            || rewritten_keys.contains(&(header.key.to_owned(), header.device))
+        {
+            continue;
+        }
+        let supersedes = map_predecessors(transaction, &header, new_versions)?;
+        let version = get_relinked_copy_version(&header, &supersedes);
+        new_versions.insert(row.version, version);
+        if !has_write(transaction, version)? {
+            let supersedes = supersedes.into_iter().collect();
+            let copy = WriteHeader { version, supersedes, ends_transaction: false, ..header };
+            last_id = Some(transaction.add_pending_write(&copy, &row.value)?);
+            // The versions of a system item merge.
+            copied.extend((!is_system_key(copy.key)).then_some((row.version, version)));
+        }
+    }
+    last_id.map_or(Ok(()), |id| pending::end_transaction(transaction.connection, id))?;
+    copied.into_iter().try_for_each(|(original, copy)| {
+        record_copy(transaction, original, copy)?;
+        transaction.end_local_transaction()
+    })
 }
 
 /// A `read_position` after `fork` belongs to the lost log. A write gets `fork` in its place, so that it contests the commits

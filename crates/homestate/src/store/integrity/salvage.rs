@@ -64,20 +64,21 @@ pub(super) struct Salvage {
     pub is_incomplete: bool,
 }
 
-impl StoreTransaction<'_> {
-    /// Reports whether the damage that is being repaired may have destroyed the document `name`.
-    pub(crate) fn may_have_lost_document(&self, name: &str) -> Result<bool> {
-        let salvage = self.read_document::<Salvage>(DOCUMENT_NAME)?;
-        Ok(salvage.is_some_and(|salvage| salvage.is_incomplete || salvage.lost_documents.contains(name)))
-    }
+/// Reports whether the damage that is being repaired may have destroyed the document `name`.
+pub(crate) fn may_have_lost_document(transaction: &StoreTransaction<'_>, name: &str) -> Result<bool> {
+    let salvage = transaction.read_document::<Salvage>(DOCUMENT_NAME)?;
+    Ok(salvage.is_some_and(|salvage| salvage.is_incomplete || salvage.lost_documents.contains(name)))
+}
 
-    /// Calls `visit` with the key and the value of each salvaged put.
-    pub(crate) fn visit_salvaged_puts(&self, mut visit: impl FnMut(&str, &[u8]) -> Result<()>) -> Result<()> {
-        pending::scan_salvaged(self.connection, |row| match row.decode_header()? {
-            header if header.operation == Operation::Put => visit(header.key, &row.value),
-            _ => Ok(()),
-        })
-    }
+/// Calls `visit` with the key and the value of each salvaged put.
+pub(crate) fn visit_salvaged_puts(
+    transaction: &StoreTransaction<'_>,
+    mut visit: impl FnMut(&str, &[u8]) -> Result<()>,
+) -> Result<()> {
+    pending::scan_salvaged(transaction.connection, |row| match row.decode_header()? {
+        header if header.operation == Operation::Put => visit(header.key, &row.value),
+        _ => Ok(()),
+    })
 }
 
 struct Collector<'a> {

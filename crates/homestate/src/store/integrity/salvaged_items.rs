@@ -14,7 +14,8 @@ use homestate_core::{
 use rusqlite::Connection;
 
 use super::{
-    completion::predict_losses,
+    accepted_loss::has_doubtful_transaction,
+    completion::{predict_losses, update_document},
     former_log::{self, FormerLog},
     replay::scan_transactions,
     salvage::{self, Salvage},
@@ -39,63 +40,61 @@ impl Store {
         if self.is_repairing()
             && matches!(reason, CloseReason::DeviceRemoved | CloseReason::HouseholdDeleted)
             && let Err(error) =
-                self.write_without_maintenance(|transaction| transaction.update_document(REFUSAL_DOCUMENT, &()))
+                self.write_without_maintenance(|transaction| update_document(transaction, REFUSAL_DOCUMENT, &()))
         {
             tracing::warn!(%error, "the refusal of the repair was not stored");
         }
     }
 }
 
-impl StoreTransaction<'_> {
-    /// Returns `None` unless the store is under a repair that was refused.
-    pub(in crate::store) fn read_salvaged_items(&self) -> Result<Option<SalvagedItems>> {
-        let is_doubtful = self.state.is_repairing && self.has_doubtful_transaction()?;
-        if !self.state.is_repairing || (!is_doubtful && self.read_document::<()>(REFUSAL_DOCUMENT)?.is_none()) {
-            return Ok(None);
-        }
-        let log: FormerLog = self.read_document(former_log::DOCUMENT_NAME)?.unwrap_or_default();
-        let salvage: Salvage = self.read_document(salvage::DOCUMENT_NAME)?.unwrap_or_default();
-        let head = salvage.head.unwrap_or(Position::MAX);
-        let rows = log.read_index(self.connection, head)?;
-        let mut superseded = BTreeSet::new();
-        visit_intact_writes(self.connection, is_doubtful, |_, header, _| {
-            superseded.extend(header.supersedes.iter().copied())
-        })?;
-        let user_rows = rows.iter().filter(|(key, _)| !system::is_system_key(key));
-        let indexed =
-            BTreeSet::from_iter(user_rows.flat_map(|(_, row)| row.iter_visible(head)).map(|live| live.version));
-        let mut missing = &indexed - &superseded;
-        let mut items = BTreeMap::<String, BTreeMap<Version, LiveVersion>>::new();
-        visit_intact_writes(self.connection, is_doubtful, |position, header, value| {
-            let &WriteHeader { version, device, operation, key, read_position, timestamp_ms, .. } = header;
-            if operation == Operation::Retire || system::is_system_key(key) || superseded.contains(&version) {
-                return;
-            }
-            // Only the index shows that no compacted or damaged write has superseded a confirmed one.
-            if position.is_none() || indexed.contains(&version) {
-                missing.remove(&version);
-                let value = (operation == Operation::Put).then(|| Bytes::copy_from_slice(value));
-                let live = LiveVersion { version, device, value, position, read_position, timestamp_ms };
-                items.entry(key.to_owned()).or_default().insert(version, live);
-            } else if operation == Operation::Put && !log.has_all_blocks && !rows.contains_key(key) {
-                missing.insert(version);
-            }
-        })?;
-        let losses = predict_losses(self.connection, self.store.get_principal().device)?;
-        losses.writes.iter().for_each(|write| _ = missing.remove(&write.version));
-        let mut exported_loss_count = 0;
-        scan_transactions(self.connection, |rows, is_intact| {
-            let is_lost = |row: &&PendingRow<'_>| is_doubtful && !is_intact && !salvage.confirmed.contains(row.version);
-            exported_loss_count += rows.iter().filter(is_lost).count() as u64;
-            Ok(())
-        })?;
-        let items = items.into_iter().map(|(key, versions)| Item::new(key, versions.into_values().collect()));
-        Ok(Some(SalvagedItems {
-            items: items.filter(|item| !item.is_absent()).collect(),
-            damaged_write_count: losses.write_count.saturating_sub(exported_loss_count) + missing.len() as u64,
-            is_incomplete: losses.is_incomplete || !log.has_all_blocks,
-        }))
+/// Returns `None` unless the store is under a repair that was refused.
+pub(in crate::store) fn read_salvaged_items(transaction: &StoreTransaction<'_>) -> Result<Option<SalvagedItems>> {
+    let is_doubtful = transaction.state.is_repairing && has_doubtful_transaction(transaction)?;
+    if !transaction.state.is_repairing || (!is_doubtful && transaction.read_document::<()>(REFUSAL_DOCUMENT)?.is_none())
+    {
+        return Ok(None);
     }
+    let log: FormerLog = transaction.read_document(former_log::DOCUMENT_NAME)?.unwrap_or_default();
+    let salvage: Salvage = transaction.read_document(salvage::DOCUMENT_NAME)?.unwrap_or_default();
+    let head = salvage.head.unwrap_or(Position::MAX);
+    let rows = log.read_index(transaction.connection, head)?;
+    let mut superseded = BTreeSet::new();
+    visit_intact_writes(transaction.connection, is_doubtful, |_, header, _| {
+        superseded.extend(header.supersedes.iter().copied())
+    })?;
+    let user_rows = rows.iter().filter(|(key, _)| !system::is_system_key(key));
+    let indexed = BTreeSet::from_iter(user_rows.flat_map(|(_, row)| row.iter_visible(head)).map(|live| live.version));
+    let mut missing = &indexed - &superseded;
+    let mut items = BTreeMap::<String, BTreeMap<Version, LiveVersion>>::new();
+    visit_intact_writes(transaction.connection, is_doubtful, |position, header, value| {
+        let &WriteHeader { version, device, operation, key, read_position, timestamp_ms, .. } = header;
+        if operation == Operation::Retire || system::is_system_key(key) || superseded.contains(&version) {
+            return;
+        }
+        // Only the index shows that no compacted or damaged write has superseded a confirmed one.
+        if position.is_none() || indexed.contains(&version) {
+            missing.remove(&version);
+            let value = (operation == Operation::Put).then(|| Bytes::copy_from_slice(value));
+            let live = LiveVersion { version, device, value, position, read_position, timestamp_ms };
+            items.entry(key.to_owned()).or_default().insert(version, live);
+        } else if operation == Operation::Put && !log.has_all_blocks && !rows.contains_key(key) {
+            missing.insert(version);
+        }
+    })?;
+    let losses = predict_losses(transaction.connection, transaction.store.get_principal().device)?;
+    losses.writes.iter().for_each(|write| _ = missing.remove(&write.version));
+    let mut exported_loss_count = 0;
+    scan_transactions(transaction.connection, |rows, is_intact| {
+        let is_lost = |row: &&PendingRow<'_>| is_doubtful && !is_intact && !salvage.confirmed.contains(row.version);
+        exported_loss_count += rows.iter().filter(is_lost).count() as u64;
+        Ok(())
+    })?;
+    let items = items.into_iter().map(|(key, versions)| Item::new(key, versions.into_values().collect()));
+    Ok(Some(SalvagedItems {
+        items: items.filter(|item| !item.is_absent()).collect(),
+        damaged_write_count: losses.write_count.saturating_sub(exported_loss_count) + missing.len() as u64,
+        is_incomplete: losses.is_incomplete || !log.has_all_blocks,
+    }))
 }
 
 /// Calls `visit` with the writes of the former log and their positions, and then with those of the intact pending transactions.

@@ -9,7 +9,10 @@ use rusqlite::{Connection, OptionalExtension, Params};
 use super::{end_transaction, row::rewrite_row};
 use crate::{
     Result, Store,
-    store::database::{query_count, run_statement},
+    store::{
+        database::{query_count, run_statement},
+        revocations::read_revocations,
+    },
 };
 
 const PREVIOUS_ROW_QUERY: &str = "SELECT id, ends_transaction FROM pending WHERE id < ? ORDER BY id DESC LIMIT 1";
@@ -105,7 +108,7 @@ impl Deletion {
 impl Store {
     /// Call it before the revocations are initialized: a store of an earlier release has none.
     pub(in crate::store) fn upgrade_pending_rows(&self) {
-        let result = self.write_without_maintenance(|transaction| match transaction.read_revocations()? {
+        let result = self.write_without_maintenance(|transaction| match read_revocations(transaction)? {
             None => Deletion::restore_boundaries(transaction.connection),
             Some(_) => Ok(()),
         });

@@ -12,8 +12,10 @@ use homestate_core::{
 use super::{Line, MAX_LINE_BYTES, records::RecordReader};
 use crate::{Caller, Error, Result, Store, StoreTransaction, Write};
 
+/// What an import has saved.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ImportSummary {
+    /// The number of lines.
     pub write_count: u64,
     /// More than 1 if the import exceeds [`MAX_TRANSACTION_BYTES`]. Other replicas may then show a part of it.
     pub transaction_count: u64,

@@ -94,6 +94,8 @@ fn merged_transactions_keep_each_writes_rights_and_the_value_that_the_model_repl
         let fixture = Fixture::start();
         let [_, laptop] = set_up_outdated_policy(&fixture);
         let watch = fixture.join_household(&fixture.household, "watch", "owner");
+        // A peer gives a device that has never synchronized no deleted value that the cloud lacks.
+        watch.call(&["sync"]);
         let daemon = laptop.start_daemon(&["--offline", "--listen=127.0.0.1:0"]);
         let agent = Agent::connect(&laptop);
         for text in ["a", "b", "c"] {

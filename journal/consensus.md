@@ -66,7 +66,7 @@ Working out what the reset protects showed that the design's rule loses a commit
 | Carry every voter's known boot id in each acknowledgement and vote | Keeps the availability, but that table must itself survive rollbacks. Not built. |
 | Hear from every other voter | Chosen. With five voters and one dead node, a restarted replica now stays out, and a second one stalls the shard. |
 
-Two majorities of one even set share two voters, so there the old rule stands. That keeps a repair, which passes through four voters, from waiting for the dead node.
+Two majorities of one even set share two voters, so the old rule was kept there at first. That was wrong too: see [witnesses](witnesses.md).
 
 ## The WAL: raft-engine against our own segments
 

@@ -90,3 +90,46 @@ async fn shard_restore_uses_a_survivor_whose_address_the_directory_lacks() {
     .await;
     assert_eq!(expect_success("cluster restore --stalled-shards --no-archive", copy.path()).await["restored_count"], 1);
 }
+
+/// Waits until no shard counts `dead_node` as a voter, and returns the witnesses of the household's shard.
+async fn wait_for_witnesses(cluster: &Cluster, household: HouseholdId, dead_node: NodeId) -> Vec<NodeId> {
+    wait_until("the demotions", async || {
+        let mut leaders = Vec::new();
+        for node in (1..=6).filter(|node| *node != dead_node) {
+            leaders.extend(cluster.admin.get_node_status(node).await.into_iter().flat_map(|status| status.replicas));
+        }
+        leaders.retain(|replica| replica.ready_voters.len() >= 3 && replica.previous_voters.is_empty());
+        leaders.iter().filter(|leader| !leader.voters.contains(&dead_node)).count() == 13
+    })
+    .await;
+    let status = cluster.admin.get_node_status(cluster.inspect_household(household).await.leader).await.unwrap();
+    status.replicas.into_iter().find(|replica| replica.shard == household.shard).unwrap().witnesses
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn witness_is_reported_and_keeps_a_shard_open_but_is_no_copy() {
+    let mut cluster = start_six_nodes().await;
+    let (household, directory) = (cluster.create_household().await, cluster.get_path().to_owned());
+    let [dead, first, second] = list_voters(&cluster, household).await.try_into().unwrap();
+    cluster.processes.kill_node(dead).unwrap();
+    let witnesses = wait_for_witnesses(&cluster, household, dead).await;
+    let (_, status) = cluster.run_command("cluster status").await;
+    let get_node = |node: NodeId| &status["nodes"][node as usize - 1];
+    assert!(status["healthy"] == false && get_node(witnesses[0])["witness_count"].as_u64() > Some(0), "{status}");
+    assert_eq!(get_node(first)["safe_to_stop"], false);
+    let (_, metrics) = cluster.send_http_get(witnesses[0], "/metrics", None).await;
+    assert!(metrics.contains("\nhomestate_witnesses ") && !metrics.contains("\nhomestate_witnesses 0\n"), "{metrics}");
+
+    cluster.processes.kill_node(first).unwrap();
+    wait_until("a leader beside two dead replicas", async || {
+        let Ok(status) = cluster.admin.get_node_status(second).await else { return false };
+        status.replicas.iter().any(|replica| replica.shard == household.shard && !replica.ready_voters.is_empty())
+    })
+    .await;
+    cluster.processes.kill_node(second).unwrap();
+    let arguments = format!("cluster restore --no-archive --shard {}", household.shard);
+    expect_refusal(&arguments, &directory, "have no replica").await;
+    [dead, first, second].into_iter().for_each(|node| cluster.processes.start_node(node).unwrap());
+    cluster.processes.wait_until_healthy().await.unwrap();
+    cluster.inspect_household(household).await;
+}

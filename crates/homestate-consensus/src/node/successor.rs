@@ -61,14 +61,24 @@ fn compare_health(leader: &Replica, node: NodeId, context: &Context) -> Comparis
     let is_good_enough = |own: u64, other: u64, threshold: u64| other <= (threshold / 2).max(2 * own);
 
     // Learners count, so that leadership does not return to a node whose cut link has caused a demotion.
-    let members = || leader.membership.iter_members().map(ReplicaId::get_node);
+    let membership = &leader.membership;
+    let members =
+        || membership.iter_members().filter(|member| !membership.is_witness(*member)).map(ReplicaId::get_node);
     let count_lost_members = |bits: u64| members().filter(|member| bits & get_peer_bit(*member) != 0).count();
     let (lost_count, own_lost_count) =
         (count_lost_members(header.lost_peer_bits), count_lost_members(peers.lost_peer_bits));
-    // By now every voter would have reported a dead node as lost. A lossy node's links fail at random.
-    let is_link_cut = members()
-        .filter_map(|member| peers.table.get(&member))
-        .any(|peer| peer.silence_ms >= 3 * context.options.peer_timeout_ms && peer.header.loss_count <= MAX_LOSS_COUNT);
+    // By then the peer would have reported a dead node as lost, unless it has only just started. A lossy node's links fail
+    // at random.
+    let cut_ms = 3 * context.options.peer_timeout_ms;
+    let is_reached_only_by_peer = |member: NodeId| {
+        header.lost_peer_bits & get_peer_bit(member) == 0
+            && peers
+                .table
+                .get(&member)
+                .is_some_and(|peer| peer.silence_ms >= cut_ms && peer.header.loss_count <= MAX_LOSS_COUNT)
+    };
+    let is_link_cut =
+        peers.get_uptime_ms(node, context.get_now_ms()) >= Some(cut_ms) && members().any(is_reached_only_by_peer);
     let own_round_trip_ms = peers.round_trip_ms.or(header.round_trip_ms).unwrap_or(0);
     let round_trip_ms = header.round_trip_ms.unwrap_or(own_round_trip_ms);
     let has_good_network = is_good_enough(own_round_trip_ms, round_trip_ms, slow_round_trip_ms)

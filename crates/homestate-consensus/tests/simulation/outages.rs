@@ -226,3 +226,19 @@ fn graceful_restart_right_after_a_loss_waits_for_the_demotion() {
         assert_eq!(world.get_status().stalled_shards, [0; 0], "node {restarted} of {node_count}");
     }
 }
+
+#[test]
+fn restart_during_an_outage_moves_no_leadership_of_another_node() {
+    for seed in 0..5 {
+        let mut world = start_world(seed, 6, 24, 3, 44);
+        [2, 5].into_iter().for_each(|node| world.cut_power(node));
+        world.run_for(15_000);
+        let leaders = (0..24).map(|shard| (shard, world.get_leader(shard)));
+        let others: Vec<_> = leaders.filter(|(_, leader)| leader.node != 1).collect();
+        world.kill_node(1);
+        world.run_for(2_000);
+        world.start_node(1);
+        world.run_for(900);
+        assert!(others.iter().all(|(shard, leader)| world.list_leaders(*shard) == [*leader]), "seed {seed}");
+    }
+}

@@ -57,7 +57,18 @@ Simulated, on 6 nodes with a round trip of 44 ms.
 | A node pauses for 600 ms, ten times | No entry. The longest commit took 50 ms. |
 | A node pauses for 2 s, ten times | 8 entries per pause and shard, no election and no snapshot. The longest commit took 100 ms. So there is no hold-down. |
 
-@RUNS
+## Real processes
+
+Release builds at a quarter of the households, on a 32-core VM at a load average of 140 to 230. The figure is the longest gate wait of a connected device, beyond its own round trip.
+
+| Workload | Wait |
+|---|---|
+| `outage-restart.toml` | 180 ms |
+| `region-loss.toml` | 1,380 ms |
+| The same, with one node killed instead | 121 ms |
+| The same, with the four survivors restarted from 2 s after the loss, two of them with empty disks | 1,786 and 820 ms |
+
+The last showed what no simulated test had asserted: a restarted node reports no lost peer for 700 ms, so every leader took it for better connected and handed it all shards. A cut link now counts only for a peer that has been up for a second.
 
 ## Repair
 

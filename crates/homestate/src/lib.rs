@@ -67,9 +67,6 @@ pub mod internal {
     pub use crate::store::StoreTransaction;
 }
 
-#[doc(hidden)]
-pub use homestate_core as core;
-
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/library.md")]
 struct LibraryPage;

@@ -12,8 +12,9 @@ use std::{
 use futures::future::BoxFuture;
 use homestate::{
     BoxedStream, Device, DeviceId, Dialer, DiscoveryOptions, Error, HouseholdId, Options, Principal, Role,
-    action::MemoryGuard, core::wire::PROTOCOL_VERSION,
+    action::MemoryGuard,
 };
+use homestate_core::wire::PROTOCOL_VERSION;
 use homestate_net::{CertificateAuthority, Credentials, DeviceIdentity};
 use tempfile::TempDir;
 use tokio::{

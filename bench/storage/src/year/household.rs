@@ -3,9 +3,15 @@
 use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
-use homestate::{Clock, Exchange, Options, Store, action::{BudgetDefinition, Effect, EffectResult, MemoryGuard, Outcome, PeriodLength}, exchange::Event};
-use homestate_core::{DeviceId, EpochId, Principal, Role, contract, membership, record::Append, request::Request, wire::Message};
+use homestate::{
+    Clock, Exchange, Options, Store,
+    action::{BudgetDefinition, Effect, EffectResult, MemoryGuard, Outcome, PeriodLength},
+    exchange::Event,
+};
 use homestate_authority::{Authority, Round};
+use homestate_core::{
+    DeviceId, EpochId, Principal, Role, contract, membership, record::Append, request::Request, wire::Message,
+};
 use homestate_storage::{HouseholdHandle, Storage, StorageOptions};
 
 use super::clock::SimulatedClock;

@@ -68,7 +68,9 @@ Release builds at a quarter of the households, on a 32-core VM at a load average
 | The same, with one node killed instead | 121 ms |
 | The same, with the four survivors restarted from 2 s after the loss, two of them with empty disks | 1,786 and 820 ms |
 
-The last showed what no simulated test had asserted: a restarted node reports no lost peer for 700 ms, so every leader took it for better connected and handed it all shards. A cut link now counts only for a peer that has been up for a second.
+The last showed what no simulated test had asserted: a restarted node reports no lost peer for 700 ms, so every leader took it for better connected and handed it all shards. A cut link now counts only for a peer that has been up for a second. That cut the run's Raft terms from 366 to 130, and two runs of a development build then had waits of 927 and 1,319 ms.
+
+Devices that were reconnecting with a backlog waited up to 17 s in these runs, while connected ones committed. The cause is not known.
 
 ## Repair
 

@@ -7,6 +7,8 @@ test known-bugs bindings console fleet s3 deploy: build
 known-bugs bindings console s3 deploy lint: install
 # The scripts need the released programs, and the wheel that `bindings` installs.
 known-bugs: releases bindings
+# Its machines follow a schedule by the wall clock, so it must not compete with a compiler.
+fleet: releases bindings clippy release-build benchmarks
 
 $(STAGES):
 	@bash .ci/stage $@

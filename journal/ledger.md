@@ -60,3 +60,13 @@ unit from the raw events. The suite runs 256 histories, and `PROPTEST_CASES` rai
 
 The native rules passed 6,863 histories at the first attempt. The next one was the oracle's mistake: it applied the proof of a rolled
 back store to the same unit of the store's other history.
+
+## Cost
+
+`cargo run --release -p homestate-server --example gate_cost`, 8 keys in an empty household, on a 32-core AMD EPYC VM: the median
+evaluation took 27.0 to 28.7 µs before and 27.7 to 42.3 µs after, in three alternating runs each (medians 27.3 and 28.5). The host was
+noisy, and the difference lies within the earlier range. A gated spend still writes only its record and the ledger. A report of escrow
+spends also writes the holder's marks.
+
+**The source did not shrink.** The change added 1,764 lines and removed 1,634. The estimate was 400 fewer. The migration has 361 lines,
+and the refusal of a write-off with its options in each interface about 100.

@@ -1,7 +1,7 @@
 """Stops a cluster of each earlier release, upgrades and starts it, and then upgrades its device.
 
-Until its upgrade the device is refused and works offline. Afterwards its writes and its held action arrive, and the earlier
-program refuses the store. Needs OLD_HOMESTATE, FD4C218_HOMESTATE and HOMESTATE_0_3_0.
+Until its upgrade the device is refused and works offline. Afterwards its writes and its held action arrive, and
+the earlier program refuses the store. Needs OLD_HOMESTATE, FD4C218_HOMESTATE and HOMESTATE_0_3_0.
 """
 
 import os

@@ -19,7 +19,7 @@ A lead counts as run if a test or a script tried it.
 
 ## Sync
 
-- **Remains:** a peer still gives a new device a deleted value, so that script fails. [The argument](bugs/peer-sends-deleted-value.md)
+- A peer now refuses a new device instead of giving it a deleted value. [The argument](bugs/peer-sends-deleted-value.md)
   rules out withholding the value, but not encrypting it for the cloud.
 - **Limits:** a [large catch-up](limits/large-catch-up-to-fd4c218.md) to a device of fd4c218.
 - **Only read:** the size of the pinned catch-up ends, which is now bounded.

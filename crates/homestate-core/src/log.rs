@@ -74,7 +74,8 @@ pub trait LogSource: ItemView {
             })?;
             return Ok(None);
         }
-        for _ in 0..MAX_SCAN_STEP_COUNT {
+        let mut step_count = 0;
+        while step_count < MAX_SCAN_STEP_COUNT {
             let records = self.read_records(after, SCAN_STEP_BYTES)?;
             let Some(last_record) = records.last() else { return Ok(None) };
             for (position, Entry { header, .. }) in records.iter().flat_map(Record::iter_entries) {
@@ -88,6 +89,9 @@ pub trait LogSource: ItemView {
                 }
             }
             after = last_record.positions.get_last();
+            // A read returns at least one record, which may be a whole import.
+            let byte_count: usize = records.iter().map(|record| record.batch.get_encoded_bytes()).sum();
+            step_count += (byte_count / SCAN_STEP_BYTES).max(1);
         }
         Ok((after < head).then_some(Knowledge { cursor: self.get_epochs()?.get_cursor(after), ..seen.clone() }))
     }

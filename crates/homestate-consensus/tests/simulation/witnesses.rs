@@ -141,8 +141,12 @@ fn promoted_replica_counts_as_a_copy_only_after_a_later_membership_entry() {
     world.cut_power(follower);
     world.commit_entry(0, 8);
     let old_disk = world.machines[&returned].disk.copy_durable_state();
+    stop_replication(&mut world, returned);
     world.start_node(returned);
+    world.run_for(2_000);
+    world.network = Network::default();
     wait_for_group(&mut world, "the promotion", |group| group.voters.contains(&returned));
+    world.run_for(10);
     // The leader does not learn of this rollback, and still has the acknowledgements that preceded it.
     world.network.blocked.insert((returned, leader));
     world.restart_with_disk(returned, &old_disk);

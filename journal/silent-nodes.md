@@ -44,8 +44,9 @@ run, at load 170, timed out in setup.
 
 ## The background
 
-The device pings once in 21 to 28 minutes, and the node's TCP keepalive starts after 30. An idle daemon's socket had 3 packets in 30
-minutes, against 63 a minute in the foreground. A lost connection is replaced at most once in that interval while there is nothing to
+The device pings once in 21 to 28 minutes, and the node's TCP keepalive starts after 30. An idle daemon's socket had 6 packets in 35
+minutes, against 63 a minute in the foreground. They were the daemon's record of its sync time, a write every 15 minutes, which makes 12
+an hour and took the place of the ping. That write is also pushed to the household's other devices, which was not measured. A lost connection is replaced at most once in that interval while there is nothing to
 send, because a load balancer with a short idle timeout would otherwise cause a handshake every minute.
 
 ## Degraded nodes
@@ -61,3 +62,6 @@ One run of `workloads/degraded-servers.toml` at load 50, before leaders had a ho
 
 The 870 devices opened 1,862 connections in five faults. Leaving and returning once takes about 1,450. A session leaves a node that still
 answers only by the ordinary move to its leader, so the first two rows miss the workload's 100 ms. Behind one shared address it stays.
+
+A second run, with witnesses and the hold-down, at load 130 to 150 and with a lagging load generator, had the same first two rows. The slow
+node and the lossy one each still led again for about a second. Two writes took 5.1 and 7.7 s to reach a watch during the inbound cut; the cause is unknown.

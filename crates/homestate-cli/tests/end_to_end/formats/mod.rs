@@ -265,6 +265,10 @@ fn restore_hold_and_rewind_continue_after_the_upgrade() {
     let address = fixture.cluster.get_directory().get_nodes()[0].device_address.clone();
     let guard = std::sync::Arc::new(session::OriginalGuard::default());
     fixture.runtime.block_on(session::sync_device_with_guard(&laptop.directory, address, guard));
+    // A store that 0.1.0 last synchronized cannot show that it was not rolled back.
+    let report = fixture.run_admin_command(&["household", "inspect", "--household", "1-0a20a7c28a0572c8"]);
+    assert_eq!(report["incomplete_reports"], json!(["cbdd728ca927b96a"]));
+    fixture.run_admin_command(&["household", "override-restore-hold", "--household", "1-0a20a7c28a0572c8"]);
     reader.call(&["sync"]);
     assert_eq!(reader.run(&["action", "status", "repeated"]).expect_json(4)["reason"], "duplicate");
     assert_eq!(reader.call(&["list", "lost/"])["items"].as_array().unwrap().len(), 20);

@@ -54,18 +54,14 @@ pub use self::{
     options::Options,
     store::{
         Caller, Change, ChangePage, FORMAT_VERSION, ImportSummary, ItemPage, ItemRead, PageRequest, Status, Store,
-        VersionSummary, Write,
+        StoreTransaction, VersionSummary, Write,
     },
     subscription::Subscription,
 };
 
-use self::store::StoreTransaction;
-
-/// For the workspace's other crates. It is not part of the API, and changes with any release.
+/// The protocol's types. Only those that this crate's signatures name, such as `core::Error`, are part of the API.
 #[doc(hidden)]
-pub mod internal {
-    pub use crate::store::StoreTransaction;
-}
+pub use homestate_core as core;
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/library.md")]

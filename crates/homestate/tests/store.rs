@@ -8,9 +8,8 @@ use std::{
 };
 
 use homestate::{
-    DeviceId, Error, FORMAT_VERSION, Options, PageRequest, Principal, Role, Store, Write, action::MemoryGuard,
+    DeviceId, Error, FORMAT_VERSION, Options, PageRequest, Principal, Role, Store, Write, action::MemoryGuard, core,
 };
-use homestate_core as core;
 use tempfile::TempDir;
 
 const CHILD_DIRECTORY_VARIABLE: &str = "HOMESTATE_TEST_CHILD_DIRECTORY";

@@ -7,7 +7,7 @@ mod handler_lock;
 use std::{io::BufRead, sync::Arc, time::Duration};
 
 use futures::{Stream, StreamExt, stream::BoxStream};
-use homestate::{Caller, Device, internal::StoreTransaction};
+use homestate::{Caller, Device, StoreTransaction};
 use tokio::task::block_in_place;
 use tokio_stream::wrappers::WatchStream;
 

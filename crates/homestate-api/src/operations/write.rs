@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use base64::{Engine, engine::general_purpose::STANDARD};
 use bytes::Bytes;
-use homestate::internal::StoreTransaction;
+use homestate::StoreTransaction;
 use homestate_core::{
     DeviceId, Version,
     contract::{JsonText, WriteId},

@@ -47,6 +47,7 @@ fn decode_row<T: DeserializeOwned>(row: &Row<'_>) -> Result<(String, T)> {
     Ok((row.get(0)?, postcard::from_bytes(get_blob(row, 1)?)?))
 }
 
+#[doc(hidden)]
 impl StoreTransaction<'_> {
     /// Reads a named local document, which is never replicated.
     pub fn read_document<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {

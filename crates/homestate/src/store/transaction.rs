@@ -95,23 +95,27 @@ impl<'a> StoreTransaction<'a> {
         }
     }
 
+    #[doc(hidden)]
     pub fn get_store(&self) -> &'a Store {
         self.store
     }
 
     /// Returns the connection, for tables that change atomically with the items.
+    #[doc(hidden)]
     pub fn get_connection(&self) -> &'a Connection {
         self.is_connection_exposed.set(true);
         self.connection
     }
 
     /// Records that the cloud durably has the writes that `seen` covers.
+    #[doc(hidden)]
     pub fn record_acknowledgement(&mut self, seen: &VersionVector) {
         let State { unpositioned, acknowledged, .. } = &mut self.state;
         acknowledged.extend(seen.iter().filter(|version| unpositioned.get_sequence(version.actor) > 0));
     }
 
     /// Forgets what earlier cloud sessions reported ahead of the log, and records `seen`.
+    #[doc(hidden)]
     pub fn start_cloud_session(&mut self, seen: &VersionVector) {
         self.state.out_of_band_ledgers.clear();
         self.state.acknowledged = VersionVector::default();
@@ -124,6 +128,7 @@ impl<'a> StoreTransaction<'a> {
     }
 
     /// Returns the end of the visible or staged log.
+    #[doc(hidden)]
     pub fn get_received_position(&self) -> Position {
         self.state.staged.map_or(self.state.head, |staged| staged.through).position
     }

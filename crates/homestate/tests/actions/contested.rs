@@ -161,7 +161,7 @@ fn edit_of_a_conflict_contests_only_if_its_device_lacked_the_commit() {
         if is_restarted {
             world.restart_device(PHONE);
         }
-        let edit = |transaction: &mut homestate::internal::StoreTransaction<'_>| {
+        let edit = |transaction: &mut homestate::StoreTransaction<'_>| {
             if is_named {
                 transaction.set_caller(homestate::Caller::with_name(b"editor", 16).into());
             }

@@ -7,7 +7,7 @@ use crate::{summaries::summarize_records, world::*};
 
 fn put_once(world: &World) {
     let id = WriteId::new("once".into(), &"retried").unwrap();
-    let save = |transaction: &mut homestate::internal::StoreTransaction<'_>| {
+    let save = |transaction: &mut homestate::StoreTransaction<'_>| {
         id.save_once(transaction, get_device_id(PHONE), |inner| {
             inner.save_transaction(&[Write::put("note", "retried")])
         })

@@ -110,9 +110,8 @@ pub(crate) async fn announce_addresses(node: Arc<Node>) {
             (announced.zone, announced.weight) = (current.zone.clone(), current.weight);
         }
         match node.consensus.change_cluster(ClusterChange::MoveNode(announced.clone())).await {
-            Ok(map) => {
-                // A metadata leader of the previous release changes only the addresses.
-                if is_edited && map.get_node(announced.id) == Some(&announced) {
+            Ok(_) => {
+                if is_edited {
                     save_placement();
                 }
                 return tracing::info!(?announced, "the cluster has this node's new addresses, zone or weight");

@@ -10,10 +10,10 @@ use rustls::{
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::{
-    ClientHello, MAX_DEVICE_RECORD_BYTES, PROVIDER, TlsStream, build_server_config, get_record_limit,
-    get_remote_certificate,
+    ClientHello, MAX_DEVICE_RECORD_BYTES, PROVIDER, TlsStream, build_server_config, check_negotiated_version,
+    get_record_limit, get_remote_certificate,
     handshake::{Connection, Handshake},
-    parse_household, parse_negotiated_version, parse_remote_identity,
+    parse_household, parse_remote_identity,
     ticket::Ticketer,
 };
 use crate::{
@@ -41,8 +41,6 @@ struct Endpoint {
 pub struct Accepted<S> {
     pub stream: TlsStream<S>,
     pub protocol: Protocol,
-    /// The negotiated version of `protocol`.
-    pub version: u16,
     /// A device for `Sync`, a node for `Proxy` and `Raft`, and a device or `None` for `Enroll`.
     /// For `Enroll` it is only a claim: see [`DeviceIssuer::is_renewable`](crate::DeviceIssuer::is_renewable).
     pub identity: Option<Identity>,
@@ -116,11 +114,11 @@ impl Acceptor {
         {
             return Err(Error::CertificateExpired);
         }
-        let version = parse_negotiated_version(state, endpoint.protocol)?;
+        check_negotiated_version(state, endpoint.protocol)?;
         let identity = parse_remote_identity(state)?;
         self.authorize_client(endpoint.protocol, identity.as_ref())?;
         let stream = handshake.finish(stream, get_record_limit(endpoint.config.max_fragment_size))?;
-        Ok(Accepted { stream, protocol: endpoint.protocol, version, identity, certificate })
+        Ok(Accepted { stream, protocol: endpoint.protocol, identity, certificate })
     }
 
     fn authorize_client(&self, protocol: Protocol, identity: Option<&Identity>) -> Result<()> {

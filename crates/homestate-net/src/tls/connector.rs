@@ -12,9 +12,9 @@ use rustls::{
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
 use super::{
-    FixedTime, MAX_DEVICE_RECORD_BYTES, PROVIDER, TlsStream, get_record_limit,
+    FixedTime, MAX_DEVICE_RECORD_BYTES, PROVIDER, TlsStream, check_negotiated_version, get_record_limit,
     handshake::{Connection, Handshake},
-    parse_household, parse_negotiated_version, parse_remote_identity,
+    parse_household, parse_remote_identity,
 };
 use crate::{
     Credentials, Error, Identity, Priority, Protocol, Result, TrustRoot,
@@ -39,8 +39,6 @@ pub struct Connector {
 
 pub struct Connected<S> {
     pub stream: TlsStream<S>,
-    /// The negotiated version of the protocol.
-    pub version: u16,
     pub identity: Identity,
 }
 
@@ -133,13 +131,13 @@ impl Connector {
         let mut handshake = Handshake::new(connection, Vec::new());
         handshake.run(&mut stream, 0).await?;
         let state = &handshake.connection;
-        let version = parse_negotiated_version(state, self.protocol)?;
+        check_negotiated_version(state, self.protocol)?;
         let identity = parse_remote_identity(state)?.expect("rustls requires a server certificate");
         if matches!(identity, Identity::Node(node) if self.revoked_nodes.contains(&node)) {
             return Err(Error::UntrustedCertificate(format!("{identity} was removed from the cluster")));
         }
         let mut stream = handshake.finish(stream, get_record_limit(self.config.max_fragment_size))?;
         stream.flush().await?;
-        Ok(Connected { stream, version, identity })
+        Ok(Connected { stream, identity })
     }
 }

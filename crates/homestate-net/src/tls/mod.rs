@@ -108,9 +108,9 @@ fn build_server_config(
     Ok(Arc::new(config))
 }
 
-fn parse_negotiated_version(state: &CommonState, protocol: Protocol) -> Result<u16> {
+fn check_negotiated_version(state: &CommonState, protocol: Protocol) -> Result<()> {
     let version = state.alpn_protocol().and_then(|name| protocol.parse_version(name)).ok_or(Error::ProtocolMismatch)?;
-    protocol.check_version(version).map(|()| version)
+    protocol.check_version(version)
 }
 
 fn get_remote_certificate(state: &CommonState) -> Option<&[u8]> {

@@ -130,7 +130,7 @@ impl AdminClient {
         self.with_command_at(configuration.map_version)
     }
 
-    /// As [`Self::with_command`], since `map_version`. A node of the previous release reports none.
+    /// As [`Self::with_command`], since `map_version`. A status has none if no node is up.
     pub fn with_command_at(&self, map_version: Option<u64>) -> Self {
         Self { command: map_version.map(generate_command_header), ..self.clone() }
     }

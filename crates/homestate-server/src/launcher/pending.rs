@@ -18,7 +18,7 @@ use crate::credentials::TokenHash;
 enum StoredSecret<T> {
     /// With the hash of the secret that it replaces.
     Successor(TokenHash, T),
-    /// As the previous release stored it.
+    /// As release 0.2.0 stored it.
     Legacy(T),
 }
 

@@ -25,7 +25,7 @@ const TIMEOUT_HEADER: &str = "homestate-decision-timeout-ms";
 /// Only nodes send it. The status request fails if the action has none of these hashes.
 const CONTENT_HEADER: &str = "homestate-content-hashes";
 pub(super) const STATUS_OPERATION: &str = "action/status";
-/// A leader of the previous release ignores the header, and answers a status request at once.
+/// The least time between two status requests, in case one is answered before its timeout.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Deserialize)]

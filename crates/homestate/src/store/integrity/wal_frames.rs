@@ -2,7 +2,7 @@
 //!
 //! A page gets its own checksum only when the VFS writes it to the database file. If another SQLite client
 //! checkpoints the WAL of a killed process, its pages arrive there without one. A digest of exactly those pages, in the
-//! witness, tells them from damage. The previous release seals them, so its checkpoint is recognized by [`PageHashes`].
+//! witness, tells them from damage. Release 0.2.0 seals them, so its checkpoint is recognized by [`PageHashes`].
 
 use std::collections::BTreeMap;
 

@@ -36,7 +36,7 @@ fn iter_positioned_sequences() -> impl Iterator<Item = [u64; 3]> {
     (0..18).map(|case| [case % 3, case / 3 % 3, case / 9])
 }
 
-/// Returns a store as fd4c218 leaves it, with an own write after the merged transaction, and its pending keys.
+/// Returns a store as release 0.2.0 leaves it, with an own write after the merged transaction, and its pending keys.
 fn create_split_store(positioned_sequences: [u64; 3]) -> (Store, BTreeSet<String>) {
     let store = Store::create_in_memory(build_principal(), &build_options()).unwrap();
     let mut keys = BTreeSet::from(["own".to_owned()]);
@@ -161,7 +161,7 @@ fn a_repair_that_an_earlier_release_began_keeps_a_split_transaction() {
     let (store, keys) = create_split_store([0, 2, 0]);
     let rebuilt = store.salvage_to_memory(&build_options(), |_| ()).unwrap();
     let result = rebuilt.write_without_maintenance(|transaction| {
-        // The rebuild of fd4c218 keeps the ids, and writes neither document.
+        // The rebuild of release 0.2.0 keeps the ids, and writes neither document.
         let mut ids = [1, 3, 4, 5].into_iter();
         pending::scan_salvaged(transaction.connection, |mut row| {
             row.id = ids.next().unwrap();

@@ -16,4 +16,5 @@ mod returning_nodes;
 mod rollbacks;
 mod scale;
 mod stale_maps;
+mod two_voters;
 mod witnesses;

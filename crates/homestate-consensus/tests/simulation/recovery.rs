@@ -64,6 +64,31 @@ fn recovered_replica_supports_no_candidate_below_the_log_floor() {
 }
 
 #[test]
+fn replies_to_the_query_of_an_earlier_boot_complete_no_recovery() {
+    let (mut world, nodes @ [leader, victim, lagging]) = start_world();
+    let disk = world.machines[&victim].disk.copy_durable_state();
+    world.kill_node(victim);
+    world.network.delayed.extend([leader, lagging].map(|node| ((node, victim), Vec::new())));
+    world.start_node(victim);
+    world.run_for(300);
+    let old_packets = std::mem::take(&mut world.network.delayed);
+    world.wait_until_settled();
+
+    lose_one_of_two_copies(&mut world, nodes, &disk);
+    for ((from, to), packets) in old_packets {
+        let mut messages = packets.iter().flat_map(|packet| &packet.messages);
+        assert!(messages.any(|message| matches!(message, Message::QueryReply { shard: 0, nonce: 1.., .. })));
+        world.deliver_packets(from, to, packets);
+    }
+    world.run_for(20_000);
+    assert_eq!(world.get_replica(victim, 0).unwrap().role, ReplicaRole::Recovering);
+    assert_eq!(world.list_leaders(0), []);
+    world.start_node(leader);
+    world.commit_entry(0, 8);
+    world.check_convergence();
+}
+
+#[test]
 fn recovered_replica_adopts_the_term_that_deposed_the_old_leader() {
     let (mut world, [_, first, second]) = start_world();
     let deposed = world.get_leader(0);

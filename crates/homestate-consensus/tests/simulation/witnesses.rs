@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// Returns one shard's leader and followers.
-fn start_world(node_count: u64, options: Options) -> (World, [NodeId; 3]) {
+pub fn start_world(node_count: u64, options: Options) -> (World, [NodeId; 3]) {
     let mut world = World::start(1, node_count, 1, options);
     world.commit_entry(0, 8);
     world.check_convergence();
@@ -30,11 +30,11 @@ fn start_outage(options: Options) -> (World, [NodeId; 3], Vec<NodeId>) {
     (world, nodes, group.witnesses)
 }
 
-fn wait_for_group(world: &mut World, description: &str, condition: impl Fn(&ReplicaStatus) -> bool) {
+pub fn wait_for_group(world: &mut World, description: &str, condition: impl Fn(&ReplicaStatus) -> bool) {
     world.wait_until(description, 1, |world| get_group(world, 0).is_some_and(|group| condition(&group)));
 }
 
-fn heal_and_check(world: &mut World) {
+pub fn heal_and_check(world: &mut World) {
     world.network = Network::default();
     world.list_nodes().into_iter().for_each(|node| world.start_node(node));
     world.commit_entry(0, 8);

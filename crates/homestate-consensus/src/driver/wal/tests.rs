@@ -292,6 +292,11 @@ fn format_3_is_stable() {
     let mut body = Vec::new();
     frame::encode_operation(&build_update(7, 2, 3, vec!["abc".into()]), &mut body);
     assert_eq!(body, parse_hexadecimal("060700010100020102000000010100000001070103000003616263"));
+    let mut data = vec![0; frame::HEADER_BYTES];
+    data.extend(parse_hexadecimal("0007000101000201020000000101000001070103000003616263"));
+    frame::write_header(frame::FrameHeader { segment_id: 9, number: 5, oldest_number: 4 }, &mut data);
+    let header = parse_hexadecimal("210e1e311a000000090000000000000005000000000000000400000000000000");
+    assert_eq!(data[..frame::HEADER_BYTES], header);
 }
 
 #[test]

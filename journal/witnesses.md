@@ -45,7 +45,16 @@ Both came from the model, and both lost a committed entry in a scripted simulati
 
 **Wrong guess: unreachable from the leader means silent.** With one link cut in one direction, the demotion left two voters where the other two could still have formed a quorum. A voter now stays while another full voter reaches it.
 
-**The price of two voters.** If the demoted node returns and the second voter is down, the group stalls, where it used to continue. So the returning node is promoted at its first answer, before it has caught up.
+**The price of two voters.** If the demoted node returns and the second voter is down, the group stalls, where it used to continue. So the returning node is promoted at its first answer, before it has caught up. On three real processes, with six households writing:
+
+| Sequence | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Node 1 dies, and node 2 restarts 4 s later | Stalls until node 1 returns | Serves once node 2 is up |
+| Node 1 dies, node 2 dies, and node 1 restarts | Stalls until node 2 returns, or `confirm-disk` | Stalls until node 2 returns |
+| Node 1 is paused for 4 s, node 2 dies, and node 1 resumes | Serves | Stalls until node 2 returns |
+| A rolling restart with `safe-to-stop` | Serves | Serves |
+
+No rule serves in both the first and the third. If nodes 1 and 2 may commit without node 3, then node 2 may have done so and lost it in a rollback, which node 3 cannot tell from the first sequence. The first was chosen because every crash or upgrade during an outage is that case. In the third, node 2 with an empty disk ended the stall in 1.2 s.
 
 ## Costs
 

@@ -13,9 +13,9 @@ use crate::{
 };
 
 fn drop_raft_messages(world: &mut World, recipient: NodeId, is_dropped: impl Fn(&RaftMessage) -> bool + 'static) {
-    world.network.message_filter = Some(Box::new(move |_, to, message| {
-        !matches!(message, Message::Raft(message) if message.shard == 0 && to == recipient && is_dropped(message))
-    }));
+    world.network.message_filter = Some(Box::new(
+        move |_, to, message| !matches!(message, Message::Raft(message) if message.shard == 0 && to == recipient && is_dropped(message)),
+    ));
 }
 
 #[test]

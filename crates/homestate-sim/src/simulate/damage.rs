@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, anyhow, ensure};
-use homestate::{Error, action::ActionState::Refused};
+use homestate::{Error, Store, action::ActionState::Refused};
 use homestate_check::history::Operation;
 use homestate_core::{Error::NotFound, contract};
 use rand::{Rng as _, rngs::SmallRng, seq::IndexedRandom};
@@ -20,6 +20,9 @@ use crate::fleet::household::convert_version;
 
 /// Parts of the rows that have no other copy: unsent writes, actions and escrow counters.
 const TARGETS: [&[u8]; 5] = [b"rule/", b"note/", b"action/", b"\0action", b"escrow"];
+
+/// How long, without faults, a device with a lost guard has to answer a repair before the operator removes it.
+const LOST_GUARD_TIMEOUT_MS: u64 = 20_000;
 
 /// Cuts the database, overwrites a range of it, or overwrites a few bytes at one of the `TARGETS`.
 fn damage_bytes(bytes: &mut Vec<u8>, random: &mut SmallRng) {
@@ -65,6 +68,39 @@ impl Household {
         device.salvage_store(random.random(), |bytes| damage_bytes(bytes, random))?;
         self.damaged_writes.add_damage(device.history_index, pending_writes, &device.store)?;
         device.damage.add_damage(contents, &device.store)
+    }
+
+    /// Returns the indexes of a store that has lost its guard, and of one whose error names that store's device.
+    fn find_awaited_lost_guard(&self) -> Option<(usize, usize)> {
+        let stores = || self.devices.iter().enumerate();
+        stores().filter(|(_, lost)| lost.has_lost_guard()).find_map(|(lost_index, lost)| {
+            let is_waiting = |store: &Store| {
+                store.is_repairing()
+                    && matches!(store.get("note/0"), Err(Error::Damaged(text)) if text.contains(&lost.get_id().to_string()))
+            };
+            Some((lost_index, stores().find(|(_, waiting)| is_waiting(&waiting.store))?.0))
+        })
+    }
+
+    /// A store that has lost its guard cannot answer for its former holder, so the operator removes its device, as the
+    /// error of the waiting repair asks.
+    pub(super) fn remove_awaited_device(&mut self, cloud: &mut Cloud) -> Result<()> {
+        if self.has_requests() {
+            return Ok(());
+        }
+        if self.devices.iter().any(|device| self.history.outcomes.removed_devices.contains(&device.get_id())) {
+            self.discard_removed_devices();
+        }
+        let Some((lost_index, waiting_index)) = self.find_awaited_lost_guard() else {
+            self.lost_guard_wait_start_ms = None;
+            return Ok(());
+        };
+        if cloud.now_ms < *self.lost_guard_wait_start_ms.get_or_insert(cloud.now_ms) + LOST_GUARD_TIMEOUT_MS {
+            return Ok(());
+        }
+        self.lost_guard_wait_start_ms = None;
+        self.history.count_event("device.removal_for_repair");
+        self.request_removal(cloud, lost_index, waiting_index, true)
     }
 
     /// Submits each held action again whose status asks for that, because damage has destroyed its content.

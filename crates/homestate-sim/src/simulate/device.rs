@@ -226,6 +226,10 @@ impl SimulatedDevice {
         self.backup.is_some()
     }
 
+    pub fn has_lost_guard(&self) -> bool {
+        self.guard.is_copy()
+    }
+
     /// Replaces the guard with the copy in the backup, ahead of [`Self::restore_backup`].
     pub fn restore_guard(&mut self) {
         self.guard = self.backup.as_ref().expect("checked by the caller").guard.clone();

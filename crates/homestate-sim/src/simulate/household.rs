@@ -60,6 +60,8 @@ pub struct Household {
     pub old_cluster_start_ns: Option<u64>,
     pub holds: Holds,
     pub damaged_writes: DamagedWrites,
+    /// Since when a repair has awaited a device that has lost a guard.
+    pub lost_guard_wait_start_ms: Option<u64>,
     pub policies: Policies,
     /// The log's head at the end of the previous pass of a full sync, and whether the pass before ended there too.
     synchronized_head: Option<(Cursor, bool)>,
@@ -88,6 +90,7 @@ impl Household {
             old_cluster_start_ns: None,
             holds: Holds::default(),
             damaged_writes: DamagedWrites::default(),
+            lost_guard_wait_start_ms: None,
             policies: Policies::default(),
             synchronized_head: None,
             random,
@@ -193,6 +196,7 @@ impl Household {
     /// Returns true once every action is decided, every webhook has ended, and a sync of all devices has left the
     /// authority's log unchanged.
     pub fn poll_full_sync(&mut self, cloud: &mut Cloud) -> Result<bool> {
+        self.remove_awaited_device(cloud)?;
         let head = Some(cloud.cluster.reference.get_log(self.id).get_head()?);
         let is_idle = self.dispatchers.is_idle()
             && self.service.is_idle()

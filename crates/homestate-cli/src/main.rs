@@ -34,6 +34,14 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    // One runs for each effect, so it does not build the parser of the other commands.
+    if std::env::args_os().nth(1).is_some_and(|name| name == exec::SUPERVISOR_COMMAND) {
+        logging::init_logging(false);
+        let result = exec::run_supervisor(exec::SupervisorArgs::parse_from(std::env::args_os().skip(1)));
+        let result = result.map_err(|error| logging::print_line(format_args!("error: {error}")));
+        logging::flush_log();
+        return result.map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS);
+    }
     let matches = input::expand_path_arguments(Cli::command()).get_matches();
     let cli = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     logging::init_logging(matches!(cli.command, commands::Command::Server(_)));

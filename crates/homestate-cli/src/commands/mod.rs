@@ -34,8 +34,6 @@ pub enum Command {
     Server(server::Args),
     /// Print a shell completion script
     Completions { shell: clap_complete::Shell },
-    #[command(hide = true)]
-    SuperviseHandler(exec::SupervisorArgs),
 }
 
 /// Runs outside any runtime, so that each command builds the one it needs.
@@ -46,7 +44,6 @@ pub fn run_command(command: Command, is_json: bool) -> Result<Output> {
         Command::Cluster(command) => cluster::run_command(command),
         Command::Household(command) => household::run_command(command),
         Command::Server(args) => server::run_command(args),
-        Command::SuperviseHandler(args) => Ok(exec::run_supervisor(args).map(|()| Output::default())?),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "homestate", &mut script);

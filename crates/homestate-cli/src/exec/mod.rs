@@ -20,7 +20,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-pub use self::supervisor::{SupervisorArgs, run_supervisor, wait_for_supervisors};
+pub use self::supervisor::{SUPERVISOR_COMMAND, SupervisorArgs, run_supervisor, wait_for_supervisors};
 use self::{
     program::{find_only_program, is_executable, is_unknown_command},
     supervisor::{Supervisor, kill_handler, spawn_supervised},
@@ -124,21 +124,25 @@ impl EffectCommand {
             tracing::error!("cannot start the effect handler: {path} or its interpreter is not an executable file");
             return Outcome::NotRun;
         }
-        let (mut child, supervisor) = match self.spawn_handler(effect, is_local).await {
+        let (mut child, mut supervisor) = match self.spawn_handler(effect, is_local).await {
             Ok(processes) => processes,
             Err(error) => {
                 tracing::error!("cannot start the effect handler: {error}");
                 return Outcome::NotRun;
             }
         };
+        let pid = child.id().expect("the child is not reaped") as libc::pid_t;
         let status = timeout(self.timeout, child.wait()).await;
-        if let Some(pid) = child.id() {
+        let exit_code = status.ok().and_then(|status| status.ok()?.code());
+        if child.id().is_some() {
             tracing::warn!("the effect handler did not exit within {:?} and is killed", self.timeout);
-            kill_handler(pid as libc::pid_t);
+            kill_handler(pid);
             let _ = child.wait().await;
+        } else if !matches!(exit_code, Some(0 | FAILED_EXIT_CODE)) {
+            supervisor.keep_lock_for_group(pid);
         }
         drop(supervisor);
-        match status.ok().and_then(|status| status.ok()?.code()) {
+        match exit_code {
             Some(0) => Outcome::Succeeded,
             Some(FAILED_EXIT_CODE) => Outcome::Failed,
             // A handler that did start may exit with this code too.
@@ -165,4 +169,19 @@ fn get_descriptor_limit() -> u64 {
 
 fn is_resource_exhausted(error: &io::Error) -> bool {
     matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::EAGAIN))
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::FromArgMatches;
+
+    use super::*;
+
+    #[test]
+    fn the_effect_stream_waits_for_the_start_and_the_exit_of_a_handler() {
+        let parser = ExecArgs::augment_args(clap::Command::new("sync"));
+        let matches = parser.get_matches_from(["sync", "--exec=true", "--exec-timeout=3600"]);
+        let command = ExecArgs::from_arg_matches(&matches).unwrap().build_command(Path::new("store")).unwrap();
+        assert_eq!(command.limit_filter(StreamEffects::default()).extra_timeout_s, Some(7200));
+    }
 }

@@ -6,6 +6,7 @@
 //! neither, and a prompt on `/dev/tty` fails at once.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     io::{self, BufRead, PipeReader, Read, Write},
     os::{
@@ -26,6 +27,8 @@ use tokio_util::task::TaskTracker;
 
 use crate::{input::parse_seconds, logging::LogWriter};
 
+/// The first argument of a supervisor.
+pub const SUPERVISOR_COMMAND: &str = "supervise-handler";
 /// A process that a handler has left in the background keeps its supervisor running.
 const EXIT_TIMEOUT: Duration = Duration::from_millis(500);
 const OUTPUT_CHUNK_BYTES: usize = 8 << 10;
@@ -34,7 +37,7 @@ const OUTPUT_CHUNK_BYTES: usize = 8 << 10;
 static ENDING_SUPERVISORS: LazyLock<TaskTracker> = LazyLock::new(TaskTracker::new);
 
 /// Standard input has the handler's input as one line, and then its process id. Standard output is the handler's input.
-#[derive(clap::Args)]
+#[derive(clap::Parser)]
 pub struct SupervisorArgs {
     #[arg(value_parser = parse_seconds)]
     timeout: Duration,
@@ -47,12 +50,21 @@ pub struct SupervisorArgs {
 pub struct Supervisor {
     /// Is taken by `drop`. A Tokio child would occupy a descriptor.
     process: Option<std::process::Child>,
-    lock_path: PathBuf,
+    /// The lock that `drop` releases at once, ahead of the supervisor.
+    lock_path: Option<PathBuf>,
+}
+
+impl Supervisor {
+    /// If the group of the exited handler `pid` still has a process, keeps the lock until the handler's output is closed.
+    pub fn keep_lock_for_group(&mut self, pid: pid_t) {
+        // SAFETY: `killpg` has no memory effects.
+        self.lock_path.take_if(|_| unsafe { libc::killpg(pid, 0) } == 0);
+    }
 }
 
 impl Drop for Supervisor {
     fn drop(&mut self) {
-        let _ = fs::remove_file(&self.lock_path);
+        let _ = self.lock_path.take().map(fs::remove_file);
         let (Some(mut process), start) = (self.process.take(), Instant::now()) else { return };
         ENDING_SUPERVISORS.spawn(async move {
             while matches!(process.try_wait(), Ok(None)) {
@@ -83,14 +95,14 @@ pub async fn spawn_supervised(
     timeout: Duration,
     lock: HandlerLock,
 ) -> io::Result<(Child, Supervisor)> {
-    let mut supervisor = Supervisor { process: None, lock_path: lock.get_path().to_owned() };
+    let mut supervisor = Supervisor { process: None, lock_path: Some(lock.get_path().to_owned()) };
     let ((input_reader, input_writer), (output_reader, output_writer)) = (io::pipe()?, io::pipe()?);
     let (control_reader, control_writer) = io::pipe()?;
     // On Linux this path stays valid after an upgrade has replaced the file.
     let program = if cfg!(target_os = "linux") { "/proc/self/exe".into() } else { std::env::current_exe()? };
     let (mut command, inherited) = (Command::new(program), [output_reader.as_raw_fd(), lock.as_raw_fd()]);
     command.arg0("homestate").args([
-        "supervise-handler",
+        SUPERVISOR_COMMAND,
         "--",
         &timeout.as_secs_f64().to_string(),
         &inherited[0].to_string(),
@@ -124,17 +136,30 @@ pub async fn spawn_supervised(
     Ok((tokio::process::Command::from(handler).spawn()?, supervisor))
 }
 
-/// Kills the process group of the handler `pid`, and the other groups of its session that `/proc` shows. `timeout` and a
-/// shell with job control create such groups.
+/// Kills the process group of the handler `pid`, and the groups of its session's members and their descendants that
+/// `/proc` shows. `timeout`, `setsid` and a shell with job control create such groups.
 pub fn kill_handler(pid: pid_t) {
     let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
     let processes = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-    // SAFETY: these calls have no memory effects.
-    unsafe {
-        libc::killpg(pid, libc::SIGKILL);
-        let groups = processes.filter(|member| libc::getsid(*member) == pid).map(|member| libc::getpgid(member));
-        groups.filter(|group| *group > 1).for_each(|group| _ = libc::killpg(group, libc::SIGKILL));
+    // SAFETY: `getsid` has no memory effects.
+    let mut members: Vec<pid_t> = processes.filter(|member| unsafe { libc::getsid(*member) } == pid).collect();
+    let mut groups = BTreeSet::from([pid]);
+    // A kill gives a process's children another parent, so they are listed first.
+    while let Some(member) = members.pop() {
+        // SAFETY: as above, and for `getpgid` too.
+        unsafe {
+            groups.insert(libc::getpgid(member));
+            members.extend(list_children(member).filter(|child| libc::getsid(*child) != pid));
+        }
     }
+    // SAFETY: `killpg` has no memory effects.
+    groups.range(2..).for_each(|group| _ = unsafe { libc::killpg(*group, libc::SIGKILL) });
+}
+
+fn list_children(pid: pid_t) -> impl Iterator<Item = pid_t> {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let lists = threads.filter_map(|thread| fs::read_to_string(thread.path().join("children")).ok());
+    lists.flat_map(|list| list.split_whitespace().filter_map(|child| child.parse().ok()).collect::<Vec<_>>())
 }
 
 fn is_running(pid: pid_t) -> bool {
@@ -174,6 +199,8 @@ pub fn run_supervisor(SupervisorArgs { timeout, output_descriptor, lock_path }: 
         }
         thread::sleep(get_poll_interval(start));
     }
+    // A process that the handler has left in the background may still perform the effect.
+    let result = output_copier.and_then(|copier| copier.join().expect("the copy does not panic"));
     let _ = fs::remove_file(lock_path);
-    output_copier?.join().expect("the copy does not panic")
+    result
 }

@@ -233,3 +233,27 @@ fn a_handler_has_no_terminal_to_wait_for() {
     assert_eq!(run_process(command, b"").exit_code, Some(0));
     assert_eq!(get_outcome(&laptop, "prompt"), "failed");
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn the_timeout_ends_a_child_that_has_its_own_session() {
+    let (fixture, laptop) = start_laptop();
+    assert!(laptop.build_command("mkfifo").arg("fifo").status().unwrap().success());
+    let mut reader = Process(laptop.build_command("cat").arg("fifo").spawn().unwrap());
+    let options = ["--exec=exec 9> fifo; setsid timeout 600 sleep 600; true", "--exec-timeout=10"];
+    let _process = Process(build_submission(&fixture, &laptop, "timer", &options).spawn().unwrap());
+    wait_until("the child has ended", || reader.0.try_wait().unwrap().is_some());
+}
+
+#[test]
+fn an_unknown_outcome_cannot_be_refunded_while_a_background_process_of_its_handler_runs() {
+    let (fixture, laptop) = start_laptop();
+    let handler = format!("({GATED_HANDLER}) & exit 1");
+    let mut command = build_submission(&fixture, &laptop, "timer", &["--exec", &handler]);
+    assert!(command.stderr(Stdio::null()).status().unwrap().success());
+    let report_failure = || laptop.run(&["action", "report", "timer", "--outcome=failed"]);
+    let early_report = report_failure();
+    release_handler(&fixture);
+    early_report.expect_error("its handler is running");
+    wait_until("the report is accepted", || report_failure().exit_code == Some(0));
+}

@@ -1,6 +1,10 @@
 //! The HTTP listener: health, metrics, and the two APIs, each with a token of its own.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    cmp::Reverse,
+    path::Path,
+    sync::{Arc, OnceLock},
+};
 
 use axum::{
     Extension, Json, Router,
@@ -137,19 +141,39 @@ async fn redact_directories(State(node): State<Arc<Node>>, response: Response) -
         return response;
     }
     let (mut parts, body) = response.into_parts();
-    let mut text = String::from_utf8_lossy(&to_bytes(body, usize::MAX).await.unwrap_or_default()).into_owned();
-    let config = &node.config;
-    for (path, name) in
-        [(&config.credentials_directory, "<credentials_directory>"), (&config.data_directory, "<data_directory>")]
-    {
-        text = text.replace(path.to_string_lossy().trim_end_matches('/'), name);
-    }
+    let (body, config) = (to_bytes(body, usize::MAX).await.unwrap_or_default(), &node.config);
+    let text =
+        replace_directories(&String::from_utf8_lossy(&body), &config.credentials_directory, &config.data_directory);
     parts.headers.remove(CONTENT_LENGTH);
     Response::from_parts(parts, text.into())
+}
+
+fn replace_directories(text: &str, credentials_directory: &Path, data_directory: &Path) -> String {
+    let mut names = [(credentials_directory, "<credentials_directory>"), (data_directory, "<data_directory>")];
+    // One directory may contain the other.
+    names.sort_by_key(|(path, _)| Reverse(path.as_os_str().len()));
+    names.iter().fold(text.to_owned(), |text, (path, name)| match path.to_string_lossy().trim_end_matches('/') {
+        "" => text,
+        path => text.replace(path, name),
+    })
 }
 
 /// Fails on a node that a load balancer should avoid.
 async fn check_health(State(node): State<Arc<Node>>) -> NodeResult<Json<serde_json::Value>> {
     node.health.answer_health_check().await?;
     Ok(Json(serde_json::json!({ "node": node.get_id(), "status": "ok" })))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_error_names_the_setting_of_the_innermost_directory() {
+        let text = "cannot write /node/data/wal: disk full";
+        for credentials_directory in ["/etc/homestate", "/node", "/"] {
+            let redacted = replace_directories(text, Path::new(credentials_directory), Path::new("/node/data/"));
+            assert_eq!(redacted, "cannot write <data_directory>/wal: disk full");
+        }
+    }
 }

@@ -69,3 +69,13 @@ fn the_daemon_imports_utf_16() {
         assert_eq!(hub.get_values(key), ["café"]);
     }
 }
+
+#[test]
+fn a_tilde_in_xdg_state_home_is_the_home_directory() {
+    let fixture = Fixture::start();
+    let mut command = fixture.get_device("laptop").build_command(PROGRAM);
+    command.args(["join", "--name=laptop", &fixture.create_invite(&fixture.household, "owner")]);
+    command.env("HOME", fixture.get_path("home")).env("XDG_STATE_HOME", "~/state");
+    assert_eq!(run_process(command, b"").exit_code, Some(0));
+    assert!(fixture.get_path("home/state/homestate/guards").exists() && !fixture.get_path("~").exists());
+}

@@ -166,9 +166,8 @@ pub(super) async fn try_upload_directory(directory: &ClusterDirectory) -> bool {
 }
 
 async fn recover_directory(RecoverArgs { dir, location, recovery_key_file }: RecoverArgs) -> Result<Output> {
-    let key = std::fs::read_to_string(&recovery_key_file);
-    let key = key.with_context(|| format!("cannot read {}", recovery_key_file.display()))?;
-    let directory = ClusterDirectory::recover_from_backup(&dir, &location, key.trim_start_matches('\u{feff}')).await?;
+    let key = homestate_api::input::read_text_file(&recovery_key_file)?;
+    let directory = ClusterDirectory::recover_from_backup(&dir, &location, &key).await?;
     let text = format!(
         "{} is a cluster directory again. For new hosts, run `cluster init --from` with it.",
         directory.get_path().display()

@@ -61,6 +61,9 @@ impl FileGuard {
 /// Returns `$XDG_STATE_HOME/homestate/guards` and `~/.local/state/homestate/guards`, where they are defined.
 fn list_default_directories() -> impl Iterator<Item = PathBuf> {
     let configured = std::env::var_os("XDG_STATE_HOME").filter(|path| !path.is_empty()).map(PathBuf::from);
+    // A service manager or an MCP client sets the variable without a shell, which would expand `~`.
+    let expand_tilde = |path: &Path| Some(std::env::home_dir()?.join(path.strip_prefix("~").ok()?));
+    let configured = configured.map(|path| expand_tilde(&path).unwrap_or(path));
     let home = std::env::home_dir().map(|home| home.join(".local/state"));
     configured.into_iter().chain(home).map(|directory| directory.join("homestate/guards"))
 }

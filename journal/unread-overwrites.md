@@ -17,6 +17,28 @@ request to the authority. `overwrite` is not in the content hash, so stored rece
 
 A model may not change a required key that it added itself: "remember: no red-eye flights" is how most rules arrive.
 
+## Clients of one daemon, and actions
+
+The first rule refused an HTTP `put`, `delete` or `write` that would replace another device's version. Two losses remained:
+a `put` command between an anonymous client's `get` and `put` on one daemon, and the writes of an HTTP action.
+
+| Option for the clients of one daemon | Result |
+|---|---|
+| Remember each key's last anonymous read | Rejected: one client's read would change another's write |
+| Store the writer with each version | Rejected: a further write for each put, and a refusal of every key of an earlier release |
+| Remember the last 16,384 versions of commands, MCP and named callers in memory | Chosen. Forgetting one never causes a refusal |
+
+Two anonymous clients stay one writer: "A reads, B puts, A puts" and "A reads, A puts, A puts" are the same requests.
+
+An action is checked before its submission, unless it is a retry. A version that arrives between that check and the
+choice of the write's basis is still superseded, as in 0.3.0. Only a token in `reads` excludes that.
+
+A report is not refused, because that would withhold an outcome and its refund. An import states each key's value and
+has no field for a token. A named caller protects both.
+
+MCP took an action for a retry, and skipped its checks, if a status request for its id succeeded. That request also
+reads `DEVICE:ID` as the action `ID`, so a model could delete a rule under such an id. The ids must now be equal.
+
 # One table of operations
 
 `LocalBackend` moved into `homestate-api`, beside the request types. A crate of its own would keep the device library out of

@@ -1,8 +1,12 @@
-//! The named callers of a daemon, each with the memory of its own reads.
+//! The named callers of a daemon, each with the memory of its own reads, and the writes that are not anonymous.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{HashSet, VecDeque},
+    sync::Arc,
+};
 
 use homestate::Caller;
+use homestate_core::Version;
 use parking_lot::Mutex;
 
 use crate::{Error, Result};
@@ -10,6 +14,7 @@ use crate::{Error, Result};
 const MAX_CALLER_COUNT: usize = 64;
 const MAX_NAME_BYTES: usize = 128;
 const MAX_READS_PER_CALLER: usize = 16_384;
+const MAX_IDENTIFIED_WRITES: usize = 16_384;
 
 /// The least recently used first.
 #[derive(Default)]
@@ -32,5 +37,26 @@ impl Callers {
         }
         callers.push_back((name, caller.clone()));
         Ok(caller)
+    }
+}
+
+/// The latest writes of commands, MCP servers and named callers. To an anonymous client they are another writer's.
+#[derive(Default)]
+pub(super) struct IdentifiedWrites {
+    versions: HashSet<Version>,
+    /// `versions`, oldest first.
+    order: VecDeque<Version>,
+}
+
+impl IdentifiedWrites {
+    pub fn insert_versions(&mut self, versions: &[Version]) {
+        self.order.extend(versions.iter().filter(|version| self.versions.insert(**version)));
+        for evicted in self.order.drain(..self.order.len().saturating_sub(MAX_IDENTIFIED_WRITES)) {
+            self.versions.remove(&evicted);
+        }
+    }
+
+    pub fn contains(&self, version: Version) -> bool {
+        self.versions.contains(&version)
     }
 }

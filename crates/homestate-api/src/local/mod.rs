@@ -8,10 +8,15 @@ use std::{io::BufRead, sync::Arc, time::Duration};
 
 use futures::{Stream, StreamExt, stream::BoxStream};
 use homestate::{Caller, Device, StoreTransaction};
+use homestate_core::Version;
+use parking_lot::Mutex;
 use tokio::task::block_in_place;
 use tokio_stream::wrappers::WatchStream;
 
-use self::{callers::Callers, effects::EffectRouter};
+use self::{
+    callers::{Callers, IdentifiedWrites},
+    effects::EffectRouter,
+};
 pub use self::{effects::DefaultHandler, handler_lock::HandlerLock};
 use crate::{Backend, Error, ErrorCode, Imported, Operation, PendingEffect, Request, Response, Result, StreamEffects};
 
@@ -31,13 +36,17 @@ pub struct LocalBackend {
     callers: Arc<Callers>,
     /// The caller of the current request, if it has a name.
     caller: Option<Arc<Caller>>,
+    /// The current request is from a `homestate` command or MCP server.
+    is_command: bool,
+    identified_writes: Arc<Mutex<IdentifiedWrites>>,
     /// Set by `serve --offline`.
     is_cloud_disabled: bool,
 }
 
 impl LocalBackend {
     pub fn new(device: Device) -> Self {
-        Self { device, effects: Arc::default(), callers: Arc::default(), caller: None, is_cloud_disabled: false }
+        let (effects, callers, identified_writes) = Default::default();
+        Self { device, effects, callers, caller: None, is_command: false, identified_writes, is_cloud_disabled: false }
     }
 
     pub fn with_cloud_disabled(self, is_cloud_disabled: bool) -> Self {
@@ -47,6 +56,22 @@ impl LocalBackend {
     /// Returns a backend whose writes without a token supersede what the caller `name` last read.
     pub fn with_caller(self, name: &[u8]) -> Result<Self> {
         Ok(Self { caller: Some(self.callers.get_or_create(name)?), ..self })
+    }
+
+    pub fn with_command(self, is_command: bool) -> Self {
+        Self { is_command, ..self }
+    }
+
+    /// Attributes `versions` to the client of the current request.
+    pub(crate) fn record_writes(&self, versions: &[Version]) {
+        if self.is_command || self.caller.is_some() {
+            self.identified_writes.lock().insert_versions(versions);
+        }
+    }
+
+    /// Reports whether `version` is known not to be a write of an anonymous client.
+    pub(crate) fn is_foreign_write(&self, version: Version) -> bool {
+        self.identified_writes.lock().contains(version)
     }
 
     pub fn get_caller(&self) -> Option<Arc<Caller>> {

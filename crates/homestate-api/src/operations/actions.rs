@@ -9,7 +9,7 @@ use tokio::task::block_in_place;
 use super::{read::build_page_error, sync::OPTIONAL_SYNC_TIMEOUT};
 use crate::{
     Action, ActionState, ActionStatus, Error, ErrorCode, HandlerLock, LocalBackend, Outcome, Report, Result,
-    convert_timeout, local::ExecuteOnDevice, resolve_limit,
+    convert_timeout, is_saved_action, item::is_false, local::ExecuteOnDevice, resolve_limit,
 };
 
 pub const DEFAULT_ACTION_TIMEOUT_S: f64 = 15.0;
@@ -23,6 +23,10 @@ pub struct SubmitAction {
     pub offline: bool,
     /// How long to wait for a decision before the action is returned as held. By default 15.
     pub timeout_s: Option<f64>,
+    /// Allows a write that no read covers to supersede another writer's version. Otherwise the submission is refused with
+    /// the current item.
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub overwrite: bool,
     /// A unique name of a client without `Homestate-Caller`. The action's writes supersede those of that client's
     /// earlier held actions. Ignored by a cloud node.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -36,6 +40,16 @@ pub struct SubmitAction {
 impl ExecuteOnDevice for SubmitAction {
     async fn execute(self, backend: &LocalBackend) -> Result<ActionStatus> {
         let timeout = convert_timeout(self.timeout_s.unwrap_or(DEFAULT_ACTION_TIMEOUT_S))?;
+        if self.needs_overwrite_check() && backend.get_caller().is_none() {
+            let (principal, request_id) = (backend.get_device().get_principal(), self.action.request_id.clone());
+            let is_foreign = |version| backend.is_foreign_write(version);
+            if let Some(refusal) = backend.read_store(|view| self.find_overwrite(view, principal, &is_foreign))? {
+                let lookup = GetActionStatus { request_id }.execute(backend).await;
+                if !is_saved_action(lookup, &self.action.request_id, principal.device)? {
+                    return Err(refusal);
+                }
+            }
+        }
         let session = self.session.as_deref().filter(|_| backend.get_caller().is_none());
         let build_caller = |name| {
             let caller = Caller::for_session(name);
@@ -43,10 +57,12 @@ impl ExecuteOnDevice for SubmitAction {
             caller.into()
         };
         let caller = Some(session.map_or_else(|| backend.get_action_caller(), build_caller));
-        Ok(match backend.require_cloud() {
+        let status = match backend.require_cloud() {
             Ok(device) if !self.offline => device.run_action_as(caller, self.action, timeout).await?,
             _ => backend.get_device().run_action_offline_as(caller, self.action).await?,
-        })
+        };
+        backend.record_writes(&status.write_versions);
+        Ok(status)
     }
 }
 

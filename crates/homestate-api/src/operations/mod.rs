@@ -7,6 +7,7 @@ mod budgets;
 mod changes;
 mod effects;
 mod household;
+mod overwrites;
 mod read;
 mod store;
 mod sync;
@@ -14,7 +15,10 @@ mod write;
 
 use std::time::Duration;
 
-pub use self::{actions::*, budgets::*, changes::*, effects::*, household::*, read::*, store::*, sync::*, write::*};
+pub use self::{
+    actions::*, budgets::*, changes::*, effects::*, household::*, overwrites::is_saved_action, read::*, store::*,
+    sync::*, write::*,
+};
 use crate::{Error, Result};
 
 pub(crate) const MAX_TIMEOUT_S: f64 = 7.0 * 86_400.0;

@@ -6,10 +6,9 @@ use base64::{Engine, engine::general_purpose::STANDARD};
 use bytes::Bytes;
 use homestate::StoreTransaction;
 use homestate_core::{
-    DeviceId, Version,
+    Principal, Version,
     contract::{JsonText, WriteId},
     delegation::Delegation,
-    item::LiveVersion,
     limits,
     token::ReadToken,
     view::ItemView,
@@ -18,7 +17,8 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 
-use crate::{Error, ErrorCode, Item, LocalBackend, Result, deserialize_value, item::is_false, local::ExecuteOnDevice};
+use super::overwrites::check_overwrite;
+use crate::{Error, LocalBackend, Result, deserialize_value, item::is_false, local::ExecuteOnDevice};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -110,27 +110,19 @@ pub struct DecodedWrite {
 }
 
 impl DecodedWrite {
-    /// Fails if this write by `device` names no read, lacks `overwrite`, and would supersede another writer's put. The
+    /// Fails if this write by `principal` names no read, lacks `overwrite`, and would supersede another writer's put. The
     /// write must take its basis from the same `view`, so that it supersedes no version that this check has not seen.
-    pub fn check_overwrite(&self, view: &mut dyn ItemView, device: DeviceId) -> Result<()> {
+    /// `is_foreign` selects the versions of its device that another of its clients wrote.
+    pub fn check_overwrite(
+        &self,
+        view: &mut dyn ItemView,
+        principal: &Principal,
+        is_foreign: &dyn Fn(Version) -> bool,
+    ) -> Result<()> {
         if self.replaces.is_some() || self.overwrite {
             return Ok(());
         }
-        let item = view.get_versions(&self.key)?;
-        // In a conflict, the write supersedes only the versions of `device`.
-        let [live @ LiveVersion { value: Some(_), .. }] = &item.versions[..] else { return Ok(()) };
-        // The authority's copy of a device's write has the cloud's device id too.
-        if live.device == device
-            && (device != DeviceId::CLOUD || view.is_requested_write(live.version, device, live.position)?)
-        {
-            return Ok(());
-        }
-        let message = format!(
-            "key {:?} has another writer's version; pass the token of a read as `replaces`, or set `overwrite`",
-            self.key
-        );
-        let item = Item::new(view.get_item(&self.key)?, view.get_read_point()?);
-        Err(Error { item: Some(item.into()), ..Error::new(ErrorCode::Conflict, message) })
+        check_overwrite(view, &self.key, self.value.is_none(), principal, is_foreign, "replaces")
     }
 }
 
@@ -217,14 +209,16 @@ impl ExecuteOnDevice for DelegatedWrite {
 }
 
 fn save_writes(backend: &LocalBackend, write: Write, delegation: Option<Delegation>) -> Result<Vec<Version>> {
-    let ((id, decoded), device) = (write.decode()?, backend.get_device().get_device_id());
+    let ((id, decoded), principal) = (write.decode()?, backend.get_device().get_principal());
     let convert = |DecodedWrite { key, value, replaces, .. }| homestate::Write { key, value, replaces };
     let writes: Vec<_> = decoded.iter().cloned().map(convert).collect();
-    let mut refusal = None;
+    let (mut refusal, is_foreign) = (None, |version| backend.is_foreign_write(version));
     let mut save = |transaction: &mut StoreTransaction<'_>| {
         if let Some(caller) = backend.get_caller() {
             transaction.set_caller(caller);
-        } else if let Err(error) = decoded.iter().try_for_each(|write| write.check_overwrite(transaction, device)) {
+        } else if let Err(error) =
+            decoded.iter().try_for_each(|write| write.check_overwrite(transaction, principal, &is_foreign))
+        {
             // Any error rolls the transaction back.
             return Err(homestate_core::Error::InvalidInput(refusal.insert(error).to_string()).into());
         }
@@ -232,11 +226,11 @@ fn save_writes(backend: &LocalBackend, write: Write, delegation: Option<Delegati
             delegation.declare_for_writes(transaction, writes.len())?;
         }
         // The receipt must replicate, and be lost, together with the writes.
-        transaction.add_writes(&writes)
+        transaction.add_writes(&writes).inspect(|versions| backend.record_writes(versions))
     };
     let result = block_in_place(|| {
         backend.get_device().write(|transaction| match id {
-            Some(id) => id.save_once(transaction, device, save),
+            Some(id) => id.save_once(transaction, principal.device, save),
             None => save(transaction),
         })
     });

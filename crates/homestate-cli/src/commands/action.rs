@@ -83,6 +83,7 @@ pub async fn run_command(command: ActionCommand, directory: &DirectoryArgs, is_j
             let request = SubmitAction {
                 action,
                 offline,
+                overwrite: true,
                 session: None,
                 session_reads: Vec::new(),
                 timeout_s: timeout.map(|timeout| timeout.as_secs_f64()),

@@ -17,7 +17,10 @@ use hyper_util::{
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 
-use super::{Endpoint, http::UPTIME_HEADER};
+use super::{
+    Endpoint,
+    http::{COMMAND_USER_AGENT, UPTIME_HEADER},
+};
 use crate::{exec::HANDLER_VARIABLE, input::CHUNK_BYTES};
 
 /// A request may take any time, but a running daemon answers a probe at once. A stopped one still accepts connections.
@@ -106,6 +109,7 @@ impl DaemonClient {
             .method(method)
             .uri(format!("{}/{path}", self.base_url))
             .header(header::AUTHORIZATION, &self.authorization)
+            .header(header::USER_AGENT, COMMAND_USER_AGENT)
             .body(body)
             .map_err(Error::invalid_input)?;
         // A request that a stopped daemon has received would run when it resumes.

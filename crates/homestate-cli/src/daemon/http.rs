@@ -33,6 +33,8 @@ use super::{
 };
 
 const CALLER_HEADER: &str = "homestate-caller";
+/// The `User-Agent` of the commands and the MCP server.
+pub(super) const COMMAND_USER_AGENT: &str = "homestate-command";
 /// Of the effect stream's response: the daemon's reading of the clock of `deadline_uptime_ms` when it got the request.
 pub(super) const UPTIME_HEADER: &str = "homestate-uptime-ms";
 const MEMORY_BUDGET_BYTES: usize = 64 << 20;
@@ -71,9 +73,11 @@ impl FromRequestParts<LocalBackend> for CallerBackend {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, backend: &LocalBackend) -> Result<Self> {
+        let is_command = parts.headers.get(header::USER_AGENT).is_some_and(|name| name == COMMAND_USER_AGENT);
+        let backend = backend.clone().with_command(is_command);
         match parts.headers.get(CALLER_HEADER) {
-            Some(name) => backend.clone().with_caller(name.as_bytes()).map(Self),
-            None => Ok(Self(backend.clone())),
+            Some(name) => backend.with_caller(name.as_bytes()).map(Self),
+            None => Ok(Self(backend)),
         }
     }
 }

@@ -244,7 +244,8 @@ impl Session {
         let session = (!written_keys.is_empty()).then(|| self.name.clone());
         let mut session_reads: Vec<_> = written_keys.iter().filter_map(|key| self.reads.get_item_token(key)).collect();
         session_reads.extend(attachment.checked_reads.iter().cloned());
-        let request = SubmitAction { action, offline: self.is_offline, timeout_s: None, session, session_reads };
+        let request =
+            SubmitAction { action, offline: self.is_offline, timeout_s: None, overwrite: true, session, session_reads };
         let result = target.submit_action(request, self.effect_command.clone()).await;
         let error_code = result.as_ref().err().and_then(|error| Some(error.downcast_ref::<Error>()?.code));
         if matches!(error_code, Some(ErrorCode::Unavailable | ErrorCode::Internal)) {
@@ -331,10 +332,7 @@ impl Session {
             return Ok(checked_reads);
         }
         // After a restart of the server, a retry finds its own writes. The store saves no second action under its id.
-        let is_saved = match target.call(GetActionStatus { request_id: action.request_id.clone() }).await {
-            Ok(status) => status.device == target.call(GetStatus {}).await?.device,
-            Err(_) => false,
-        };
+        let is_saved = has_saved_action(target, &action.request_id).await?;
         for write in &action.writes {
             let (key, is_protected) = (&write.key, self.rights.is_protected(policy, &write.key));
             self.rights.check_write(target, policy, key, write.value.is_none()).await?;
@@ -355,12 +353,10 @@ impl Session {
 
     /// An action that a failed submission has not saved gets the current reads.
     async fn remove_unsaved_attachment(&mut self, target: &Target, request_id: &str) -> Result<()> {
-        if self.attachments.get(request_id).is_some_and(|attachment| attachment.is_unconfirmed) {
-            match target.call(GetActionStatus { request_id: request_id.to_owned() }).await {
-                Ok(status) if status.device == target.call(GetStatus {}).await?.device => {}
-                Err(error) if matches!(error.code, ErrorCode::Unavailable | ErrorCode::Internal) => bail!(error),
-                _ => _ = self.attachments.remove(request_id),
-            }
+        if self.attachments.get(request_id).is_some_and(|attachment| attachment.is_unconfirmed)
+            && !has_saved_action(target, request_id).await?
+        {
+            self.attachments.remove(request_id);
         }
         Ok(())
     }
@@ -407,4 +403,9 @@ impl Session {
         };
         PresentedStatus { status, recall: Some(recall), next_step: Some(next_step) }
     }
+}
+
+async fn has_saved_action(target: &Target, request_id: &str) -> Result<bool> {
+    let lookup = target.call(GetActionStatus { request_id: request_id.to_owned() }).await;
+    Ok(is_saved_action(lookup, request_id, target.call(GetStatus {}).await?.device)?)
 }

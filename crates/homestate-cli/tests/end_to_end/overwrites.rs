@@ -46,6 +46,27 @@ fn check_overwrites(client: &HttpClient, phone: &Device, deliver: impl Fn()) {
         deliver();
         put_on_phone("seat");
     }
+
+    let build_submission = |request_id: &str, reads| {
+        let writes = json!([{ "key": "seat", "value": request_id }]);
+        json!({ "action": { "request_id": request_id, "kind": "plan", "reads": reads, "writes": writes } })
+    };
+    let (status, error) = client.fetch("POST", "action/submit", build_submission("unread", json!([])));
+    assert_eq!((status, &error["item"]["versions"]), (409, &get_versions("seat")), "{error}");
+    assert_eq!(client.fetch("POST", "action/status", json!({ "request_id": "unread" })).0, 404);
+    let informed = build_submission("informed", json!([error["item"]["token"]]));
+    let (own, mut forced) = (build_submission("own", json!([])), build_submission("unread", json!([])));
+    for submission in [informed, own.clone()] {
+        assert_eq!(client.post("action/submit", submission)["state"], "committed");
+    }
+    put_on_phone("seat");
+    assert_eq!(client.post("action/submit", own)["state"], "committed");
+    assert_eq!(get_versions("seat")[0]["value"], "phone");
+    forced["overwrite"] = true.into();
+    client.post("action/submit", forced);
+    assert_eq!(get_versions("seat")[0]["value"], "unread");
+
+    put_on_phone("seat");
     client.post("delete", json!({ "key": "seat", "overwrite": true }));
     assert_eq!(get_versions("seat"), json!([]));
 }
@@ -67,4 +88,43 @@ fn the_cloud_refuses_an_unread_overwrite() {
     let fixture = Fixture::start();
     let [phone] = fixture.join_owners(["phone"]);
     check_overwrites(&crate::service_api::build_client(&fixture, 0, &fixture.household), &phone, || {});
+}
+
+#[test]
+fn an_anonymous_client_does_not_overwrite_a_command_or_a_named_caller_of_its_daemon() {
+    let fixture = Fixture::start();
+    let [hub] = fixture.join_owners(["hub"]);
+    hub.set_up_contracts();
+    let daemon = hub.start_daemon(&["--offline"]);
+    let client = HttpClient::for_daemon(&daemon);
+    let build_put = |key: &str, value: &str| json!({ "key": key, "value": value });
+    hub.call(&["put", "command", "other"]);
+    client.with_header("homestate-caller", "planner").post("put", build_put("caller", "other"));
+    let action = json!({ "request_id": "timer", "kind": "set_timer", "writes": [build_put("action", "other")] });
+    hub.submit_action(&action, &["--offline"]).expect_json(0);
+    for key in ["command", "caller", "action"] {
+        let (status, error) = client.fetch("POST", "put", build_put(key, "first"));
+        assert_eq!((status, hub.get_values(key).concat()), (409, "other".to_owned()), "{key}");
+        client.post("put", json!({ "key": key, "value": "first", "replaces": error["item"]["token"] }));
+        client.post("put", build_put(key, "second"));
+        assert_eq!(hub.get_values(key), ["second"]);
+    }
+}
+
+#[test]
+fn a_forbidden_write_is_refused_as_forbidden_and_not_as_an_overwrite() {
+    let fixture = Fixture::start();
+    let [phone] = fixture.join_owners(["phone"]);
+    let hub = fixture.join_household(&fixture.household, "hub", "member");
+    let policy = json!({ "kinds": { "*": {} }, "writers": { "rule/": { "roles": ["owner"] } } });
+    phone.run_with_input(&["policy", "set", "-"], policy.to_string()).expect_json(0);
+    phone.call(&["put", "rule/seat", "owner"]);
+    sync_devices(&[&phone, &hub]);
+    let daemon = hub.start_daemon(&[]);
+    for client in [HttpClient::for_daemon(&daemon), crate::service_api::build_client(&fixture, 0, &fixture.household)] {
+        let write = json!({ "key": "rule/seat", "value": "member" });
+        assert_eq!(client.fetch("POST", "put", write.clone()).0, 403);
+        let action = json!({ "request_id": "seat", "kind": "plan", "writes": [write] });
+        assert_eq!(client.post("action/submit", json!({ "action": action }))["state"], "refused");
+    }
 }

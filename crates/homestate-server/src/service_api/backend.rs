@@ -82,6 +82,16 @@ impl HouseholdBackend {
     async fn submit_action(&self, request: SubmitAction) -> Result<ActionStatus> {
         let timeout = convert_timeout(request.timeout_s.unwrap_or(DEFAULT_ACTION_TIMEOUT_S))?;
         let deadline = Instant::now() + self.decision_timeout.unwrap_or(timeout);
+        if request.needs_overwrite_check()
+            && let Some(refusal) =
+                self.read_view(|view| request.find_overwrite(view, &get_principal(), &|_| false)).await?
+        {
+            let request_id = &request.action.request_id;
+            let lookup = contract::Request::GetStatus { request_id: request_id.clone() };
+            if !is_saved_action(self.submit_contract_request(lookup).await, request_id, DeviceId::CLOUD)? {
+                return Err(refusal);
+            }
+        }
         let action = request.action;
         let status = self.submit_contract_request(contract::Request::SubmitAction(action.clone())).await?;
         if status.state != ActionState::Held {
@@ -235,7 +245,7 @@ fn execute_read(view: &mut dyn ItemView, request: Request) -> Result<Response> {
 
 /// A write that commits between this and the request is not in the basis, so it stays as a conflict.
 fn prepare_write(view: &mut dyn ItemView, write: DecodedWrite) -> Result<PreparedWrite> {
-    write.check_overwrite(view, DeviceId::CLOUD)?;
+    write.check_overwrite(view, &get_principal(), &|_| false)?;
     let DecodedWrite { key, value, replaces, .. } = write;
     let item = view.get_versions(&key)?;
     let basis = match replaces {

@@ -78,3 +78,18 @@ fn a_required_read_is_replaced_or_deleted_only_with_allow_write() {
     allowed.call_tool("forget", json!({ "key": key }));
     assert_eq!(laptop.get_values(key), [""; 0]);
 }
+
+#[test]
+fn a_request_id_that_names_an_earlier_action_by_its_device_is_no_retry() {
+    let fixture = Fixture::start();
+    let [laptop] = fixture.join_owners(["laptop"]);
+    laptop.set_up_contracts();
+    let agent = Agent::connect(&laptop);
+    assert_eq!(agent.call_tool("submit_action", build_timer("first", "timer", "set".into()))["state"], "committed");
+    for key in ["rule/no-red-eye", "seat"] {
+        laptop.call(&["put", key, "user"]);
+        let result = agent.call_tool("submit_action", build_timer(&format!("{}:first", laptop.id), key, Value::Null));
+        assert!(result["error"].is_string(), "{result}");
+        assert_eq!(laptop.get_values(key), ["user"]);
+    }
+}

@@ -1,0 +1,82 @@
+//! Refuses a write that names no read and would supersede another writer's version.
+
+use homestate_core::{
+    DeviceId, Principal, Version, contract,
+    item::LiveVersion,
+    limits,
+    token::{Coverage, Selector, SelectorSet},
+    view::ItemView,
+};
+
+use crate::{ActionStatus, Error, ErrorCode, Item, Result, SubmitAction};
+
+/// Fails if the only version of `key` is a put of a writer other than `principal`, or one that `is_foreign` selects.
+/// A write that the policy forbids gets that error, because no read would help it.
+pub(crate) fn check_overwrite(
+    view: &mut dyn ItemView,
+    key: &str,
+    is_delete: bool,
+    principal: &Principal,
+    is_foreign: &dyn Fn(Version) -> bool,
+    token_field: &str,
+) -> Result<()> {
+    let (item, device) = (view.get_versions(key)?, principal.device);
+    // In a conflict, the write supersedes only the versions of `device`.
+    let [live @ LiveVersion { value: Some(_), .. }] = &item.versions[..] else { return Ok(()) };
+    // The authority's copy of a device's write has the cloud's device id too.
+    if live.device == device
+        && !is_foreign(live.version)
+        && (device != DeviceId::CLOUD || view.is_requested_write(live.version, device, live.position)?)
+    {
+        return Ok(());
+    }
+    if let Some(violation) = contract::get_policy(view)?.find_write_violation(principal, key, is_delete) {
+        return Err(homestate_core::Error::PermissionDenied(violation).into());
+    }
+    let message = format!(
+        "key {key:?} has another writer's version; pass the token of a read in `{token_field}`, or set `overwrite`"
+    );
+    let item = Item::new(view.get_item(key)?, view.get_read_point()?);
+    Err(Error { item: Some(item.into()), ..Error::new(ErrorCode::Conflict, message) })
+}
+
+/// Reports whether `lookup`, a status request for `request_id`, has found the action that `device` saved under exactly that
+/// id. It also finds another device's action, and reads `DEVICE:ID` as the action `ID`.
+pub fn is_saved_action(lookup: Result<ActionStatus>, request_id: &str, device: DeviceId) -> Result<bool> {
+    match lookup {
+        Ok(status) => Ok(status.device == device && status.request_id == request_id),
+        Err(error) if matches!(error.code, ErrorCode::Unavailable | ErrorCode::Internal) => Err(error),
+        Err(_) => Ok(false),
+    }
+}
+
+impl SubmitAction {
+    pub fn needs_overwrite_check(&self) -> bool {
+        !self.overwrite && !self.action.writes.is_empty()
+    }
+
+    /// Returns the refusal of the first write that no read covers and that would supersede another writer's put. It does
+    /// not apply to a retry.
+    pub fn find_overwrite(
+        &self,
+        view: &mut dyn ItemView,
+        principal: &Principal,
+        is_foreign: &dyn Fn(Version) -> bool,
+    ) -> Result<Option<Error>> {
+        let writes = &self.action.writes;
+        limits::validate_transaction(writes.iter().map(|write| (write.key.as_str(), write.value.as_deref())))?;
+        let reads = self.action.reads.iter().chain(&self.session_reads).map(|token| &token.read);
+        let reads =
+            reads.filter(|read| read.coverage != Coverage::NoItems || matches!(read.selector, Selector::Key { .. }));
+        let read_keys = SelectorSet::for_reads(reads);
+        let mut unread = writes.iter().filter(|write| !read_keys.matches(write.key.as_bytes()));
+        match unread.try_for_each(|write| {
+            check_overwrite(view, &write.key, write.value.is_none(), principal, is_foreign, "reads")
+        }) {
+            Err(error) if error.item.is_some() => Ok(Some(error)),
+            // The submission gets that refusal as its decision.
+            Err(error) if error.code == ErrorCode::PermissionDenied => Ok(None),
+            result => result.map(|()| None),
+        }
+    }
+}

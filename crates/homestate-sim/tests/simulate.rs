@@ -111,6 +111,16 @@ fn batches_of_one_transaction_violate_no_promise_and_keep_entries_small() {
 }
 
 #[test]
+fn spent_is_exact_after_write_offs_and_changes_of_the_period() {
+    let kinds = Some(vec![Kind::Ledger, Kind::Removal, Kind::Refund, Kind::CloudRestore]);
+    let summary = run_seeds(0, 40, 2, &Options { kinds, ..Options::default() });
+    assert_eq!((summary.seed_count, summary.violation_count), (40, 0), "{:#?}", summary.failures);
+    for name in ["ledger.period_change", "checked.kept_write_off", "checked.ended_write_off"] {
+        assert!(summary.counts.get(name) > Some(&0), "no seed reached {name}: {:#?}", summary.counts);
+    }
+}
+
+#[test]
 fn policies_that_restores_lose_flag_the_writes_that_they_forbid() {
     let kinds = Some(vec![Kind::Policy, Kind::RestoreCycle]);
     let summary = run_seeds(0, 60, 2, &Options { kinds, ..Options::default() });

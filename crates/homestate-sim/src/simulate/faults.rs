@@ -1,11 +1,12 @@
 //! A household's random operations and faults.
 
 use anyhow::Result;
-use homestate::DeviceId;
+use homestate::{DeviceId, action::PeriodLength};
 use homestate_core::membership;
 use rand::Rng as _;
 
 use super::{
+    choose,
     cloud::Cloud,
     holds::DataLoss,
     household::Household,
@@ -118,6 +119,12 @@ impl Household {
             }
             22 | 23 if self.kinds.contains(Kind::Refund) => self.request_refund(cloud, index)?,
             24..27 if self.kinds.contains(Kind::DeviceDamage) => self.damage_store(cloud, index)?,
+            17..22 if self.kinds.contains(Kind::Ledger) => self.request_write_off(cloud, self.devices[index].get_id()),
+            22..27 if self.kinds.contains(Kind::Ledger) => {
+                // The clocks start on a Monday and step by a week, so the checker sees the same boundary for both.
+                let period = choose(&mut self.random, &[PeriodLength::Day, PeriodLength::Week]);
+                self.request_period(cloud, period)
+            }
             _ => {}
         }
         Ok(())

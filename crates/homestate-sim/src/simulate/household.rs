@@ -11,6 +11,7 @@ use homestate_check::history::{ContestedCause, DeviceIndex, Operation, Replica};
 use homestate_core::{
     Cursor, HouseholdId,
     contract::{self, ActionId},
+    escrow,
     log::{HouseholdLog, LogSource},
     system,
     view::ItemView,
@@ -19,7 +20,7 @@ use rand::{Rng as _, SeedableRng, rngs::SmallRng};
 
 use super::{
     Counts, choose,
-    cloud::Cloud,
+    cloud::{Cloud, ORIGIN_MS},
     damaged_writes::DamagedWrites,
     device::SimulatedDevice,
     history::History,
@@ -56,6 +57,7 @@ pub struct Household {
     pub setup_end_ms: u64,
     /// When the clocks were stepped into the next budget period.
     pub rollover_ns: Option<u64>,
+    pub has_write_off: bool,
     /// When a restore first left a cluster running that is still running.
     pub old_cluster_start_ns: Option<u64>,
     pub holds: Holds,
@@ -87,6 +89,7 @@ impl Household {
             next_history_index: 0,
             setup_end_ms: 0,
             rollover_ns: None,
+            has_write_off: false,
             old_cluster_start_ns: None,
             holds: Holds::default(),
             damaged_writes: DamagedWrites::default(),
@@ -355,15 +358,35 @@ impl Household {
         let budget = store.get_budget(BUDGET)?;
         let charged: u64 = statuses.iter().filter_map(|status| status.charged).sum();
         // After a rollover, only the gate's decisions show their period.
+        let is_first_period = self.rollover_ns.is_none() || budget.period_start_ms <= ORIGIN_MS;
         let is_current =
-            |status: &&ActionStatus| self.rollover_ns.is_none() || status.decided_at_ms >= Some(budget.period_start_ms);
+            |status: &&ActionStatus| is_first_period || status.decided_at_ms >= Some(budget.period_start_ms);
         let min_spent: u64 = statuses.iter().filter(is_current).filter_map(|status| status.charged).sum();
         // The guard keeps the debit of a spend whose record its store has lost.
         let lost_amount =
             if self.has_lost_device_data() { self.history.outcomes.sum_unrecorded_spends(&statuses) } else { 0 };
-        let (spent, expected) = (budget.spent, min_spent..=charged + lost_amount);
+        let written_off = self.sum_write_offs()?;
+        let (spent, expected) = (budget.spent, min_spent + written_off..=charged + written_off + lost_amount);
         ensure!(expected.contains(&spent), "the ledger shows {spent} spent, but the actions were charged {expected:?}");
         self.history.count_event("checked.ledger_count");
+        if self.has_write_off && expected.start() == expected.end() {
+            self.history.count_event(if written_off > 0 {
+                "checked.kept_write_off"
+            } else {
+                "checked.ended_write_off"
+            });
+        }
         Ok(())
+    }
+
+    /// Returns what the period is charged for the write-offs of lost holders. Every other holder has ended its own.
+    fn sum_write_offs(&self) -> Result<u64> {
+        let ledger = self.devices[0].store.read(|view| Ok(escrow::list_ledgers(view)?))?.remove(0);
+        for account in self.devices.iter().filter_map(|device| ledger.get_active_account(device.get_id())) {
+            ensure!(account.get_written_off() == 0, "a holder has returned, and is still written off: {account:?}");
+        }
+        let amount = ledger.accounts.iter().map(|account| ledger.get_charged_write_off(account)).sum();
+        ensure!(self.has_write_off || amount == 0, "{amount} is written off without a request");
+        Ok(amount)
     }
 }

@@ -59,6 +59,8 @@ pub enum Kind {
     /// The operator protects prefixes while the devices write to them. It replaces the devices' workload, no seed draws it,
     /// and it combines only with the kinds that lose no store and waive no report.
     Policy,
+    /// The operator writes off any device's share, and changes the budget's period. No seed draws it.
+    Ledger,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -34,6 +34,8 @@ const MEMBER: &str = "member";
 enum Purpose {
     Creation,
     Split,
+    Period,
+    WriteOff,
     Invite(DeviceId),
     Enrollment(DeviceId),
     Removal(DeviceId),
@@ -59,6 +61,11 @@ impl fmt::Debug for PendingRequest {
     }
 }
 
+fn build_budget_request(period: PeriodLength) -> contract::Request {
+    let definition = BudgetDefinition { limit: BUDGET_LIMIT, currency: "EUR".into(), period, escrow: ESCROW_CAP };
+    contract::Request::SetBudget { name: BUDGET.into(), definition }
+}
+
 impl Household {
     /// The operator sends it unless `device` names the index of a store.
     fn send_request(&mut self, cloud: &mut Cloud, purpose: Purpose, device: Option<usize>, request: Request) {
@@ -71,16 +78,8 @@ impl Household {
     }
 
     pub fn request_creation(&mut self, cloud: &mut Cloud) -> Result<()> {
-        let definition = BudgetDefinition {
-            limit: BUDGET_LIMIT,
-            currency: "EUR".into(),
-            period: PeriodLength::Week,
-            escrow: ESCROW_CAP,
-        };
-        let setup = vec![
-            contract::Request::SetPolicy(serde_json::from_str(POLICY)?),
-            contract::Request::SetBudget { name: BUDGET.into(), definition },
-        ];
+        let setup =
+            vec![contract::Request::SetPolicy(serde_json::from_str(POLICY)?), build_budget_request(PeriodLength::Week)];
         let request = membership::Request::CreateHousehold {
             name: "home".into(),
             external_id: None,
@@ -125,6 +124,19 @@ impl Household {
             None,
             Request::Contract(contract::Request::SplitBudget { name: BUDGET.into(), targets }),
         )
+    }
+
+    pub fn request_period(&mut self, cloud: &mut Cloud, period: PeriodLength) {
+        self.send_request(cloud, Purpose::Period, None, Request::Contract(build_budget_request(period)))
+    }
+
+    /// The device keeps working. It may spend its share after that is granted again, so only the limit binds from now on.
+    pub fn request_write_off(&mut self, cloud: &mut Cloud, device: DeviceId) {
+        if !std::mem::replace(&mut self.has_write_off, true) {
+            self.history.record(Operation::SetBudget { budget: 0, limit: BUDGET_LIMIT, escrow_cap: BUDGET_LIMIT });
+        }
+        let request = contract::Request::WriteOffShare { name: BUDGET.into(), device, is_forced: false };
+        self.send_request(cloud, Purpose::WriteOff, None, Request::Contract(request))
     }
 
     /// The device keeps working, and its peers relay its writes until they learn of the removal. The device `owner`
@@ -224,6 +236,11 @@ impl Household {
         }
         match (request.purpose, result) {
             (Purpose::Creation | Purpose::Split, Ok(_)) => {}
+            (Purpose::Period, Ok(_)) => self.history.count_event("ledger.period_change"),
+            (Purpose::WriteOff, Ok(_)) => self.history.count_event("ledger.write_off"),
+            (Purpose::WriteOff, Err(Error::InvalidInput(text)))
+                if text.contains("is connected") || has_lost_data && text.contains("no donor has reported") => {}
+            (Purpose::WriteOff, Err(Error::NotFound(_))) if cloud.was_restored() => {}
             (Purpose::Invite(device), Ok(_)) => {
                 let hash = [device.0 as u8; 32];
                 let request =
@@ -260,7 +277,8 @@ impl Household {
             }
             (Purpose::Refund { .. }, Err(Error::NotFound(_))) if has_lost_data => {}
             // A restore holds budgets, and can lose an invite.
-            (Purpose::Split, Err(Error::PermissionDenied(_))) if cloud.was_restored() => {}
+            (Purpose::Split | Purpose::Period | Purpose::WriteOff, Err(Error::PermissionDenied(_)))
+                if cloud.was_restored() => {}
             (Purpose::Enrollment(device), Err(Error::PermissionDenied(_))) if cloud.was_restored() => {
                 self.request_invite(cloud, device)
             }

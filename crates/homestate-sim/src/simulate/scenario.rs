@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
+use homestate::action::PeriodLength;
 use homestate_consensus::{
     NodeId,
     simulation::{self, Disk},
@@ -137,6 +138,8 @@ impl Scenario {
 
     fn inject_cloud_event(&mut self) -> Result<()> {
         match self.random.random_range(0..16) {
+            // A holder that spends a write-off of an ended period may exceed the limit.
+            0 if self.households.iter().any(|household| household.has_write_off) => {}
             0 if !self.has_stepped_clocks && self.random.random_bool(0.5) => {
                 self.count_event("cloud.next_budget_period");
                 self.has_stepped_clocks = true;
@@ -190,6 +193,13 @@ impl Scenario {
         self.run_until("the answers to all requests", |household, _| Ok(!household.has_requests()))?;
         self.households.iter_mut().for_each(Household::discard_removed_devices);
         self.run_until("a sync of all devices", Household::poll_full_sync)?;
+        if self.kinds.contains(Kind::Ledger) {
+            // The month includes every day of the run, so `spent` must equal the sum of all charges.
+            self.households
+                .iter_mut()
+                .for_each(|household| household.request_period(&mut self.cloud, PeriodLength::Month));
+            self.run_until("the change of the period", Household::poll_full_sync)?;
+        }
         if self
             .households
             .iter()

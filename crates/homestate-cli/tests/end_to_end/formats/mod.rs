@@ -1,6 +1,7 @@
 //! What a release has stored stays readable. `tests/fixtures/README.md` describes the files.
 
 mod actions;
+mod budgets;
 mod generate;
 mod session;
 mod version_2;

@@ -25,15 +25,14 @@ part that its outflow does not explain. The ledger caches three sums, and the au
 | Its gated spend, which arrives before that release | Waits as for a recall | A refusal, where 0.3.0 committed |
 | A proof that arrives after its units have a day | Moves nothing | The spend's credits would stay on the other day until the next merge |
 | An action that two logs have committed | Charged once, on the later day. A gate's debit also outranks an escrow funding | The first version in the log, which depends on the order of the reports |
-| A transfer that no donor has reported | `write-off` refuses | Subtracting it frees money that the lost holder may have spent, if another was the donor |
+| A transfer that no donor has reported | `write-off` refuses, and an earlier one keeps waiting | Subtracting it frees money that the lost holder may have spent, if another was the donor |
 | How escrow gets the charges | A projection in the model layer | A trait argument on every function. It was written first, and touched ten call sites of the device |
 
 ## Migration
 
 The plan was to give every undated amount the latest day that it can have had. **That does not keep `spent`.** A 0.2.0 budget
-that was lengthened earlier in the month would count each holder's spends of all time. So a sole stored version dates
-nothing that its own past totals include: the difference between those totals and the dated facts is kept as `undated_totals`.
-Only 0.1.0, which has no past totals, and a version beside another one need the latest day and `--count-undated`.
+that was lengthened earlier in the month would count each holder's spends of all time. So a sole stored version keeps
+the difference between its own past totals and the dated facts as `undated_totals`.
 
 The property tests found four mistakes in the first conversion:
 
@@ -47,9 +46,18 @@ The property tests found four mistakes in the first conversion:
 A write-off of an earlier release cannot simply become a mark if its holder has a share again. The holder's next spends would
 explain the write-off and leave the share whole. Such an amount counts as outflow instead.
 
-What remains, until the month of the upgrade ends: a refund or an overcharge of an escrow spend in a period that 0.2.0 ended moves no
-money, as in 0.3.0. A household that went from 0.1.0 through another release to 0.4.0 within one month may lack its 0.1.0 escrow
-spends in a longer period.
+The first conversion gave no day to what a 0.2.0 ledger had left undated, and trusted its past totals. An oracle on the real programs
+showed two errors. After 0.1.0 and then 0.2.0 in one month, `spent` was 1,387 of 1,489, because those totals begin at the first upgrade.
+And a credit of such a spend moved no money.
+
+| Option | Result |
+|---|---|
+| Divide the past totals among the units | An inference, which credits make ambiguous |
+| The last day that the past totals do not cover | Passed the property tests, and gave 659 of 728 on the real programs: an overcharge under 0.2.0 adds a total for a day of 0.1.0 |
+| Chosen: the day before the current period, as for 0.1.0 | The dated sum is an upper bound. If it does not exceed the old total, that is exact. Otherwise a longer period is refused, also after 0.2.0 alone |
+
+What remains, until the month of the upgrade ends, is a period that 0.2.0 had already lengthened. It gets the overcharge of any undated
+spend and no refund, so `spent` is an upper bound, and no refusal says so.
 
 ## Tests
 

@@ -232,21 +232,22 @@ pub(super) fn update_sync_waits(
     let is_held = restore::get_awaited_devices(context.transaction)?.is_some();
     let has_write_off = waits.open.iter().any(|wait| matches!(wait.subject, Subject::WriteOff { .. }));
     let is_write_off_deferred = has_write_off && escrow::defer_if_time_lags(context, escrow::Deferral::Charges)?;
-    let is_complete = |wait: &mut SyncWait| match &wait.subject {
-        _ if is_held => false,
-        Subject::Action(action) => context.now_ms >= action.expires_at_ms,
-        Subject::WriteOff { .. } => wait.devices.is_empty() && !is_write_off_deferred,
-        Subject::Restore | Subject::LostWrites => true,
-    };
-    let completed: Vec<SyncWait> = waits.open.extract_if(.., is_complete).collect();
+    let mut expired_actions = Vec::new();
+    for wait in std::mem::take(&mut waits.open) {
+        let is_complete = match &wait.subject {
+            _ if is_held => false,
+            Subject::Action(action) => context.now_ms >= action.expires_at_ms,
+            Subject::WriteOff { budget, holder } => {
+                wait.devices.is_empty() && !is_write_off_deferred && escrow::write_off_share(context, budget, *holder)?
+            }
+            Subject::Restore | Subject::LostWrites => true,
+        };
+        if is_complete { expired_actions.extend(wait.get_action().cloned()) } else { waits.open.push(wait) }
+    }
     if waits != original {
         waits.store(context)?;
     }
-    completed.into_iter().try_for_each(|wait| match wait.subject {
-        Subject::Action(action) => refuse_waiting_action(context, action, build_expiry_cause()),
-        Subject::WriteOff { budget, holder } => escrow::write_off_share(context, &budget, holder),
-        Subject::Restore | Subject::LostWrites => Ok(()),
-    })
+    expired_actions.into_iter().try_for_each(|action| refuse_waiting_action(context, action, build_expiry_cause()))
 }
 
 /// Makes each waiting action also await the `fresh_from` members that `next_policy` adds to its kind, and stop

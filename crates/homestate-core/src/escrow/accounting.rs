@@ -1,7 +1,7 @@
 //! Turns the holders' counters into facts, and keeps the totals that a ledger caches equal to the sum of the facts.
 
 use super::{
-    Account, Day, HolderFacts, Ledger, PeriodLength,
+    Account, Day, HolderFacts, Ledger, PeriodLength, Totals,
     account::list_closed_accounts,
     facts::{FactsUpdate, compute_totals, get_facts, list_facts},
     holders::{Holders, clamp_amount},
@@ -100,10 +100,30 @@ impl Ledger {
         let dated = compute_totals(self.totals.get_day(), &self.time_zone, &charges, &holders)?;
         if let Some(legacy) = migration.find_exact_totals(self)? {
             self.undated_totals = Some(legacy.combine(dated, |legacy, dated| (legacy - dated.max(0)).max(0)));
+            // Where the version's own total explains every undated amount, it is exact.
+            let excess = dated.combine(legacy, i128::saturating_sub);
+            let is_exact = |length| !self.would_count_undated(length) || excess.get_amount(length) <= 0;
+            if PeriodLength::ALL.into_iter().all(is_exact) {
+                self.undated_before_day = None;
+            }
         }
         self.totals = self.undated_totals.map_or(dated, |undated| dated.combine(undated, i128::saturating_add));
         self.update_period()?;
         Ok(updates)
+    }
+
+    /// Applies a `credit` of an escrow spend on `day` to the later periods whose undated totals may include that spend.
+    /// They get an overcharge and no refund, so they become upper bounds.
+    pub(super) fn credit_undated_totals(&mut self, day: Day, credit: i128) {
+        let (Some(undated), today) = (self.undated_totals, self.totals.get_day()) else { return };
+        let may_include = |length| undated.get_amount(length) > 0 && day < today.get_period_start(length);
+        if PeriodLength::ALL.into_iter().any(may_include) {
+            let overcharge =
+                Totals::from_amounts(today, |length| if may_include(length) { (-credit).max(0) } else { 0 });
+            self.totals = self.totals.combine(overcharge, i128::saturating_add);
+            self.undated_totals = Some(undated.combine(overcharge, i128::saturating_add));
+            self.undated_before_day = Some(today);
+        }
     }
 
     /// Reports whether a change of the period to `length` would count amounts that may precede the new period.

@@ -209,7 +209,11 @@ pub(crate) fn credit_budget(
         if day.is_none() && spend.amount == 0 {
             funding = Funding::Gate { time_ms: ledger.day_end_ms - 1 };
         }
-        ledger.totals.add_amount(day.unwrap_or(ledger.totals.get_day()), -credit);
+        let day = day.unwrap_or(ledger.totals.get_day());
+        ledger.totals.add_amount(day, -credit);
+        if matches!(funding, Funding::Share { .. }) {
+            ledger.credit_undated_totals(day, credit);
+        }
         ledger.update_period().map(|()| funding)
     })
 }

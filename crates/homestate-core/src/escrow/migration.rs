@@ -1,7 +1,7 @@
 //! Converts the ledgers and closed accounts of releases 0.1.0 to 0.3.0, which charged periods and not days.
 //!
 //! Each stored version is converted by itself, and its facts are then merged like any others. An amount without a day
-//! gets the latest one that it can have had, unless the version's own totals are known to include it.
+//! gets the latest one that it can have had, unless the version's own totals may include it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -235,8 +235,16 @@ impl LegacyLedger {
         ledger.update_period().map(|()| ledger)
     }
 
-    /// Adds the facts of this version to `all_facts`, and returns the last day that it has given to an undated amount
-    /// of an ended period. With `is_sole_version`, [`Ledger::undated_totals`] will have what its past charges include.
+    /// Returns the latest day of an undated amount of an ended period. If the period was lengthened, the version's own total
+    /// has the amounts since its start, which [`Ledger::undated_totals`] keeps only of a sole version.
+    fn find_undated_day(&self, is_sole_version: bool) -> Result<Day> {
+        let first_day = self.find_day(self.settings.period.start_ms)?;
+        let counted_day = self.find_last_day(Day::FLOOR)?.get_period_start(self.settings.definition.period);
+        let is_in_total = is_sole_version || self.past_charges.is_empty();
+        Ok(if is_in_total { first_day.min(counted_day) } else { first_day }.add_days(-1))
+    }
+
+    /// Adds the facts of this version to `all_facts`, and returns the last day that it has given to an undated amount.
     fn add_facts(
         &self,
         view: &mut dyn ItemView,
@@ -245,11 +253,7 @@ impl LegacyLedger {
         all_facts: &mut BTreeMap<HolderId, HolderFacts>,
     ) -> Result<Option<Day>> {
         let name = &self.settings.name;
-        let (last_day, previous_day) = (self.find_last_day(today)?, self.find_day(self.settings.period.start_ms - 1)?);
-        let is_in_totals = is_sole_version && !self.past_charges.is_empty();
-        // Spends get no such exception: empty past charges may stem from an upgrade from 0.1.0.
-        let is_expired = !self.is_version_1 && self.past_charges.is_empty();
-        let adjustment_day = if is_in_totals || is_expired { Day::FLOOR } else { previous_day };
+        let (last_day, undated_day) = (self.find_last_day(today)?, self.find_undated_day(is_sole_version)?);
         let ranges = read_past_entries::<PastSpend>(view, &format!("{}{name}", SystemKey::PastSpends.get_prefix()))?;
         let adjustments =
             read_past_entries::<PastAdjustment>(view, &format!("{}{name}", SystemKey::PastAdjustments.get_prefix()))?;
@@ -258,7 +262,7 @@ impl LegacyLedger {
             accounts.extend(item.iter_values().filter_map(|value| system::decode_value::<LegacyAccount>(value).ok()));
         }
         let mut unassigned_overdraft = clamp_amount(self.adjustment - self.sum_charged_write_offs());
-        let mut undated_day = None;
+        let mut last_undated_day = None;
         for old in accounts {
             let (account, facts) = (old.convert(view, name)?, all_facts.entry(old.holder).or_default());
             let mut undated_spent = old.spent_before_period;
@@ -269,13 +273,13 @@ impl LegacyLedger {
                 facts.spends.insert_mark(self.find_day(period.map_or(time_ms, |(period, _)| period.end_ms - 1))?, end);
                 undated_spent = undated_spent.min(start);
             }
-            facts.spends.insert_mark(if is_in_totals { Day::FLOOR } else { previous_day }, undated_spent);
+            facts.spends.insert_mark(undated_day, undated_spent);
             for (end_ms, spent) in get_counters(view, old.holder)?.0.remove(name).unwrap_or_default().spent_before {
                 facts.spends.insert_mark(self.find_day(end_ms.saturating_sub(1))?, spent.min(undated_spent));
             }
             let overdraft = old.charged_overdraft.min(unassigned_overdraft);
             unassigned_overdraft -= overdraft;
-            facts.overdrafts.insert_mark(adjustment_day, old.charged_overdraft - overdraft);
+            facts.overdrafts.insert_mark(undated_day, old.charged_overdraft - overdraft);
             facts.overdrafts.insert_mark(last_day, old.charged_overdraft);
             facts.spends.insert_mark(last_day, old.spent);
 
@@ -297,18 +301,18 @@ impl LegacyLedger {
                 }
             }
             if undated_write_off > explained {
-                past_marks.insert_mark(adjustment_day, undated_write_off);
-                undated_day = undated_day.max(past_marks.find_day(undated_write_off));
+                past_marks.insert_mark(undated_day, undated_write_off);
+                last_undated_day = last_undated_day.max(past_marks.find_day(undated_write_off));
             }
             facts.write_offs.insert_mark(last_day, mark);
             facts.write_offs.insert_mark(today, account.write_off_mark);
             for (marks, value) in
                 [(&facts.spends, undated_spent), (&facts.overdrafts, old.charged_overdraft - overdraft)]
             {
-                undated_day = undated_day.max(marks.find_day(value).filter(|_| value > 0));
+                last_undated_day = last_undated_day.max(marks.find_day(value).filter(|_| value > 0));
             }
         }
-        Ok(undated_day)
+        Ok(last_undated_day)
     }
 }
 

@@ -78,21 +78,21 @@ pub(crate) fn prepare_write_off(
     Ok(lost_holders)
 }
 
-/// Charges a lost holder's share to the current day, since it may have been spent. If a missing transfer has appeared
-/// since [`prepare_write_off`], the share stays reserved instead.
-pub(crate) fn write_off_share(context: &mut Context<'_>, name: &str, holder: HolderId) -> Result<()> {
-    let Some(stored) = get_stored_ledger(context.transaction, name)? else { return Ok(()) };
+/// Charges a lost holder's share to the current day, since it may have been spent. Returns false and charges nothing
+/// if a missing transfer has appeared since [`prepare_write_off`].
+pub(crate) fn write_off_share(context: &mut Context<'_>, name: &str, holder: HolderId) -> Result<bool> {
+    let Some(stored) = get_stored_ledger(context.transaction, name)? else { return Ok(true) };
     update_ledger(context, stored, |ledger, transaction| {
         let index = ledger.accounts.iter().position(|account| account.holder == holder && account.share > 0);
-        let Some(index) = index else { return Ok(()) };
+        let Some(index) = index else { return Ok(true) };
         if !list_missing_transfers(transaction, ledger, &[holder])?.is_empty() {
-            return Ok(());
+            return Ok(false);
         }
         let (holders, today) = (Holders::load_counters(transaction)?, ledger.totals.get_day());
         let update = ledger.change_facts(transaction, index, |facts, account| {
             facts.write_offs.append_mark(today, holders.get_inflow(account, name));
             (account.share, account.explained_write_off) = (0, holders.get_outflow(account, name));
         })?;
-        store_facts(transaction, ledger, update)
+        store_facts(transaction, ledger, update).map(|()| true)
     })
 }

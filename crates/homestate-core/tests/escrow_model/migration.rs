@@ -30,6 +30,11 @@ fn replace_item(history: &mut History, key: String, value: Option<Vec<u8>>) {
 
 /// Replaces the facts and the ledger by what `release` would have stored for `ledger`, according to the raw events.
 fn downgrade_ledger(history: &mut History, ledger: &Ledger, release: Release) {
+    downgrade_ledger_since(history, ledger, release, FIRST_DAY);
+}
+
+/// As [`downgrade_ledger`], for a household that ran 0.1.0 before `first_day`.
+fn downgrade_ledger_since(history: &mut History, ledger: &Ledger, release: Release, first_day: i64) {
     let (today, mut adjustment, mut ranges) = (history.day, 0, Vec::new());
     let (mut accounts_v1, mut accounts_v2, mut adjustments) = (Vec::new(), Vec::new(), Vec::new());
     let build_period = |day: i64| (day * DAY_MS, (day + 1) * DAY_MS);
@@ -45,18 +50,21 @@ fn downgrade_ledger(history: &mut History, ledger: &Ledger, release: Release) {
         accounts_v2.push((start, [0u8; 2], written_off, share, spent, [0u8; 2], demand, false));
         let count_write_offs = |day| history.write_offs[index].count_units(account.explained_write_off, day);
         let list_day = |day| (Some(holder), build_period(day), count_write_offs(day) - count_write_offs(day + 1));
-        adjustments.extend((FIRST_DAY..today).map(list_day).filter(|(_, _, amount)| *amount > 0));
-        let ended = spends.0.iter().filter(|(_, day)| **day < today);
+        adjustments.extend((first_day..today).map(list_day).filter(|(_, _, amount)| *amount > 0));
+        let ended = spends.0.iter().filter(|(_, day)| (first_day..today).contains(*day));
         ranges.extend(ended.map(|(unit, day)| (holder, unit - 1, *unit, day * DAY_MS)));
     }
-    let settings =
-        (BUDGET, &ledger.definition, "UTC", ledger.configured_at_ms, &ledger.targets, 0u8, build_period(today));
+    // A weekly budget was daily until today.
+    let day_count = if ledger.definition.period == PeriodLength::Week { 7 } else { 1 };
+    let counted_day = today - (today - FIRST_DAY) % day_count;
+    let period = (today * DAY_MS, (counted_day + day_count) * DAY_MS);
+    let settings = (BUDGET, &ledger.definition, "UTC", ledger.configured_at_ms, &ledger.targets, 0u8, period);
     let sum_day = |day| (build_period(day), history.sum_events_since(day) - history.sum_events_since(day + 1));
-    let past_charges = Vec::from_iter((FIRST_DAY..today).map(sum_day).filter(|(_, charged)| *charged > 0));
-    let charges = (history.sum_events_since(today), adjustment);
+    let past_charges = Vec::from_iter((first_day..today).map(sum_day).filter(|(_, charged)| *charged > 0));
+    let charges = (history.sum_events_since(counted_day), adjustment);
     let value = match release {
         Release::V0_1 => postcard::to_stdvec(&(1u8, settings, charges, accounts_v1, [0u8; 2])),
-        _ => postcard::to_stdvec(&(2u8, settings, today * DAY_MS, past_charges, charges, accounts_v2, [0u8; 2])),
+        _ => postcard::to_stdvec(&(2u8, settings, counted_day * DAY_MS, past_charges, charges, accounts_v2, [0u8; 2])),
     };
     history.cloud.actor = history.draw_actor();
     for item in history.cloud.list_items("\0facts/", None, usize::MAX).unwrap() {
@@ -113,6 +121,22 @@ proptest! {
             let is_accepted = history.clone().set_period(period, false);
             prop_assert!(is_accepted || release != Release::V0_3, "0.3.0 has dated every amount");
             prop_assert!(spent == expected[index] || (spent > expected[index] && !is_accepted), "{period}: {spent} of {expected:?}");
+        }
+    }
+
+    #[test]
+    fn upgrade_from_0_1_0_through_another_release_omits_no_charge(
+        steps in generate_daily_steps(),
+        upgrade_index in any::<prop::sample::Index>(),
+        release in prop::sample::select(&RELEASES[1..]),
+    ) {
+        let (mut history, _) = run_steps(&steps);
+        let (ledger, expected) = (history.get_ledger(), history.compute_expected_spent());
+        let first_day = FIRST_DAY + upgrade_index.index((history.day - FIRST_DAY) as usize + 1) as i64;
+        downgrade_ledger_since(&mut history, &ledger, release, first_day);
+        for (index, (period, spent)) in PeriodLength::ALL.into_iter().zip(history.list_spent()).enumerate() {
+            let is_refused = !history.clone().set_period(period, false);
+            prop_assert!(spent == expected[index] || (spent > expected[index] && is_refused), "{period}: {spent} of {expected:?}");
         }
     }
 
@@ -186,4 +210,38 @@ fn holder_that_got_a_share_after_its_write_off_spends_only_that_share() {
         history.stores[0].merge(&history.cloud);
         assert_eq!(escrow::get_share(&mut history.stores[0], BUDGET, get_holder(0)).unwrap(), Some(3), "{release:?}");
     }
+}
+
+#[test]
+fn credits_of_a_spend_in_a_period_that_0_2_0_ended_move_its_money() {
+    let steps = [spend_offline(0, 4), Step::Sync { device: 0 }, Step::AdvanceDays(2)];
+    let mut history = run_under_release(&steps, Release::V0_2);
+    // It reports 6.
+    history.report_charge(0);
+    assert_eq!(history.list_spent(), [0, 6, 6]);
+    history.refund_purchase(0, 0);
+    assert!(history.set_period(PeriodLength::Week, false));
+    assert_eq!(history.list_spent(), [0, 5, 5]);
+}
+
+#[test]
+fn period_that_0_2_0_lengthened_keeps_spent_and_gets_the_overcharge_of_an_undated_spend() {
+    let spend = |amount| [spend_offline(0, amount), Step::Sync { device: 0 }];
+    // On two Mondays.
+    let steps = [&spend(1)[..], &[Step::AdvanceDays(7)], &spend(4), &[Step::AdvanceDays(1)]].concat();
+    let mut history = run_under_release(&[steps, vec![Step::SetPeriod(PeriodLength::Week)]].concat(), Release::V0_2);
+    history.advance_days(0);
+    assert_eq!(history.get_ledger().get_spent(), 4);
+    history.report_charge(1);
+    assert_eq!(history.get_ledger().get_spent(), 6);
+    assert!(!history.set_period(PeriodLength::Month, false));
+}
+
+#[test]
+fn refund_after_the_waiver_returns_an_undated_spend_to_each_period_that_counts_it() {
+    let steps = [spend_offline(0, 4), Step::Sync { device: 0 }, Step::AdvanceDays(2)];
+    let mut history = run_under_release(&steps, Release::V0_1);
+    assert!(history.set_period(PeriodLength::Month, true));
+    history.refund_purchase(0, 0);
+    assert_eq!(history.list_spent(), [0, 3, 3]);
 }

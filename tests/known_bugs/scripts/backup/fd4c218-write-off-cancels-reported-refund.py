@@ -1,6 +1,6 @@
 """Under 0.2.0 a lost watch's share of 300 is written off, and that period ends. After the upgrade, in the next month,
 the daily budget becomes monthly, and a restore loses the refund of yesterday's spend of 600. The absent laptop reports
-it after an override. `spent` must be 10.
+it after an override. `spent` must fall by 600. The write-off has no day, so the monthly period needs a waiver.
 
 In the control the current release runs from the start. Needs faketime and FD4C218_HOMESTATE.
 """
@@ -16,14 +16,16 @@ NOW_S = int(time.time())
 NOON_OFFSETS_S = (day * DAY_S + DAY_S // 2 - NOW_S % DAY_S for day in range(1, 33))
 # Day 0 starts at noon on the 10th, so days 31 and 32 are in the next month.
 BASE_OFFSET_S = next(offset for offset in NOON_OFFSETS_S if time.gmtime(NOW_S + offset).tm_mday == 10)
+SET_BUDGET = ["budget", "set", "food", "--limit", 1000, "--currency", "EUR", "--escrow", 300, "--period"]
+UNDATED_AMOUNT = 0 if IS_CONTROL else 300
 
 
 def set_day(cluster, devices, day):
     cluster.restart_at_offset(BASE_OFFSET_S + day * DAY_S, devices)
 
 
-def set_budget(device, period):
-    device.run("budget", "set", "food", "--limit", 1000, "--currency", "EUR", "--escrow", 300, "--period", period)
+def set_budget(device, period, *options):
+    device.run(*SET_BUDGET, period, *options)
     device.run("sync")
 
 
@@ -57,8 +59,15 @@ def run_scenario(root):
     require(submit_spend(laptop, "first", "gated", 600) == "committed", "the laptop's spend committed")
     cluster.binary = laptop.binary = phone.binary = BINARY
     set_day(cluster, devices, 32)
-    set_budget(laptop, "month")
-    require(laptop.run("budget", "show", "food")["spent"] == 600, "the month has only the laptop's spend")
+    if not IS_CONTROL:
+        laptop.run("sync")
+        before = laptop.run("budget", "show", "food")
+        refusal = laptop.try_run(*SET_BUDGET, "month")
+        check_equal((refusal.exit_code, "--count-undated" in refusal.stdout), (1, True), f"the refusal: {refusal}")
+        laptop.run("sync")
+        check_equal(laptop.run("budget", "show", "food"), before, "the budget after the refusal")
+    set_budget(laptop, "month", "--count-undated")
+    check_equal(laptop.run("budget", "show", "food")["spent"], 600 + UNDATED_AMOUNT, "the month's spent")
     cluster.run("cluster", "backup", "--location", location)
     cluster.run("cluster", "stop-archive")
     laptop.run("action", "refund", "first", "--refund-id", "refund", "--amount", 600)
@@ -76,7 +85,8 @@ def run_scenario(root):
         device.run("sync")
     spent = phone.run("budget", "show", "food")["spent"]
     require(laptop.run("action", "status", "first")["charged"] == 0, "the refund is recorded")
-    check_equal((spent, submit_spend(phone, "last", "gated", 900)), (10, "committed"), "spent, and a spend of 900")
+    state = submit_spend(phone, "last", "gated", 900 - UNDATED_AMOUNT)
+    check_equal((spent, state), (10 + UNDATED_AMOUNT, "committed"), "spent, and a spend within the limit")
 
 
 run_script(run_scenario)

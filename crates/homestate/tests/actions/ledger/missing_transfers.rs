@@ -7,7 +7,10 @@ use crate::world::*;
 
 /// The phone spends 300, of which the watch has transferred 100. Its guard names no donor, like one of 0.2.0.
 fn lose_spent_transfer() -> World {
-    let mut world = World::create_with_shares([0, 200, 200]);
+    lose_spent_transfer_in(World::create_with_shares([0, 200, 200]))
+}
+
+fn lose_spent_transfer_in(mut world: World) -> World {
     let ledger = escrow::list_ledgers(&mut world.log).unwrap().remove(0);
     let holder = ledger.get_active_account(get_device_id(PHONE)).unwrap().holder;
     let backup = world.take_backup(PHONE);
@@ -62,4 +65,17 @@ fn share_stays_reserved_if_the_transfer_appears_while_the_write_off_waits() {
     let share = budget.shares.iter().find(|share| share.device == get_device_id(WATCH)).unwrap().share;
     assert_eq!((budget.spent, share), (300, 200));
     assert!(write_off_watch(&mut world, false).is_err());
+}
+
+#[test]
+fn waiting_write_off_completes_when_the_donor_reports() {
+    let mut world = World::create_with_shares([50, 200, 200]);
+    let request = Request::WriteOffShare { name: BUDGET.into(), device: get_device_id(LAPTOP), is_forced: false };
+    world.send_request(request).unwrap();
+    (0..2).for_each(|_| world.sync(WATCH));
+    let mut world = lose_spent_transfer_in(world);
+    (0..2).for_each(|_| world.sync(PHONE));
+    assert_eq!(world.get_budget().spent, 300);
+    world.sync(WATCH);
+    assert_eq!(world.get_budget().spent, 350);
 }

@@ -13,7 +13,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 /// Above the size of either file.
@@ -21,17 +21,25 @@ const RESERVED_BYTES: usize = 512;
 const ENDPOINT_FILE: &str = "daemon.json";
 /// Kept across restarts, so that applications need to read it only once.
 const TOKEN_FILE: &str = "http-token";
+const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
 #[derive(Serialize, Deserialize)]
 pub struct Endpoint {
     pub pid: u32,
     pub http_address: SocketAddr,
-    /// Serves the same API without a limit on connections, for the effect handlers that other clients wait for. A
-    /// daemon of an earlier release has none.
+    /// Serves the same API without a limit on connections, for the effect handlers that other clients wait for.
     pub handler_address: Option<SocketAddr>,
     /// Where peers connect, if the daemon accepts them.
     pub listen_address: Option<SocketAddr>,
     pub token: String,
+}
+
+#[derive(Serialize, Deserialize)]
+struct EndpointFile<T> {
+    #[serde(flatten)]
+    endpoint: T,
+    /// Releases before 0.4.0 write none.
+    release: Option<String>,
 }
 
 /// Removes the endpoint file when dropped.
@@ -41,10 +49,11 @@ pub struct Publication {
 }
 
 impl Endpoint {
-    /// Returns the endpoint of the running daemon, if there is one.
+    /// Returns the endpoint of the running daemon, if there is one. Fails for a daemon of another release, which may
+    /// apply a request and then answer in a form that this release cannot read.
     pub fn find(directory: &Path) -> Result<Option<Self>> {
         let path = directory.join(ENDPOINT_FILE);
-        let read = || -> Result<Option<Self>> {
+        let read = || -> Result<Option<EndpointFile<Self>>> {
             let file = match File::open(&path) {
                 Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
                     return Ok(None);
@@ -57,14 +66,25 @@ impl Endpoint {
                 Err(TryLockError::Error(error)) => Err(error.into()),
             }
         };
-        read().with_context(|| format!("cannot read {}", path.display()))
+        let file = read().with_context(|| format!("cannot read {}", path.display()))?;
+        let Some(EndpointFile { endpoint, release }) = file else { return Ok(None) };
+        ensure!(
+            release.as_deref() == Some(RELEASE),
+            "this program is release {RELEASE}, and the daemon of {} runs {}; stop process {}, and start the daemon \
+             again with this program",
+            directory.display(),
+            release.as_deref().unwrap_or("an earlier one"),
+            endpoint.pid
+        );
+        Ok(Some(endpoint))
     }
 
     /// The caller has the store open, which excludes other daemons.
     pub fn publish(&self, directory: &Path) -> Result<Publication> {
         let path = directory.join(ENDPOINT_FILE);
         withdraw_file(&path);
-        Ok(Publication { _locked_file: write_locked_file(&path, &serde_json::to_string(self)?)?, path })
+        let contents = serde_json::to_string(&EndpointFile { endpoint: self, release: Some(RELEASE.to_owned()) })?;
+        Ok(Publication { _locked_file: write_locked_file(&path, &contents)?, path })
     }
 }
 
@@ -126,4 +146,23 @@ fn write_locked_file(path: &Path, contents: &str) -> Result<File> {
         Ok(file)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn daemon_of_another_release_is_refused_only_while_it_runs() {
+        let directory = tempfile::tempdir().unwrap();
+        for (field, expected) in [("", "an earlier one"), (r#", "release": "9.0.0""#, "9.0.0")] {
+            let contents = format!(r#"{{"pid": 7, "http_address": "127.0.0.1:1", "token": "token"{field}}}"#);
+            let file = write_locked_file(&directory.path().join(ENDPOINT_FILE), &contents).unwrap();
+            let error = Endpoint::find(directory.path()).err().expect("the daemon is refused").to_string();
+            assert!(error.contains(&format!("runs {expected}; stop process 7")), "{error}");
+            // A concurrent test's fork may share the descriptor, so closing it would not release the lock.
+            file.unlock().unwrap();
+            assert!(Endpoint::find(directory.path()).unwrap().is_none());
+        }
+    }
 }

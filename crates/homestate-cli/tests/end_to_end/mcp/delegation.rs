@@ -90,19 +90,26 @@ fn an_owners_delete_between_two_forbidden_writes_stays_in_the_conflict() {
 /// A relay, and an upload that elides values, both merge the laptop's transactions into one.
 #[test]
 fn merged_transactions_keep_each_writes_rights_and_the_value_that_the_model_replaced() {
-    for is_relayed in [true, false] {
+    for (is_relayed, model_value) in [(true, Some("model")), (true, None), (false, None)] {
         let fixture = Fixture::start();
         let [_, laptop] = set_up_outdated_policy(&fixture);
         let watch = fixture.join_household(&fixture.household, "watch", "owner");
-        // A peer gives a device that has never synchronized no deleted value that the cloud lacks.
-        watch.call(&["sync"]);
+        // A peer merges transactions only for a new device, which it refuses after such a delete.
+        if model_value.is_none() {
+            watch.call(&["sync"]);
+        }
         let daemon = laptop.start_daemon(&["--offline", "--listen=127.0.0.1:0"]);
         let agent = Agent::connect(&laptop);
         for text in ["a", "b", "c"] {
             laptop.call(&["put", "note", &text.repeat(20_000)]);
         }
         laptop.call(&["put", "rule/unsent", "owner"]);
-        agent.call_tool("forget", json!({ "key": "rule/unsent", "overwrite": true }));
+        match model_value {
+            Some(value) => {
+                agent.call_tool("remember", json!({ "key": "rule/unsent", "value": value, "overwrite": true }))
+            }
+            None => agent.call_tool("forget", json!({ "key": "rule/unsent", "overwrite": true })),
+        };
         for key in ["rule/owner", "grant/travel", "note"] {
             laptop.call(&["put", key, "new"]);
         }
@@ -113,8 +120,8 @@ fn merged_transactions_keep_each_writes_rights_and_the_value_that_the_model_repl
         sync_devices(&[&watch, &laptop]);
         assert_eq!(
             ["rule/unsent", "rule/owner", "grant/travel"].map(|key| laptop.get_values(key)),
-            [&["(deleted)", "owner"][..], &["new"], &["new"]],
-            "is_relayed: {is_relayed}"
+            [&[model_value.unwrap_or("(deleted)"), "owner"][..], &["new"], &["new"]],
+            "is_relayed: {is_relayed}, model_value: {model_value:?}"
         );
     }
 }

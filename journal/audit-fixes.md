@@ -21,7 +21,7 @@
 | `storm.toml`, `short-sessions.toml` and `weeks-offline.toml` at scale 0.1 | de0c68a | All pass the checker |
 | `storm-external-faults.toml` at scale 0.1 on one machine | de0c68a | Passes the checker with 3,842 commits. Beside the faults below, a packet filter dropped what one server's Raft port sent and then what another's ports received, and two clocks stepped by 2 days |
 | The README's two commands on a fresh clone | de0c68a | Both pass, as does `demo` of the installed command after the clone is deleted. CI tests the installed wheel outside the repository |
-| [Speed against fd4c218](../docs/performance.md#against-fd4c218) | de0c68a | By the medians, a reconnect costs 8% more server CPU, within the runs' spread. The gate commits 19% less per CPU second and 12% less per second. Device writes were not timed |
+| [Speed against fd4c218](cost-of-0.3.0.md) | de0c68a | By the medians, a reconnect costs 8% more server CPU, within the runs' spread. The gate commits 19% less per CPU second and 12% less per second. Device writes were not timed |
 
 The storm had the runner's own faults at the times of [`real-machine-faults.md`](real-machine-faults.md): power losses of one,
 two and all servers, a pause, partitions, a slow disk and a replaced server. The partitions were not one-way, and no clock stepped.

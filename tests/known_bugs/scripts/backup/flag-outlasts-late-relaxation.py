@@ -31,7 +31,9 @@ def run_scenario(root):
         device.run("sync")
     tablet.run("put", "rule", "second")
     cluster.replace_all_disks()
-    cluster.run("cluster", "restore", "--location", location)
+    archive = cluster.create_location("archive")
+    cluster.run("cluster", "restore", "--location", location, "--new-lineage", "--archive", archive)
+    cluster.service_token = (cluster.directory / "service.token").read_text().strip()
     for device in (tablet, laptop):
         device.run("sync")
     require(cluster.get_values(household, "rule") == ["first", "second"], "the first policy flags the edit")

@@ -122,7 +122,7 @@ async fn rolling_restart_and_a_new_disk_lose_no_commit() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn lost_zone_needs_no_command_and_a_restart_meanwhile_needs_confirm_disk() {
+async fn lost_zone_needs_no_command_and_only_a_restart_before_its_demotion_needs_confirm_disk() {
     let nodes = ClusterOptions::for_loopback(6, None).unwrap().nodes;
     let mut cluster = Cluster::start_with(|options| options.nodes = nodes).await;
     let load = Load::start(&cluster.admin).await;
@@ -130,11 +130,31 @@ async fn lost_zone_needs_no_command_and_a_restart_meanwhile_needs_confirm_disk()
     let other_zone = status.nodes.iter().filter(|node| node.zone == "zone-1");
     let restarted = other_zone.max_by_key(|node| node.replica_count).unwrap().id;
     [3, 6].into_iter().for_each(|node| cluster.processes.kill_node(node).unwrap());
+    wait_until("the demotions", async || {
+        let mut replicas = Vec::new();
+        for node in [1, 2, 4, 5] {
+            let Ok(status) = cluster.admin.get_node_status(node).await else { return false };
+            replicas.extend(status.replicas);
+        }
+        let mut voters = replicas.iter().flat_map(|replica| replica.voters.iter().chain(&replica.previous_voters));
+        voters.all(|node| ![3, 6].contains(node))
+    })
+    .await;
     wait_for_leaders(&cluster).await;
     load.wait_for_progress().await;
 
     expect_refusal(&format!("cluster safe-to-stop --node {restarted}"), cluster.get_path(), "quorum").await;
     cluster.processes.kill_node(restarted).unwrap();
+    cluster.processes.start_node(restarted).unwrap();
+    wait_until("the node answers", async || cluster.admin.get_node_status(restarted).await.is_ok()).await;
+    wait_for_leaders(&cluster).await;
+    load.wait_for_progress().await;
+    [3, 6].into_iter().for_each(|node| cluster.processes.start_node(node).unwrap());
+    cluster.processes.wait_until_healthy().await.unwrap();
+
+    // `kill_node` waits for the exit, during which a demotion could commit.
+    [restarted, 3, 6].into_iter().for_each(|node| cluster.processes.signal_node(node, libc::SIGSTOP).unwrap());
+    [restarted, 3, 6].into_iter().for_each(|node| cluster.processes.kill_node(node).unwrap());
     cluster.processes.start_node(restarted).unwrap();
     wait_until("the node answers", async || cluster.admin.get_node_status(restarted).await.is_ok()).await;
     assert_eq!(cluster.run_command("cluster status").await.0, 1);

@@ -79,7 +79,14 @@ Release builds at a quarter of the households, on a 32-core VM at a load average
 
 The last showed what no simulated test had asserted: a restarted node reports no lost peer for 700 ms, so every leader took it for better connected and handed it all shards. A cut link now counts only for a peer that has been up for a second. That cut the run's Raft terms from 366 to 130, and two runs of a development build then had waits of 927 and 1,319 ms.
 
-Devices that were reconnecting with a backlog waited up to 17 s in these runs, while connected ones committed. The cause is not known.
+Devices that were reconnecting with a backlog waited up to 17 s in these runs, while connected ones committed. The main cause found is the runner, which runs the stores of returning households at idle priority, and the machine had no idle core. With the restarts 4 s apart, one binary gave a longest wait of 26 s in one run and 2.5 s in the next. Two simultaneous runs at a load average of 215 differed only in those threads' priority:
+
+| Priority | Their CPU time | Their time in the run queue | Reconnect p90, p99 and maximum |
+|---|---|---|---|
+| Idle | 12.6 s | 1,139 s | 1,767, 3,802 and 5,528 ms |
+| Normal | 12.8 s | 126 s | 530, 1,943 and 2,743 ms |
+
+**Two empty disks in one zone.** At a load average of 310 the first restart preceded the demotions, in both runs of another pair. Those shards stalled, so they had not caught up when their full replica and their witness in one zone were emptied. Two of four voters were then gone, and the zone's return did not help. That is beyond the bound of one disk, but 0.3.0 had one replica in that zone and survived it. `restore --stalled-shards` ended such a stall in 9 s with every confirmed write. A sweep of the first crash from 0.9 to 2.1 s after the loss, on 3 to 6 simulated nodes, stalled for good in 15 of 140 runs with two empty disks, and in none of 4,725 with one old or empty disk. Letting two empty voters of four abstain, as one of two does, was not tried.
 
 ## Repair
 

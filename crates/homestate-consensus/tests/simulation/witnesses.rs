@@ -189,6 +189,18 @@ fn old_or_empty_disk_does_not_vote_before_every_witness_has_answered() {
 }
 
 #[test]
+fn empty_disks_of_a_full_voter_and_a_witness_stall_the_group_also_after_the_outage() {
+    let (mut world, [_, follower, _], witnesses) = start_outage(Options::default());
+    let witness = witnesses.into_iter().find(|node| node % 3 == follower % 3).unwrap();
+    [follower, witness].into_iter().for_each(|node| world.cut_power(node));
+    [follower, witness].into_iter().for_each(|node| world.restart_with_disk(node, &Disk::default()));
+    world.list_nodes().into_iter().for_each(|node| world.start_node(node));
+    world.run_for(20_000);
+    assert_eq!(world.list_leaders(0), []);
+    assert!(world.get_status().stalled_shards.contains(&0));
+}
+
+#[test]
 fn proposals_are_refused_while_the_witnesses_retain_too_much() {
     let (mut world, [_, follower, _], witnesses) =
         start_outage(Options { retained_log_bytes: 20_000, ..Options::default() });

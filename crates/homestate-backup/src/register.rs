@@ -59,7 +59,9 @@ pub struct Registrant {
 /// Why the register does not allow a step.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RegisterRefusal {
-    #[error("the location has no archive, only backups, so it may lack confirmed changes")]
+    #[error(
+        "the location has only backups, or an archive of release 0.3.0 or earlier, so it may lack confirmed changes"
+    )]
     NoArchive,
     #[error("the location's archive register is damaged")]
     Damaged,

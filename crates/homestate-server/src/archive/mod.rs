@@ -13,6 +13,7 @@ mod lineage;
 mod location;
 mod predecessor;
 mod setting;
+mod stop_marks;
 mod supervisor;
 mod writer;
 

@@ -19,6 +19,7 @@ use super::{
     lineage::{LINEAGE_RECORD, Lineage, abandon_effects},
     list_unconfirmed_shards, open_repository,
     setting::{encode_cluster_state, get_archive_phase, get_cluster_id},
+    stop_marks::write_pending_stop_marks,
     writer::run_writer,
 };
 use crate::{Node, NodeResult, state_machine::Entry};
@@ -36,6 +37,8 @@ pub(crate) async fn supervise_archive(node: Arc<Node>) {
     let (mut maps, mut led_shards) = (node.consensus.watch_cluster_map(), node.consensus.watch_led_shards());
     // The tasks of a set end when it is dropped.
     let (mut writer, mut starter, mut writer_setting, mut last_setting) = (JoinSet::new(), JoinSet::new(), None, None);
+    let mut marker = JoinSet::new();
+    marker.spawn(write_pending_stop_marks(node.clone()));
     let (mut backup_active_at, mut term_starts) = (Instant::now(), HashMap::new());
     let identify = |setting: &Option<ArchiveSetting>| setting.clone().map(|setting| (setting.id, setting.location));
     loop {

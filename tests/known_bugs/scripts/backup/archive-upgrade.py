@@ -72,6 +72,21 @@ def check_lost_cluster(root: Path, binary: str, *, is_stopped: bool) -> None:
     cluster.stop_nodes()
 
 
+def check_pending_stop_mark(root: Path, binary: str) -> None:
+    """An archive that was stopped while it was unreachable needs a waiver, once the upgraded cluster has reached it."""
+    cluster, household, location = start_cluster(root, binary)
+    volume = location.rename(root / "unmounted")
+    location.mkdir()
+    require(not cluster.run("cluster", "stop-archive")["marked"], "the stop mark is pending")
+    cluster.call_service(household, "put", key="later", value="new")
+    upgrade_cluster(cluster, keeps_disks=True)
+    volume.rename(location)
+    wait_until(lambda: any(location.glob("homestate-v2/stopped/*")), 60, "the stop mark")
+    upgrade_cluster(cluster, keeps_disks=False)
+    check_refusal(cluster, "restore", "--location", location)
+    cluster.stop_nodes()
+
+
 def check_replaced_cluster(root: Path, binary: str) -> None:
     """A cluster that a restore has replaced before the upgrade confirms nothing until a waiver."""
     cluster, household, location = start_cluster(root, binary)
@@ -96,6 +111,7 @@ def run_scenario(root: Path) -> None:
         check_lost_cluster(root / f"lost-{index}", binary, is_stopped=False)
         check_lost_cluster(root / f"stopped-{index}", binary, is_stopped=True)
         check_replaced_cluster(root / f"replaced-{index}", binary)
+    check_pending_stop_mark(root / "pending", os.environ["HOMESTATE_0_3_0"])
 
 
 run_script(run_scenario)

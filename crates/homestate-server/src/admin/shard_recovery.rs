@@ -39,7 +39,7 @@ pub async fn recreate_group(
 ) -> NodeResult<Json<Done>> {
     require_stalled_shard(&node, shard).await?;
     let replicas = node.consensus.get_node_report().await?.replicas;
-    if shard != METADATA_SHARD && replicas.iter().all(|replica| replica.shard != shard) {
+    if shard != METADATA_SHARD && replicas.iter().all(|replica| replica.shard != shard || replica.is_witness) {
         let result = set_backup_required(&node, shard, true).await;
         // `cluster restore` recreates the metadata group first, but the API does not require that order.
         if !require_stalled_shard(&node, shard).await?.contains(&METADATA_SHARD) {

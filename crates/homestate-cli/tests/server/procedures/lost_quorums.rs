@@ -1,7 +1,7 @@
 //! Shards that have lost their quorum are restored alone, as `docs/backup.md` describes.
 
 use homestate::HouseholdId;
-use homestate_server::admin::METADATA_SHARD;
+use homestate_server::admin::{METADATA_SHARD, Method};
 use serde_json::json;
 
 use super::{
@@ -132,4 +132,31 @@ async fn witness_is_reported_and_keeps_a_shard_open_but_is_no_copy() {
     [dead, first, second].into_iter().for_each(|node| cluster.processes.start_node(node).unwrap());
     cluster.processes.wait_until_healthy().await.unwrap();
     cluster.inspect_household(household).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn shard_that_is_recreated_on_its_witness_needs_a_backup() {
+    let mut cluster = start_six_nodes().await;
+    let (household, directory) = (cluster.create_household().await, cluster.get_path().to_owned());
+    let [dead, first, second] = list_voters(&cluster, household).await.try_into().unwrap();
+    cluster.processes.kill_node(dead).unwrap();
+    let witness = wait_for_witnesses(&cluster, household, dead).await[0];
+    [first, second].into_iter().for_each(|node| cluster.processes.kill_node(node).unwrap());
+    let request = json!({"shard": household.shard});
+    let restore = |shard| format!("cluster restore --no-archive --shard {shard}");
+    // The recreation is recorded only if the metadata group has a quorum.
+    wait_until("the metadata group commits", async || {
+        run_command(&restore(METADATA_SHARD), &directory).await;
+        let pause = json!({"paused": true});
+        let result = cluster.admin.call_node::<Value>(witness, Method::PUT, "/v1/admin/cluster/outbox", &pause).await;
+        result.err().is_none_or(|error| error.to_string().contains("the change is committed"))
+    })
+    .await;
+    wait_until("the witness recreates the group", async || {
+        cluster.admin.call_node::<Value>(witness, Method::POST, "/v1/admin/node/recreate-group", &request).await.is_ok()
+    })
+    .await;
+    expect_refusal(&restore(household.shard), &directory, "needs a backup").await;
+    let report = expect_success(&format!("{} --allow-gaps", restore(household.shard)), &directory).await;
+    assert!(report["gaps"].to_string().contains("needs a backup"), "{report}");
 }

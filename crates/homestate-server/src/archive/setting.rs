@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use homestate_backup::{BackupError, ClusterArchive, ClusterId, Repository};
+use homestate_backup::{BackupError, ClusterArchive, ClusterId, LineageId, Repository};
 use homestate_consensus::{ClusterChange, ClusterMap, CommandId};
 use homestate_core::system::{self, SystemValue};
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,13 @@ use super::{
     open_repository,
     predecessor::encode_deployment_record,
 };
-use crate::{Node, NodeError, NodeResult, admin::SealedDirectory, settings::BACKED_UP_RECORDS};
+use crate::{
+    Node, NodeError, NodeResult,
+    admin::SealedDirectory,
+    credentials::{ADMIN_TOKEN_FILE, Api, SERVICE_TOKEN_FILE, TokenHash},
+    settings::BACKED_UP_RECORDS,
+    trust::TokensRecord,
+};
 
 const DIRECTIVE_RECORD: &str = BACKED_UP_RECORDS[0];
 pub(super) const OUTBOX_PAUSED_RECORD: &str = BACKED_UP_RECORDS[1];
@@ -27,6 +33,8 @@ const SEALED_DIRECTORY_RECORD: &str = "sealed_directory";
 const LOST_ENROLLMENTS_RECORD: &str = "lost_enrollments";
 /// A restored cluster takes them from the backup unless it has them, as it does [`BACKED_UP_RECORDS`].
 const INHERITED_RECORDS: [&str; 3] = [WEBHOOK_SECRETS_RECORD, SEALED_DIRECTORY_RECORD, LOST_ENROLLMENTS_RECORD];
+/// A backup also has them, and a restored cluster takes its own from the cluster directory.
+const IDENTITY_RECORDS: [&str; 3] = [LINEAGE_RECORD, ADMIN_TOKEN_FILE, SERVICE_TOKEN_FILE];
 const MAX_UPDATE_ATTEMPT_COUNT: usize = 8;
 const MAX_SEALED_DIRECTORY_BYTES: usize = 256 << 10;
 const STATE_VERSION_OFFSET_RECORD: &str = "cluster_state_version_offset";
@@ -67,6 +75,16 @@ impl ClusterState {
 
     pub fn get_sealed_directory(&self) -> Option<SealedDirectory> {
         decode_record(&self.records, SEALED_DIRECTORY_RECORD)
+    }
+
+    pub fn get_lineage_id(&self) -> Option<LineageId> {
+        decode_record(&self.records, LINEAGE_RECORD).map(|Lineage { id, .. }| id)
+    }
+
+    /// Reports whether a rotation or a waiver has made the cluster refuse `token` at `api`.
+    pub fn is_token_revoked(&self, api: Api, token: &str) -> bool {
+        decode_record(&self.records, api.get_token_file())
+            .is_some_and(|TokensRecord(hashes)| !hashes.contains(&TokenHash::compute(token.as_bytes())))
     }
 }
 
@@ -111,7 +129,7 @@ pub(crate) fn encode_cluster_state(node: &Node) -> NodeResult<(u64, Bytes)> {
     let map = node.consensus.get_cluster_map();
     let mut state =
         ClusterState { initial_shard_count: node.config.cluster.initial_shard_count, records: map.records.clone() };
-    state.records.retain(|key, _| is_inherited(key) || key == LINEAGE_RECORD);
+    state.records.retain(|key, _| is_inherited(key) || IDENTITY_RECORDS.contains(&key.as_str()));
     state.records.extend([encode_deployment_record(node, &map)?]);
     if let Some(setting) = decode_archive_setting(&map) {
         state.records.insert(ARCHIVE_RECORD.to_owned(), system::encode_value(&setting)?.into());

@@ -19,7 +19,7 @@ fn parse_lineage_id(token: &str) -> Option<u64> {
     u64::from_str_radix(token.strip_prefix(LINEAGE_PREFIX)?.split_once('-')?.0, 16).ok()
 }
 
-fn generate_lineage_token(lineage_id: u64) -> String {
+pub(super) fn generate_lineage_token(lineage_id: u64) -> String {
     format!("{LINEAGE_PREFIX}{lineage_id:016x}-{}", credentials::generate_token())
 }
 

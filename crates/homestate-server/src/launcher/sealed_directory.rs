@@ -14,12 +14,12 @@ use homestate_backup::ReplayOptions;
 use homestate_core::system;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 
-use super::{ClusterDirectory, MANIFEST_FILE};
+use super::{ClusterDirectory, MANIFEST_FILE, lineage::generate_lineage_token};
 use crate::{
     admin::{Done, Method, SealedDirectory},
     archive::{ClusterState, open_repository},
     config::Config,
-    credentials::{ADMIN_TOKEN_FILE, AUTHORITY_FILE, ROOT_CERTIFICATE_FILE, SERVICE_TOKEN_FILE},
+    credentials::{ADMIN_TOKEN_FILE, AUTHORITY_FILE, Api, ROOT_CERTIFICATE_FILE, SERVICE_TOKEN_FILE, generate_token},
     files,
 };
 
@@ -64,18 +64,29 @@ impl ClusterDirectory {
     }
 
     /// Writes the directory that `location` holds to `path`. It reads the location itself, and needs no node.
+    ///
+    /// A partial directory can revoke a token, and cannot update the copy. So each revoked token is replaced by a new one.
     pub async fn recover_from_backup(path: &Path, location: &str, recovery_key: &str) -> Result<Self> {
         ensure!(!Self::exists(path), "{} already holds a cluster", path.display());
         let (key, options) = (parse_recovery_key(recovery_key)?, ReplayOptions { backup: None, allows_gaps: true });
         let (summary, _) = open_repository(location).await?.read_restore_summary(options).await?;
-        let sealed = system::decode_value::<ClusterState>(&summary.cluster_state)?.get_sealed_directory();
-        let sealed = sealed.context("the location has no cluster directory; release 0.3.0 and earlier stored none")?;
+        let state: ClusterState = system::decode_value(&summary.cluster_state)?;
+        let sealed = state
+            .get_sealed_directory()
+            .context("the location has no cluster directory; release 0.3.0 and earlier stored none")?;
         let mut bytes = STANDARD.decode(sealed.ciphertext_base64)?;
         let (nonce, ciphertext) = bytes.split_first_chunk_mut().context("the stored cluster directory is truncated")?;
         let plaintext = key
             .open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::from(LABEL), ciphertext)
             .map_err(|_| anyhow!("the recovery key is not that of the location's cluster"))?;
-        let mut texts = Vec::from_iter(serde_json::from_slice::<BTreeMap<String, String>>(plaintext)?);
+        let mut texts: BTreeMap<String, String> = serde_json::from_slice(plaintext)?;
+        for (api, lineage_id) in [(Api::Admin, None), (Api::Service, state.get_lineage_id())] {
+            let stored_token = texts.get_mut(api.get_token_file());
+            if let Some(token) = stored_token.filter(|token| state.is_token_revoked(api, token.trim())) {
+                *token = lineage_id.map_or_else(generate_token, generate_lineage_token);
+            }
+        }
+        let mut texts = Vec::from_iter(texts);
         // The manifest is written last, so an interrupted call may be repeated.
         texts.sort_by_key(|(name, _)| name == MANIFEST_FILE);
         texts.into_iter().try_for_each(|(name, text)| files::write_private_file(&path.join(name), text))?;

@@ -234,3 +234,27 @@ async fn cluster_is_restored_with_the_recovery_key_after_the_loss_of_its_directo
     assert_eq!(get_rule(&restored, household).await, "kept");
     assert_eq!(restored.admin.get_configuration().await.unwrap().trust_root, credentials.trust_root);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn recovered_directory_has_no_token_that_a_partial_directory_has_revoked() {
+    let (cluster, [former, location]) = (start_single_shard().await, [(); 2].map(|()| Location::create()));
+    let (household, root) = (cluster.create_household().await, TempDir::new().unwrap());
+    let key = cluster.processes.get_directory().derive_recovery_key().unwrap();
+    former.back_up(&cluster).await;
+    put_rule(&cluster, 1, household, "kept").await;
+    let partial = super::super::copy_operator_files(&cluster);
+    fs::remove_file(partial.path().join("authority.json")).unwrap();
+    let waiver = format!("cluster move-archive --new-lineage {}", location.option);
+    for arguments in ["cluster rotate-token admin", "cluster rotate-token admin --finish", &waiver] {
+        expect_success(arguments, partial.path()).await;
+    }
+    let read_tokens = |path: &Path| ["admin.token", "service.token"].map(|name| fs::read(path.join(name)).unwrap());
+    let (revoked_tokens, path) = (read_tokens(cluster.get_path()), root.path().join("recovered"));
+    drop(cluster);
+
+    let recovered = ClusterDirectory::recover_from_backup(&path, location.path.to_str().unwrap(), &key).await.unwrap();
+    assert!(read_tokens(&path).iter().all(|token| !revoked_tokens.contains(token)));
+    let restored = Cluster::start_successor_of(&recovered).await;
+    assert_eq!(run_at(&restored, "restore", &location).await["snapshot_count"], 0);
+    assert_eq!(get_rule(&restored, household).await, "kept");
+}

@@ -72,5 +72,24 @@ directory that costs one read for each segment.
 ## What remains
 
 A location that is rolled back in place and read before a node notices. A target that ignores signatures. Devices can
-reach an earlier cluster after a waiver. A shard that is stalled during a waiver, and has no session, keeps its pending
-webhooks.
+reach an earlier cluster after a waiver.
+
+A shard that is stalled during a waiver, and has no session, keeps its pending webhooks. By reasoning, not by a test, that
+repeats none unless another cluster has had a waiver too. An archive is `active` only once every shard has a session, and a
+shard that is added later confirms no household before its own. So no restore without a waiver has that shard's households.
+
+The loss of every disk between a move's `closed` and `active` records needs a waiver, although the previous location lacks nothing.
+
+## A second check on the real programs
+
+Moves and stops were interrupted by kills and pauses, under a recorder of service writes and webhooks. It found three bugs:
+
+- A stop that 0.3.0 had not marked at its location stayed unmarked after the upgrade. A restore then needed no waiver, lost
+  208 of 234 confirmed writes, and repeated webhooks. The leader of shard 0 now writes those marks.
+- A shard that was recreated on its witness counted as having a replica, so its loss was missing from `gaps`.
+- A directory without `authority.json` can revoke a token, and cannot update the stored copy. `recover-directory` returned the
+  revoked token. Backups now hold the accepted hashes, and the command replaces a token that is not among them. Refusing the
+  rotation was shorter, but it would block the response to a leak.
+
+The 404 of `restore --household` appeared only beside `backup --keep`, which deletes a deleted household's last backup. None of
+426 restores had it beside backups that did not prune.

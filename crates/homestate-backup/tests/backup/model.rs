@@ -119,14 +119,7 @@ impl Model {
     async fn restore_household(&mut self) {
         let options = self.choose_options().await;
         let is_exportable = self.node.export_items(read_clock_ms()).await.is_ok();
-        let restore =
-            |options| self.node.repository.restore_household(&self.node, HOUSEHOLD, SourceKind::Archive, options);
-        let mut result = restore(options).await;
-        // The archive has restarted since the deletion. The household has not continued, so the gap loses nothing.
-        if let Err(BackupError::OutdatedBackup(_)) = result {
-            result = restore(ReplayOptions { allows_gaps: true, ..options }).await;
-        }
-        match result {
+        match self.node.repository.restore_household(&self.node, HOUSEHOLD, SourceKind::Archive, options).await {
             // A prune has deleted its last backup.
             Err(BackupError::UnknownHousehold(_)) => assert!(!is_exportable),
             result => {

@@ -172,6 +172,11 @@ async fn deletion_during_an_outage_ends_with_a_move_or_a_stop_of_the_archive() {
         .await;
         expect_success(&format!("cluster {remedy} --new-lineage"), cluster.get_path()).await;
         wait_for_success(&cluster, &format!("household delete --household {household} --yes")).await;
+        location.mount();
+        let restore = format!("restore --household {household}");
+        expect_refusal(&format!("cluster {restore} {}", location.option), cluster.get_path(), "may lack the last")
+            .await;
+        assert_eq!(run_at(&cluster, &format!("{restore} --allow-gaps"), location).await["restored_count"], 1);
     }
 }
 

@@ -22,6 +22,19 @@ async fn expect_whole_restore(cluster: &Cluster, location: &Location) {
     }
 }
 
+/// Returns the value of `rule` after the restore.
+async fn restore_with_waiver(
+    cluster: &Cluster,
+    location: &Location,
+    archive: &Location,
+    household: HouseholdId,
+) -> Value {
+    let report =
+        run_at(cluster, &format!("restore --new-lineage --archive {}", archive.path.display()), location).await;
+    assert_eq!((&report["restored_count"], &report["snapshot_count"]), (&json!(1), &json!(1)));
+    get_rule(cluster, household).await
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn only_the_archive_is_restored_without_a_waiver() {
     let (mut cluster, [former, copy, second, current]) =
@@ -48,15 +61,22 @@ async fn only_the_archive_is_restored_without_a_waiver() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn lost_archive_does_not_make_another_location_current() {
     let (mut cluster, [archive, copy, second]) = (start_single_shard().await, [(); 3].map(|()| Location::create()));
-    cluster.create_household().await;
+    let household = cluster.create_household().await;
     archive.back_up(&cluster).await;
+    put_rule(&cluster, 1, household, "earlier").await;
     second.back_up(&cluster).await;
+    put_rule(&cluster, 1, household, "later").await;
     erase_cluster(&mut cluster).await;
     copy_location(&archive, &copy).await;
     fs::remove_dir_all(&archive.path).unwrap();
     remove_archive_record(&cluster);
     expect_waiver_demand(&cluster, &copy, "is a copy").await;
     expect_waiver_demand(&cluster, &second, "only backups").await;
+    for (location, next, expected) in [(&copy, &Location::create(), "later"), (&second, &Location::create(), "earlier")]
+    {
+        erase_cluster(&mut cluster).await;
+        assert_eq!(restore_with_waiver(&cluster, location, next, household).await, expected);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -64,11 +84,14 @@ async fn stopped_archive_needs_a_waiver_until_the_next_backup() {
     let (mut cluster, location) = (start_single_shard().await, Location::create());
     let household = cluster.create_household().await;
     location.back_up(&cluster).await;
+    put_rule(&cluster, 1, household, "archived").await;
     expect_success("cluster stop-archive", cluster.get_path()).await;
     put_rule(&cluster, 1, household, "unarchived").await;
     let successor = cluster.start_successor().await;
     expect_refusal(&format!("cluster restore {} --take-over", location.option), successor.get_path(), "was stopped")
         .await;
+    let next = Location::create();
+    assert_eq!(restore_with_waiver(&successor, &location, &next, household).await, "archived");
     location.back_up(&cluster).await;
     erase_cluster(&mut cluster).await;
     expect_whole_restore(&cluster, &location).await;
@@ -117,11 +140,14 @@ async fn damaged_register_needs_a_waiver_until_the_next_backup() {
     let (mut cluster, location) = (start_single_shard().await, Location::create());
     let household = cluster.create_household().await;
     location.back_up(&cluster).await;
+    put_rule(&cluster, 1, household, "archived").await;
     location_faults::damage_objects(&location, "register");
     let (exit_code, report) = cluster.run_command(&format!("cluster verify-backup {}", location.option)).await;
     assert!(exit_code == 1 && report["gaps"].to_string().contains("register is damaged"), "{report}");
     let successor = cluster.start_successor().await;
     expect_refusal(&format!("cluster restore {}", location.option), successor.get_path(), "register is damaged").await;
+    let next = Location::create();
+    assert_eq!(restore_with_waiver(&successor, &location, &next, household).await, "archived");
     location.back_up(&cluster).await;
     put_rule(&cluster, 1, household, "later").await;
     erase_cluster(&mut cluster).await;
@@ -188,4 +214,26 @@ async fn archive_moves_to_another_name_of_its_directory() {
     join_device(&cluster.admin, household, &root.path().join("device")).await;
     let verification = expect_success(&format!("cluster verify-backup {}", location.option), cluster.get_path()).await;
     assert_eq!((&verification["household_count"], &verification["snapshot_count"]), (&json!(1), &json!(0)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn archive_that_returns_after_a_waiver_is_refused_and_leaves_the_cluster_unchanged() {
+    let (mut cluster, [archive, second, next]) = (start_single_shard().await, [(); 3].map(|()| Location::create()));
+    let household = cluster.create_household().await;
+    archive.back_up(&cluster).await;
+    put_rule(&cluster, 1, household, "earlier").await;
+    second.back_up(&cluster).await;
+    put_rule(&cluster, 1, household, "lost").await;
+    erase_cluster(&mut cluster).await;
+    assert_eq!(restore_with_waiver(&cluster, &second, &next, household).await, "earlier");
+    let status = expect_success("cluster show-archive", cluster.get_path()).await;
+    expect_refusal(&format!("cluster restore {}", archive.option), cluster.get_path(), "empty every disk").await;
+    assert_eq!(expect_success("cluster show-archive", cluster.get_path()).await, status);
+    put_rule(&cluster, 1, household, "served").await;
+
+    let last = Location::create();
+    let waiver = format!("restore --allow-gaps --new-lineage --archive {}", last.path.display());
+    let report = run_at(&cluster, &waiver, &archive).await;
+    let expected = format!("household {household} was restored earlier, without some of this location's writes");
+    assert_eq!((&report["gaps"], &report["existing_count"]), (&json!([expected]), &json!(1)));
 }

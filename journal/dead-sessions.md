@@ -18,6 +18,9 @@ binary had no violation, undecided action or divergent replica. So the writes we
 | An instance id in `Hello` | Rejected on paper: a restarted application has a new id, so its dead sessions stay |
 | **Ping the older sessions, and close those that are silent for 3 s** | Chosen. It needs no identity. The leader resets a relayed stream with its own reason, so that the relaying node closes the socket and does not wait 20 s for a restart |
 
+The ping may wait behind a slow download, so the probe ends if the newer session does, as a cancelled hedge does at once. A second
+live copy of the store still ends such a download, which then resumes. A fifth live copy makes the copies take turns, with their backoff.
+
 ## Eviction
 
 Only sockets count. At the limit, the longest idle of 32 random connections is evicted: an exact order would put a lock on every read.
@@ -30,4 +33,5 @@ waits about 10 s, because its return evicts another. Busy connections are evicte
 | Longest reconnect of a late household | never | 22 ms | 1,500 ms |
 | Hubs' gate p99 | 166 ms | 37 ms | 60 ms |
 
-That workload no longer reaches the limit, so only the tests exercise eviction.
+That workload no longer reaches the limit. In one run at load 180, 30 daemons of one household shared 6 connections. Every action committed,
+the last after 93 s, and every effect ran once. Each commit is pushed to all connected devices, so few connections were ever idle.

@@ -27,8 +27,9 @@ a node has at most 1,000 a second. The guess before measuring was 8 µs for each
 | Heartbeats from the relaying node | They would hide a relay that has lost its leader |
 | An interval of 2.5 s | At a round trip of 130 ms, a second silent address would take the total past 4 s |
 
-A heartbeat does not count as an answer, or a node that sends and cannot receive would never be left. It stops after 130 s
-without input, so a suspended application does not keep its radio awake.
+A heartbeat does not count as an answer, or a node that sends and cannot receive would never be left. It stops after 65 s
+without input, so a suspended application does not keep its radio awake, and any input resumes it. The first design pinged the session
+then, and ended it 65 s later. That ended a catch-up at 32 kbit/s, in which the device sends nothing and the ping waits behind the download.
 
 | `region-loss.toml`, p99 | 0.3.0 at load 25, 135, 145 | After, at load 80, 150, 140 | Limit |
 |---|---|---|---|
@@ -41,6 +42,11 @@ without input, so a suspended application does not keep its radio awake.
 The first run after the change was unoptimized, and its longest propagation was 3.8 s. The load generator lagged in the last two runs of
 0.3.0 and in the last one after the change. Reconnects follow the machine's load, because those devices run at idle priority. A fourth
 run, at load 170, timed out in setup.
+
+By reading, the reconnect tail comes from the order of dials and not from the backoff. A device tried its last leader and then a random
+address, which for one in six was the lost zone's other node. The third dial starts five hedge delays after the first: 2.7 s at a round trip
+of 130 ms, and 16 s if load has stretched one dial to 1 s. The second address is now a neighbor of the first in the cloud's list, whose
+zones alternate. The effect on this workload is not measured.
 
 ## The background
 

@@ -78,8 +78,14 @@ async fn a_new_session_displaces_the_dead_ones_of_its_device_on_every_node() {
         clients.push(cluster.connect(node, household, device).await);
         clients.last_mut().unwrap().put("key", "value").await.unwrap();
     }
-    let has_only_live_sessions = async || read_connection_counts(&cluster, [leader, follower]).await == [0, 2];
-    wait_until("the dead sessions are closed", has_only_live_sessions).await;
+    wait_until("the dead sessions are closed", async || {
+        // After a leader change, a session stays open only if its client answers the restart.
+        for index in [0, 3] {
+            clients[index].put("key", "value").await.unwrap();
+        }
+        read_connection_counts(&cluster, [leader, follower]).await == [0, 2]
+    })
+    .await;
     for index in [0, 3] {
         clients[index].put("key", "value").await.unwrap();
     }
@@ -114,6 +120,26 @@ async fn at_the_limit_a_new_connection_evicts_an_idle_one_and_status_shows_it() 
         })
         .await;
     }
+}
+
+#[tokio::test]
+async fn at_the_limit_without_an_idle_connection_a_new_one_is_refused_with_a_retry_delay() {
+    let cluster = Cluster::start_with(|options| options.admission.max_connection_count = 1).await;
+    let household = cluster.create_household().await;
+    let (leader, _) = cluster.find_leader_and_follower(household).await;
+    let mut admitted = Vec::new();
+    // If the previous connection has become idle, the new one evicts it, and the next attempt follows.
+    wait_until("a new connection is refused", async || {
+        let mut client = cluster.connect(leader, household, admitted.len() as u64 + 1).await;
+        match client.put("key", "value").await {
+            Err(Some(CloseReason::Overloaded { retry_after_ms: 1000..=3000 })) => return true,
+            result => result.unwrap(),
+        }
+        admitted.push(client);
+        false
+    })
+    .await;
+    admitted.last_mut().unwrap().put("key", "value").await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -163,22 +189,34 @@ async fn a_device_in_the_background_gets_writes_and_no_heartbeats() {
 
     // The sessions of a household get their heartbeats together.
     let mut hub = cluster.connect(leader, household, 2).await;
-    hub.framed.send(&Message::SetHeartbeats { is_enabled: true }).await.unwrap();
     wait_until("the phone receives nothing during three heartbeats", async || {
+        hub.framed.send(&Message::SetHeartbeats { is_enabled: true }).await.unwrap();
         let (initial_bytes, initial_restart_count) = (phone.received_bytes.load(SeqCst), hub.restart_count);
         let mut heartbeat_count = 0;
         while heartbeat_count < 3 {
             heartbeat_count += usize::from(hub.receive().await.unwrap() == Message::Heartbeat);
             if hub.restart_count != initial_restart_count {
-                hub.framed.send(&Message::SetHeartbeats { is_enabled: true }).await.unwrap();
                 return false;
             }
         }
         phone.received_bytes.load(SeqCst) == initial_bytes
     })
     .await;
-    hub.put("rule/lock", "closed").await.unwrap();
-    wait_for_key(&phone.device, "rule/lock").await;
+    // A long election closes the connection, and in the background only a call replaces it at once.
+    let is_disconnected = || phone.device.get_sync_state().phase == ConnectionPhase::Connecting;
+    let mut attempt_count = 0;
+    wait_until("a write is pushed to the phone", async || {
+        if is_disconnected() {
+            phone.device.sync().await.unwrap();
+        }
+        attempt_count += 1;
+        let key = format!("rule/{attempt_count}");
+        hub.put(&key, "closed").await.unwrap();
+        let has_key = || !phone.device.get(&key).unwrap().item.is_absent();
+        wait_until("the write arrives or the connection ends", async || has_key() || is_disconnected()).await;
+        has_key()
+    })
+    .await;
 
     // Entering the foreground finds a failure that the background has not.
     cluster.processes.signal_node(leader, libc::SIGSTOP).unwrap();

@@ -43,6 +43,10 @@ impl Route {
 
     /// Returns the addresses in the order in which to try them. `rotation` spreads devices over the nodes.
     pub fn list_addresses(&self, rotation: usize) -> Vec<String> {
+        // The cloud's list alternates zones, so an address next to the preferred one survives the loss of its zone.
+        let issued = self.book.get_issued_addresses();
+        let preferred_index = issued.iter().position(|address| self.book.preferred.as_ref() == Some(address));
+        let rotation = preferred_index.map_or(rotation, |index| index + [1, issued.len() - 1][rotation % 2]);
         let mut addresses = self.book.list_addresses(rotation);
         addresses.sort_by_key(|address| {
             let is_unresponsive =
@@ -142,6 +146,18 @@ impl DialPlan {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_second_address_is_in_either_zone_other_than_that_of_the_preferred_one() {
+        let addresses = Vec::from(["a:1", "b:1", "c:1", "a:2", "b:2", "c:2"].map(str::to_owned));
+        for preferred in &addresses {
+            let route = Route::new(AddressBook::new(addresses.clone(), Some(preferred.clone())));
+            let orders = Vec::from_iter((0..addresses.len()).map(|rotation| route.list_addresses(rotation)));
+            assert!(orders.iter().all(|order| order[0] == *preferred && order.len() == addresses.len()));
+            let zones = BTreeSet::from_iter(orders.iter().map(|order| &order[1][..1]));
+            assert!(zones.len() == 2 && !zones.contains(&preferred[..1]), "{orders:?}");
+        }
+    }
 
     #[test]
     fn a_working_address_precedes_a_retired_one_and_an_unresponsive_one_even_after_it_has_failed() {

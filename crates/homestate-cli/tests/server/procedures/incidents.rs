@@ -59,10 +59,28 @@ async fn interrupted_creation_without_an_external_id_is_resumed() {
     assert_ne!(create().await, expected);
 }
 
+/// Opens `socket_count` connections to `address` in a child process, so that they use no descriptor of the tests that run
+/// in parallel. They close when the result is dropped.
+async fn open_idle_sockets(address: &str, socket_count: usize) -> tokio::process::Child {
+    let (path, descriptor_end) = (format!("/dev/tcp/{}", address.replace(':', "/")), 100 + socket_count);
+    let script = format!(
+        "ulimit -n {descriptor_end} || exit
+        for ((descriptor = 100; descriptor < {descriptor_end}; descriptor++)); do
+            eval \"exec $descriptor<>{path}\" || exit
+        done
+        echo; read"
+    );
+    let mut command = tokio::process::Command::new("bash");
+    command.args(["-c", &script]).stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
+    let mut child = command.spawn().unwrap();
+    tokio::io::AsyncReadExt::read_u8(child.stdout.as_mut().unwrap()).await.expect("every socket is connected");
+    child
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn clients_cannot_use_up_the_descriptors_of_the_log() {
     const DESCRIPTOR_LIMIT: usize = 512;
-    homestate_server::raise_descriptor_limit().unwrap();
+    rlimit::increase_nofile_limit(u64::MAX).unwrap();
     let root = tempfile::tempdir().unwrap();
     let directory = ClusterDirectory::create(root.path(), ClusterOptions::for_loopback(1, None).unwrap()).unwrap();
     let mut command = tokio::process::Command::new("/bin/sh");
@@ -91,11 +109,14 @@ async fn clients_cannot_use_up_the_descriptors_of_the_log() {
         let identity = homestate_net::DeviceIdentity { household, principal: principal.clone() };
         let credentials = authority.issue_device_credentials(&identity, 1 << 34).unwrap();
         let mut session = crate::fixture::Client::connect(&node.device_address, &credentials).await;
-        session.receive().await.unwrap();
-        sessions.push(session);
+        match session.receive().await {
+            Ok(_) => sessions.push(session),
+            // A hedge of the load has taken the last slot.
+            Err(reason) => assert!(matches!(reason, Some(homestate::CloseReason::Overloaded { .. })), "{reason:?}"),
+        }
     }
-    for address in [&node.device_address, &node.http_address].repeat(DESCRIPTOR_LIMIT) {
-        sockets.push(tokio::net::TcpStream::connect(address).await.unwrap());
+    for address in [&node.device_address, &node.http_address] {
+        sockets.push(open_idle_sockets(address, DESCRIPTOR_LIMIT).await);
     }
     load.wait_for_progress().await;
     if cfg!(target_os = "linux") {

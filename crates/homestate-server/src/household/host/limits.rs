@@ -13,8 +13,7 @@ pub struct Limits {
     pub first_keepalive_delay_ms: u64,
     /// A session that is not the device's newest ends unless it answers a ping within this time.
     pub displacement_timeout_ms: u64,
-    /// A session that gets heartbeats is pinged after this long without input, and ends after as long again. It exceeds
-    /// the default interval of a device's own pings.
+    /// A session gets no heartbeats after this long without input. It exceeds the default interval of a device's own pings.
     pub max_silence_ms: u64,
     /// A further session replaces the device's oldest at once.
     pub max_sessions_per_device: usize,

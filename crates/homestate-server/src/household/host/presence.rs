@@ -2,7 +2,8 @@
 //!
 //! A link that fails silently leaves a session that the node's kernel, a relaying node or a load balancer keeps open. A new
 //! session of the same device may also be a hedge or a copy of its store, so the older ones are pinged, and not closed
-//! at once. A session that gets heartbeats is pinged after a long silence too, so a suspended application stops getting them.
+//! at once. Silence alone ends no session, because a device sends nothing during a download, and a ping would wait behind it.
+//! It only suspends the heartbeats, so that a suspended application's radio can sleep.
 
 use homestate_core::wire::{HEARTBEAT_INTERVAL_MS, Message};
 
@@ -35,9 +36,14 @@ impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
         self.presence = Presence::Probed { deadline_ms };
     }
 
+    /// A device that is still running pings when it misses a heartbeat, which resumes them.
+    fn needs_heartbeats(&self, now_ms: u64, max_silence_ms: u64) -> bool {
+        let is_silent = matches!(self.presence, Presence::Silent { since_ms } if since_ms + max_silence_ms <= now_ms);
+        self.has_heartbeats && self.is_welcomed && !is_silent
+    }
+
     /// Returns the deadline of the probe, if one is running.
     fn advance_presence(&mut self, io: &impl HostIo<Connection = Connection>, now_ms: u64) -> Option<u64> {
-        let max_silence_ms = io.get_limits().max_silence_ms;
         match self.presence {
             // The answer to a ping may be among the input that is not being read.
             Presence::Probed { deadline_ms } if deadline_ms <= now_ms && self.is_input_paused(io.get_limits()) => {
@@ -45,9 +51,6 @@ impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
             }
             Presence::Probed { deadline_ms } if deadline_ms <= now_ms => _ = self.ending.get_or_insert(Ending::Abort),
             Presence::Active => self.presence = Presence::Silent { since_ms: now_ms },
-            Presence::Silent { since_ms } if self.has_heartbeats && since_ms + max_silence_ms <= now_ms => {
-                self.start_probe(io, now_ms, max_silence_ms);
-            }
             Presence::Silent { .. } | Presence::Probed { .. } => {}
         }
         let Presence::Probed { deadline_ms } = self.presence else { return None };
@@ -56,12 +59,26 @@ impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
 }
 
 impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> {
+    /// Ends the probe of a session that is its device's newest again. On a slow link a device cancels its hedge at the
+    /// first byte of a download, behind which the ping then waits.
+    fn cancel_needless_probes(&mut self) {
+        for index in 0..self.sessions.len() {
+            let Session { id, device, presence, .. } = self.sessions[index];
+            if matches!(presence, Presence::Probed { .. })
+                && !self.sessions.iter().any(|other| other.device == device && other.id > id)
+            {
+                self.sessions[index].presence = Presence::Active;
+            }
+        }
+    }
+
     /// Sends the heartbeats that are due and advances the probes. Returns the time of the next of either.
     pub(super) fn check_presence(
         &mut self,
         io: &impl HostIo<Connection = Connection, Charge = Charge>,
         now_ms: u64,
     ) -> Option<u64> {
+        self.cancel_needless_probes();
         let is_heartbeat_due = self.heartbeat_ms <= now_ms;
         if is_heartbeat_due {
             // A household's sessions share one timer. Its phase is fixed, so that a pause aligns no households.
@@ -69,8 +86,8 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
             self.heartbeat_ms = now_ms + HEARTBEAT_INTERVAL_MS - phase_ms;
         }
         let wake_times_ms = self.sessions.iter_mut().flat_map(|session| {
-            let (was_flushed, has_heartbeats) =
-                (session.connection.is_flushed(), session.has_heartbeats && session.is_welcomed);
+            let was_flushed = session.connection.is_flushed();
+            let has_heartbeats = session.needs_heartbeats(now_ms, io.get_limits().max_silence_ms);
             if is_heartbeat_due && has_heartbeats && was_flushed {
                 session.queue_message(io, Message::Heartbeat);
             }

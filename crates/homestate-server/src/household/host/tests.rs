@@ -226,6 +226,19 @@ fn a_new_session_ends_only_the_older_ones_of_its_device_that_do_not_answer() {
 }
 
 #[test]
+fn a_cancelled_hedge_does_not_end_the_session_whose_ping_waits_behind_a_download() {
+    let mut driver = TestDriver::create_household();
+    driver.connect_device(1, 1);
+    driver.run_rounds(3);
+    let active_id = driver.host.sessions[0].id;
+    driver.open_second_session(1);
+    driver.host.sessions.iter_mut().find(|session| session.id != active_id).unwrap().ending = Some(Ending::Reset);
+    driver.run_timers(0..3_600_000);
+    assert_eq!(Vec::from_iter(driver.host.sessions.iter().map(|session| session.id)), [active_id]);
+    assert!(matches!(driver.io.endings.borrow()[..], [Ending::Reset]));
+}
+
+#[test]
 fn a_fifth_session_of_a_device_closes_its_oldest_at_once() {
     let mut driver = TestDriver::create_household();
     driver.connect_device(1, 1);
@@ -237,7 +250,7 @@ fn a_fifth_session_of_a_device_closes_its_oldest_at_once() {
 }
 
 #[test]
-fn heartbeats_go_only_to_sessions_that_ask_and_end_with_a_silent_device() {
+fn heartbeats_go_only_to_sessions_that_ask_and_silence_suspends_them_without_ending_the_session() {
     let mut driver = TestDriver::create_household();
     [1, 2].into_iter().for_each(|id| driver.connect_device(id, 1));
     driver.run_rounds(3);
@@ -248,9 +261,11 @@ fn heartbeats_go_only_to_sessions_that_ask_and_end_with_a_silent_device() {
         Vec::from_iter(connections.map(|connection| (connection.heartbeat_count, connection.ping_count)))
     };
     assert_eq!(list_counts(&driver), [(30, 0), (0, 0)]);
-    driver.run_timers(60_001..70_001);
-    assert_eq!(list_counts(&driver), [(35, 1), (0, 0)]);
-    driver.run_timers(70_001..3_600_000);
-    assert_eq!(list_counts(&driver), [(0, 0)]);
-    assert!(matches!(driver.io.endings.borrow()[..], [Ending::Abort]));
+    // A device sends nothing during a download, however long that takes.
+    driver.run_timers(60_001..3_600_000);
+    assert_eq!(list_counts(&driver), [(32, 0), (0, 0)]);
+    assert!(driver.io.endings.borrow().is_empty());
+    driver.host.sessions[0].connection.input.push_back(Message::Ping { id: 1 });
+    driver.host.run_step(&driver.io, Input { now_ms: 3_600_000, ..Input::default() }).unwrap();
+    assert_eq!(list_counts(&driver), [(33, 0), (0, 0)]);
 }

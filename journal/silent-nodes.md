@@ -43,9 +43,9 @@ The first run after the change was unoptimized, and its longest propagation was 
 0.3.0 and in the last one after the change. Reconnects follow the machine's load, because those devices run at idle priority. A fourth
 run, at load 170, timed out in setup.
 
-By reading, the reconnect tail comes from the order of dials and not from the backoff. A device tried its last leader and then a random
+Waits above 10 s are most likely the runner, whose returning devices starve at idle priority. By reading, the backoff does not grow across failovers, but the order of dials adds a tail. A device tried its last leader and then a random
 address, which for one in six was the lost zone's other node. The third dial starts five hedge delays after the first: 2.7 s at a round trip
-of 130 ms, and 16 s if load has stretched one dial to 1 s. The second address is now a neighbor of the first in the cloud's list, whose
+of 130 ms. The second address is now a neighbor of the first in the cloud's list, whose
 zones alternate. The effect on this workload is not measured.
 
 ## The background

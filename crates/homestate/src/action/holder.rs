@@ -21,7 +21,7 @@ use super::{
     RollbackGuard,
     clock_history::ClockHistory,
     download_count::DownloadCount,
-    guard::{Candidates, FileIdentity, GuardLocation, GuardWrite, RelatedGuards, Search},
+    guard::{Candidates, FileIdentity, GuardLocation, GuardWrite, RelatedGuards, Search, related::is_first_holder},
     lost_submissions::LostSubmissions,
     report,
     unguarded_debits::{has_unguarded_debit, mark_unguarded_debit},
@@ -535,7 +535,11 @@ impl Holder {
         let cloud_ms = self.get_latest_cloud_ms(clock.get_boot_time());
         let last_reading_ms = self.document.clock_reading.map_or(i64::MIN, |reading| reading.cloud_ms);
         let time = (cloud_ms.unwrap_or_else(|| clock.get_wall_time_ms().max(last_reading_ms)), cloud_ms.is_some());
-        let is_replacement = self.is_restored && self.replaced.is_some();
+        // A repair deletes the document of the replaced holder, also before its successor's first sync.
+        let is_replacement = self.is_restored
+            && (self.replaced.is_some()
+                || !is_first_holder(transaction, self.document.id)?
+                    && is_successor_unused(transaction, self.document.id, &self.guarded)?);
         let is_unannounced = transaction.read_document::<bool>(ANNOUNCED_DOCUMENT_NAME)?.is_none();
         if is_unannounced {
             contract::announce_store(transaction, device, self.document.id)?;

@@ -144,3 +144,24 @@ fn store_that_once_lost_its_guard_ends_a_forgotten_effect_unless_a_later_copy_ha
         assert_eq!((world.get_status(LAPTOP, "trip").outcome, world.get_budget().spent), expected);
     }
 }
+
+#[test]
+fn store_that_is_repaired_before_its_first_sync_without_a_guard_ends_the_forgotten_effect() {
+    for is_repaired in [false, true] {
+        let mut world = World::create();
+        let backup = world.take_backup(LAPTOP);
+        world.effect_outcome = None;
+        let action = Action { executor: Executor::Device, ..Action::new("trip", "book") };
+        assert_committed(&world.submit_and_sync(LAPTOP, action));
+        assert_eq!((world.effects.len(), world.get_status(LAPTOP, "trip").outcome), (1, None));
+        world.devices[LAPTOP].guard = Default::default();
+        world.reopen_device(LAPTOP, Some(&backup));
+        world.get_store(LAPTOP).list_actions().unwrap();
+        if is_repaired {
+            world.damage_device(LAPTOP, |_| {});
+        }
+        [LAPTOP, LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
+        assert_eq!(world.get_status(PHONE, "trip").outcome, Some(Outcome::Unknown), "is_repaired is {is_repaired}");
+        assert_eq!(world.effects.len(), 1);
+    }
+}

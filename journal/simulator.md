@@ -321,3 +321,20 @@ Wrong guess for the fragments: that another previewed frame of the same session 
 
 30,000 new seeds from 80000000 on 9e4b577 had no violation. At the earlier rate of 4 in 180,000, that sample would have none
 about half the time, so it does not show that those failures are gone.
+
+## The first seeds of 0.4.0
+
+| Seeds | Count | Failed |
+|---|---|---|
+| 2000000000 to 2000000399, and 2000001000 to 2000007499 | 6,900 | 6 |
+| From 2000100000, with `--kinds device-restore guard-restore device-damage enrollment fresh-from refund service` | 600 | 3 |
+
+| Seeds | At fault | Cause | Fix |
+|---|---|---|---|
+| 2000002036, 2000004765, 2000100115, 2000100290 | Product | A store lost its guard, and was repaired before its first sync. The repair deleted the record of the replaced holder, so that sync replaced no store, and a forgotten effect never got an outcome | The guard's sequence shows that a successor has not synchronized |
+| 1100091826, 2000100083 | Simulator | A repair awaited a store whose guard was restored as a file, which now counts as lost. Nobody removed its device, as the error asks | The operator does so after 20 s |
+| 2000001422, 2000001707 | A limit | A commit had become a summary, which takes 90 days, before its store was restored. No store can list summaries, so a later concurrent write set no flag | The check omits such commits |
+| 2000002562 | Checker | A local action read a key ahead of the download of its store's gated write, and wrote it without a token. The cloud removed the earlier version, as documented | The model has that rule also for a declared read |
+| 2000002073 | Product, probably | After seven restores and overrides, a store reported the first of four attempts of a service put. The last stayed beside it | **Open** |
+
+Seed 4453725 failed once on a branch, with the kinds and the symptom of the first row. That schedule was not reproduced.

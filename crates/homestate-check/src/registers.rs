@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 
 use crate::clock::{Clock, Dot, DotSet};
 use crate::connectivity::NEVER;
-use crate::history::Replica;
+use crate::history::{Consistency, Replica};
 use crate::household::{Author, Household, ObservedItem};
 use crate::knowledge::Knowledge;
 
@@ -78,6 +78,9 @@ impl<'a> Registers<'a> {
         }
         for (write, predecessor) in writes.zip(predecessors) {
             let mut bounds = match household.writes[write].read {
+                Some(read) if registers.is_offline_action_write(write) => {
+                    registers.add_earlier_actions(write, registers.bound_replacing_write(write, read))
+                }
                 Some(read) => registers.bound_replacing_write(write, read),
                 None => registers.add_earlier_actions(write, registers.bound_blind_write(write)),
             };
@@ -224,6 +227,16 @@ impl<'a> Registers<'a> {
         };
         possible.prefixes.merge(&certain);
         Superseded { certain, possible }
+    }
+
+    /// Returns true if `write` has no token, and its store may commit its action. The store checks that action's reads
+    /// before it downloads the write of an earlier one.
+    fn is_offline_action_write(&self, write: usize) -> bool {
+        let (household, transaction) = (self.household, self.household.get_transaction(write));
+        transaction.action.map(|index| &household.actions[index].action).is_some_and(|action| {
+            action.consistency != Consistency::Gated
+                && action.writes[write - transaction.writes.start].replaces.is_none()
+        })
     }
 
     /// An action's write also supersedes those of the earlier actions in its store that commit first. `bounds` has those

@@ -331,3 +331,21 @@ fn held_actions_keep_another_devices_commit_that_precedes_both() {
     };
     assert_eq!((run(2), run(1)), (vec![], vec![P1]));
 }
+
+#[test]
+fn local_action_that_reads_its_key_supersedes_only_its_own_stores_earlier_action_and_only_without_a_token() {
+    for (device, has_token, is_superseded) in [(LAPTOP, false, true), (LAPTOP, true, false), (PHONE, false, false)] {
+        let mut scenario = Scenario::new();
+        let [first, second] = [(); 2].map(|()| scenario.create_version("trip", true));
+        let held = scenario.hold_blind_write(&first);
+        scenario.set_online(LAPTOP, true);
+        let read = scenario.get(device, "trip", &[]);
+        let write =
+            Write { key: "trip".into(), value: second.value, version: None, replaces: has_token.then_some(read) };
+        let action = Action { consistency: Consistency::Local, writes: vec![write], ..build_action(device, &[read]) };
+        scenario.run_action(action, Committed);
+        scenario.reply(held, Committed);
+        scenario.record_final_states(&[LAPTOP, PHONE], &[&second]);
+        assert_eq!(scenario.check_complete(), Vec::from_iter((!is_superseded).then_some(P1)), "{device}, {has_token}");
+    }
+}

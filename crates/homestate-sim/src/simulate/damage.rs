@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, anyhow, ensure};
-use homestate::{Error, Store, action::ActionState::Refused};
+use homestate::{Error, action::ActionState::Refused};
 use homestate_check::history::Operation;
 use homestate_core::{Error::NotFound, contract};
 use rand::{Rng as _, rngs::SmallRng, seq::IndexedRandom};
@@ -70,16 +70,14 @@ impl Household {
         device.damage.add_damage(contents, &device.store)
     }
 
-    /// Returns the indexes of a store that has lost its guard, and of one whose error names that store's device.
-    fn find_awaited_lost_guard(&self) -> Option<(usize, usize)> {
-        let stores = || self.devices.iter().enumerate();
-        stores().filter(|(_, lost)| lost.has_lost_guard()).find_map(|(lost_index, lost)| {
-            let is_waiting = |store: &Store| {
-                store.is_repairing()
-                    && matches!(store.get("note/0"), Err(Error::Damaged(text)) if text.contains(&lost.get_id().to_string()))
-            };
-            Some((lost_index, stores().find(|(_, waiting)| is_waiting(&waiting.store))?.0))
-        })
+    /// Returns the index of a store that has lost its guard, and whose device the error of a repair names.
+    fn find_awaited_lost_guard(&self) -> Option<usize> {
+        let is_awaited = |id: String| {
+            let mut repairing = self.devices.iter().filter(|device| device.store.is_repairing());
+            repairing
+                .any(|device| matches!(device.store.get("note/0"), Err(Error::Damaged(text)) if text.contains(&id)))
+        };
+        self.devices.iter().position(|device| device.has_lost_guard() && is_awaited(device.get_id().to_string()))
     }
 
     /// A store that has lost its guard cannot answer for its former holder, so the operator removes its device, as the
@@ -91,7 +89,7 @@ impl Household {
         if self.devices.iter().any(|device| self.history.outcomes.removed_devices.contains(&device.get_id())) {
             self.discard_removed_devices();
         }
-        let Some((lost_index, waiting_index)) = self.find_awaited_lost_guard() else {
+        let Some(index) = self.find_awaited_lost_guard() else {
             self.lost_guard_wait_start_ms = None;
             return Ok(());
         };
@@ -100,7 +98,7 @@ impl Household {
         }
         self.lost_guard_wait_start_ms = None;
         self.history.count_event("device.removal_for_repair");
-        self.request_removal(cloud, lost_index, waiting_index, true)
+        self.request_removal(cloud, index, index, true)
     }
 
     /// Submits each held action again whose status asks for that, because damage has destroyed its content.

@@ -66,6 +66,8 @@ pub(crate) struct ActionRuntime {
     pub(super) changes: watch::Sender<()>,
     /// Notified when there are new [`Coordinator::started_effects`], or [`Coordinator::results`] that a step failed to store.
     pub(super) effect_starts: Notify,
+    /// The results whose calls wait for the coordinator's lock. The first call to get it stores them all.
+    pub(super) finished_effects: Mutex<Vec<(String, EffectResult)>>,
     /// Spawns the task that runs started effects.
     pub(super) effect_runner: Once,
     /// Held while an owner's change is retried. It has the time and the id of the last one that applied on a retry.
@@ -167,6 +169,7 @@ impl ActionRuntime {
             early_writes: Mutex::default(),
             changes,
             effect_starts: Notify::new(),
+            finished_effects: Mutex::default(),
             effect_runner: Once::new(),
             last_retried_change: Default::default(),
             are_effects_stopped: AtomicBool::new(false),

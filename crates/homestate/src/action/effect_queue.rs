@@ -1,5 +1,7 @@
 //! Hands effects to their handler. A crash makes every effect with a start record `unknown`, so when several permits
-//! arrive together, each effect gets its record only when the previous one has been handed over.
+//! arrive together, only the effects that start at once get their records, in one step.
+
+use std::collections::VecDeque;
 
 use homestate_core::contract::{self, ActionRecord, Effect, EffectResult};
 use parking_lot::MutexGuard;
@@ -32,6 +34,19 @@ impl Step<'_, '_> {
         if has_start_record { self.write_start_record(entry) } else { Ok(()) }
     }
 
+    /// Writes the start record of `permitted` and returns true, unless its permit has expired or its action has ended.
+    fn start_permitted_effect(&mut self, entries: &mut [Entry], permitted: &StartedEffect) -> Result<bool> {
+        let Some(entry) = find_entry(entries, &permitted.effect.request_id).map(|index| &mut entries[index]) else {
+            return Ok(false);
+        };
+        let is_valid = permitted.permit_expiry.is_some_and(|end| self.now.boot_time.uptime_ms < end.uptime_ms);
+        if is_valid && is_effect_startable(self, entry)? {
+            self.write_start_record(entry).map(|()| true)
+        } else {
+            Ok(false)
+        }
+    }
+
     fn write_start_record(&mut self, entry: &mut Entry) -> Result<()> {
         entry.apply(self.transaction, Event::Start { nonce: self.process.nonce })?;
         self.holder.record_guarded_change(self.transaction)
@@ -42,46 +57,63 @@ impl Store {
     /// Returns the next effect, whose start record is now durable. Run it before the next call. [`crate::Device`] does
     /// both by itself.
     pub fn take_next_effect(&self) -> Option<StartedEffect> {
+        self.take_next_effects(1).pop()
+    }
+
+    /// Returns every queued effect. Run them at once, because a crash makes them all `unknown`.
+    pub fn take_started_effects(&self) -> Vec<StartedEffect> {
+        std::iter::repeat_with(|| self.take_next_effects(usize::MAX))
+            .take_while(|batch| !batch.is_empty())
+            .flatten()
+            .collect()
+    }
+
+    /// As [`Self::take_next_effect`], for up to `max_count` effects, whose start records share one step.
+    pub(super) fn take_next_effects(&self, max_count: usize) -> Vec<StartedEffect> {
         loop {
             let mut coordinator = self.actions.lock();
-            if let Some(started) = coordinator.started_effects.pop_front() {
-                return Some(started);
+            let take_front =
+                |queue: &mut VecDeque<StartedEffect>| Vec::from_iter(queue.drain(..max_count.min(queue.len())));
+            if !coordinator.started_effects.is_empty() || coordinator.permitted_effects.is_empty() {
+                return take_front(&mut coordinator.started_effects);
             }
-            let permitted = coordinator.permitted_effects.pop_front()?;
-            let request_id = &permitted.effect.request_id;
-            let is_started = coordinator.run_step(self, |step, entries| {
+            let mut effects = take_front(&mut coordinator.permitted_effects);
+            let results = coordinator.run_step(self, |step, entries| {
                 // The session requests further permits once the queue is empty, if no outcome has woken it.
                 step.output.needs_session = step.count_queued_effects() == 0;
-                let Some(entry) = find_entry(entries, request_id).map(|index| &mut entries[index]) else {
-                    return Ok(false);
-                };
-                let is_valid = permitted.permit_expiry.is_some_and(|end| step.now.boot_time.uptime_ms < end.uptime_ms);
-                let may_start = is_valid && is_effect_startable(step, entry)?;
-                if may_start { step.write_start_record(entry).map(|()| true) } else { Ok(false) }
+                effects.iter().map(|permitted| step.start_permitted_effect(entries, permitted)).collect()
             });
             MutexGuard::unlock_fair(coordinator);
-            if matches!(is_started, Ok(true)) {
-                return Some(permitted);
+            let mut results = results.unwrap_or_else(|_| Vec::new()).into_iter();
+            for postponed in effects.extract_if(.., |_| results.next() != Some(true)) {
+                let request_id = &postponed.effect.request_id;
+                // The handler's slot must be free when the session wakes.
+                postponed.handler.confirm_outcome(request_id, &Ok(()));
+                if let Err(error) = self.postpone_effect(request_id) {
+                    tracing::warn!(%error, request_id, "the outcome of an effect that has not started is not stored yet");
+                }
             }
-            // The handler's slot must be free when the session wakes.
-            permitted.handler.confirm_outcome(request_id, &Ok(()));
-            if let Err(error) = self.postpone_effect(request_id) {
-                tracing::warn!(%error, request_id, "the outcome of an effect that has not started is not stored yet");
+            if !effects.is_empty() {
+                return effects;
             }
         }
     }
 
-    /// Repeats [`Self::take_next_effect`] until it returns `None`. Run the effects at once, because a crash makes them
-    /// all `unknown`.
-    pub fn take_started_effects(&self) -> Vec<StartedEffect> {
-        std::iter::from_fn(|| self.take_next_effect()).collect()
-    }
-
-    /// Records the result of a [`StartedEffect`]. After an error, a later step stores it.
+    /// Records the result of a [`StartedEffect`]. Concurrent calls share a step. After an error, a later step stores it.
     pub fn finish_effect(&self, request_id: &str, result: EffectResult) -> Result<()> {
+        self.actions.finished_effects.lock().push((request_id.to_owned(), result));
         let mut coordinator = self.actions.lock();
-        coordinator.results.push((request_id.to_owned(), result));
-        coordinator.running.remove(request_id);
+        let mut finished = self.actions.finished_effects.lock();
+        // Only a step that has stored a result removes it from both lists.
+        if !finished.iter().chain(&coordinator.results).any(|(unstored_id, _)| unstored_id == request_id) {
+            return Ok(());
+        }
+        // A call that waits for an effect reads its outcome once it is not running, so both change under one lock.
+        for (request_id, result) in finished.drain(..) {
+            coordinator.running.remove(&request_id);
+            coordinator.results.push((request_id, result));
+        }
+        drop(finished);
         self.store_results(coordinator).inspect_err(|_| self.actions.effect_starts.notify_one())
     }
 

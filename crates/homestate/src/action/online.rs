@@ -28,6 +28,8 @@ use crate::{
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// With a shorter time limit, an action with [`OnUnavailable::Refuse`] still has this long to leave.
 const MIN_SEND_TIMEOUT: Duration = Duration::from_secs(1);
+/// How many queued effects share the disk syncs of their start records. A crash can leave as many `unknown` that never ran.
+const MAX_STARTS_PER_STEP: usize = 16;
 const SEND_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// How long it waits for `fresh_from` devices, which answer at once if they are connected.
 const FRESH_FROM_TIMEOUT: Duration = Duration::from_secs(1);
@@ -511,9 +513,7 @@ async fn run_started_effects(guard: RunnerGuard) {
         if is_closing {
             context.store.actions.stop_effects();
         }
-        while let Some(started) = take_next_effect(context).await {
-            context.tasks.spawn(run_effect(context.clone(), started));
-        }
+        while start_next_effects(context).await {}
         if is_closing || retry_time.is_none_or(|time| time <= Instant::now()) {
             retry_time = retry_results(context).await.then(|| Instant::now() + RESULT_RETRY_INTERVAL);
         }
@@ -528,16 +528,29 @@ async fn run_started_effects(guard: RunnerGuard) {
     }
 }
 
-/// See [`Store::take_next_effect`]. Only a new start record needs the blocking pool.
-async fn take_next_effect(context: &Arc<Context>) -> Option<StartedEffect> {
+/// Spawns the next effects, and returns whether there were any. Only new start records need the blocking pool.
+async fn start_next_effects(context: &Arc<Context>) -> bool {
     let take_started = |store: &Store| {
         let mut coordinator = store.actions.lock();
-        (coordinator.started_effects.pop_front(), coordinator.permitted_effects.is_empty())
+        (Vec::from(std::mem::take(&mut coordinator.started_effects)), !coordinator.permitted_effects.is_empty())
     };
-    match query_actions(context, take_started).await {
-        (None, false) => context.spawn_blocking(|context| context.store.take_next_effect()).await,
-        (started, _) => started,
+    let (mut effects, has_permitted) = query_actions(context, take_started).await;
+    if effects.is_empty() && has_permitted {
+        effects = context.spawn_blocking(|context| context.store.take_next_effects(MAX_STARTS_PER_STEP)).await;
     }
+    let has_effects = !effects.is_empty();
+    let (start_sender, mut start_receiver) = tokio::sync::mpsc::channel::<()>(1);
+    for started in effects {
+        let (effect, start_sender) = (run_effect(context.clone(), started), start_sender.clone());
+        context.tasks.spawn(async move {
+            drop(start_sender);
+            effect.await
+        });
+    }
+    // No further start record is written while one of these tasks waits for a thread.
+    drop(start_sender);
+    start_receiver.recv().await;
+    has_effects
 }
 
 /// See [`Store::retry_results`].

@@ -2,6 +2,7 @@
 
 use std::{
     io,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
@@ -94,6 +95,11 @@ fn encode_directory(directory: Option<&Path>) -> io::Result<Option<Vec<u8>>> {
     directory.map(|path| Ok(path.canonicalize()?.into_os_string().into_encoded_bytes())).transpose()
 }
 
+/// Returns the device and inode numbers of `path`.
+fn get_inode(path: &Path) -> Option<(u64, u64)> {
+    path.metadata().ok().map(|metadata| (metadata.dev(), metadata.ino()))
+}
+
 fn accept_missing_file(error: io::Error) -> io::Result<Option<GuardState>> {
     if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) { Ok(None) } else { Err(error) }
 }
@@ -101,7 +107,7 @@ fn accept_missing_file(error: io::Error) -> io::Result<Option<GuardState>> {
 impl RollbackGuard for FileGuard {
     fn load_state(&self, holder: HolderId, directory: Option<&Path>) -> io::Result<Option<GuardState>> {
         use std::os::unix::ffi::OsStrExt;
-        let directory = encode_directory(directory)?;
+        let (path, directory) = (directory, encode_directory(directory)?);
         let result = self.access_file(holder, false, |file, Contents { slot, is_damaged }| match slot {
             Some(Slot { identity: Some(identity), .. })
                 if !identity.is_same_file(FileIdentity::from_metadata(&file.metadata()?)) =>
@@ -110,10 +116,11 @@ impl RollbackGuard for FileGuard {
             }
             Some(slot) if slot.directory != directory => {
                 let owner = slot.directory.as_deref().map(|bytes| Path::new(std::ffi::OsStr::from_bytes(bytes)));
-                if is_damaged || owner.is_none_or(Path::exists) {
+                let is_other_store = |owner: &Path| owner.exists() && get_inode(owner) != path.and_then(get_inode);
+                if is_damaged || owner.is_none_or(is_other_store) {
                     return Ok(None);
                 }
-                // The owner is gone, so this store was moved and not copied.
+                // The owner is gone, or is this directory behind a link or a bind mount, so this store is no copy.
                 write_state(file, Some(&slot), directory, slot.state.clone()).map(|()| Some(slot.state))
             }
             // From now on a copy of an earlier release's file is detected.
@@ -255,6 +262,20 @@ mod tests {
         guard.store_state(HOLDER, None, &build_state(3)).unwrap();
         let error = guard.store_state(HOLDER, None, &build_state(3)).unwrap_err();
         assert!(error.to_string().contains("a copy of this store is in use"), "{error}");
+    }
+
+    #[test]
+    fn moved_store_retains_its_guard_when_a_link_replaces_it() {
+        let root = tempfile::tempdir().unwrap();
+        let [original, moved] = ["original", "moved"].map(|name| root.path().join(name));
+        fs::create_dir(&original).unwrap();
+        let guard = FileGuard::new(root.path().join("guards"));
+        guard.store_state(HOLDER, Some(&original), &build_state(1)).unwrap();
+        fs::rename(&original, &moved).unwrap();
+        std::os::unix::fs::symlink(&moved, &original).unwrap();
+        for path in [original, moved] {
+            assert_eq!(guard.load_state(HOLDER, Some(&path)).unwrap(), Some(build_state(1)));
+        }
     }
 
     #[test]

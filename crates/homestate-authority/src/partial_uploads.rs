@@ -97,9 +97,23 @@ impl PartialUploads {
             if was_previewed {
                 self.discard_upload(overlay, slot)?;
             }
+            if message.get_request().is_some() {
+                session.submission_prefix = Vec::new();
+            }
             return Ok(Some(message));
         };
         fragment.validate()?;
+        if let FragmentKind::Windowed { remaining_bytes, .. } = fragment.kind {
+            if was_previewed {
+                self.discard_upload(overlay, slot)?;
+            }
+            if remaining_bytes == 0 {
+                return fragment.complete_message(std::mem::take(&mut session.submission_prefix)).map(Some);
+            }
+            session.submission_prefix = fragment.bytes.to_vec();
+            session.outbox.push_back(Message::FragmentsReceived { fragment_count: 1 });
+            return Ok(None);
+        }
         if fragment.kind != FragmentKind::Preview {
             let prefix = self.read_prefix(overlay, slot)?;
             self.discard_upload(overlay, slot)?;

@@ -66,6 +66,8 @@ pub(super) struct Session {
     pub postponed_requests: VecDeque<super::returning_holder::PostponedRequest>,
     /// The last message was a preview, so the next whole message is the one that it belongs to.
     pub is_previewed: bool,
+    /// All but the last fragment of a large submission, which its device may still withdraw.
+    pub submission_prefix: Vec<u8>,
     /// For the upload at the front of `inbox`.
     pub copied_versions: CopiedVersions,
     /// The content hashes of the actions that the device repeats after it has received a newer policy.
@@ -93,6 +95,7 @@ impl Session {
             probe: Probe::default(),
             postponed_requests: VecDeque::new(),
             is_previewed: false,
+            submission_prefix: Vec::new(),
             copied_versions: CopiedVersions::default(),
             policy_refreshes: Default::default(),
         }

@@ -5,7 +5,13 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
+use bytes::Bytes;
+
 use super::uploader::MAX_BUFFERED_BYTES;
+use crate::{
+    Result,
+    wire::{Fragment, FragmentKind, Message, packing::pack_message},
+};
 
 /// A submission leaves behind what the link carries in this time and two round trips.
 const MAX_BUFFERED_MS: u64 = 1000;
@@ -74,6 +80,21 @@ impl SendDeadline {
     fn lock_resolution(&self) -> MutexGuard<'_, Option<Resolution>> {
         self.resolution.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+/// Splits off the last byte of a large submission. Without it the gate decides nothing, so the submission can be
+/// withdrawn until the cloud has acknowledged the first fragment.
+pub(super) fn split_submission(message: Message) -> Result<[Message; 2]> {
+    let mut bytes = Bytes::from(postcard::to_stdvec(&pack_message(message))?);
+    let last_byte = bytes.split_off(bytes.len() - 1);
+    let last_offset = bytes.len() as u32;
+    Ok([(0, bytes, 1), (last_offset, last_byte, 0)].map(|(offset, bytes, remaining_bytes)| {
+        Message::Fragment(Fragment {
+            kind: FragmentKind::Windowed { remaining_bytes, prefix_hash: None },
+            offset,
+            bytes,
+        })
+    }))
 }
 
 /// Bounds the unconfirmed bytes behind which a session releases a submission with a [`SendDeadline`].

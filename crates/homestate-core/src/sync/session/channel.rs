@@ -278,6 +278,6 @@ impl Channel {
     }
 }
 
-fn count_encoded_bytes(message: &Message) -> usize {
+pub(super) fn count_encoded_bytes(message: &Message) -> usize {
     postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default()).unwrap_or(0)
 }

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use super::{Event, Output, channel::Channel};
+use super::{
+    Event, Output,
+    channel::{Channel, count_encoded_bytes},
+};
 use crate::{
     Position, Result,
     knowledge::EpochHistory,
@@ -10,7 +13,13 @@ use crate::{
     model,
     request::Request,
     restore::{self, Generation},
-    sync::{SendDeadline, queued::Queued, send_deadline::ReleaseWindow, submission_age::SubmissionAges},
+    sync::{
+        SendDeadline,
+        queued::Queued,
+        send_deadline::{ReleaseWindow, split_submission},
+        submission_age::SubmissionAges,
+        uploader::MAX_BUFFERED_BYTES,
+    },
     wire::{Message, Welcome},
 };
 
@@ -23,6 +32,10 @@ pub(super) struct CloudSession {
     /// By the id of each queued submission that has one.
     pub send_deadlines: BTreeMap<u64, SendDeadline>,
     release_window: ReleaseWindow,
+    /// The id and the last fragment of a large submission whose first fragment has left. It can still be withdrawn.
+    withheld_fragment: Option<(u64, Message)>,
+    /// The cloud has not acknowledged a first fragment, so a submission would wait behind it on the link.
+    is_fragment_in_flight: bool,
     /// See [`super::Session::take_released_deadlines`].
     pub released_deadlines: Vec<SendDeadline>,
 }
@@ -56,65 +69,86 @@ impl CloudSession {
             channel.queued_requests.iter_mut().for_each(|queued| queued.init_preceding_writes(&pending));
         }
         match channel.poll_upload(replica)? {
-            Output::Exhausted => Ok(self.poll_request(channel)),
+            Output::Exhausted => self.poll_request(channel),
             output => Ok(output),
         }
     }
 
-    fn poll_request(&mut self, channel: &mut Channel) -> Output {
+    fn poll_request(&mut self, channel: &mut Channel) -> Result<Output> {
         if let Some(Queued { message: Message::Request { id, .. }, .. }) = channel.queued_requests.front()
             && let Some(holder) = self.submission_ages.get_clock_reader(*id)
         {
             // A reading behind the backlog would be repeated.
             if channel.open_backlog_count > 0 && channel.has_unacknowledged_writes() {
-                return Output::Blocked;
+                return Ok(Output::Blocked);
             }
             let request = self.submission_ages.poll_clock_request(channel.next_id + 1, holder, channel.now_ms);
             channel.next_id += u64::from(request.is_some());
-            return request
-                .map_or(Output::Blocked, |request| Output::Message(Message::Request { id: channel.next_id, request }));
+            let id = channel.next_id;
+            return Ok(request.map_or(Output::Blocked, |request| Output::Message(Message::Request { id, request })));
         }
-        if !self.apply_send_deadline(channel) {
-            return Output::Blocked;
+        if let Some(output) = self.apply_send_deadline(channel)? {
+            return Ok(output);
         }
-        let Some(Queued { mut message, .. }) = channel.queued_requests.pop_front() else { return Output::Exhausted };
-        if let Message::Request { id, request: Request::Contract(request) } = &mut message {
-            self.submission_ages.update_request(*id, request, channel.now_ms);
-        }
-        Output::Message(message)
+        let queued = channel.queued_requests.pop_front();
+        Ok(queued.map_or(Output::Exhausted, |queued| Output::Message(self.update_age(queued.message, channel.now_ms))))
     }
 
-    /// Returns whether the first queued request may leave. A lookup replaces a withdrawn submission, because `Hello` may
-    /// have announced a request.
-    fn apply_send_deadline(&mut self, channel: &mut Channel) -> bool {
-        let Some(Queued { message: Message::Request { id, request }, .. }) = channel.queued_requests.front() else {
-            return true;
-        };
-        let (Some(deadline), Request::Contract(model::Request::Submit { submission, .. })) =
-            (self.send_deadlines.get(id), request)
+    fn update_age(&self, mut message: Message, now_ms: u64) -> Message {
+        if let Message::Request { id, request: Request::Contract(request) } = &mut message {
+            self.submission_ages.update_request(*id, request, now_ms);
+        }
+        message
+    }
+
+    /// Returns `None` if the first queued request may leave whole. A lookup replaces a withdrawn submission, because
+    /// `Hello` may have announced a request.
+    fn apply_send_deadline(&mut self, channel: &mut Channel) -> Result<Option<Output>> {
+        let Some(Queued { message: message @ Message::Request { id, request }, .. }) = channel.queued_requests.front()
         else {
-            return true;
+            return Ok(None);
         };
+        let id = *id;
+        self.withheld_fragment.take_if(|(withheld_id, _)| *withheld_id != id);
+        let (Some(deadline), Request::Contract(model::Request::Submit { submission, .. })) =
+            (self.send_deadlines.get(&id), request)
+        else {
+            self.withheld_fragment = None;
+            return Ok(None);
+        };
+        let deadline_ms = deadline.get_pending_uptime_ms();
         // Before `Welcome`, the node may be unable to reach the gate.
-        if deadline.get_pending_uptime_ms() > Some(channel.now_ms)
-            && (!self.is_welcomed
-                || channel.count_unconfirmed_bytes(*id) as u64 > self.release_window.get_max_bytes(*id))
-        {
+        let is_link_busy =
+            !self.is_welcomed || channel.count_unconfirmed_bytes(id) as u64 > self.release_window.get_max_bytes(id);
+        if deadline_ms.is_some_and(|end_ms| self.is_fragment_in_flight || (is_link_busy && end_ms > channel.now_ms)) {
             // Later writes wait for this request, and not for the link.
             channel.upload_state.iter_mut().for_each(|upload_state| upload_state.is_upload_exhausted = true);
-            return false;
+            return Ok(Some(Output::Blocked));
         }
-        if deadline.release_submission() {
-            self.released_deadlines.extend(self.send_deadlines.remove(id));
-            self.release_window.record_release(*id, channel.now_ms, channel.count_unconfirmed_bytes(id + 1) as u64);
-        } else {
+        let last_fragment = self.withheld_fragment.take().map(|(_, fragment)| fragment);
+        if last_fragment.is_none() {
+            // What the link is known to carry in time needs no second round trip.
+            let max_whole_bytes = self.release_window.get_max_bytes(id) + MAX_BUFFERED_BYTES as u64;
+            let is_withheld = deadline_ms.is_some() && count_encoded_bytes(message) as u64 > max_whole_bytes;
+            if is_withheld || deadline.release_submission() {
+                self.release_window.record_release(id, channel.now_ms, channel.count_unconfirmed_bytes(id + 1) as u64);
+            }
+            if is_withheld {
+                let [first, last] = split_submission(self.update_age(message.clone(), channel.now_ms))?;
+                (self.withheld_fragment, self.is_fragment_in_flight) = (Some((id, last)), true);
+                return Ok(Some(Output::Message(first)));
+            }
+        }
+        if !deadline.release_submission() {
             let (request_id, content_hash) = (submission.request_id.clone(), submission.content_hash);
             let lookup = model::Request::FindSubmission { request_id, content_hash };
-            let id = *id;
             channel.replace_queued_request(id, Request::Contract(lookup));
             self.send_deadlines.remove(&id);
+            return Ok(None);
         }
-        true
+        self.released_deadlines.extend(self.send_deadlines.remove(&id));
+        channel.queued_requests.pop_front_if(|_| last_fragment.is_some());
+        Ok(last_fragment.map(Output::Message))
     }
 
     pub fn receive(
@@ -130,7 +164,11 @@ impl CloudSession {
                 channel.is_transfer_slow |= partial.is_some();
                 channel.receive(replica, message)?;
             }
-            Message::Diverged { head, epochs, .. } => rewind_replica(channel, replica, head, &epochs)?,
+            Message::Diverged { head, epochs, .. } => {
+                (self.withheld_fragment, self.is_fragment_in_flight) = (None, false);
+                rewind_replica(channel, replica, head, &epochs)?;
+            }
+            Message::FragmentsReceived { .. } => self.is_fragment_in_flight = false,
             Message::OutOfBandLedgers(ledgers) => replica.add_out_of_band_ledgers(ledgers),
             Message::AwaitingArchive => {}
             Message::Response { id, result } => {

@@ -160,3 +160,72 @@ fn slow_link_has_few_released_actions_in_its_buffer_at_their_deadline() {
     let (held_count, committed_count) = (count_actions(ActionState::Held), count_actions(ActionState::Committed));
     assert!(held_count <= 5 && committed_count >= 15, "{held_count} held, {committed_count} committed");
 }
+
+/// Submits an action of 1 MB and returns the messages that the phone sends for it, without delivering them.
+fn start_large_submission() -> (World, Vec<homestate_core::wire::Message>) {
+    let mut world = World::create();
+    world.connect(PHONE);
+    let writes = vec![ActionWrite { key: "album".to_owned(), value: Some(generate_value(0, 1_000_000).into()) }];
+    world.get_store(PHONE).submit_action(Action { writes, ..build_immediate_action("share") }).unwrap();
+    let TestDevice { store, link: Some(link), .. } = &mut world.devices[PHONE] else { panic!("no link") };
+    let messages = link.exchange.run_step(store, Vec::new(), usize::MAX).messages;
+    (world, messages)
+}
+
+fn deliver_upload(world: &mut World, messages: Vec<homestate_core::wire::Message>) {
+    let session = world.devices[PHONE].link.as_ref().unwrap().session;
+    messages.into_iter().for_each(|message| world.authority.receive(session, message));
+    world.deliver_messages();
+}
+
+#[test]
+fn large_action_that_arrives_in_time_commits() {
+    let (mut world, messages) = start_large_submission();
+    world.advance_time(4000);
+    deliver_upload(&mut world, messages);
+    assert_committed(&world.get_status(PHONE, "share"));
+    assert_eq!(world.effects.len(), 1);
+}
+
+#[test]
+fn large_action_that_is_on_the_link_at_its_deadline_is_refused_with_those_behind_it() {
+    let (mut world, _) = start_large_submission();
+    world.advance_time(2000);
+    world.get_store(PHONE).submit_action(build_immediate_action("door")).unwrap();
+    for request_id in ["share", "door"] {
+        world.advance_time(3000);
+        world.step_device(PHONE, Vec::new());
+        assert_refused(&world.get_status(PHONE, request_id), Reason::Unavailable);
+    }
+    world.disconnect(PHONE);
+    [PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+    assert_refused(&world.get_status(LAPTOP, "share"), Reason::Unavailable);
+    assert!(world.effects.is_empty());
+}
+
+#[test]
+fn large_action_does_not_commit_when_it_arrives_after_its_refusal_or_cancellation() {
+    for expected_reason in [Reason::Unavailable, Reason::Cancelled] {
+        let (mut world, messages) = start_large_submission();
+        if expected_reason == Reason::Cancelled {
+            world.get_store(PHONE).cancel_action("share").unwrap();
+        } else {
+            world.advance_time(5000);
+            world.get_store(PHONE).refuse_overdue_actions();
+        }
+        deliver_upload(&mut world, messages);
+        assert_committed(&world.submit(PHONE, build_immediate_action("door")));
+        world.sync(LAPTOP);
+        assert_refused(&world.get_status(LAPTOP, "share"), expected_reason);
+        assert_eq!(world.effects.len(), 1);
+    }
+}
+
+#[test]
+fn large_action_that_is_on_the_link_at_a_crash_is_refused() {
+    let (mut world, _) = start_large_submission();
+    world.restart_device(PHONE);
+    world.sync(PHONE);
+    assert_refused(&world.get_status(PHONE, "share"), Reason::Unavailable);
+    assert!(world.effects.is_empty());
+}

@@ -16,6 +16,8 @@ pub(crate) const SHORT_HASH_BYTES: usize = 6;
 const TAG_RANGE: Range<usize> = SHORT_HASH_BYTES..SHORT_HASH_BYTES + PRECISE_TAG.len();
 /// Follows [`PRECISE_TAG`], so that every release keeps it in a summary and compares only the bytes before the tags.
 const CONFIRMATION_TAG: [u8; 6] = *b"agreed";
+/// Takes the place of [`CONFIRMATION_TAG`] if only reports have stated the outcome.
+const REPORT_ONLY_TAG: [u8; 6] = *b"report";
 
 /// Returns the hash of content that includes `json`, and whose version 1 hash is `rounded_hash`.
 pub(crate) fn refine_hash(rounded_hash: ContentHash, json: Option<&JsonText>) -> Result<ContentHash> {
@@ -43,6 +45,20 @@ pub(crate) fn add_confirmation_tag(mut report_hash: ContentHash) -> ContentHash 
 
 pub(crate) fn has_confirmation_tag(report_hash: ContentHash) -> bool {
     report_hash == add_confirmation_tag(report_hash)
+}
+
+/// Marks `report_hash` as that of a report whose outcome no executor has recorded. A precise hash has no room for that.
+pub(crate) fn add_report_only_tag(mut report_hash: ContentHash) -> ContentHash {
+    if !is_precise(&report_hash) {
+        report_hash[TAG_RANGE].copy_from_slice(&PRECISE_TAG);
+        report_hash[TAG_RANGE.end..].copy_from_slice(&REPORT_ONLY_TAG);
+    }
+    report_hash
+}
+
+/// Reports whether `report_hash` has either tag, and so shows who stated the outcome.
+pub(crate) fn has_origin_tag(report_hash: ContentHash) -> bool {
+    has_confirmation_tag(report_hash) || (is_precise(&report_hash) && report_hash.ends_with(&REPORT_ONLY_TAG))
 }
 
 /// Zeroes all but [`SHORT_HASH_BYTES`], so that the hash compresses. A precise hash stays as it is.

@@ -21,7 +21,7 @@ use super::{
     Cause, Consistency, ContentHash, ContestState, ContestedCause, EffectResult, Executor, JsonText, MAX_RESULT_BYTES,
     Outcome, Process, Reason, Spend,
     action::validate_json_size,
-    content_hash::{add_confirmation_tag, has_confirmation_tag},
+    content_hash::{add_confirmation_tag, add_report_only_tag, has_confirmation_tag, has_origin_tag},
 };
 use crate::{
     Error, Result, Version,
@@ -33,6 +33,8 @@ use crate::{
 };
 
 const MAX_REFUNDS_PER_ACTION: usize = 100;
+/// The [`Commit::report_hash`] of an `unknown` that replaces an outcome of unknown origin. A summary keeps it whole.
+const DISPUTE_HASH: ContentHash = *b"disput\0\0\0\0\0\0\0\0\0\0";
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Decision {
@@ -67,7 +69,7 @@ pub struct Commit {
     /// [`Reason::Conflict`] marks a report or an outcome that was discarded.
     pub stop_cause: Option<Cause>,
     pub result: Option<JsonText>,
-    /// Of the last report. It has a tag if the executor or the gate recorded the `failed` or `not_run` of that report.
+    /// Of the last report. Its tag shows whether the executor or the gate recorded the `failed` or `not_run` of that report.
     pub report_hash: Option<ContentHash>,
     pub contest: ContestState,
     /// The webhook has waited unusually long for the archive.
@@ -159,8 +161,12 @@ impl Decision {
             (Self::Committed(commit), Transition::Report(result, report_hash)) => {
                 commit.validate_report(&result)?;
                 let executor_outcome = commit.get_executor_outcome();
+                let is_report_only = commit.executor != Executor::None
+                    && result.outcome.is_void()
+                    && executor_outcome != Some(result.outcome)
+                    && !commit.has_unknown_origin();
                 commit.merge_result(result);
-                commit.report_hash = Some(report_hash);
+                commit.report_hash = Some(if is_report_only { add_report_only_tag(report_hash) } else { report_hash });
                 commit.mark_executor_outcome(executor_outcome);
             }
             (Self::Committed(commit), Transition::Refund { refund_id, amount }) => {
@@ -264,7 +270,9 @@ impl Commit {
     }
 
     /// Combines concurrent versions, field by field.
-    pub(crate) fn merge(&mut self, other: Self) {
+    pub(crate) fn merge(&mut self, mut other: Self) {
+        self.apply_dispute(&other);
+        other.apply_dispute(self);
         let executor_outcome = self.get_executor_outcome().max(other.get_executor_outcome());
         if other.is_contradicted() && !self.is_contradicted() {
             self.stop_cause = None;
@@ -312,6 +320,21 @@ impl Commit {
         self.stop_cause = Some(Cause::new(Reason::Conflict, detail));
     }
 
+    /// Reports whether an executor or only a report may have stated the void outcome. 0.2.0 tagged neither.
+    fn has_unknown_origin(&self) -> bool {
+        self.executor != Executor::None && self.is_void() && self.report_hash.is_some_and(|hash| !has_origin_tag(hash))
+    }
+
+    /// Before a merge, a dispute replaces an outcome of unknown origin, and yields to any other but `unknown`.
+    fn apply_dispute(&mut self, other: &Self) {
+        if other.report_hash == Some(DISPUTE_HASH) && self.has_unknown_origin() {
+            (self.outcome, self.report_hash) = (other.outcome, other.report_hash);
+        } else if self.report_hash == Some(DISPUTE_HASH) && other.outcome > self.outcome && !other.has_unknown_origin()
+        {
+            self.report_hash = None;
+        }
+    }
+
     /// Returns the outcome if this version shows that the executor or the gate recorded it.
     fn get_executor_outcome(&self) -> Option<Outcome> {
         self.outcome.filter(|_| self.report_hash.is_none_or(|hash| self.is_void() && has_confirmation_tag(hash)))
@@ -341,7 +364,19 @@ impl Commit {
     }
 
     /// Drops a report that would win the merge against the outcome that the executor or the gate recorded in `earlier`.
+    /// If they only may have recorded it, the outcome is `unknown` until the next report.
     pub(crate) fn discard_contradicting_report(&mut self, earlier: &Self) {
+        if let Some((weaker, Outcome::Succeeded)) = self.find_contradiction(earlier)
+            && self.get_executor_outcome().is_none()
+            && earlier.has_unknown_origin()
+            && !self.is_contradicted()
+        {
+            (self.outcome, self.result, self.report_hash) = (Some(Outcome::Unknown), None, Some(DISPUTE_HASH));
+            self.charge.iter_mut().for_each(|charge| charge.reported = None);
+            let detail =
+                format!("a report of succeeded has contradicted {weaker}, which the executor may have recorded");
+            self.stop_cause = Some(Cause::new(Reason::Conflict, detail));
+        }
         if let Some((kept, discarded)) = self.find_contradiction(earlier)
             && self.get_executor_outcome().is_none()
             && earlier.get_executor_outcome() == Some(kept)

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     ActionId, ContentHash, Fingerprint,
     action::{compute_hash, validate_name},
-    content_hash::{SHORT_HASH_BYTES, has_confirmation_tag, shorten_hash},
+    content_hash::{SHORT_HASH_BYTES, has_origin_tag, shorten_hash},
     is_same_content,
     summary::{
         parse_key_hash,
@@ -56,7 +56,7 @@ impl WriteId {
 
     /// Identifies a report among those of the action `id`. No caller's request id has a control character.
     pub(crate) fn for_report(id: &ActionId, mut report_hash: ContentHash) -> Self {
-        if has_confirmation_tag(report_hash) {
+        if has_origin_tag(report_hash) {
             report_hash[SHORT_HASH_BYTES..].fill(0);
         }
         // A summary keeps only this part of the hash.

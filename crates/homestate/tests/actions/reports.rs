@@ -128,6 +128,38 @@ fn offline_report_does_not_replace_an_executors_outcome_that_a_report_has_confir
 }
 
 #[test]
+fn offline_report_against_a_failure_of_unknown_origin_is_unknown_until_the_next_report() {
+    for (final_outcome, expected_spent) in [(Outcome::Failed, 0), (Outcome::Succeeded, 300)] {
+        let mut world = World::create_with_shares([0; 3]);
+        world.effect_outcome = None;
+        world.submit_and_sync(LAPTOP, Action { executor: Executor::Device, ..build_booking("trip", 300) });
+        world.sync(PHONE);
+        world.get_store(LAPTOP).finish_effect("trip", Outcome::Failed.into()).unwrap();
+        // 0.2.0 adds a report without a tag.
+        let result = world.get_store(LAPTOP).write(|transaction| {
+            let id = ActionId::new("trip", get_device_id(LAPTOP));
+            let mut record = homestate_core::contract::get_record(transaction, &id)?.unwrap();
+            record.get_commit_mut().unwrap().report_hash = Some([7; 16]);
+            Ok(homestate_core::contract::write_record(transaction, &id, &record)?)
+        });
+        result.unwrap();
+        world.sync(LAPTOP);
+        world.get_store(PHONE).report_outcome("trip", Outcome::Succeeded.into()).unwrap();
+        (0..2).for_each(|_| world.sync_all());
+        for index in [LAPTOP, PHONE, WATCH] {
+            let status = world.get_status(index, "trip");
+            assert_eq!((status.outcome, status.reason), (Some(Outcome::Unknown), Some(Reason::Conflict)));
+        }
+        assert_eq!(world.get_budget().spent, 300);
+
+        world.get_store(PHONE).report_outcome("trip", final_outcome.into()).unwrap();
+        (0..2).for_each(|_| world.sync_all());
+        let outcome = world.get_status(WATCH, "trip").outcome;
+        assert_eq!((outcome, world.get_budget().spent), (Some(final_outcome), expected_spent));
+    }
+}
+
+#[test]
 fn action_whose_failure_is_overturned_has_its_idempotency_key_again() {
     let mut world = World::create_with_shares([0; 3]);
     let build_action = |request_id| Action { idempotency_key: Some("key".into()), ..build_booking(request_id, 100) };

@@ -172,6 +172,7 @@ fn guard_that_is_lost_at_every_start_strands_one_share() {
         // A store in memory that loses its guard is a copy, so it sends only its own last purchase.
         assert_eq!((world.get_budget().spent, world.get_share(WATCH)), (201, 200));
     }
+    (0..19).for_each(|index| assert_held(&world.get_status(WATCH, &index.to_string()), Reason::StoreRestored));
     assert_eq!(world.get_store(WATCH).get_guard_status().unwrap().stranded_shares, []);
 }
 

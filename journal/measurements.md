@@ -1,0 +1,174 @@
+# Earlier and detailed measurements
+
+[Performance](../docs/performance.md) and [Scale](../docs/scale.md) have the current figures and the methods. This file has the comparison
+with 0.1.0, superseded runs and detailed tables. Figures are from 0.2.0 or a build shortly before it, unless a section names 0.1.0.
+
+## 0.2.0 against 0.1.0
+
+The three columns ran alternately on one VM, 0.1.0 with its own copy of the benchmark.
+
+| | homestate | Release 0.1.0 | PostgreSQL 18 |
+|---|---|---|---|
+| Server CPU per reconnect, `storm-capacity`, ms | 4.44, 4.56, 4.43 | 4.65, 5.21, 5.22 | 28.0, 29.9, 28.1 |
+| The same without PostgreSQL's vacuum | | | 23.5, 24.9, 23.4 |
+| Server CPU per reconnect, `storm-steady` at scale 0.4, ms | 6.12, 6.55, 6.82 | | 36.5, 40.6, 40.3 |
+| The same without PostgreSQL's vacuum | | | 33.8, 36.9, 36.9 |
+| Gate commits per server CPU second | 5,984, 5,328, 5,515 | 4,960, 4,213, 4,129 | 3,567, 3,182, 3,459 |
+| Gate commits per second | 7,549, 7,100, 7,322 | 8,322, 7,862, 7,747 | 7,220, 6,299, 6,597 |
+| Gate latency p50, ms | 8.0, 8.5, 8.2 | 7.6, 7.9, 8.0 | 8.2, 9.5, 9.0 |
+| Gate latency p99, ms | 17.7, 18.8, 18.3 | 12.0, 12.8, 13.0 | 22.0, 23.6, 23.3 |
+
+Against release 0.1.0, at the median, a reconnect costs 15% less
+and the gate commits 31% more actions per CPU second. Its closed loop is slower: 7% fewer commits a second, and a p99 that is 43% higher.
+
+## With the archive
+
+`storm` ran at scale 0.1 on an 8-core VM, with the fleet runner's S3 mock (`--archive`, `--store-idle-timeout-s`). Each value is one
+run, and the first two rows alternated, as did the last two. Every run passed the checker.
+
+| Archive's store | Idle time | Reconnect p99, ms | Online gate p99 in the storm, ms | Server CPU per reconnect, ms |
+|---|---|---|---|---|
+| None | | 67, 55, 63 | 17, 13, 12 | 26.9, 22.1, 20.4 |
+| 100 ms a request | 7 days | 71, 68, 61 | 12, 10, 7 | 30.0, 26.6, 20.4 |
+| Down | 7 days | 64 | 9 | 23.5 |
+| 100 ms a request | 10 minutes | 329, 329 | 15, 8 | 27.2, 28.3 |
+| Down | 10 minutes | Until the store returns | 12, 13 | 30.2, 39.9 |
+| None, at scale 0.25 | | 78, 112, 68 | 14, 22, 10 | 18.9, 22.2, 14.8 |
+| 100 ms a request, at scale 0.25 | 7 days | 74, 77, 73 | 10, 13, 10 | 21.0, 20.6, 19.4 |
+
+With the default of 7 days no returning device waits for the archive. With 10 minutes each waits for two or three requests.
+
+An answer to the cloud service waits for two requests, and for the node's next segment, which starts at most every 25 ms. With a
+directory, three nodes on one busy machine and a development build, 200 sequential puts had a median of 26 ms, against 3 ms
+without an archive.
+
+## The storm on 0.1.0
+
+![Latency over time in the storm on release 0.1.0, in milliseconds, for all cohorts. Values below 0.1 are drawn at 0.1](../docs/images/storm-latency.png)
+
+## Overload
+
+Measured on release 0.1.0. `storm-overload.toml` sends waves of returning devices to three one-core servers. Throughput is
+counted from a wave's start until 90% of it has finished.
+
+| Offered reconnects per second | Finished per second | Reconnect p99 |
+|---|---|---|
+| 600 | 543, 540 | 0.55, 0.52 s |
+| 840 | 587, 634 | 3.5, 2.7 s |
+| 3,500 | 655, 665 | 10.0, 9.7 s |
+
+In the last wave the online devices' gate p99 was 38 and 35 ms, which met the target of 50 ms. A server's resident memory
+peaked at 415 MB.
+
+## What bounds the misses
+
+- **A reconnect's CPU time** has no hot spot. In [the profile](reconnect-cost.md#the-remaining-gap) the disk takes 23%,
+  sockets and wakeups 27%, TLS and framing 18%, Raft and the runtime 13%, and validation, the authority and the gate 13%. A
+  reconnect with a hundredth of the writes (`storm-small.toml`) costs a third as much.
+- **A gate commit's** [profile](gate-cost.md) is flat too: the kernel takes over a third, and evaluating the action a
+  tenth. The nodes batch commits in cycles to save CPU time, and a closed-loop client waits a whole number of them.
+- **The gate's p99 with a tight budget** is a spend that needs a watch's share, and so waits for its 120 ms round trip.
+- **Busy households** ran with two cores for all devices, which [planning refused actions again](held-backlog.md)
+  saturates. Their slowest gate request is a hub's during the import.
+- **The slowest held decisions in a storm** follow a large backlog that a hub has relayed. The device waits a round trip to learn
+  which of those writes the cloud already has.
+
+## Growth
+
+| Items | 110,000 (46 MB) | 1,100,000 | Ratio |
+|---|---|---|---|
+| `get`, `put`, `status`, an empty `sync`, actions, budgets | | 0.1 s at most | |
+| `import` | 3.1 s, 26 MB | 39 s, 29 MB | 13 |
+| `sync` that uploads them | 1.6 s, 31 MB | 29 s, 34 MB | 18 |
+| `sync` that downloads them | 0.8 s, 32 MB | 12 s, 34 MB | 15 |
+| `sync` that does both, and makes each a conflict | 4.0 s, 37 MB | 77 s, 85 MB | 19 |
+| `list` | 1.3 s, 26 MB | 12 s, 38 MB | 10 |
+| `list` through a daemon | 1.9 s, 33 MB | 19 s, 44 MB | 10 |
+| `export` | 0.8 s, 23 MB | 10 s, 35 MB | 13 |
+| `conflicts`, with every item in conflict | 1.4 s, 28 MB | 26 s, 42 MB | 18 |
+| The daemon's HTTP `list`, 10,000 items a page | 1.2 s, 68 MB | 13 s, 84 MB | 11 |
+| The daemon's `changes`, from the start | 1.6 s, 64 MB | 18 s, 84 MB | 11 |
+| The cloud's `changes`, from the start | 7.4 s, 247 MB | 89 s, 411 MB | 12 |
+| The cloud's `list` | 3.1 s, 172 MB | Unfinished after 200 s | Over 65 |
+
+| Dimension | Sizes | Operation | Usual size | Ten times it |
+|---|---|---|---|---|
+| Overwrites of one item | 20,000 and 200,000 | `import` | 0.46 s | 3.9 s |
+| | | `sync` that uploads them | 0.43 s | 3.0 s |
+| Concurrent versions of one item | 200 and 2,000 | `sync` that uploads them, the slowest | 0.03 s | 0.08 s |
+| Devices | 6 and 60 | Any | | 0.04 s at most |
+| Unsynced `put` commands | 400 and 4,000 | `list` | 0.02 s | 0.05 s |
+| | | The cloud's `changes` | 0.01 s | 0.35 s |
+| Past actions | 9,000 and 90,000 | An empty `sync` | 0.03 s | 0.02 s |
+| | | `action list` | 0.07 s | 0.92 s |
+| | | The daemon's `action/list` | 0.06 s | 0.99 s |
+
+## Interface latency on 0.1.0
+
+Median / p99 in microseconds, from one serial client, with 250-byte values and a three-node cluster on loopback. A time includes the client's encoding and parsing. `put` includes a disk sync.
+
+These figures come from one run on a 32-core VM that other work loaded heavily (load average 18 to 55). Differences between rows in `put` and in gated actions are mostly noise.
+
+| 1,000 items | put | get | list of 20 | gated action |
+|---|---|---|---|---|
+| Rust library | 1,636 / 8,403 | 127 / 208 | 143 / 285 | 7,828 / 22,070 |
+| HTTP, daemon | 4,611 / 20,147 | 313 / 5,057 | 918 / 6,280 | 10,333 / 31,050 |
+| HTTP, cloud node | 4,098 / 13,352 | 1,470 / 8,014 | 1,758 / 8,877 | 5,262 / 13,637 |
+| MCP, daemon | 12,038 / 27,006 | 2,493 / 10,724 | 4,773 / 14,801 | 30,935 / 53,098 |
+| MCP | 15,436 / 22,898 | 12,387 / 19,577 | 15,554 / 22,432 | 27,709 / 53,622 |
+| Command, daemon | 17,515 / 34,282 | 13,258 / 27,910 | 12,896 / 24,783 | 38,665 / 69,378 |
+| Command | 13,274 / 20,625 | 11,027 / 22,396 | 11,586 / 15,842 | 26,329 / 52,785 |
+
+| 200,000 items (50 MB) | put | get | list of 20 | gated action |
+|---|---|---|---|---|
+| Rust library | 1,209 / 18,183 | 139 / 245 | 157 / 332 | 7,590 / 13,406 |
+| HTTP, daemon | 2,592 / 12,112 | 434 / 1,778 | 1,135 / 4,552 | 16,192 / 36,966 |
+| MCP, daemon | 9,101 / 28,342 | 2,851 / 11,269 | 3,329 / 5,730 | 21,263 / 32,564 |
+| MCP | 17,732 / 25,243 | 16,822 / 42,188 | 20,214 / 49,726 | 44,198 / 77,672 |
+| Command, daemon | 11,735 / 17,794 | 10,584 / 13,415 | 11,341 / 18,619 | 21,612 / 46,731 |
+| Command | 14,805 / 30,571 | 13,518 / 23,457 | 13,072 / 23,391 | 32,925 / 78,695 |
+
+## Storm throughput on separate machines
+
+| 6 servers | Run 1 | Run 2 |
+|---|---|---|
+| Reconnect p99 at 60 a second for each server | 0.34 s | 0.37 s |
+| at 80 | 0.53 s | 0.55 s |
+| at 100 | 0.47 s | 0.79 s |
+| at 120 | 2.3 s | 2.3 s |
+| at 140 | 2.7 s | 3.3 s |
+| Throughput at 140, reconnects a second | 729 | 702 |
+| Throughput in the last wave | 804 | 785 |
+| Online gate p99 in the last wave; the target of 50 ms is missed | 70 ms | 59 ms |
+| Server CPU per reconnect, over the whole run | 7.3 ms | 7.2 ms |
+
+On release 0.1.0, 24 servers with `--scale 4` reached 0.80 of the linear throughput from 6. Their knee was between 60 and
+80, and their throughput in the last wave was 64% of their peak. The likely bound was the slowest server: the machines
+differ in speed, and held 14 to 31 replicas each. That size was not measured again.
+
+## Data beyond memory on 0.1.0
+
+In `storm-cold.toml`, three one-core machines each store 7.1 GB and have about 0.5 GB of memory for the server and the
+page cache; another process holds the rest. 1,000 devices return to households of 40 MB, while three households write
+and act 200 times as often as the others.
+
+| | Run 1 | Run 2 |
+|---|---|---|
+| Reconnect p50 and p99 | 58 and 314 ms | 72 and 855 ms |
+| Online gate p99, before and in the storm | 20 and 22 ms | 20 and 92 ms |
+| The busy households' gate p99 in the storm | 39 ms | 118 ms |
+| A server's peak resident memory | 63 MB | 67 MB |
+
+Both runs reported an error outside the measured phase: one final sync exceeded 10 s in the first, and setup ended 19 s
+late in the second.
+
+## Household size and count on 0.1.0
+
+Server CPU per reconnect for `storm-capacity.toml` with 40 households and three one-core servers, on each of two 8-core
+machines. With only 200 reconnects, idle time is a large part of it.
+
+| Households | Machine 1 | Machine 2 |
+|---|---|---|
+| 2 MB, two runs | 12.8 and 16.8 ms | 8.4 and 12.7 ms |
+| 50 MB | 9.8 ms | 5.6 ms |
+| 2 MB, beside 4,000 other households | 12.1 ms | 8.6 ms |

@@ -29,6 +29,13 @@ known issues, and `../bugs/` the limits of each fix.
 - Seen in random histories, not traced: `contested` differs after repairs between two restores, and the order of reports decides whether a marker is duplicated.
 - A repeated delete that first arrives in a repair, of a version that was superseded twice, can set `contested` needlessly.
 
+## Seen in the simulator
+A change can shift a seed's schedule. The [journal](../simulator.md#the-first-seeds-of-040) has the runs.
+- `contested` misses a write of a copied device. A copy that has never synchronized acknowledges a local commit from a peer, and that seems to cover its original's concurrent write (seed 45, `--kinds device-restore,device-copy,refund,enrollment,directive,ledger`).
+- An action that was cancelled offline is later refused as `expired`, after its store was copied and restored. Nothing runs. Which store sent it was not traced (seed 53, the same kinds without `ledger`).
+- After seven restores and overrides, the first and the last attempt of a service put both stay (seed 2000002073). The cause was not traced.
+- A restored store cannot watch a commit that has become a summary, so a write that arrives over 90 days late sets no flag. `contracts.md` does not say so yet.
+
 ## Missing tests
 - `commands_fail_while_the_daemon_is_stopped` got "Connection refused" in 1 of 29 runs, so its stopped daemon had ended during that command, which had still found its lock. The cause is unknown, and 1,500 further runs passed, 60 at a time. A model tester's daemon once ended by a SIGHUP from an unknown sender.
 - Not tried on the real programs: Kotlin and Swift under faults.

@@ -1,6 +1,6 @@
 # A node that is paused inside the system call that sends a webhook
 
-The script is `backup/pause-in-send-call-outlasts-take-over`. It stops the process at the start of `send`.
+Release 0.3.0 has the script `backup/pause-in-send-call-outlasts-take-over`, which stops the process at the start of `send`.
 
 A node checks its lease in the function that makes that call. No system call both compares a clock and writes, and a paused
 virtual machine or a delayed packet would postpone the request after any check. The restore cannot wait for the node, because a

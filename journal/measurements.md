@@ -172,3 +172,94 @@ machines. With only 200 reconnects, idle time is a large part of it.
 | 2 MB, two runs | 12.8 and 16.8 ms | 8.4 and 12.7 ms |
 | 50 MB | 9.8 ms | 5.6 ms |
 | 2 MB, beside 4,000 other households | 12.1 ms | 8.6 ms |
+
+## Server storage
+
+Run `cargo run --release -- COMMAND` in [`bench/storage`](../bench/storage). The figures are from a 32-core AMD EPYC
+VM with ext4 that other jobs were using, as the range of three runs.
+
+**`reconnect [--engine E]`** is storage's share of one reconnect of `storm-capacity.toml` (1,000 writes up): the reads
+on one replica, plus three times the writes and deferred work of one. It runs eight storms on 100 households, which
+grow from 20,000 to 44,000 items. Each engine has 64 MiB of cache, and the page cache is evicted before each storm.
+
+| Engine | CPU per reconnect | KB written per replica | Cold read of one user key |
+|---|---|---|---|
+| These files, mean of eight storms | 1.0 to 1.2 ms | 143 | 1.5 to 1.8 ms, with the value |
+| These files, `--round-count 52`: deferred keys reach their bound | 4.6 to 6.5 ms | 186 | 1.0 to 1.3 ms, with the value |
+| These files, `--erase-round-count 2`: an erase for every 10,000 writes | 37 to 38 ms | 666 | 1.1 ms, with the value |
+| fjall, an index entry for each write | 14.8 to 15.7 ms | 467 | 0.8 to 1.3 ms, version only |
+| SQLite, an index row for each write | 15.7 to 16.8 ms | 918 | 0.2 ms, version only |
+| fjall, no index | 1.2 to 1.4 ms | 277 | |
+| SQLite, no index | 1.1 to 1.3 ms | 160 | |
+
+The rows for these files are from an 8-core VM, with 10, 2 and 3 households. Nothing reads their user keys during the
+storms, so the first row leaves 60,000 deferred keys to the erase. There, a cold read of the most written key takes 5 ms.
+
+**`aged`**: the erase is the largest cost. On each replica of a household of 100,000 items it takes 0.11 to 0.14 s after 1,000
+writes, and 0.32 to 0.34 s after 10,000, which touch nearly every record. With ten times as much data as memory, a cold read takes
+1.4 ms and a cold download of 4,000 writes 2.6 ms (one run).
+
+**`checkpoint`**: with 20,000 households, one takes 0.3 to 0.4 ms of CPU, plus about 0.09 ms for each household that changed.
+
+**`paging`**: 110,000 cold items that were written in random order are listed in 1.0 to 1.4 s on the 8-core VM. The
+longest fetch takes 0.2 to 0.3 s, and a concurrent lookup for the gate at most 0.1 ms. A household above 256 MiB gets no read-ahead.
+
+**`gate`**: six system lookups and a change scan take 17 µs together, an apply 0.4 µs, and the deferred work 13 to
+14 µs per commit and replica. On a cold household with 499 records in its tail the lookups take 1.3 to 3.7 ms.
+
+**`interference`**: while 139 MB are checkpointed, a synced 1 KB append has a p99 of 1.2 to 3.9 ms (four runs on the 8-core VM).
+
+**`year`** runs the authority, this storage and two device stores for ten simulated years, with the default ages. A 50 MB
+household gets 1,500 writes, 10 actions and 50 new actors a day, and one device is away for the fifth year. Metadata is every
+stored byte except user values and one copy of the live keys. The table has the range of each year's last 100 days, as a share of
+the uncompressed live state, from one run. `plot_year.py` draws its output.
+
+![Metadata over ten years](../docs/images/server-metadata.svg)
+
+| Year | Server metadata | Device metadata | Server files | Device files |
+|---|---|---|---|---|
+| 1 | 14.5 to 16.8% | 28.5 to 31.7% | 57.3 to 63.3% | 73.6 to 79.2% |
+| 2 | 18.0 to 19.0% | 33.2 to 35.1% | 60.7 to 65.7% | 79.3 to 84.2% |
+| 4 | 20.9 to 22.1% | 36.4 to 38.3% | 63.8 to 68.8% | 81.6 to 86.6% |
+| 10 | 26.3 to 27.4% | 45.5 to 46.6% | 69.4 to 74.8% | 90.7 to 95.8% |
+
+The server misses its target of 25% after ten years. With `--max-tombstone-days 240` it has 23.8 to 24.7%, but then every item
+that a device creates while it is away for longer than that is flagged. Tombstones level off after 400 days. From then on
+a year adds about one point on the server, from actors at about 10 bytes and [summaries](../docs/contracts.md#old-actions) at about 30.
+
+## The device library
+
+Run `cargo run --release -p homestate --example device_benchmark -- MODE DIRECTORY`. Keys are 32 random-order bytes, and
+values average 338 bytes. The timings are ranges of three to six runs with disk syncs, on a virtual machine with AMD
+EPYC cores: 8 for `catch-up`, and 32 for the rest. Its speed varies by up to 1.5 times.
+
+**`catch-up`** syncs a 50 MB store from a peer over TLS on loopback, while another thread reads a random key every
+100 µs. The receiver is a new process each time, and its files are in the page cache.
+
+| | Bootstrap, 135,000 writes | 4,000 writes | 60,000 writes | Target |
+|---|---|---|---|---|
+| Open and first read, ms | 4.6 to 8.7 (empty) | 4.2 to 4.8 | 3.7 to 4.1 | 20: met |
+| Thousand writes a second, with the handshake | 175 to 226 | 102 to 124 | 142 to 172 | 400: missed |
+| CPU time, ms | 566 to 708 | 31 to 37 | 337 to 395 | |
+| Read p99, ms | 0.25 to 0.55 | 0.38 to 0.63 | 0.28 to 0.72 | 1: met |
+| Peak resident memory, MiB, of which 10.0 to 10.8 is code | 18.2 to 18.7 | 13.5 to 14.3 | 17.7 to 18.9 | 12: missed |
+
+The index is the largest cost: with keys in random order, each step reads nearly all of its blocks, for up to 16,000 writes.
+A build with `lto = "fat"` and `codegen-units = 1` maps less code, and peaks at 12.6 MiB for 4,000 writes.
+
+**`operations DIRECTORY 20000`** gives the median CPU time, kernel included, of each operation on 20,000 items.
+
+| Operation | CPU time |
+|---|---|
+| Read 1,000 pending writes for upload | 1.0 to 1.7 ms |
+| Assign their positions | 2.7 to 4.3 ms |
+| Apply 4,000 writes, with a merge of the index | 9.0 to 13.2 ms |
+| The checkpoint after them | 3.7 to 4.9 ms |
+| One put | 0.11 to 0.15 ms |
+| One received write, or one assigned position | 0.09 to 0.14 ms |
+| The first get of an item | 0.07 to 0.09 ms |
+| A get of a cached item | 1 µs |
+| An empty write and read transaction | 2 to 3 µs |
+
+Repeated reads get cheaper, because the store splits the records that are read often and its item cache grows. In one run on
+the 8-core VM, a get of a random item took 86 µs at first, 28 µs after 5,000 gets and 2.7 µs after 100,000.

@@ -1,7 +1,7 @@
 # Earlier and detailed measurements
 
 [Performance](../docs/performance.md) and [Scale](../docs/scale.md) have the current figures and the methods. This file has the comparison
-with 0.1.0, superseded runs and detailed tables. Figures are from 0.2.0 or a build shortly before it, unless a section names 0.1.0.
+with 0.1.0, superseded runs and detailed tables. Figures are from 0.2.0 or earlier, unless a section names a release.
 
 ## 0.2.0 against 0.1.0
 
@@ -263,3 +263,59 @@ A build with `lto = "fat"` and `codegen-units = 1` maps less code, and peaks at 
 
 Repeated reads get cheaper, because the store splits the records that are read often and its item cache grows. In one run on
 the 8-core VM, a get of a random item took 86 µs at first, 28 µs after 5,000 gets and 2.7 µs after 100,000.
+
+## Consensus
+
+The outage figures are from 0.4.0. The longest wait for a commit in 40 seeds, in simulated time:
+
+| Fault | Cluster, round trip | Wait |
+|---|---|---|
+| One node is killed | 6 nodes, 44 ms | 190 ms |
+| A zone is lost, and each survivor restarts twice with its own, an old or an empty disk | 6 nodes, 44 ms; 80 ms | 770 ms; 1,060 ms |
+| One node is lost, and the same, each restart taking 1 s | 3 nodes, 8 ms | 1,920 ms |
+
+When 2,000 shards on 6 nodes lose a zone, all have witnesses within 2 s, at 5.3 log entries and 2.7 kB of traffic each, and 305 WAL syncs in all. A node that is silent for 2 s costs each of its shards 8 entries, and one that is silent for 600 ms costs none.
+
+An idle simulated node with 8 shards per node sends 40 packets/s in a cluster of 6, and at most 200 in one of 1,000. Each of 990 idle processes on 30 8-core machines took 1.0 to 2.7% of a core and 42 MB, and `cluster status` took up to 205 ms.
+
+```sh not-run
+CONSENSUS_SEEDS=0..40 cargo test --release -p homestate-consensus --test simulation outages -- --nocapture
+CONSENSUS_SEEDS=100..10000 cargo test --release -p homestate-consensus --test simulation randomized
+cargo run --release -p homestate-consensus --example commit_cost -- /tmp 400 64 4
+```
+
+## Escrow
+
+Offline spends that were denied, for five devices that are offline half of the time and a cap of 12,000
+(`cargo run --release -p homestate --example escrow_split`):
+
+| Demand | Equal split | Automatic split |
+|---|---|---|
+| One device makes 68% of the purchases | 14.6% | 7.3% |
+| One device makes 44% | 8.3% | 6.8% |
+| Even | 5.8% | 6.6% |
+
+An offline spend commits three times before its effect: to the store, to the guard, and to the store again. The first commit after an open adds two disk syncs.
+Sending new actions to the gate syncs the guard once.
+
+A fleet-wide revocation is one entry in the metadata group. Each node then pushes it to 250 active households a second per
+worker thread.
+
+Measured with 20,500 devices and six two-thread nodes. A quarter of the devices are partitioned and spending, none beyond
+its share. One run of three cycles, with everything on an otherwise idle 32-core AMD EPYC VM
+(`cargo test --release -p homestate-cli --test server -- --ignored --nocapture measure_revocation`):
+
+| Phase | Reaches every connected device, s | Gate p99 at a device, ms | Gate p99 at a client with no store, ms |
+|---|---|---|---|
+| Quiet | | 5.1, 6.0, 5.5 | 4.1, 4.4, 4.0 |
+| Revocation | 1.62, 1.62, 1.63 | 13.8, 7.6, 10.2 | 5.6, 7.1, 9.0 |
+| Re-split | 1.62, 1.62, 1.62 | 5.8, 5.3, 5.0 | 4.9, 4.2, 4.0 |
+
+The targets are 2 s, and a gate p99 within twice its quiet value. One revocation of the three missed the second target at
+a device, and another at a client with no store. A command's p99 is over about 325 actions.
+
+## Evaluating a commit
+
+The leader evaluates a commit with a grant and a spend in 20 to 27 µs for one prefix read, and 23 to 60 µs for 8 key reads, with 8 or
+50,000 items (`cargo run --release -p homestate-server --example gate_cost`, an 8-core VM, three runs). An old read adds a scan of the keys
+written since.

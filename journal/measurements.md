@@ -21,6 +21,11 @@ The three columns ran alternately on one VM, 0.1.0 with its own copy of the benc
 Against release 0.1.0, at the median, a reconnect costs 15% less
 and the gate commits 31% more actions per CPU second. Its closed loop is slower: 7% fewer commits a second, and a p99 that is 43% higher.
 
+## `storm-failover` at scale 0.1
+
+On an 8-core VM, reconnect p99 was 158, 159 and 172 ms (target 1,000, met), the longest online gate wait 510, 337 and 599 ms (target 400, met once),
+and online gate p99 27 to 30 ms (target 10, missed). The docs keep the run at full scale.
+
 ## With the archive
 
 `storm` ran at scale 0.1 on an 8-core VM, with the fleet runner's S3 mock (`--archive`, `--store-idle-timeout-s`). Each value is one
@@ -103,11 +108,27 @@ peaked at 415 MB.
 | | | `action list` | 0.07 s | 0.92 s |
 | | | The daemon's `action/list` | 0.06 s | 0.99 s |
 
+| Load | Result | Target | |
+|---|---|---|---|
+| 200 concurrent cloud writes of 8 MB | 409 to 601 MB on the largest node. 0 to 31 got 503 with `Retry-After`, and the rest succeeded | Bounded by the budgets | met |
+| 500 concurrent lists of 1 MB items | 361 to 387 MB. All succeeded | The same | met |
+| 200 unread pages and 100 unfinished bodies | 287 to 430 MB. The bodies' connections were closed after 20 s | Bounded, with timeouts | met |
+| 1,100 idle connections to a daemon | `status` takes 2 to 7 ms, and the daemon 27 MB at most | It keeps serving | met |
+| A household's gate while the cloud service pages its 110,000 items | p99 5.9 to 8.0 ms, against 5.5 and 6.7 ms when quiet. Beside the build, 76 to 93 ms against 8.5 | Twice the quiet value | met in two runs |
+| Paging 110,000 items | The table above | 1.5 s through each interface | met by the command and the daemon's HTTP; missed by the command through a daemon and by the cloud |
+| `list`, `import` and `export` of 460 MB | The table above | 100 MB | met |
+| An upload that would fill the nodes' disks | Test `household_that_fills_the_disks_affects_only_itself_and_can_be_deleted` | Only that household is affected | met |
+| An MCP `recall` of many items | Pages of 48 KB. Test `pages_fit_a_context_and_only_the_last_satisfies_a_required_read` | About 20,000 tokens a page | met |
+
 ## Interface latency on 0.1.0
 
 Median / p99 in microseconds, from one serial client, with 250-byte values and a three-node cluster on loopback. A time includes the client's encoding and parsing. `put` includes a disk sync.
 
 These figures come from one run on a 32-core VM that other work loaded heavily (load average 18 to 55). Differences between rows in `put` and in gated actions are mostly noise.
+
+```sh
+cargo test --release -p homestate-cli --test end_to_end latency -- --ignored --nocapture
+```
 
 | 1,000 items | put | get | list of 20 | gated action |
 |---|---|---|---|---|
@@ -127,6 +148,63 @@ These figures come from one run on a 32-core VM that other work loaded heavily (
 | MCP | 17,732 / 25,243 | 16,822 / 42,188 | 20,214 / 49,726 | 44,198 / 77,672 |
 | Command, daemon | 11,735 / 17,794 | 10,584 / 13,415 | 11,341 / 18,619 | 21,612 / 46,731 |
 | Command | 14,805 / 30,571 | 13,518 / 23,457 | 13,072 / 23,391 | 32,925 / 78,695 |
+
+From Python on 0.2.0 (`crates/homestate-ffi/tests/python/measure_latency.py`), the median `get` of one hot key takes 18 to 29 us of CPU time, a list of 20 takes 87 to 155 us, and a list of 1,000 takes 2.2 to 4.3 ms (four runs on 20,000 items, load average about 65).
+
+## The stand-in on 0.1.0
+
+`stand-in.toml` has 20,000 devices with skewed clocks in 4,000 households of 20 to 50 MB. It runs on 48 two-core servers
+in three zones and 150 one-core machines for the devices.
+
+| Time, s | Script |
+|---|---|
+| 20 to 90 | 12,000 devices return after three days offline, to cold servers |
+| 25 to 70 | At the storm's peak, one zone's 16 servers go silent. They are killed at 60 s and restart at 70 s |
+| 105 to 110 | Every household re-splits its escrow while 3,200 devices are partitioned |
+| 125 to 145 | Those devices return |
+
+The checker covered 334 million writes, 1.8 million reads, 49,691 commits (18,546 of them offline spends), 48,979
+refusals and the final state of 32,000 replicas. Setup takes up to 6 minutes and verification up to 3.5. A server stores
+2.6 to 6.4 GB, and a machine with 135 devices needs 3.4 GB of disk and 1.3 GB of memory.
+
+That run's invites ignored zones, and its longest gate wait was 29 s. The latencies below are from a run with the
+current invites, the same servers, devices and script, 500 items in each household, and six 8-core machines for the
+devices.
+
+| Measure | p50 | p99 | Longest |
+|---|---|---|---|
+| Online gate, before the storm | 13 ms | 36 ms | 62 ms |
+| Online gate, while the zone is gone | 13 ms | 918 ms | 1,362 ms |
+| Online gate, from the zone's return on | 11 ms | 33 ms | 223 ms |
+| Reconnect in the storm | 57 ms | 910 ms | 3,555 ms |
+| Escrow re-split, including the links' round trips | 146 ms | 199 ms | 305 ms |
+| Propagation, while the zone is gone | 13 ms | 28 s | 36 s |
+
+That run had no heartbeats, without which an idle device notices a paused server only when it next sends something.
+
+## Partitions and power loss
+
+`storm-external-faults.toml` puts 20,000 devices on six two-core servers. The faults come from outside the processes.
+
+| Fault | Longest online gate wait |
+|---|---|
+| One server receives nothing for 10 s, twice | 1.1 and 1.2 s |
+| What one server sends to the others is lost for 10 s, twice | 1.0 and 1.9 s |
+| One server is paused for 10 s | 0.9 s |
+| One server loses power for 6 s | 0.6 s |
+| All servers lose power for 5 s | 7.5 s |
+
+The checker covered 4.4 million writes, 1.8 million reads, 58,360 commits and the final state of 32,000 replicas.
+
+## Adding and draining a node on 0.1.0
+
+`steady.toml` puts 300 households of 20 MB and 105 gate requests a second on six two-core servers. `cluster add-node`
+adds a seventh, which receives 1 GB, and `cluster drain-node` empties it again.
+
+| | Duration | Gate p99 before | Gate p99 during | Longest wait |
+|---|---|---|---|---|
+| Add | 14 s | 24 ms | 34 ms | 75 ms |
+| Drain | 10 s | 23 ms | 38 ms | 213 ms |
 
 ## Storm throughput on separate machines
 

@@ -168,7 +168,7 @@ or move support code are omitted.
 | `MemoryStateMachine::open_snapshot` | Undeclared. The test double sends the parts that the leader declares damaged | Accepted: it follows the product, and refuses any other damage |
 | The script `repair-reuploads-twice` | Undeclared. Its seed 133357 became 134777, and then 4903 | As strict: same violation, and the limit is still 2. Seed 4903 was not traced |
 | The scripts `restored-store-leaves-effect-unclaimed`, `relay-after-large-backlog-refuses` | Undeclared. Replaced by scripts for what their fixes left | Accepted: still expected failures, and Rust tests have the fixed cases |
-| `restored_store_watches_a_commit_that_is_not_resubmitted`, two tests of recovered watches, `summary_pass_retires_the_reads_of_commits` | Undeclared. Removed with a fix that was [undone](open-bugs/restored-store-forgets-watch.md) | **Weaker:** the case is an expected failure again, with the script of 74af8de8. Restored with a new fix, for a store that keeps its guard |
+| `restored_store_watches_a_commit_that_is_not_resubmitted`, two tests of recovered watches, `summary_pass_retires_the_reads_of_commits` | Undeclared. Removed with a fix that was undone | **Weaker:** the case is an expected failure again, with the script of 74af8de8. Restored with a new fix, for a store that keeps its guard |
 | `FleetDevice::destroy`, the S3 test double | Undeclared. The first waits until the store is closed. The second gains deletes and an optional delay | As strict: no assertion changed |
 | Four scripts in `simulator/` | Undeclared. Seeds 132655, 134963, 133533 and 1469049 must now pass in the Rust suite | Stricter for the first two. The last two depend on the weaker checks below |
 | The other removed scripts | Their bugs are fixed, and each has a file in `bugs/` that names a Rust test | Not compared assertion by assertion |

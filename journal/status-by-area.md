@@ -21,21 +21,21 @@ A lead counts as run if a test or a script tried it.
 
 - A peer now refuses a new device instead of giving it a deleted value. [The argument](bugs/peer-sends-deleted-value.md)
   rules out withholding the value, but not encrypting it for the cloud.
-- **Limits:** a [large catch-up](limits/large-catch-up-to-fd4c218.md) to a device of fd4c218.
+- **Limits:** a large catch-up to a device of fd4c218.
 - **Only read:** the size of the pinned catch-up ends, which is now bounded.
 - The simulator shrinks the writers' limits and checks each entry's size. It does not shrink the readers' limits.
 
 ## Device store
 
 - The review found [one unreported loss](bugs/power-loss-outdates-commit-copy.md), which is now fixed.
-- **Limits:** [long read errors](limits/long-read-errors.md), and the [peers of a write of fd4c218](limits/what-earlier-releases-did-not-record.md).
+- **Limits:** long read errors, and the [peers of a write of fd4c218](limits/what-earlier-releases-did-not-record.md).
 - **Only read:** the lock on Android, which was changed, and the downloads of a daemon with a full disk, which were [dismissed](dismissed-sync-leads.md).
 
 ## Consensus
 
 - **Remains:** during a move, a shard briefly has [four voters, two in one zone](bugs/expansion-puts-quorum-in-one-zone.md). That zone has no
   quorum, as required, but its loss at that moment stalls the shard. No script shows it.
-- **Limits:** [equally wrong clocks](limits/wrong-clocks-after-a-stop.md). For the reason given there, the gate waits while the clocks disagree.
+- **Limits:** equally wrong clocks. For the reason given there, the gate waits while the clocks disagree.
 - **Only read:** two maps with one version, which incarnations prevent, and the snapshot slots of a full follower, which refuses at the header.
 
 ## Backup
@@ -62,12 +62,14 @@ A lead counts as run if a test or a script tried it.
 ## Clients
 
 - Nothing remains. The wording of two console messages has no test.
-- **Limits:** the [change feed of fd4c218](limits/fd4c218-feed-misses-retired-repetition.md), and an [MCP result that is never shown](limits/unread-mcp-result.md).
+- **Limits:** the change feed of fd4c218, and an [MCP result that is never shown](limits/unread-mcp-result.md).
 
 ## Hold
 
-- **Remains:** [`contested` after two restores](open-bugs/contested-after-two-restores.md), because a read position names no log. Only the
+- **Remains:** `contested` after two restores, because a read position names no log. Only the
   case of a writer that runs fd4c218 has an argument.
 - **Remains:** the order of the reports [can still decide](open-bugs/leads.md) whether an item has a needless flag or a value twice. No script shows that.
-- **Limits:** [a rollback under fd4c218](limits/rollback-under-an-earlier-release.md), and [the period of an escrow spend of 0.1.0](limits/what-earlier-releases-did-not-record.md).
+- **Limits:** a rollback under fd4c218, and [the period of an escrow spend of 0.1.0](limits/what-earlier-releases-did-not-record.md).
 - **Only read:** a guard that is lost during the hold, or a discarded copy. Both [need the operator](limits/restore-hold.md).
+
+This is the state at 0.3.0. The manual and the [known issues](../docs/known-issues.md) have the limits that remain.

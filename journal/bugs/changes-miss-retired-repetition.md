@@ -14,4 +14,6 @@ the retirement would not do: it is never live, so a sender or a compaction may d
 **Test.** `change_feed_of_a_peer_is_reset_when_the_cloud_drops_the_repetition`, which failed without the fix. The tester's script passes.
 
 **Cost.** Every feed of the household is reset once, whatever its prefix. Each read of a feed looks up one more item. A device of an
-earlier release [is not reset](../limits/fd4c218-feed-misses-retired-repetition.md).
+earlier release is not reset.
+
+This is the state at 0.3.0. The manual and the [known issues](../../docs/known-issues.md) have the limits that remain.

@@ -21,4 +21,6 @@ The service's watches that have left the ring are located in the restored log to
 replies were written after it, and failed with their parts of it disabled.
 
 **Cost and limits.** One item of at most 256 ranges, which earlier releases store and ignore.
-[Two restores](../open-bugs/contested-after-two-restores.md) can still give a wrong result.
+Two restores can still give a wrong result.
+
+This is the state at 0.3.0. The manual and the [known issues](../../docs/known-issues.md) have the limits that remain.

@@ -10,4 +10,6 @@
 
 **Test.** `downtime_ends_beside_a_dead_node_once_a_slow_clock_is_corrected` and `clock_that_is_behind_the_stored_time_does_not_delay_the_end_of_a_downtime` failed without the fix. The tester's script passes.
 
-**Limits.** A slow clock that is never corrected still needs `confirm-clock`: see [the limits](../limits/wrong-clocks-after-a-stop.md).
+**Limits.** A slow clock that is never corrected still needs `confirm-clock`: see the limits.
+
+This is the state at 0.3.0. The manual and the [known issues](../../docs/known-issues.md) have the limits that remain.

@@ -15,4 +15,6 @@ lineage the other cluster refuses. A node that gets a map with added nodes first
 
 **Cost.** A new or emptied cluster starts about 5 s later. `cluster up` knows a node's first start, and does not wait.
 
-**Limit.** Nodes that [stay cut off](../limits/empty-initial-nodes.md) still form a second cluster.
+**Limit.** Nodes that stay cut off still form a second cluster.
+
+This is the state at 0.3.0. The manual and the [known issues](../../docs/known-issues.md) have the limits that remain.

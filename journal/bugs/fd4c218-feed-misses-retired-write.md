@@ -7,9 +7,11 @@ retired the action's, and the hub's feed had neither the key nor a reset. A mirr
 
 **Cause.** No feed lists a retirement, and fd4c218 does not know the system item that resets later releases.
 
-**Fix.** c7ac43c2 is undone. [Each way to notify fd4c218](../limits/fd4c218-feed-misses-retired-repetition.md) that was considered
+**Fix.** c7ac43c2 is undone. Each way to notify fd4c218 that was considered
 is incomplete, or causes another wrong answer.
 
 **Test.** `feed_lists_each_change_of_a_key_that_was_written_before_the_download_of_its_callers_commit` failed before.
 
 **Cost.** [A false conflict](../write-before-the-download.md) is open again.
+
+This is the state at 0.3.0. The manual and the [known issues](../../docs/known-issues.md) have the limits that remain.

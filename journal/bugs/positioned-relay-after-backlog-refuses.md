@@ -22,4 +22,6 @@ Parts in the session's memory have no bound, and cannot be resumed.
 **Cost.** The feature `REQUIRED_PARTS`, the message `RequiredPart`, and the documents `required-parts` and `required-part/<index>`. The
 receiver writes those values twice. An interrupted part, of 384 KiB or one transaction, is sent again from its start.
 
-**Limit.** A receiver that runs fd4c218 is [still refused](../limits/large-catch-up-to-fd4c218.md).
+**Limit.** A receiver that runs fd4c218 is still refused.
+
+This is the state at 0.3.0. The manual and the [known issues](../../docs/known-issues.md) have the limits that remain.

@@ -13,4 +13,6 @@ the checked writes of the changed keys cover.
 **Test.** `repeated_delete_contests_the_read_of_an_absent_key_only_after_a_concurrent_put` failed without the fix.
 
 **Cost.** The local document `catch-up-start`, with one sequence for each known actor that the last catch-up changed. A repair starts without
-sequences, so there a delete of a version that was superseded twice [can still contest](../limits/omitted-write-contests.md). From the code, and not run.
+sequences, so there a delete of a version that was superseded twice can still contest. From the code, and not run.
+
+This is the state at 0.3.0. The manual and the [known issues](../../docs/known-issues.md) have the limits that remain.

@@ -10,4 +10,6 @@
 | After two restores to one point, a write was missed | The same | The greater of the two positions counts | The same |
 
 **Cost.** The device document `action/lost-positions` has an entry for each watched commit and lost log.
-[A remainder](../open-bugs/contested-after-two-restores.md) is open.
+A remainder is open.
+
+This is the state at 0.3.0. The manual and the [known issues](../../docs/known-issues.md) have the limits that remain.

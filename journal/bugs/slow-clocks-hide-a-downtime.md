@@ -10,4 +10,6 @@
 
 **Test.** The three `time_may_be_behind_*` tests and `confirmation_ends_a_downtime_after_which_the_time_is_ahead_of_every_clock` failed without the fix. `status_fails_while_the_gate_waits_for_clocks_that_precede_the_stored_time` runs real processes; it needs the new field, so it was not run without the fix.
 
-**Cost.** After a stop of all nodes, however short, the gate waits until half of the members have started. If cluster time is more than 10 minutes ahead of the clocks, such a stop needs `confirm-clock`. One more flag in Raft protocol 3. [The limits](../limits/wrong-clocks-after-a-stop.md) have what remains.
+**Cost.** After a stop of all nodes, however short, the gate waits until half of the members have started. If cluster time is more than 10 minutes ahead of the clocks, such a stop needs `confirm-clock`. One more flag in Raft protocol 3. The limits have what remains.
+
+This is the state at 0.3.0. The manual and the [known issues](../../docs/known-issues.md) have the limits that remain.

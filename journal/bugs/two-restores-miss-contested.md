@@ -11,8 +11,10 @@ replaces the inferred one, unless compaction may have removed an earlier version
 
 **Test.** `write_between_two_restores_contests_only_if_its_author_had_not_seen_the_commit` (14 of 32 cases) and
 `write_whose_author_read_an_earlier_lost_log_contests_the_commits_of_a_later_one` failed without the fix. The script passed, and now runs
-fd4c218 on the phone, to show [what remains](../open-bugs/contested-after-two-restores.md).
+fd4c218 on the phone, to show what remains.
 
 **Cost.** Every rewind with a write that has read past the fork stores a note, of about 14 bytes for each actor and commit.
 
 The same change fixed `repair-contests-seen-held-action`, in which a model tester of the core saw a needless flag after two restores and a repair.
+
+This is the state at 0.3.0. The manual and the [known issues](../../docs/known-issues.md) have the limits that remain.

@@ -57,3 +57,5 @@ The work on outages also found [two sequences](witnesses.md) that stall in 0.4.0
 ## Not covered
 
 Power loss with unsynced writes, wrong clocks, S3, MCP, the bindings, upgraded data, `--new-lineage`, `--accept-loss`, a restore of a guard's files, and the 409 of a write without a token: the recorder passes `overwrite`.
+
+[`regression-scripts-0.4.0.patch`](regression-scripts-0.4.0.patch) adapts the recorder and the regression scripts of 0.3.0 to the upgrade steps of 0.4.0.

@@ -327,6 +327,8 @@ about half the time, so it does not show that those failures are gone.
 | Seeds | Count | Failed |
 |---|---|---|
 | 2000000000 to 2000000399, and 2000001000 to 2000007499 | 6,900 | 6 |
+| 2000010000 to 2000011199, after the fix of the product | 1,200 | 0 |
+| 2000020000 to 2000022999, after all fixes below | 3,000 | 3 |
 | From 2000100000, with `--kinds device-restore guard-restore device-damage enrollment fresh-from refund service` | 600 | 3 |
 
 | Seeds | At fault | Cause | Fix |
@@ -336,5 +338,8 @@ about half the time, so it does not show that those failures are gone.
 | 2000001422, 2000001707 | A limit | A commit had become a summary, which takes 90 days, before its store was restored. No store can list summaries, so a later concurrent write set no flag | The check omits such commits |
 | 2000002562 | Checker | A local action read a key ahead of the download of its store's gated write, and wrote it without a token. The cloud removed the earlier version, as documented | The model has that rule also for a declared read |
 | 2000002073 | Product, probably | After seven restores and overrides, a store reported the first of four attempts of a service put. The last stayed beside it | **Open** |
+| 2000020173 | Product, probably | A local commit missed the write of a copied device, like the [lead](open-bugs/leads.md#seen-in-the-simulator) of seed 45 | **Open.** It passes on a later build, with no fix for it |
+| 2000022071 | Product, probably | A repair lost one local record, and a concurrent write set no flag | **Open** |
+| 2000020953 | Not known | After restores, a put did not supersede the delete of its device's earlier action | **Open** |
 
 Seed 4453725 failed once on a branch, with the kinds and the symptom of the first row. That schedule was not reproduced.

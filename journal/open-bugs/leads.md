@@ -33,6 +33,8 @@ known issues, and `../bugs/` the limits of each fix.
 A change can shift a seed's schedule. The [journal](../simulator.md#the-first-seeds-of-040) has the runs.
 - `contested` misses a write of a copied device. A copy that has never synchronized acknowledges a local commit from a peer, and that seems to cover its original's concurrent write (seed 45, `--kinds device-restore,device-copy,refund,enrollment,directive,ledger`).
 - An action that was cancelled offline is later refused as `expired`, after its store was copied and restored. Nothing runs. Which store sent it was not traced (seed 53, the same kinds without `ledger`).
+- `contested` misses a write after the submitter's repair has lost one local record, probably a part of the watch (seed 2000022071). Not traced further.
+- After restores and overrides, a device's later put conflicts with the delete of its own escrow action (seed 2000020953). It is not known whether the product or the checker is wrong.
 - After seven restores and overrides, the first and the last attempt of a service put both stay (seed 2000002073). The cause was not traced.
 - A restored store cannot watch a commit that has become a summary, so a write that arrives over 90 days late sets no flag. `contracts.md` does not say so yet.
 

@@ -11,6 +11,7 @@ mod lost_logs;
 mod lost_reads;
 mod refusals;
 mod retention;
+mod single_stores;
 
 use std::collections::BTreeMap;
 
@@ -150,6 +151,9 @@ impl Watches {
             let (changes, own_changes) = self.collect_changes(transaction, cursor.position, !new_watches.is_empty())?;
             has_changes |= changes.iter().any(|change| change.position.is_some());
             contested = self.remove_contested(transaction, &changes)?;
+            if cursor.position != self.received_position {
+                contested.extend(self.remove_unverifiable(transaction)?);
+            }
             if !own_changes.is_empty() {
                 let comparison = Comparison::load(transaction, &own_changes)?;
                 for watch in new_watches {
@@ -201,7 +205,7 @@ impl Watches {
                 && let Some(cause) =
                     comparison.find_cause(transaction, &watch, groups.into_iter().flatten().copied())?
             {
-                self.index.remove_watch(transaction, id, &watch)?;
+                self.end_watch(transaction, id, &watch)?;
                 contested.push((watch.request_id, cause));
             }
         }

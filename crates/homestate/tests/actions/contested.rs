@@ -1,6 +1,7 @@
 //! A device and the authority agree on which commits are contested.
 
 mod retention;
+mod undetected_copies;
 
 use homestate::{
     Exchange,

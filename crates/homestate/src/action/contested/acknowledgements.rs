@@ -16,6 +16,7 @@ use homestate_core::{
 };
 use rustc_hash::FxHashMap;
 
+use super::single_stores::record_assumption;
 use crate::{
     Result, StoreTransaction,
     action::watch_index::{WatchKind, has_watches, list_watches},
@@ -286,7 +287,8 @@ impl Acknowledgements {
         self.iter_record_writes(request_id).any(|(version, _)| self.inherited_versions.contains(version))
     }
 
-    /// Reports whether the author of the write at `position` had the commit `request_id`.
+    /// Reports whether the author of the write at `position` had the commit `request_id`. It records each
+    /// [assumption](super::single_stores) that the answer depends on.
     pub fn covers_write(
         &self,
         transaction: &mut StoreTransaction<'_>,
@@ -306,11 +308,20 @@ impl Acknowledgements {
                 earlier.last().is_some_and(|(_, sequence)| *sequence >= record.sequence)
             })
         };
-        // The cloud only purges acknowledgements. A write may also be another store's, or the gate's for an older action.
-        Ok(device != DeviceId::CLOUD
-            && (store_actors.any(|(actor, index)| is_acknowledged_by(Author::Actor(actor), index))
-                || (is_acknowledged_by(Author::Device(device), write_index)
-                    && !has_had_copies(transaction, device)?
-                    && (submission_index.is_some() || !transaction.is_requested_write(version, device, position)?))))
+        // The cloud only purges acknowledgements.
+        if device == DeviceId::CLOUD {
+            return Ok(false);
+        }
+        if store_actors.any(|(actor, index)| is_acknowledged_by(Author::Actor(actor), index)) {
+            return Ok(true);
+        }
+        // A write may also be another store's, or the gate's for an older action.
+        let is_covered = is_acknowledged_by(Author::Device(device), write_index)
+            && !has_had_copies(transaction, device)?
+            && (submission_index.is_some() || !transaction.is_requested_write(version, device, position)?);
+        if is_covered {
+            record_assumption(transaction, request_id, device)?;
+        }
+        Ok(is_covered)
     }
 }

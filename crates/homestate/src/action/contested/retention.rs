@@ -58,7 +58,7 @@ impl Watches {
                 }
                 contested.push((watch.request_id.clone(), ContestedCause::Unverifiable));
             }
-            self.index.remove_watch(transaction, id, &watch)?;
+            self.end_watch(transaction, id, &watch)?;
         }
         Ok(())
     }

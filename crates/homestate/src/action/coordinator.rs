@@ -286,6 +286,9 @@ impl Coordinator {
             if holder.is_salvaged && !read_losses(transaction)?.is_empty() {
                 entries.iter_mut().try_for_each(|entry| entry.apply(transaction, Event::Unreplicate))?;
             }
+            if holder.is_salvaged {
+                super::watch_index::rebuild_watch_index(transaction)?;
+            }
             let is_restored = holder.is_restored;
             migrate_unreleased_markers(transaction, &mut entries)?;
             store.actions.send_deadlines.restore_deadlines(transaction, &mut entries, is_restored, self.nonce)?;

@@ -293,6 +293,15 @@ impl WatchIndex {
     }
 }
 
+/// Derives the index from the watches again. Call it after a repair, which may have lost documents of either.
+pub(super) fn rebuild_watch_index(transaction: &StoreTransaction<'_>) -> Result<()> {
+    for (name, ()) in transaction.list_documents::<()>(INDEX_PREFIX)? {
+        transaction.delete_document(&name)?;
+    }
+    let write_document = |name: &str, bytes: &[u8]| transaction.write_document_bytes(name, bytes);
+    list_watches(transaction)?.iter().try_for_each(|(id, watch)| watch.write_documents(*id, write_document))
+}
+
 /// Returns `None` for an id whose document was lost to damage.
 pub(super) fn read_watch(transaction: &StoreTransaction<'_>, id: u64) -> Result<Option<Watch>> {
     transaction.read_document(&build_document_name(WATCH_PREFIX, id))

@@ -5,6 +5,7 @@ mod late_originals;
 mod lost_counters;
 mod lost_decisions;
 mod lost_markers;
+mod lost_watches;
 mod repeated_restores;
 mod rewound_stores;
 mod superseded_values;

@@ -142,20 +142,26 @@ fn list_service_receipts(view: &mut dyn ItemView, hash: u64) -> Result<Vec<Store
 impl WriteId {
     /// Returns the transactions whose receipt was uploaded after `position`, and that had another by then. It marks the
     /// uploaded receipts as dropped, so no transaction is returned twice. It stops once they have more than `max_write_count` writes.
+    /// `was_seen_before_repair` is `is_seen_by_uploader` without the writes that a repair of its store has downloaded.
     pub fn take_repeated_transactions(
         transaction: &mut dyn Transaction,
         position: Position,
         max_write_count: usize,
         is_seen_by_uploader: impl Fn(Version) -> bool,
+        was_seen_before_repair: impl Fn(Version) -> bool,
     ) -> Result<Vec<RepeatedTransaction>> {
         let selectors = SelectorSet { prefixes: vec![RECEIPT_PREFIX], ..Default::default() };
         let mut hashes = list_changed_receipts(transaction, position)?;
         transaction.scan_changes(position, &selectors, &mut |key, _, _| hashes.extend(parse_key_hash(key)))?;
         let (mut transactions, mut dropped) = (Vec::new(), Vec::new());
-        // The upload may have made the authority rewrite the node of an earlier summary.
+        // The upload may have made the authority rewrite the node of an earlier summary. An item's position is exact,
+        // so the upload has brought it also if a repair downloaded it from a log that is now lost.
         let is_earlier = |stored: &StoredReceipt| {
-            stored.position <= Some(position)
-                || !stored.receipt.versions.iter().all(|version| is_seen_by_uploader(*version))
+            let is_uploaded = |version: &Version| match stored.item {
+                Some(_) => is_seen_by_uploader(*version),
+                None => was_seen_before_repair(*version),
+            };
+            stored.position <= Some(position) || !stored.receipt.versions.iter().all(is_uploaded)
         };
         let mut write_count = 0;
         for hash in hashes {

@@ -23,8 +23,10 @@ pub(super) fn retire_duplicate_writes(
     upload_position: Position,
 ) -> Result<bool> {
     let max_write_count = overlay.count_free_bytes() as usize / MAX_KEY_BYTES;
-    let is_seen = |version| report_merge.was_seen_before_download(version);
-    let transactions = WriteId::take_repeated_transactions(overlay, upload_position, max_write_count, is_seen)?;
+    let is_seen = |version| report_merge.is_seen_on_device(version);
+    let was_seen = |version| report_merge.was_seen_before_download(version);
+    let transactions =
+        WriteId::take_repeated_transactions(overlay, upload_position, max_write_count, is_seen, was_seen)?;
     if transactions.is_empty() {
         return Ok(true);
     }

@@ -32,3 +32,26 @@ fn original_and_its_earlier_copy_are_one_write() {
         }
     }
 }
+
+#[test]
+fn repeated_service_put_is_stored_once_if_only_a_repair_has_downloaded_its_original() {
+    let mut world = ArchivedWorld::create();
+    world.get_store(PHONE).put("lost", "only the phone has it").unwrap();
+    world.sync(PHONE);
+    overrides::restore_and_override(&mut world);
+    world.advance_archive();
+    reports::put_note(&mut world);
+    world.damage_device(PHONE, |_| {});
+    world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+    // The session ends after the download, and the reupload reaches only the next restored log.
+    assert!(matches!(try_sync(&mut world, PHONE), Ok(()) | Err(Error::Damaged(_))));
+    assert!(world.log.get_item("lost").unwrap().is_absent());
+    overrides::restore_and_override(&mut world);
+    let versions = reports::put_note(&mut world);
+    world.authority.set_archive_progress(ArchiveProgress::Through(u64::MAX));
+    for _ in 0..4 {
+        assert!(matches!(try_sync(&mut world, PHONE), Ok(()) | Err(Error::Damaged(_))));
+    }
+    assert_eq!(world.log.get_item("note").unwrap().get_version_ids(), versions);
+    assert_eq!(world.get_store(PHONE).get("note").unwrap().item.get_version_ids(), versions);
+}

@@ -337,9 +337,10 @@ about half the time, so it does not show that those failures are gone.
 | 1100091826, 2000100083 | Simulator | A repair awaited a store whose guard was restored as a file, which now counts as lost. Nobody removed its device, as the error asks | The operator does so after 20 s |
 | 2000001422, 2000001707 | A limit | A commit had become a summary, which takes 90 days, before its store was restored. No store can list summaries, so a later concurrent write set no flag | The check omits such commits |
 | 2000002562 | Checker | A local action read a key ahead of the download of its store's gated write, and wrote it without a token. The cloud removed the earlier version, as documented | The model has that rule also for a declared read |
-| 2000002073 | Product, probably | After seven restores and overrides, a store reported the first of four attempts of a service put. The last stayed beside it | **Open** |
-| 2000020173 | Product, probably | A local commit missed the write of a copied device, like the [lead](open-bugs/leads.md#seen-in-the-simulator) of seed 45 | **Open.** It passes on a later build, with no fix for it |
-| 2000022071 | Product, probably | A repair lost one local record, and a concurrent write set no flag | **Open** |
-| 2000020953 | Not known | After restores, a put did not supersede the delete of its device's earlier action | **Open** |
+| 2000002073 | Product | A repair downloaded the first attempt of a service put, and reported it to a later log. Its receipt counted as earlier than that report, so the last attempt stayed beside it | Only a summary's receipt is compared with what the store had before its repair |
+| 45, with `--kinds device-restore,device-copy,refund,enrollment,directive,ledger` | Product | A copy acknowledged a local commit before any record showed the copy, and that exempted its original's concurrent write | The store records that it assumed one store, and the copy's record makes the commit `unverifiable`. Comparing the writes again lost: the acknowledgements may be purged by then |
+| 2000020173 | Product, probably | A local commit missed the write of a copied device, like seed 45 | **Open.** It passes on a later build, with no fix for it |
+| 2000022071 | Product | A repair lost the index entry of an intact watch, so a concurrent write set no flag | A repair rebuilds the index from the watches |
+| 2000020953 | Product, probably | A put with an older read did not supersede the delete of its device's earlier action | **Open**, see the [lead](open-bugs/leads.md#seen-in-the-simulator) |
 
 Seed 4453725 failed once on a branch, with the kinds and the symptom of the first row. That schedule was not reproduced.

@@ -31,11 +31,9 @@ known issues, and `../bugs/` the limits of each fix.
 
 ## Seen in the simulator
 A change can shift a seed's schedule. The [journal](../simulator.md#the-first-seeds-of-040) has the runs.
-- `contested` misses a write of a copied device. A copy that has never synchronized acknowledges a local commit from a peer, and that seems to cover its original's concurrent write (seed 45, `--kinds device-restore,device-copy,refund,enrollment,directive,ledger`).
-- An action that was cancelled offline is later refused as `expired`, after its store was copied and restored. Nothing runs. Which store sent it was not traced (seed 53, the same kinds without `ledger`).
-- `contested` misses a write after the submitter's repair has lost one local record, probably a part of the watch (seed 2000022071). Not traced further.
-- After restores and overrides, a device's later put conflicts with the delete of its own escrow action (seed 2000020953). It is not known whether the product or the checker is wrong.
-- After seven restores and overrides, the first and the last attempt of a service put both stay (seed 2000002073). The cause was not traced.
+- An action that was cancelled offline is later refused as `expired` (seed 53, `--kinds device-restore,device-copy,refund,enrollment,directive`). Nothing runs. The store was copied while it held the action, and only the original cancelled it. The refusal follows the copy's upload in the log and precedes the original's, and the gate tests a cancellation before the expiry, so the copy sent it. `contracts.md` documents that limit of copies, and the checker does not model it.
+- A local action's put conflicts with the delete of its store's earlier escrow action (seed 2000020953). It declared a read of the absent key from before that delete, which is still current. `prepare_writes` takes the basis from that read, and `find_predecessors` skips the earlier action because the replica shows it. `contracts.md` and the checker expect the put to supersede the delete. Nothing is lost.
+- `contested` missed a write of a copied device in seed 2000020173, which no longer reproduces it. The fix for seed 45 may cover it.
 - A restored store cannot watch a commit that has become a summary, so a write that arrives over 90 days late sets no flag. `contracts.md` does not say so yet.
 
 ## Missing tests

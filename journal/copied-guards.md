@@ -29,3 +29,20 @@ With the order store, guard, a crash followed by a sync without the guard upload
 | A local intent, the guard, then the counters | Chosen. Still three disk syncs for a transfer; a gated spend that brings its release has two more |
 
 A spend keeps the order store, guard, because its intent would have to replay the action's writes after other writes.
+
+## An interrupted spend whose guard is missing
+
+A process died between the store's commit of a spend and the guard's write. The store synchronized as a new holder while the guard was
+unmounted, and was then restored. Store and guard agreed, so 120 was spent of a limit of 100.
+
+| Option | Result |
+|---|---|
+| Intent, guard, store, as for a transfer | The guard needs the commit's counters before its transaction, and a rollback makes the store take a new actor |
+| Mark the guard before the store's commit | A plain kill would suspend offline spending until the next sync |
+| Refuse the interrupted action afterwards | Its writes are already in the log |
+| Refuse to synchronize until the guard returns | Chosen, with `accept_loss` as the waiver |
+
+The store already marked each spend until the guard had it, but a new holder or a repair deleted that marker. They now keep it, so a spend has
+no further disk sync, and a store that moves after a completed spend needs no waiver. `tests/actions/missing_guards.rs` has the cases.
+
+**Remains.** A repair whose marker is destroyed and whose guard is missing too uploads the spend, because nothing shows the interruption.

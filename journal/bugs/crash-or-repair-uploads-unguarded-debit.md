@@ -13,5 +13,5 @@ guard before it sends anything.
 **Test.** `debit_of_a_process_that_ended_before_its_guard_write_is_not_uploaded_without_the_guard` and
 `repair_writes_a_missing_debit_to_the_guard_before_it_sends_anything` failed before the fix.
 
-**Cost.** One more commit of the store for each spend, release or transfer. A store whose guard is absent still uploads the debit, since
-an unmounted guard cannot be told from a lost one. Damage to the record needed [another fix](repair-uploads-debit-without-its-marker.md).
+**Cost.** One more commit of the store for each spend, release or transfer. A store whose guard is absent
+[needs a waiver](../copied-guards.md#an-interrupted-spend-whose-guard-is-missing). Damage to the record needed [another fix](repair-uploads-debit-without-its-marker.md).

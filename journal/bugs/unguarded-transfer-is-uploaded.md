@@ -11,4 +11,4 @@ sends anything until the guard has it. The store records that for a later proces
 
 **Test:** `transfer_that_the_guard_lacks_is_not_uploaded` failed without the fix.
 
-**Cost:** Such a store does not synchronize until its guard is writable or deleted.
+**Cost:** Such a store does not synchronize until its guard is writable, or is deleted and the sync has `accept_loss`.

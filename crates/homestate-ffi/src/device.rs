@@ -100,7 +100,7 @@ impl Device {
     }
 
     /// Opens a store without connecting. With `accept_loss`, the repair of a damaged store may discard unsent writes that
-    /// may be intact, such as those on an unreadable page.
+    /// may be intact, such as those on an unreadable page, and a sync may send an interrupted spend without its guard.
     #[uniffi::constructor(default(guard_directory = None, accept_loss = false))]
     pub fn new(directory: String, guard_directory: Option<String>, accept_loss: bool) -> Result<Self> {
         let process = Process::get_current()?;

@@ -18,8 +18,9 @@ pub enum Error {
     /// Stored bytes fail their checks. The next sync repairs the store.
     #[error("the store is damaged: {0}")]
     Damaged(String),
-    /// The repair would discard writes that may be intact. See [`crate::Options::accept_loss`].
-    #[error("the store is damaged: {0}")]
+    /// A repair would discard writes that may be intact, or a sync would send a spend that a missing rollback guard may
+    /// lack. See [`crate::Options::accept_loss`].
+    #[error("{0}")]
     LossNotAccepted(String),
     /// The directory has no store.
     #[error("{} holds no device; join a household first", .directory.display())]

@@ -309,6 +309,7 @@ impl Exchange {
 
     fn start_session(&mut self, store: &Store, now: BootTime) {
         self.repair.rebuild_count = store.get_rebuild_count();
+        store.invalidate_unguarded_holder();
         self.session.configure(SessionConfig { holder: store.find_holder_id(), ..self.config });
         self.session.set_time_ms(now.uptime_ms);
         self.started_at = Some(now);

@@ -35,6 +35,7 @@ pub struct Options {
     pub resume_tls_sessions: bool,
     /// Lets a repair discard unsent writes that may be intact, such as those on a page whose read fails. With `false` the
     /// open or the sync fails with [`Error::LossNotAccepted`](crate::Error::LossNotAccepted), and discards nothing.
+    /// It also lets a sync send an interrupted escrow spend while the rollback guard is missing.
     pub accept_loss: bool,
 }
 

@@ -50,6 +50,7 @@ pub struct Synchronize {
     #[serde(default)]
     pub allow_incomplete: bool,
     /// Let the repair of a damaged store discard unsent writes that may be intact, such as those on an unreadable page.
+    /// Also send an interrupted escrow spend while the rollback guard is missing.
     #[serde(default)]
     pub accept_loss: bool,
 }

@@ -54,7 +54,8 @@ pub struct SyncArgs {
     /// Stop after this time, and report what remains. The next sync continues there [default: 60]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     timeout: Option<Duration>,
-    /// Let the repair of a damaged store discard unsent writes that may be intact, such as those on an unreadable page
+    /// Let the repair of a damaged store discard unsent writes that may be intact, such as those on an unreadable page.
+    /// Also send an interrupted escrow spend while the rollback guard is missing
     #[arg(long)]
     accept_loss: bool,
     #[command(flatten)]

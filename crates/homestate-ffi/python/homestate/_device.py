@@ -110,7 +110,7 @@ class Device:
         """Opens a store without connecting.
 
         With `accept_loss`, the repair of a damaged store may discard unsent writes that may be intact,
-        such as those on an unreadable page.
+        such as those on an unreadable page, and a sync may send an interrupted spend without its guard.
         """
         self._device = ffi.Device(os.fspath(directory), _convert_path(guard_directory), accept_loss)
 

@@ -276,6 +276,10 @@ impl Coordinator {
         if self.state.is_none() { self.reload_state(store) } else { Ok(()) }
     }
 
+    pub fn invalidate_state(&mut self) {
+        self.state = None;
+    }
+
     fn reload_state(&mut self, store: &Store) -> Result<()> {
         self.state = None;
         let guard = &*store.actions.guard;

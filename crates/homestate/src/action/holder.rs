@@ -24,7 +24,7 @@ use super::{
     guard::{Candidates, FileIdentity, GuardLocation, GuardWrite, RelatedGuards, Search, related::is_first_holder},
     lost_submissions::LostSubmissions,
     report,
-    unguarded_debits::{has_unguarded_debit, mark_unguarded_debit},
+    unguarded_debits::{has_unguarded_debit, mark_unguarded_debit, retain_replaced_debit},
 };
 use crate::{
     BootTime, Error, Result, Store, StoreTransaction,
@@ -102,7 +102,8 @@ pub(super) struct Holder {
     pub is_salvaged: bool,
     /// The transaction in progress must be mirrored in the guard.
     is_guard_due: bool,
-    /// Whether the next write of the guard has a debit. A load sets it in any case, which ends an earlier failure.
+    /// Whether the next write of the guard has a debit. A load sets it, which ends an earlier failure, unless that
+    /// debit is of a holder whose guard is missing.
     has_new_debit: Option<bool>,
     /// It holds the guard's lock across the store's commit.
     prepared_write: Option<GuardWrite>,
@@ -206,6 +207,9 @@ impl Holder {
         if !is_restored && !has_new_debit && has_unguarded_debit(transaction)? {
             holder.record_revertible_change(transaction)?;
             holder.has_new_debit = Some(true);
+        }
+        if is_restored && retain_replaced_debit(transaction, holder.document.id)? {
+            holder.has_new_debit = None;
         }
         holder.mark_new_debit(transaction)?;
         holder.save(transaction)?;

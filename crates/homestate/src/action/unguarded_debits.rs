@@ -11,7 +11,7 @@ use super::{
     holder::Holder,
 };
 use crate::{
-    Result, Store, StoreTransaction,
+    Error, Result, Store, StoreTransaction,
     store::integrity::{
         completion::update_document,
         salvage::{may_have_lost_document, visit_salvaged_puts},
@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// Exists from the commit of a debit until the guard has it. It has the holder, and the guard's next state with only its last
-/// entry. A load writes the guard again while it exists.
+/// entry. A load writes the guard again while it exists. If that guard is missing, only `accept_loss` deletes it.
 const DOCUMENT_NAME: &str = "guard/unguarded-debit";
 
 impl Store {
@@ -39,7 +39,14 @@ impl Store {
         Ok(self.read(|transaction| read_unguarded_debit(transaction))?.is_some())
     }
 
-    /// Fails while the guard lacks a debit and cannot be written.
+    /// Makes the next load search for a guard that lacks a debit, so that a running process finds one that has returned.
+    pub(crate) fn invalidate_unguarded_holder(&self) {
+        if self.has_unguarded_debit.load(SeqCst) {
+            self.actions.lock().invalidate_state();
+        }
+    }
+
+    /// Fails while the guard may lack a debit, and is missing or cannot be written.
     pub(crate) fn check_debits_guarded(&self) -> Result<()> {
         let mut coordinator = self.actions.lock();
         let rebuild_count = Some(self.get_rebuild_count());
@@ -52,10 +59,14 @@ impl Store {
         let result = if self.is_repairing() {
             self.guard_salvaged_debit().map(|()| coordinator.guarded_rebuild_count = rebuild_count)
         } else {
-            coordinator.load_state(self)
+            // After a successful load, only the debit of a missing guard is still unguarded.
+            coordinator.load_state(self).and_then(|()| match self.has_unguarded_debit.load(SeqCst) {
+                true => self.check_guard_loss_accepted().map(|()| self.set_unguarded_debit(false)),
+                false => Ok(()),
+            })
         };
         result.map_err(|error| match error {
-            crate::Error::Io(error) => {
+            Error::Io(error) => {
                 io::Error::other(format!("sync waits until the rollback guard has the last escrow debit: {error}"))
                     .into()
             }
@@ -63,15 +74,29 @@ impl Store {
         })
     }
 
+    fn check_guard_loss_accepted(&self) -> Result<()> {
+        if self.accepts_loss() {
+            return Ok(());
+        }
+        Err(Error::LossNotAccepted(
+            "the rollback guard is missing and may lack the last escrow spend, so nothing was sent. Mount the guard's \
+             directory and sync again. If the guard is permanently lost, sync with `accept_loss` (`homestate sync \
+             --accept-loss`); an older backup of this store could then spend that amount again with that guard"
+                .into(),
+        ))
+    }
+
     /// Adds a missing debit to the guard. A repair uploads it before the actions can be loaded.
     fn guard_salvaged_debit(&self) -> Result<()> {
         let configured = &*self.actions.guard;
         self.read(|transaction| {
-            if let Some((holder, marked)) = find_salvaged_debit(transaction)?
-                && let Search::Found(location, mut state) =
-                    Candidates::load(transaction, configured)?.find_guard(self, holder, marked.sequence)?
-                && marked.counters.has_debit_beyond(&state.counters)
-            {
+            let Some((holder, marked)) = find_salvaged_debit(transaction)? else { return Ok(()) };
+            let search = Candidates::load(transaction, configured)?.find_guard(self, holder, marked.sequence)?;
+            let Search::Found(location, mut state) = search else {
+                // Salvaged counters alone do not show that a write of the guard was interrupted.
+                return read_unguarded_debit(transaction)?.map_or(Ok(()), |_| self.check_guard_loss_accepted());
+            };
+            if marked.counters.has_debit_beyond(&state.counters) {
                 state.sequence = marked.sequence.max(state.sequence + 1);
                 state.counters = state.counters.merge(marked.counters);
                 state.commits.extend(marked.commits.back().filter(|last| !state.commits.contains(last)));
@@ -90,6 +115,14 @@ pub(super) fn mark_unguarded_debit(
     state: GuardState,
 ) -> Result<()> {
     update_document(transaction, DOCUMENT_NAME, &(holder, state))
+}
+
+/// Returns whether the marked debit is of a holder that `successor` has replaced, and stops sync if so. That holder's guard
+/// may return without the debit.
+pub(super) fn retain_replaced_debit(transaction: &StoreTransaction<'_>, successor: HolderId) -> Result<bool> {
+    let is_replaced = read_unguarded_debit(transaction)?.is_some_and(|(holder, _)| holder != successor);
+    transaction.get_store().has_unguarded_debit.fetch_or(is_replaced, SeqCst);
+    Ok(is_replaced)
 }
 
 fn read_unguarded_debit(transaction: &StoreTransaction<'_>) -> Result<Option<(HolderId, GuardState)>> {

@@ -37,6 +37,20 @@ impl RollbackGuard for ReadOnlyGuard {
     }
 }
 
+/// Panics at its first write, as a process that ends there.
+#[derive(Debug)]
+pub struct CrashingGuard(pub Arc<MemoryGuard>);
+
+impl RollbackGuard for CrashingGuard {
+    fn load_state(&self, holder: HolderId, directory: Option<&Path>) -> io::Result<Option<GuardState>> {
+        self.0.load_state(holder, directory)
+    }
+
+    fn store_state(&self, _: HolderId, _: Option<&Path>, _: &GuardState) -> io::Result<()> {
+        panic::resume_unwind(Box::new(()))
+    }
+}
+
 /// The watch has a balance of 400, and a recall to 100 that it has stored and not answered.
 fn create_world_with_unanswered_recall() -> World {
     let mut world = World::create_with_shares([0, 0, 400]);
@@ -191,19 +205,6 @@ fn backup_that_holds_an_action_does_not_commit_it_after_its_refusal() {
 
 #[test]
 fn debit_of_a_process_that_ended_before_its_guard_write_is_not_uploaded_without_the_guard() {
-    #[derive(Debug)]
-    struct CrashingGuard(Arc<MemoryGuard>);
-
-    impl RollbackGuard for CrashingGuard {
-        fn load_state(&self, holder: HolderId, directory: Option<&Path>) -> io::Result<Option<GuardState>> {
-            self.0.load_state(holder, directory)
-        }
-
-        fn store_state(&self, _: HolderId, _: Option<&Path>, _: &GuardState) -> io::Result<()> {
-            panic::resume_unwind(Box::new(()))
-        }
-    }
-
     let mut world = World::create_with_shares([0, 0, 400]);
     let options = Options { guard: Arc::new(CrashingGuard(world.devices[WATCH].guard.clone())), ..Options::default() };
     world.devices[WATCH].store = world.take_backup(WATCH).copy_to_memory(&options).unwrap();

@@ -16,6 +16,7 @@ mod guard_failures;
 mod held;
 mod inherited_actions;
 mod ledger;
+mod missing_guards;
 mod owner_changes;
 mod policy;
 mod quota;

@@ -30,7 +30,7 @@ impl Store {
         self.files.iter().for_each(|files| files.monitor.accepts_loss.store(is_accepted, SeqCst));
     }
 
-    /// A store in memory has neither read errors nor rows of an earlier release.
+    /// A store in memory has no read errors and no rows of an earlier release, and does not outlast a crash.
     pub fn accepts_loss(&self) -> bool {
         self.files.as_ref().is_none_or(|files| files.monitor.accepts_loss.load(SeqCst))
     }
@@ -73,6 +73,6 @@ pub(super) fn has_doubtful_transaction(transaction: &StoreTransaction<'_>) -> Re
 
 fn build_refusal(cause: &str, losses: &Losses) -> Error {
     Error::LossNotAccepted(format!(
-        "{cause}. With `accept_loss` (`homestate sync --accept-loss`) the repair discards {losses}"
+        "the store is damaged: {cause}. With `accept_loss` (`homestate sync --accept-loss`) the repair discards {losses}"
     ))
 }

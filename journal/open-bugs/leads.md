@@ -34,7 +34,8 @@ A change can shift a seed's schedule. The [journal](../simulator.md#the-first-se
 - An action that was cancelled offline is later refused as `expired` (seed 53, `--kinds device-restore,device-copy,refund,enrollment,directive`). Nothing runs. The store was copied while it held the action, and only the original cancelled it. The refusal follows the copy's upload in the log and precedes the original's, and the gate tests a cancellation before the expiry, so the copy sent it. `contracts.md` documents that limit of copies, and the checker does not model it.
 - A local action's put conflicts with the delete of its store's earlier escrow action (seed 2000020953). It declared a read of the absent key from before that delete, which is still current. `prepare_writes` takes the basis from that read, and `find_predecessors` skips the earlier action because the replica shows it. `contracts.md` and the checker expect the put to supersede the delete. Nothing is lost.
 - `contested` missed a write of a copied device in seed 2000020173, which no longer reproduces it. The fix for seed 45 may cover it.
-- A restored store cannot watch a commit that has become a summary, so a write that arrives over 90 days late sets no flag. `contracts.md` does not say so yet.
+- 17 of 40,000 seeds fail on 5ab0b62f and are not traced. The journal lists them.
+- Seeds 2000030465 and 82 (with the kinds of seed 45) have the symptom of seed 53.
 
 ## Missing tests
 - `commands_fail_while_the_daemon_is_stopped` got "Connection refused" in 1 of 29 runs, so its stopped daemon had ended during that command, which had still found its lock. The cause is unknown, and 1,500 further runs passed, 60 at a time. A model tester's daemon once ended by a SIGHUP from an unknown sender.

@@ -203,7 +203,7 @@ pub struct DelegatedWrite {
 impl ExecuteOnDevice for DelegatedWrite {
     async fn execute(self, backend: &LocalBackend) -> Result<Written> {
         let write = Write { writes: vec![self.write], overwrite: false, request_id: None };
-        let delegation = Delegation { allowed_prefixes: self.allowed_prefixes.into() };
+        let delegation = Delegation::new(self.allowed_prefixes);
         Ok(Written { version: save_writes(backend, write, Some(delegation))?[0] })
     }
 }
@@ -223,7 +223,8 @@ fn save_writes(backend: &LocalBackend, write: Write, delegation: Option<Delegati
             return Err(homestate_core::Error::InvalidInput(refusal.insert(error).to_string()).into());
         }
         if let Some(delegation) = &delegation {
-            delegation.declare_for_writes(transaction, writes.len())?;
+            let writes = writes.iter().map(|write| (write.key.as_str(), write.value.as_deref()));
+            delegation.declare_for_writes(transaction, writes)?;
         }
         // The receipt must replicate, and be lost, together with the writes.
         transaction.add_writes(&writes).inspect(|versions| backend.record_writes(versions))

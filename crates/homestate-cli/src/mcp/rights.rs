@@ -50,17 +50,13 @@ impl WriteRights {
 
     /// Reports whether the model may only add `key`.
     pub fn is_protected(&self, policy: &Policy, key: &str) -> bool {
-        let covers_key = |name: &String| key == name || (name.ends_with('/') && key.starts_with(name));
-        policy.kinds.values().flat_map(|kind| &kind.required_reads).any(covers_key)
-            && !self.allowed_prefixes.iter().any(|prefix| key.starts_with(prefix))
+        policy.is_required_read(key) && !self.allowed_prefixes.iter().any(|prefix| key.starts_with(prefix))
     }
 
     /// Returns the rights that the cloud checks for a write of `keys`.
     pub fn build_delegation(&self, keys: &[&str]) -> Delegation {
         let is_used = |prefix: &&String| keys.iter().any(|key| key.starts_with(*prefix));
-        Delegation {
-            allowed_prefixes: self.allowed_prefixes.iter().filter(is_used).cloned().collect::<Vec<_>>().into(),
-        }
+        Delegation::new(self.allowed_prefixes.iter().filter(is_used).cloned().collect())
     }
 
     async fn get_principal(&mut self, target: &Target) -> Result<Principal> {

@@ -24,6 +24,8 @@ pub(super) struct PolicyEvaluation {
 impl PolicyEvaluation {
     pub fn evaluate(view: &mut dyn ItemView, principal: &Principal, submission: &Submission) -> Result<Self> {
         let mut household_policy = find_policy(view)?;
+        // This needs the grants and required reads of every kind, so it precedes the removal of the action's own.
+        let delegation_violation = find_delegation_violation(view, household_policy.as_ref(), principal, submission)?;
         let policy = match take_kind_policy(&mut household_policy, &submission.kind) {
             Ok(policy) => policy,
             Err(cause) => return Ok(Self { policy: KindPolicy::default(), violation: Some(cause) }),
@@ -31,7 +33,7 @@ impl PolicyEvaluation {
         let household_policy = household_policy.unwrap_or_default();
         let violation = find_policy_violation(&policy, principal, submission)
             .or_else(|| household_policy.find_forbidden_write(principal, &submission.writes))
-            .or_else(|| find_delegation_violation(&household_policy, principal, submission))
+            .or(delegation_violation)
             .map(|detail| Cause::new(Reason::Policy, detail))
             .or_else(|| find_missing_reads(&policy, &submission.reads))
             .or_else(|| find_missing_spend(&policy, submission));
@@ -86,13 +88,23 @@ fn find_policy_violation(policy: &KindPolicy, principal: &Principal, submission:
     Some(format!("amount {} exceeds the max_amount {max_amount} of kind {kind:?}", spend.amount))
 }
 
-fn find_delegation_violation(policy: &Policy, principal: &Principal, submission: &Submission) -> Option<String> {
-    submission.writes.first()?;
-    let delegation = Delegation::from_reads(submission.reads.iter())?;
-    submission
-        .writes
-        .iter()
-        .find_map(|write| delegation.find_violation(policy, principal, &write.key, write.value.is_none()))
+fn find_delegation_violation(
+    view: &mut dyn ItemView,
+    policy: Option<&Policy>,
+    principal: &Principal,
+    submission: &Submission,
+) -> Result<Option<String>> {
+    let delegation = submission.writes.first().and_then(|_| Delegation::from_reads(submission.reads.iter()));
+    let Some(delegation) = delegation else { return Ok(None) };
+    let default_policy = Policy::default();
+    let policy = policy.unwrap_or(&default_policy);
+    for write in &submission.writes {
+        let rights = delegation.apply_to_write(view, &write.key, write.value.as_deref())?;
+        if let Some(violation) = rights.find_violation(policy, principal, &write.key, write.value.is_none()) {
+            return Ok(Some(violation));
+        }
+    }
+    Ok(None)
 }
 
 /// Without this check, a caller would avoid `budget` and `max_amount` by omitting `spend`.

@@ -139,7 +139,8 @@ pub fn commit_locally(
         commit.charge = Some(Charge::new(spend.clone(), funding));
     }
     if let Some(delegation) = Delegation::from_reads(submission.reads.iter()) {
-        delegation.declare_for_writes(transaction, submission.writes.len())?;
+        let writes = submission.writes.iter().map(|write| (write.key.as_str(), write.value.as_deref()));
+        delegation.declare_for_writes(transaction, writes)?;
     }
     commit.writes = apply_writes(transaction, submission.writes.iter().cloned())?;
     record_locally(transaction, context.principal, submission, Decision::Committed(Box::new(commit)))

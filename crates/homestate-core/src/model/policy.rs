@@ -191,9 +191,15 @@ impl Policy {
         key.starts_with(GRANT_PREFIX) || self.kinds.values().any(|kind| kind.grant.as_deref() == Some(key))
     }
 
+    /// Reports whether an action of some kind must read `key`.
+    pub fn is_required_read(&self, key: &str) -> bool {
+        let covers_key = |name: &String| key == name || (name.ends_with('/') && key.starts_with(name));
+        self.kinds.values().flat_map(|kind| &kind.required_reads).any(covers_key)
+    }
+
     /// As [`Self::is_restricted`], also for a delegated write.
     pub fn may_forbid_write(&self, key: &str) -> bool {
-        self.is_restricted(key) || self.is_grant(key)
+        self.is_restricted(key) || self.is_grant(key) || self.is_required_read(key)
     }
 
     /// Describes why `principal` may not put or delete `key`.

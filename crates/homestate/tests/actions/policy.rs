@@ -192,7 +192,7 @@ fn value_that_a_forbidden_write_replaced_survives_a_relay_that_withholds_it() {
             let (key, value) = (format!("\0replaced/{withheld_version}"), Some(rule.clone().into()));
             transaction.write(core::item::PreparedWrite { key: key.clone(), value, basis: Default::default() })?;
             core::system::delete_value(transaction, &key)?;
-            Delegation::default().declare_for_writes(transaction, 1)?;
+            Delegation::default().declare_for_writes(transaction, [("rule", None)].into_iter())?;
             transaction.add_writes(&[homestate::Write::delete("rule")])?;
             Ok(transaction.read_unpositioned(&VersionVector::default(), usize::MAX)?)
         });

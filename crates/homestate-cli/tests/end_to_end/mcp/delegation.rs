@@ -71,6 +71,51 @@ fn the_cloud_flags_a_saved_write_that_only_its_policy_forbids_the_model() {
 }
 
 #[test]
+fn the_cloud_keeps_a_rule_that_only_its_policy_requires_actions_to_read() {
+    let fixture = Fixture::start();
+    let [phone, laptop] = fixture.join_owners(["phone", "laptop"]);
+    let set_policy = |policy: &Value| phone.run_with_input(&["policy", "set", "-"], policy.to_string()).expect_json(0);
+    let mut policy = json!({ "kinds": { "gated": {}, "local": { "consistency": "local" } } });
+    set_policy(&policy);
+    for key in ["rule/put", "rule/delete", "rule/local", "rule/gated", "rule/same", "rule/allowed/seat", "rule/gone"] {
+        phone.call(&["put", key, "old"]);
+    }
+    phone.call(&["put", "note", "old"]);
+    phone.call(&["delete", "rule/gone"]);
+    sync_devices(&[&phone, &laptop]);
+    // The action's own kind requires the reads, which the gate takes out of the policy for its other checks.
+    policy["kinds"]["gated"] = json!({ "required_reads": ["rule/"] });
+    set_policy(&policy);
+
+    let connect = || Agent::connect_with(&laptop, &["--offline", "--allow-write", "rule/allowed/"]);
+    let agent = connect();
+    let remember = |key, value| agent.call_tool("remember", json!({ "key": key, "value": value, "overwrite": true }));
+    laptop.call(&["put", "rule/unsent", "old"]);
+    for key in ["rule/put", "rule/unsent", "rule/allowed/seat", "rule/gone", "rule/added"] {
+        remember(key, "new");
+    }
+    remember("rule/same", "old");
+    agent.call_tool("forget", json!({ "key": "rule/delete", "overwrite": true }));
+    let submit = |kind: &str, keys: &[&str]| {
+        let agent = connect();
+        agent.call_tool("recall", json!({ "prefix": "" }));
+        let writes = Vec::from_iter(keys.iter().map(|key| json!({ "key": key, "value": "new" })));
+        let action = json!({ "request_id": kind, "kind": kind, "writes": writes, "executor": "none" });
+        agent.call_tool("submit_action", action)["state"].clone()
+    };
+    assert_eq!(submit("local", &["note", "rule/local", "rule/added-by-action"]), "committed");
+    assert_eq!(submit("gated", &["rule/gated"]), "held");
+    sync_devices(&[&laptop, &phone]);
+
+    let conflicts = phone.call(&["conflicts"]);
+    let keys: Vec<_> = conflicts["items"].as_array().unwrap().iter().map(|item| &item["key"]).collect();
+    assert_eq!(keys, ["rule/delete", "rule/local", "rule/put", "rule/unsent"]);
+    assert_eq!(phone.get_values("rule/unsent"), ["new", "old"]);
+    assert_eq!(phone.get_values("rule/gated"), ["old"]);
+    assert_eq!(laptop.run(&["action", "status", "gated"]).expect_json(4)["reason"], "policy");
+}
+
+#[test]
 fn an_owners_delete_between_two_forbidden_writes_stays_in_the_conflict() {
     let fixture = Fixture::start();
     let [phone, laptop] = set_up_outdated_policy(&fixture);
@@ -137,7 +182,7 @@ fn too_many_allowed_prefixes_are_refused_before_the_save() {
         let allowed_prefixes: Vec<_> = (0..prefix_count).map(|index| format!("{index:0900}")).collect();
         let build_write = |key: &str| json!({ "key": format!("{key}/{prefix_count}"), "value": "1" });
         let write = json!({ "write": build_write("put"), "allowed_prefixes": allowed_prefixes });
-        let reads = Delegation { allowed_prefixes: allowed_prefixes.into() }.build_reads(household);
+        let reads = Delegation::new(allowed_prefixes).build_reads(household);
         let action = json!({ "request_id": "id", "kind": "any", "reads": reads, "writes": [build_write("action")] });
         for (path, body) in [("write/delegated", write), ("action/submit", json!({ "action": action }))] {
             let (status, response) = client.fetch("POST", path, body);

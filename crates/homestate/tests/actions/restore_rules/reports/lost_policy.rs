@@ -218,7 +218,8 @@ fn write_that_only_a_model_may_not_make_is_flagged() {
     world.sync(LAPTOP);
     let store = world.get_store(PHONE);
     let saved = store.write(|transaction| {
-        homestate_core::delegation::Delegation::default().declare_for_writes(transaction, 1)?;
+        homestate_core::delegation::Delegation::default()
+            .declare_for_writes(transaction, [("rule/model", Some(&b"new"[..]))].into_iter())?;
         transaction.save_transaction(&[homestate::Write::put("rule/model", "new")])
     });
     saved.and_then(|_| store.put("rule/owner", "new")).unwrap();

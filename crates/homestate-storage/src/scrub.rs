@@ -13,7 +13,7 @@ use crate::{
         FILE_HEADER_BYTES,
         catalog::LogState,
         catalog_file::verify_catalog,
-        file::FileSet,
+        file::{FileSet, PageCaching},
         frame_reader::{FrameReader, LazyFrame},
         lazy_record::LazyRecord,
         manifest::Manifest,
@@ -115,7 +115,7 @@ impl Node {
 
     fn open_uncached_files(&self, household: &Household) -> FileSet {
         let mut files = FileSet::new(self.get_household_directory(household));
-        files.is_uncached = true;
+        files.page_caching = PageCaching::Never;
         files
     }
 
@@ -146,9 +146,11 @@ fn iter_delays(delay: Duration, mut has_burst: impl FnMut() -> bool) -> impl Ite
     std::iter::once(delay).chain(std::iter::repeat_n(delay, MAX_SLOWDOWN_FACTOR - 1).take_while(move |_| has_burst()))
 }
 
-/// Reads every checksummed byte that `log` refers to.
+/// Reads every checksummed byte that `log` refers to, through the page cache.
 pub fn verify_files(directory: &Location, log: &LogState) -> Result<()> {
-    verify_in_steps(FileSet::new(directory.to_owned()), log, |_| true)
+    let mut files = FileSet::new(directory.to_owned());
+    files.page_caching = PageCaching::Always;
+    verify_in_steps(files, log, |_| true)
 }
 
 /// Calls `pace` with the bytes of each step, and stops early if that returns `false`.

@@ -54,6 +54,8 @@ pub(crate) struct Node {
     pub committed_change_count: AtomicU64,
     /// What the running imports have yet to write.
     pub incoming_bytes: AtomicU64,
+    /// Held from the check of the free space until `incoming_bytes` has been raised. It precedes every other lock.
+    pub claim_lock: Mutex<()>,
     pub signals: Signals,
     pub cache_budget: CacheBudget,
     /// Each with whether only read errors have shown the damage, which may end.
@@ -138,6 +140,7 @@ impl Storage {
             change_count: AtomicU64::new(0),
             committed_change_count: AtomicU64::new(0),
             incoming_bytes: AtomicU64::new(0),
+            claim_lock: Mutex::default(),
             signals: Signals::default(),
             cache_budget: CacheBudget::new(&options),
             damaged_households: Mutex::default(),

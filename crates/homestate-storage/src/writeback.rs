@@ -50,7 +50,7 @@ impl UnsyncedPaths {
     }
 }
 
-pub fn sync_files(files: &[(File, Range<u64>)]) -> io::Result<()> {
+fn sync_files(files: &[(File, Range<u64>)]) -> io::Result<()> {
     let (mut in_flight, mut in_flight_bytes) = (Vec::new(), 0);
     for (file, range) in files {
         for start in range.clone().step_by(MAX_IN_FLIGHT_BYTES as usize) {

@@ -1,5 +1,6 @@
 //! Damaged files, damaged snapshots, other format versions and a second process.
 
+mod dense_shards;
 mod disk_faults;
 mod support;
 

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | The caller's executor | The node and all peer sockets, ahead of other tasks, so that these delay no heartbeat |
 //! | `raft-wal` | Group commit |
-//! | `raft-snapshot`, `raft-checkpoint` | Blocking calls to the state machine |
+//! | `raft-checkpoint`, and a `raft-snapshot` for each shard in transfer | Blocking calls to the state machine |
 
 mod batching;
 mod config;
@@ -12,6 +12,7 @@ mod connection;
 mod event_loop;
 mod handle;
 mod scheduling;
+mod shard_workers;
 mod shared;
 mod transport;
 pub(crate) mod wal;

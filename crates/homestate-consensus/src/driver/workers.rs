@@ -1,4 +1,4 @@
-//! The threads that block: one for the WAL, and two for the state machine.
+//! The threads that block: one for the WAL, one for checkpoints, and [those of transfers](super::shard_workers).
 
 use std::{
     sync::{
@@ -14,6 +14,7 @@ use tokio::sync::mpsc::UnboundedSender;
 use super::{
     event_loop::Event,
     scheduling::{RAFT_TIME_SLICE, set_time_slice},
+    shard_workers::ShardWorkers,
     shared::Shared,
     wal::Wal,
 };
@@ -38,9 +39,9 @@ const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 pub(super) struct Workers {
     pub writes: mpsc::Sender<Vec<WalOperation>>,
     checkpoints: mpsc::Sender<Task>,
-    tasks: mpsc::Sender<Task>,
+    shards: ShardWorkers,
     /// Last, so that the channels close first.
-    _threads: [Worker; 3],
+    _threads: [Worker; 2],
 }
 
 struct Worker(Option<JoinHandle<()>>);
@@ -83,31 +84,25 @@ impl Workers {
         shared: &Arc<Shared>,
         events: &UnboundedSender<Event>,
     ) -> Result<Self> {
-        let spawn_task_worker = |name| {
-            let state_machine = state_machine.clone();
-            spawn_worker(name, events, move |tasks, events| {
-                let mut runner = TaskRunner::default();
-                for result in tasks.iter().filter_map(|task| runner.run_task(task, &*state_machine)) {
-                    let _ = events.send(Event::TaskCompleted(result));
-                }
-            })
-        };
+        let shards = ShardWorkers::new(state_machine.clone(), events.clone());
+        let checkpointed = state_machine.clone();
+        let checkpoints = spawn_worker("raft-checkpoint", events, move |tasks, events| {
+            for result in tasks.iter().filter_map(|task| TaskRunner::default().run_task(task, &*checkpointed)) {
+                let _ = events.send(Event::TaskCompleted(result));
+            }
+        })?;
         let (shared, state_machine) = (shared.clone(), state_machine.clone());
         let wal = spawn_worker("raft-wal", events, move |writes, events| {
             run_writes(wal, &*state_machine, &shared, writes, events)
         })?;
-        let checkpoints = spawn_task_worker("raft-checkpoint")?;
-        let tasks = spawn_task_worker("raft-snapshot")?;
-        Ok(Self {
-            writes: wal.0,
-            checkpoints: checkpoints.0,
-            tasks: tasks.0,
-            _threads: [wal.1, checkpoints.1, tasks.1],
-        })
+        Ok(Self { writes: wal.0, checkpoints: checkpoints.0, shards, _threads: [wal.1, checkpoints.1] })
     }
 
-    pub fn submit_task(&self, task: Task) {
-        let _ = if task == Task::Checkpoint { self.checkpoints.send(task) } else { self.tasks.send(task) };
+    pub fn submit_task(&mut self, task: Task) {
+        match task {
+            Task::Checkpoint => _ = self.checkpoints.send(task),
+            task => self.shards.submit_task(task),
+        }
     }
 }
 

@@ -218,6 +218,8 @@ pub enum SnapshotProgress {
     Refused,
     /// It would fit without the recipient's copy.
     RebuildNeeded,
+    /// The recipient is still storing the last chunk that it got.
+    Busy,
 }
 
 /// Asks for the bytes from `offset` of a copy of one part that includes the entries through `min_index`.

@@ -138,7 +138,15 @@ impl Node {
         let (shard, transfer_id, now_ms) = (header.shard, header.transfer_id, self.context.get_now_ms());
         let is_valid = !header.membership.is_witness(header.recipient)
             && offset.checked_add(data.len() as u64).is_some_and(|end| end <= header.length);
-        if !is_valid || self.snapshot_receiver.incoming.get(&shard).is_some_and(|incoming| incoming.is_task_running) {
+        if !is_valid {
+            return;
+        }
+        let build_reply = |progress| Message::SnapshotReply { shard, transfer_id, progress };
+        if let Some(incoming) = self.snapshot_receiver.incoming.get(&shard).filter(|incoming| incoming.is_task_running)
+        {
+            if incoming.header.transfer_id == transfer_id {
+                self.context.send(sender, build_reply(SnapshotProgress::Busy));
+            }
             return;
         }
         if !may_install(&header, sender, &self.context)
@@ -146,7 +154,6 @@ impl Node {
         {
             return;
         }
-        let build_reply = |progress| Message::SnapshotReply { shard, transfer_id, progress };
         let is_needed = self.replicas.evaluate_snapshot(&header);
         let is_superseded = |incoming: &Incoming| match incoming.header.transfer_id == transfer_id {
             true => is_needed != Some(true),
@@ -160,8 +167,9 @@ impl Node {
             Some(false) => return self.context.send(sender, build_reply(SnapshotProgress::Installed)),
             Some(true) => {}
         }
-        let is_running =
-            |incoming: &&Incoming| now_ms - incoming.progress_ms < 4 * self.context.options.peer_timeout_ms;
+        let is_running = |incoming: &&Incoming| {
+            incoming.is_task_running || now_ms - incoming.progress_ms < 4 * self.context.options.peer_timeout_ms
+        };
         let has_slot = self.snapshot_receiver.incoming.values().filter(is_running).count()
             < self.context.options.max_snapshot_count;
         let current =

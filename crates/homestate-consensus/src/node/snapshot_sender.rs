@@ -209,6 +209,7 @@ impl SnapshotSender {
                 (outgoing.offset, outgoing.next_send_ms, outgoing.progress_ms) = (offset, now_ms, now_ms);
                 self.advance_outgoing(transfer_id, replicas, context);
             }
+            SnapshotProgress::Busy => outgoing.progress_ms = context.get_now_ms(),
             SnapshotProgress::Offset(_) => {}
         }
     }

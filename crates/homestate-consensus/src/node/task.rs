@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use crate::{ShardId, SnapshotSink, SnapshotSource, StateMachine, StateMachineError};
 
-/// Tasks must run in order, except that `Checkpoint` may run concurrently with the others.
+/// The tasks of one shard and of its transfers must run in order. Any others may run concurrently.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Task {
     Checkpoint,
@@ -57,6 +57,34 @@ pub enum Task {
     RemoveShard {
         shard: ShardId,
     },
+}
+
+impl Task {
+    pub(crate) fn get_transfer_id(&self) -> Option<u64> {
+        match *self {
+            Self::OpenSnapshot { transfer_id, .. }
+            | Self::OpenPart { transfer_id, .. }
+            | Self::FindPart { transfer_id, .. }
+            | Self::BeginRepair { transfer_id, .. }
+            | Self::ReadChunk { transfer_id, .. }
+            | Self::WriteChunk { transfer_id, .. }
+            | Self::CloseTransfer { transfer_id } => Some(transfer_id),
+            Self::Checkpoint | Self::RemoveShard { .. } => None,
+        }
+    }
+
+    /// The first task of a transfer has a shard.
+    pub(crate) fn get_shard(&self) -> Option<ShardId> {
+        match *self {
+            Self::OpenSnapshot { shard, .. }
+            | Self::OpenPart { shard, .. }
+            | Self::FindPart { shard, .. }
+            | Self::BeginRepair { shard, .. }
+            | Self::WriteChunk { shard, .. }
+            | Self::RemoveShard { shard } => Some(shard),
+            Self::Checkpoint | Self::ReadChunk { .. } | Self::CloseTransfer { .. } => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -125,13 +153,8 @@ impl TaskRunner {
     pub fn run_task(&mut self, task: Task, state_machine: &dyn StateMachine) -> Option<TaskResult> {
         let mut failure = match task {
             Task::Checkpoint => Some(TaskResult::CheckpointEnded),
-            Task::OpenSnapshot { transfer_id, .. }
-            | Task::OpenPart { transfer_id, .. }
-            | Task::FindPart { transfer_id, .. }
-            | Task::BeginRepair { transfer_id, .. }
-            | Task::ReadChunk { transfer_id, .. }
-            | Task::WriteChunk { transfer_id, .. } => Some(TaskResult::TransferFailed { transfer_id }),
-            Task::CloseTransfer { .. } | Task::RemoveShard { .. } => None,
+            Task::CloseTransfer { .. } => None,
+            _ => task.get_transfer_id().map(|transfer_id| TaskResult::TransferFailed { transfer_id }),
         };
         self.try_run_task(task, state_machine, &mut failure).unwrap_or_else(|error| {
             tracing::warn!(%error, "a state machine task failed");

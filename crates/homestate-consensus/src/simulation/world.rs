@@ -45,6 +45,8 @@ pub struct Machine {
     pub sync_delay_ms: u64,
     /// The time that the state machine takes to open a part for a repair.
     pub verification_delay_ms: u64,
+    /// The time that the state machine takes to store the last chunk of a transfer.
+    pub installation_delay_ms: u64,
     /// If it is not 0, writes are deferred until a multiple of it, as in the driver's cycles.
     pub write_period_ms: u64,
     pub clock_offset_ms: u64,
@@ -293,9 +295,11 @@ impl World {
                 }
                 Output::Task(task) => {
                     process.last_task_ms = process.last_task_ms.max(self.now_ms + self.random.random_range(1..=5));
-                    if matches!(task, Task::OpenPart { .. }) {
-                        process.last_task_ms += machine.verification_delay_ms;
-                    }
+                    process.last_task_ms += match task {
+                        Task::OpenPart { .. } => machine.verification_delay_ms,
+                        Task::WriteChunk { is_last: true, .. } => machine.installation_delay_ms,
+                        _ => 0,
+                    };
                     let delay_ms = process.last_task_ms - self.now_ms;
                     self.schedule(delay_ms, node, boot_number, Event::Task(task));
                 }

@@ -199,3 +199,21 @@ fn dead_node_is_drained_after_a_repair_has_taken_the_spare() {
     assert_eq!([1, 2].map(|node| world.map.get_node_state(node).unwrap()), [NodeState::Active, NodeState::Draining]);
     (0..4).for_each(|shard| _ = world.commit_entry(shard, 8));
 }
+
+#[test]
+fn snapshot_whose_installation_outlasts_the_transfer_timeout_is_sent_once() {
+    let mut world = World::start(1, 3, 1, Options::default());
+    world.commit_entry(0, 1_000);
+    let node = world.get_leader(0).node % 3 + 1;
+    (world.get_machine(node).installation_delay_ms, world.captured) = (70_000, Some(Vec::new()));
+    world.restart_with_disk(node, &Disk::default());
+    world.run_for(69_000);
+    assert!(world.get_replica(node, 0).is_none());
+    world.wait_until_settled();
+    world.check_convergence();
+    let transfer_ids = world.captured.iter().flatten().filter_map(|(_, _, message)| match message {
+        Message::SnapshotChunk { header, .. } if header.shard == 0 => Some(header.transfer_id),
+        _ => None,
+    });
+    assert_eq!(std::collections::BTreeSet::from_iter(transfer_ids).len(), 1);
+}

@@ -140,11 +140,20 @@ impl FileWriter {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PageCaching {
+    /// Large reads of a log bypass the page cache.
+    BySize,
+    /// For a scrub: the page cache may still have what the disk has lost.
+    Never,
+    /// For a transfer, which reads the same bytes twice or has just written them.
+    Always,
+}
+
 /// The open descriptors and cached index blocks of one household.
 pub struct FileSet {
     pub run_blocking: RunBlocking,
-    /// Every read bypasses the page cache, which may still have what the disk has lost.
-    pub is_uncached: bool,
+    pub page_caching: PageCaching,
     directory: Location,
     descriptors: FxHashMap<FileId, File>,
     blocks: FxHashMap<(FileId, u64), Bytes>,
@@ -156,7 +165,15 @@ pub struct FileSet {
 impl FileSet {
     pub fn new(directory: Location) -> Self {
         let (descriptors, blocks, tables) = Default::default();
-        Self { run_blocking: run_directly, is_uncached: false, directory, descriptors, blocks, tables, read_bytes: 0 }
+        Self {
+            run_blocking: run_directly,
+            page_caching: PageCaching::BySize,
+            directory,
+            descriptors,
+            blocks,
+            tables,
+            read_bytes: 0,
+        }
     }
 
     pub fn get_directory(&self) -> &Location {
@@ -219,7 +236,10 @@ impl FileSet {
             return Ok(Bytes::new());
         }
         self.read_bytes += length;
-        let is_uncached = self.is_uncached || (file.kind == FileKind::Log && length >= MIN_DIRECT_BYTES);
+        let is_uncached = match self.page_caching {
+            PageCaching::BySize => file.kind == FileKind::Log && length >= MIN_DIRECT_BYTES,
+            page_caching => page_caching == PageCaching::Never,
+        };
         let (run_blocking, descriptor) = (self.run_blocking, self.open_descriptor(file)?);
         let result = match is_uncached {
             true => call_blocking(run_blocking, || descriptor.read_uncached(offset, length)),

@@ -57,7 +57,11 @@ impl Manifest {
     pub fn read(files: &mut FileSet, extent: Option<FileExtent>) -> Result<Self> {
         let Some(extent) = extent else { return Ok(Self::default()) };
         let path = extent.id.get_path(files.get_directory());
-        let bytes = if files.is_uncached { path.read_file_uncached() } else { path.read_file() };
+        let bytes = if files.page_caching == super::file::PageCaching::Never {
+            path.read_file_uncached()
+        } else {
+            path.read_file()
+        };
         let bytes = bytes.with_committed_path(&path)?;
         match decode_versioned_document(FORMAT_VERSION, &path, &bytes) {
             Err(StorageError::UnsupportedVersion { version: 1, .. }) => decode_document(&path, &bytes),

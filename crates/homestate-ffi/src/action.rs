@@ -113,6 +113,7 @@ impl Action {
             on_unavailable: if self.refuse_if_unavailable { OnUnavailable::Refuse } else { OnUnavailable::Hold },
             executor: self.executor.unwrap_or(Executor::Default),
             payload: parse_json_text(self.payload_json)?,
+            ..contract::Action::default()
         })
     }
 }

@@ -192,7 +192,11 @@ fn removal_of_a_device_that_fills_the_hold_index_fits_a_batch() {
         let (fresh_from, executor) = (vec![DeviceId(PHONE)], Executor::None);
         let action = Action { fresh_from, executor, ..Action::new(request_id, "k".repeat(256)) };
         let submission = action.prepare(&mut cloud.log, DeviceId(LAPTOP)).unwrap();
-        let request = contract::Request::Submit { submission, attempt: Attempt::default() };
+        let request = contract::Request::Submit {
+            submission: Box::new(submission),
+            followers: Vec::new(),
+            attempt: Attempt::default(),
+        };
         cloud.send_contract_request(LAPTOP, request).unwrap();
     }
     cloud.change_membership(membership::Request::RemoveDevice { device: DeviceId(LAPTOP) });
@@ -219,7 +223,16 @@ fn action_that_exceeds_a_batch_is_an_error_and_is_refused_if_a_device_has_saved_
 
     let error = cloud.send_contract_request(OPERATOR, contract::Request::SubmitAction(action)).unwrap_err();
     assert!(matches!(&error, Error::InvalidInput(cause) if cause.contains("the limit is 15728640 bytes")), "{error}");
-    cloud.send_contract_request(LAPTOP, contract::Request::Submit { submission, attempt: Attempt::default() }).unwrap();
+    cloud
+        .send_contract_request(
+            LAPTOP,
+            contract::Request::Submit {
+                submission: Box::new(submission),
+                followers: Vec::new(),
+                attempt: Attempt::default(),
+            },
+        )
+        .unwrap();
     let status = contract::get_action_status(&mut cloud.log, "large", DeviceId(LAPTOP)).unwrap();
     assert_eq!((status.state, status.reason), (ActionState::Refused, Some(Reason::Policy)));
 }

@@ -58,15 +58,16 @@ use self::{
 };
 pub(crate) use crate::model::find_records;
 pub use crate::model::{
-    ACTION_PREFIX, Action, ActionId, ActionRecord, ActionRecordV1, ActionState, ActionStatus, ActionWrite, Attempt,
-    Cause, Charge, Commit, Consistency, ContentHash, ContestState, ContestedCause, Decision, Dispatch, Effect,
-    EffectResult, EffectState, Event, Executor, Fingerprint, GRANT_PREFIX, GateReply, Hold, JsonText, KindPolicy,
-    MAX_OVERWRITES, MAX_RESULT_BYTES, OVERWRITES_PREFIX, OnUnavailable, Outbox, OutboxEntry, Outcome, Overwrites,
-    POLICY_KEY, Permit, Policy, Predecessors, Process, Reason, RepeatedTransaction, Report, Request, Response, Spend,
-    StoredPolicy, Submission, SummaryPass, Transition, WriteId, Writers, apply_transition, check_write_permission,
-    get_kind_policy, get_lost_commit, get_policy, get_record, get_record_or_hold, get_record_position,
-    has_lost_fingerprint, is_same_content, list_actions, list_policies, list_unrefused_actions, record_lost_commits,
-    resolve_action, write_record,
+    ACTION_PREFIX, Action, ActionGroup, ActionId, ActionRecord, ActionRecordV1, ActionState, ActionStatus, ActionWrite,
+    ApprovalRule, Attempt, Cause, Charge, Commit, Consistency, ContentHash, ContestState, ContestedCause, Decision,
+    Dispatch, Effect, EffectResult, EffectState, Event, Executor, Extension, Fingerprint, GRANT_PREFIX, GateReply,
+    GroupMembership, GroupStatus, Hold, JsonText, KindPolicy, MAX_GROUP_ACTIONS, MAX_OVERWRITES, MAX_RESULT_BYTES,
+    OVERWRITES_PREFIX, OnUnavailable, Outbox, OutboxEntry, Outcome, Overwrites, POLICY_KEY, PendingApproval, Permit,
+    Policy, Predecessors, Process, Reason, Relations, RepeatedTransaction, Report, Request, Response, Spend,
+    StoredPolicy, Submission, SummaryPass, Transition, Verdict, WriteId, Writers, apply_transition,
+    check_write_permission, get_kind_policy, get_lost_commit, get_policy, get_record, get_record_or_hold,
+    get_record_position, has_lost_fingerprint, is_same_content, list_actions, list_policies, list_unrefused_actions,
+    record_lost_commits, resolve_action, write_record,
 };
 use crate::{
     DeviceId, Error, Result, Role, Version,
@@ -96,7 +97,7 @@ pub fn handle_request(context: &mut Context<'_>, request: Request) -> Result<Res
 pub fn begin_request(context: &mut Context<'_>, request: Request) -> Result<Answer> {
     check_request_permission(context, &request)?;
     let (submission, attempt, expects_status) = match request {
-        Request::Submit { submission, attempt } => (submission, attempt, false),
+        Request::Submit { submission, attempt, .. } => (*submission, attempt, false),
         Request::SubmitAction(action) => {
             (action.prepare(context.transaction, context.principal.device)?, Attempt::default(), true)
         }

@@ -1,6 +1,9 @@
 //! Turns an [`Action`] into the [`Submission`] that a device stores and the gate evaluates.
 
-use super::{Action, ActionId, Executor, Submission, SyncWaits, get_record_or_hold, write_basis::prepare_writes};
+use super::{
+    Action, ActionId, Executor, Extension, Relations, Submission, SyncWaits, get_record_or_hold,
+    write_basis::prepare_writes,
+};
 use crate::{
     DeviceId, Result,
     delegation::Delegation,
@@ -41,6 +44,11 @@ impl Action {
             expires_in_s: self.expires_in_s,
             executor: self.executor.resolve(policy.and_then(|policy| policy.executor)),
             payload: self.payload.clone(),
+            extension: Extension {
+                relations: Relations { depends_on: self.depends_on.clone(), group: self.group.as_deref().cloned() },
+                writes_on_success: prepare_writes(view, device, &self.writes_on_success, &self.reads)?,
+                expects_approval: false,
+            },
         };
         submission.validate()?;
         submission.validate_total_size()?;

@@ -1,12 +1,12 @@
 //! An action as its caller states it, and the form in which it is evaluated.
 
-use std::fmt;
+use std::{fmt, sync::Arc};
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::{ActionWrite, JsonText};
+use super::{ActionWrite, Extension, GroupMembership, JsonText};
 use crate::{
     Cursor, DeviceId, Error, Result,
     delegation::Delegation,
@@ -123,6 +123,17 @@ pub struct Action {
     pub executor: Executor,
     #[serde(default)]
     pub payload: Option<JsonText>,
+    /// Request ids of this principal's earlier actions. The action is held until each has committed and its effect, if any,
+    /// has succeeded. Their writes do not make its reads stale.
+    #[serde(skip)]
+    pub depends_on: Vec<String>,
+    /// As `writes`, applied with the outcome `succeeded`.
+    #[serde(skip)]
+    pub writes_on_success: Vec<ActionWrite>,
+    /// Set by [`super::ActionGroup::into_actions`].
+    #[doc(hidden)]
+    #[serde(skip)]
+    pub group: Option<Arc<GroupMembership>>,
 }
 
 impl Default for Action {
@@ -141,6 +152,9 @@ impl Default for Action {
             on_unavailable: OnUnavailable::Hold,
             executor: Executor::Default,
             payload: None,
+            depends_on: Vec::new(),
+            writes_on_success: Vec::new(),
+            group: None,
         }
     }
 }
@@ -149,10 +163,15 @@ impl Action {
     pub fn new(request_id: impl Into<String>, kind: impl Into<String>) -> Self {
         Self { request_id: request_id.into(), kind: kind.into(), ..Self::default() }
     }
+
+    /// Iterates over `writes` and then `writes_on_success`. A key may be in both.
+    pub fn iter_writes(&self) -> impl Iterator<Item = &ActionWrite> + Clone {
+        self.writes.iter().chain(&self.writes_on_success)
+    }
 }
 
 /// An [`Action`] whose writes have a basis, so that they never overwrite a concurrent write.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Submission {
     pub request_id: String,
     /// Covers exactly what the caller passed.
@@ -169,11 +188,21 @@ pub struct Submission {
     pub fresh_from: Vec<DeviceId>,
     pub expires_in_s: Option<u64>,
     pub executor: Executor,
-    /// The gate needs it only for [`Executor::Cloud`].
+    /// The gate needs it only for [`Executor::Cloud`] and for an approval.
     pub payload: Option<JsonText>,
+    pub extension: Extension,
 }
 
 impl Submission {
+    /// As [`Action::iter_writes`].
+    pub fn iter_writes(&self) -> impl Iterator<Item = &PreparedWrite> + Clone {
+        self.writes.iter().chain(&self.extension.writes_on_success)
+    }
+
+    pub fn get_group(&self) -> Option<&GroupMembership> {
+        self.extension.relations.group.as_ref()
+    }
+
     pub fn validate(&self) -> Result<()> {
         validate_name("request_id", &self.request_id)?;
         validate_name("kind", &self.kind)?;
@@ -190,7 +219,7 @@ impl Submission {
             validate_budget_name(&spend.budget)?;
             validate_amount("spend.amount", spend.amount)?;
         }
-        limits::validate_transaction(self.writes.iter().map(|write| (write.key.as_str(), write.value.as_deref())))?;
+        limits::validate_transaction(self.iter_writes().map(|write| (write.key.as_str(), write.value.as_deref())))?;
         let read_bytes = postcard::serialize_with_flavor(&self.reads, postcard::ser_flavors::Size::default())?;
         validate_size("reads", read_bytes, limits::MAX_TRANSACTION_BYTES)
     }

@@ -16,7 +16,9 @@ use crate::{
 pub enum Request {
     /// From a device. Answered by [`Response::Gate`].
     Submit {
-        submission: Submission,
+        submission: Box<Submission>,
+        /// The other undecided actions of its group.
+        followers: Vec<Submission>,
         attempt: Attempt,
     },
     /// From a device, for an action that it may have sent. Answered by [`Response::Gate`].

@@ -2,11 +2,14 @@
 //! storage keys. Nothing here decides an action. [`crate::contract`] does, and exports these types.
 
 pub(crate) mod action;
+pub(crate) mod approval;
 pub(crate) mod budget;
 pub(crate) mod charge;
 pub(crate) mod content_hash;
 pub(crate) mod contest;
 pub(crate) mod effect;
+mod extension;
+pub(crate) mod group;
 pub(crate) mod hold_index;
 pub(crate) mod idempotency;
 pub(crate) mod json;
@@ -21,6 +24,7 @@ pub(crate) mod record;
 pub(crate) mod status;
 pub(crate) mod summary;
 pub(crate) mod version_1;
+mod version_2;
 pub(crate) mod write;
 
 pub(crate) use self::{
@@ -29,9 +33,12 @@ pub(crate) use self::{
 };
 pub use self::{
     action::{Action, Consistency, ContentHash, Executor, MAX_RESULT_BYTES, OnUnavailable, Spend, Submission},
+    approval::{ApprovalRule, PendingApproval, Verdict},
     content_hash::is_same_content,
     contest::{ContestState, ContestedCause},
     effect::{Dispatch, Effect, EffectResult, EffectState, Outbox, OutboxEntry, Permit, Report},
+    extension::{Extension, Relations},
+    group::{ActionGroup, GroupMembership, GroupStatus, MAX_GROUP_ACTIONS},
     json::{ActionWrite, JsonText},
     lifecycle::{Charge, Commit, Decision, Hold, Transition},
     lost::{Fingerprint, get_lost_commit, has_lost_fingerprint, list_unrefused_actions, record_lost_commits},

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
-use super::{Consistency, Executor, action::validate_name, version_1::PolicyV1};
+use super::{ApprovalRule, Consistency, Executor, action::validate_name, version_1::PolicyV1, version_2::PolicyV2};
 use crate::{
     Error, Principal, Result, Role, Version,
     item::{LiveVersion, PreparedWrite},
@@ -58,6 +58,8 @@ pub struct KindPolicy {
     pub max_staleness_s: Option<u64>,
     /// The executor that the kind must have, and its default.
     pub executor: Option<Executor>,
+    #[serde(skip)]
+    pub approval: Option<Box<ApprovalRule>>,
 }
 
 /// A principal may write if its role or its member is listed.
@@ -119,11 +121,15 @@ impl StoredPolicy {
 }
 
 impl system::SystemValue for StoredPolicy {
-    const FORMAT_VERSION: u8 = 2;
+    const FORMAT_VERSION: u8 = 3;
 
-    fn decode_older(_version: u8, document: &[u8]) -> Result<Self> {
-        let (set_at_ms, policy): (i64, PolicyV1) = postcard::from_bytes(document)?;
-        Ok(Self { set_at_ms, policy: policy.into() })
+    fn decode_older(version: u8, document: &[u8]) -> Result<Self> {
+        let (set_at_ms, document) = postcard::take_from_bytes(document)?;
+        let policy = match version {
+            1 => postcard::from_bytes::<PolicyV1>(document)?.into(),
+            _ => postcard::from_bytes::<PolicyV2>(document)?.into(),
+        };
+        Ok(Self { set_at_ms, policy })
     }
 }
 
@@ -167,6 +173,7 @@ impl Policy {
                     "the executor of kind {kind:?} must be none, device or cloud"
                 )));
             }
+            terms.approval.iter().try_for_each(|rule| rule.validate())?;
             terms.budget.as_deref().map(validate_budget_name).transpose()?;
             terms.fresh_from.iter().try_for_each(|member| validate_name("a fresh_from member", member))?;
         }

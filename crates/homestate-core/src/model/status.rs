@@ -64,6 +64,16 @@ pub enum Reason {
     AwaitingArchive,
     /// Committed: a cancellation came after the commit, which stands.
     NotCancelled,
+    /// Held: waits for an approver.
+    NeedsApproval,
+    /// Refused: an approver has denied the action.
+    Denied,
+    /// Held: waits for an action in `depends_on`, or for another action of its group.
+    Dependency,
+    /// Refused: an action in `depends_on` was refused, or its effect has failed or was not run.
+    DependencyFailed,
+    /// Refused: another action of its group was refused. Committed: an earlier effect of its group has not succeeded.
+    GroupFailed,
 }
 
 /// What became of a committed action's effect. A later variant wins a merge.

@@ -28,12 +28,18 @@ pub(crate) fn hash_action(action: &Action) -> Result<ContentHash> {
         on_unavailable,
         executor,
         payload,
+        depends_on,
+        writes_on_success,
+        group,
     } = action;
     let rounded_payload = payload.as_ref().map(JsonText::normalize).transpose()?;
-    let rounded_hash = compute_hash(&(
+    let mut rounded_hash = compute_hash(&(
         (request_id, kind, consistency, reads, accept_conflicts, spend, writes),
         (idempotency_key, fresh_from, expires_in_s, on_unavailable, executor.resolve(None), rounded_payload),
     ))?;
+    if !depends_on.is_empty() || !writes_on_success.is_empty() || group.is_some() {
+        rounded_hash = compute_hash(&(rounded_hash, depends_on, writes_on_success, group.as_deref()))?;
+    }
     refine_hash(rounded_hash, payload.as_ref())
 }
 
@@ -151,7 +157,7 @@ pub(crate) struct PolicyV1 {
 }
 
 #[derive(Deserialize)]
-struct KindPolicyV1 {
+pub(super) struct KindPolicyV1 {
     consistency: Consistency,
     required_reads: Vec<String>,
     grant: Option<String>,
@@ -163,9 +169,9 @@ struct KindPolicyV1 {
     max_staleness_s: Option<u64>,
 }
 
-impl From<PolicyV1> for Policy {
-    fn from(PolicyV1 { kinds, writers }: PolicyV1) -> Self {
-        let convert = |old: KindPolicyV1| KindPolicy {
+impl From<KindPolicyV1> for KindPolicy {
+    fn from(old: KindPolicyV1) -> Self {
+        Self {
             consistency: old.consistency,
             required_reads: old.required_reads,
             grant: old.grant,
@@ -175,8 +181,13 @@ impl From<PolicyV1> for Policy {
             expires_in_s: old.expires_in_s,
             fresh_from: old.fresh_from,
             max_staleness_s: old.max_staleness_s,
-            ..KindPolicy::default()
-        };
-        Self { kinds: kinds.into_iter().map(|(kind, old)| (kind, convert(old))).collect(), writers }
+            ..Self::default()
+        }
+    }
+}
+
+impl From<PolicyV1> for Policy {
+    fn from(PolicyV1 { kinds, writers }: PolicyV1) -> Self {
+        Self { kinds: kinds.into_iter().map(|(kind, old)| (kind, old.into())).collect(), writers }
     }
 }

@@ -101,6 +101,12 @@ declare_system_keys! {
     Holds = "holds", Authority, Household, ByValue;
     /// The content of a held action.
     HeldContent = "held", Authority, Household, First;
+    /// An approver's answer to an action.
+    Verdict = "verdict", Authority, Household, ByValue;
+    /// The dependencies and the group of an action that waits for them, or whose effect has not ended.
+    Relations = "relations", Authority, Household, First;
+    /// The `writes_on_success` of a commit whose outcome is open.
+    SuccessWrites = "success-writes", Both, Household, First;
     /// The actions that a held action follows.
     Predecessors = "predecessors", Both, Household, First;
     /// The action that took an idempotency key.

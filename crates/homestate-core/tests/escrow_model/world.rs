@@ -258,7 +258,11 @@ impl World {
         self.settle(index)?;
         let cloud = Arc::make_mut(&mut self.cloud);
         let is_stale = contract::get_record(cloud, &id)?.is_none() && !cloud.get_item(RULE_KEY)?.is_absent();
-        let request = Request::Submit { submission: action.prepare(cloud, id.device)?, attempt: Attempt::default() };
+        let request = Request::Submit {
+            submission: action.prepare(cloud, id.device)?.into(),
+            followers: Vec::new(),
+            attempt: Attempt::default(),
+        };
         let was_decided = contract::get_record(&mut self.devices[index].store.replica.clone(), &id)?.is_some();
         let Response::Gate { reply, .. } = self.send_request(Some(index), request)? else { unreachable!() };
         let commit_time_ms = match reply {

@@ -69,7 +69,11 @@ fn build_reupload_session() -> Vec<Message> {
         "idempotency_key": "trip", "expires_in_s": 60, "executor": "cloud", "payload": {"flight": 1},
     });
     let submission = serde_json::from_value::<Action>(action).unwrap().prepare(&mut log, device).unwrap();
-    let request = Request::Contract(contract::Request::Submit { submission, attempt: Default::default() });
+    let request = Request::Contract(contract::Request::Submit {
+        submission: Box::new(submission),
+        followers: Vec::new(),
+        attempt: Default::default(),
+    });
     messages.push(Message::Request { id: 1, request });
     messages
 }

@@ -360,5 +360,9 @@ fn build_request(step: &Step<'_, '_>, entry: &Entry, is_lookup: bool) -> Request
         // It has expired by the policy of its submission. With this age the gate agrees, whatever its policy allows.
         Attempt { age_ms: i64::MAX, ..Attempt::default() }
     };
-    Request::Submit { submission: Submission { payload, ..submission.clone() }, attempt }
+    Request::Submit {
+        submission: Box::new(Submission { payload, ..submission.clone() }),
+        followers: Vec::new(),
+        attempt,
+    }
 }

@@ -170,6 +170,7 @@ define_operations! {
     Write "action/explain" ExplainAction -> ActionStatus, DeviceAndCloud, "Report whether an action can run now, with no side effect.";
     Read "action/status" GetActionStatus -> ActionStatus, DeviceAndCloud, "Read the state of an action that this principal submitted.";
     ReadPage "action/list" ListActions -> ActionList, DeviceAndCloud, "List the household's actions.";
+    ReadPage "action/changes" ListActionChanges -> ActionChanges, Device, "Read the actions that changed after a cursor.";
     Write "action/cancel" CancelAction -> ActionStatus, DeviceAndCloud, "Cancel a held action.";
     Write "action/report" ReportOutcome -> ActionStatus, DeviceAndCloud, "Settle a committed action with its outcome.";
     Write "action/refund" RefundAction -> ActionStatus, DeviceAndCloud, "Return money to the period that an action charged.";

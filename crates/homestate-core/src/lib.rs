@@ -25,6 +25,7 @@ pub mod encoding;
 pub mod enrollment;
 pub mod error;
 pub mod escrow;
+pub mod events;
 pub mod id;
 pub mod item;
 pub mod knowledge;

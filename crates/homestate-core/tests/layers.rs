@@ -35,6 +35,7 @@ const LAYERS: &[(&str, u8, &[&str])] = &[
             "comparison",
             "damage",
             "delegation",
+            "events",
             "membership",
             "model",
             "quota",

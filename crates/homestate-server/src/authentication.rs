@@ -95,6 +95,12 @@ pub(crate) async fn recheck_token(
 ) -> NodeResult<Response> {
     let credential = Credential::from_request(node.clone(), api, &request)?;
     let path = request.uri().path();
+    if path == homestate_api::EVENTS_PATH {
+        // The feed reads no shard through its quorum, and may have waited for long.
+        let response = next.run(request).await;
+        forward::confirm_map(&node).await?;
+        return credential.check_locally().map(|()| response);
+    }
     if api == Api::Service || path == TEST_CONTROLS_PATH && node.test_controls.is_some() {
         credential.check_with_refresh().await?;
         return Ok(next.run(request).await);

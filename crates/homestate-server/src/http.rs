@@ -32,7 +32,7 @@ use crate::{
     authentication::{check_token, recheck_token},
     connection::Stream,
     credentials::Api,
-    forward,
+    events, forward,
     listener::{HANDSHAKE_TIMEOUT, accept_connection},
     metrics, service_api,
 };
@@ -111,6 +111,9 @@ pub(crate) async fn serve_forwarded_connection(node: &Arc<Node>, stream: Stream)
             .route(forward::SUBMIT_PATH, post(forward::handle_submit))
             .route(forward::ARCHIVE_WAIT_PATH, post(forward::handle_archive_wait))
             .route(forward::MAP_VERSION_PATH, get(forward::handle_map_version))
+            .route(events::READ_PATH, post(events::handle_read))
+            .route(events::WAIT_PATH, post(events::handle_wait))
+            .route(admin::SHARD_HOUSEHOLDS_PATH, post(admin::handle_shard_households))
             .layer(Extension(FromNode))
             .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
             .with_state(node.clone())

@@ -22,6 +22,7 @@ mod descriptors;
 mod disk_reserve;
 mod enrollment;
 mod error;
+pub mod events;
 mod files;
 mod forward;
 mod health;

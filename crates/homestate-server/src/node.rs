@@ -43,6 +43,7 @@ pub struct Node {
     pub(crate) connections: Arc<crate::connection_table::ConnectionTable>,
     pub(crate) admission: Arc<Admission>,
     pub(crate) archive: crate::archive::Archive,
+    pub(crate) feed: crate::events::FeedState,
     pub(crate) backup_tasks: crate::admin::BackupTasks,
     pub(crate) change_tags: crate::admin::ChangeTags,
     pub(crate) nonces: crate::admin::Nonces,
@@ -208,7 +209,8 @@ impl Node {
 
     /// Rejects an id that no household can have.
     pub(crate) fn check_household_id(&self, household: HouseholdId) -> NodeResult<()> {
-        if is_directory(household) { Err(build_not_found(household)) } else { self.check_shard(household) }
+        let is_reserved = is_directory(household) || homestate_storage::is_event_segment(household);
+        if is_reserved { Err(build_not_found(household)) } else { self.check_shard(household) }
     }
 
     /// As [`Self::check_shard`], but only the metadata group can tell that a shard does not exist.

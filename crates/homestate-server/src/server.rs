@@ -194,6 +194,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
         http_forwarder: HttpForwarder::new(proxy_connector.clone()),
         households: Default::default(),
         archive: Default::default(),
+        feed: Default::default(),
         backup_tasks: Default::default(),
         change_tags: Default::default(),
         nonces: Default::default(),
@@ -212,6 +213,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
     tokio::spawn(release_lost_shards(node.clone()));
     tokio::spawn(outbox::sweep_shards(node.clone()));
     tokio::spawn(crate::archive::supervise_archive(node.clone()));
+    tokio::spawn(crate::events::follow_progress(node.clone()));
     tokio::spawn(crate::admin::replicate_external_ids(node.clone()));
     tokio::spawn(settings::push_directives(node.clone()));
     tokio::spawn(announcements::refresh_settings_digest(node.clone()));

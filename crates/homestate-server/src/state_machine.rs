@@ -13,7 +13,7 @@ use bytes::Bytes;
 use homestate_consensus::{
     CommittedEntry, ShardId, SnapshotSink, SnapshotSource, StateMachine, StateMachineError, StateMachineHealth,
 };
-use homestate_core::{HouseholdId, encoding::append_document, record::Append};
+use homestate_core::{HouseholdId, encoding::append_document, events::Event, record::Append};
 use homestate_storage::{
     HouseholdRepair, RestoreEntry, ShardChange, ShardExport, ShardImport, ShardPhase, Storage, StorageError,
 };
@@ -26,10 +26,27 @@ const ENTRY_FORMAT_VERSION: u8 = 1;
 /// Encoded as a format version byte and a `postcard` document. New variants go last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Entry {
-    Append { household: HouseholdId, append: Append },
-    DeleteHousehold { household: HouseholdId },
-    Restore { household: HouseholdId, entry: RestoreEntry },
+    Append {
+        household: HouseholdId,
+        append: Append,
+    },
+    DeleteHousehold {
+        household: HouseholdId,
+    },
+    Restore {
+        household: HouseholdId,
+        entry: RestoreEntry,
+    },
     ChangeShard(ShardChange),
+    /// An append with its events for the shard's feed, and the shard's time.
+    AppendWithEvents {
+        household: HouseholdId,
+        append: Append,
+        events: Vec<Event>,
+        time_ms: i64,
+    },
+    /// The steps of several households' restores, in order.
+    RestoreBatch(Vec<(HouseholdId, RestoreEntry)>),
 }
 
 impl Entry {
@@ -70,6 +87,10 @@ impl StateMachine for StorageStateMachine {
                 Some(Entry::Append { household, append }) => {
                     self.storage.apply(shard, *index, household, append)?;
                 }
+                Some(Entry::AppendWithEvents { household, append, events, time_ms }) => {
+                    self.storage.apply_with_events(*index, household, append, events, time_ms)?;
+                }
+                Some(Entry::RestoreBatch(entries)) => _ = self.storage.apply_restores(shard, *index, entries),
                 Some(Entry::DeleteHousehold { household }) => {
                     self.storage.delete_household(*index, household);
                 }

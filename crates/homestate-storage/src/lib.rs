@@ -23,6 +23,7 @@ mod checkpoint;
 mod deleted_logs;
 mod disk_space;
 mod error;
+mod event_log;
 mod format;
 mod household;
 mod idle_checks;
@@ -42,6 +43,7 @@ pub use self::{
     blocking::RunBlocking,
     disk_space::FreeSpace,
     error::{Result, StorageError},
+    event_log::{EventLog, StoredEvent, is_event_segment},
     format::{FORMAT_VERSION, decode_document, decode_versioned_document, encode_document, encode_versioned_document},
     idle_checks::IdleCheck,
     options::StorageOptions,

@@ -5,6 +5,7 @@
 
 use homestate_core::{
     HouseholdId, Position,
+    events::Event,
     knowledge::{Epoch, EpochHistory},
     log::ActorEntry,
     record::{Append, Record},
@@ -12,12 +13,13 @@ use homestate_core::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    HouseholdHandle, Result, Storage,
+    HouseholdHandle, Result, ShardPhase, Storage,
     format::{
         catalog::LogState,
         frame::{Frame, Metadata},
     },
     household::{Household, HouseholdState},
+    storage::{Node, ShardState},
 };
 
 /// One Raft entry of a restore.
@@ -61,39 +63,54 @@ pub enum RestoreStep {
 impl Storage {
     /// As [`Storage::apply`], for an entry of a restore.
     pub fn apply_restore(&self, index: u64, household: HouseholdId, entry: RestoreEntry) -> Result<bool> {
-        let RestoreEntry { attempt, step } = entry;
-        if !matches!(step, RestoreStep::Begin | RestoreStep::Replace) {
-            return self.node.apply_to_household(household.shard, index, household, |state| {
-                (state.restore_attempt == Some(attempt)).then(|| state.push_restore_step(step)).flatten()
-            });
-        }
-        let is_applied = self.node.apply_entry(household.shard, index, |shard| {
-            if step == RestoreStep::Begin && shard.is_visible(household) {
-                return false;
-            }
-            if step == RestoreStep::Replace {
-                shard.record.remove_tombstone(household);
-            }
-            shard.record.remove_archived_position(household);
-            shard.is_record_changed = true;
-            let new = Household::generate(
-                &self.node.directory,
-                household,
-                LogState { restore_attempt: Some(attempt), ..LogState::default() },
-            );
-            let byte_count = new.state.lock().push_metadata(Metadata::default());
-            self.node.signals.charge_buffer(byte_count, &self.node.options);
-            if let Some(old) = shard.insert_household(new) {
-                self.node.retire_household(old);
-            }
-            true
+        Ok(self.apply_restores(household.shard, index, vec![(household, entry)]))
+    }
+
+    /// As [`Self::apply_restore`], for the steps of any households of `shard` in one Raft entry. Returns whether all applied.
+    pub fn apply_restores(&self, shard: u32, index: u64, entries: Vec<(HouseholdId, RestoreEntry)>) -> bool {
+        self.node.signals.wait_for_buffer(&self.node.options);
+        let is_applied = self.node.apply_entry(shard, index, |state| {
+            entries.into_iter().fold(true, |is_applied, (household, entry)| {
+                (household.shard == shard && self.node.push_restore_entry(state, index, household, entry)) && is_applied
+            })
         });
-        Ok(is_applied == Some(true))
+        is_applied == Some(true)
     }
 
     /// Returns the hidden household that `attempt` is restoring.
     pub fn get_restoring_household(&self, id: HouseholdId, attempt: u64) -> Option<HouseholdHandle> {
         self.find_household(id, Some(attempt))
+    }
+}
+
+impl Node {
+    fn push_restore_entry(&self, shard: &mut ShardState, index: u64, id: HouseholdId, entry: RestoreEntry) -> bool {
+        let RestoreEntry { attempt, step } = entry;
+        match step {
+            RestoreStep::Begin if shard.is_visible(id) => return false,
+            RestoreStep::Begin => {}
+            RestoreStep::Replace => shard.record.remove_tombstone(id),
+            step => {
+                let is_applied = self.push_to_household(shard, index, id, |state| {
+                    (state.restore_attempt == Some(attempt)).then(|| state.push_restore_step(step)).flatten()
+                });
+                // A consumer may have seen the restore's reset while the household was hidden.
+                if is_applied && shard.get_status().phase == ShardPhase::Serving && shard.is_visible(id) {
+                    self.push_events(shard, index, id, vec![Event::HOUSEHOLD_CHANGED], None);
+                }
+                return is_applied;
+            }
+        }
+        shard.record.remove_archived_position(id);
+        shard.is_record_changed = true;
+        let log = LogState { restore_attempt: Some(attempt), ..LogState::default() };
+        let new = Household::generate(&self.directory, id, log);
+        let byte_count = new.state.lock().push_metadata(Metadata::default());
+        self.signals.charge_buffer(byte_count, &self.options);
+        if let Some(old) = shard.insert_household(new) {
+            self.retire_household(old);
+        }
+        true
     }
 }
 

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     HouseholdHandle, Storage,
     idle_checks::{IdleCheck, IdleCheckSchedule},
+    is_event_segment,
     storage::ShardState,
 };
 
@@ -147,6 +148,10 @@ impl ShardRecord {
 }
 
 impl ShardState {
+    pub fn get_status(&self) -> ShardStatus {
+        self.record.status
+    }
+
     pub fn is_visible(&self, household: HouseholdId) -> bool {
         self.households.get(&household).is_some_and(|household| household.state.lock().restore_attempt.is_none())
     }
@@ -197,6 +202,7 @@ impl Storage {
                     let (phase, highest_generation) =
                         (ShardPhase::Restoring { is_rolled_back }, generation.max(status.highest_generation));
                     *status = ShardStatus { phase, generation, highest_generation, session: None };
+                    removed.extend(state.remove_event_segments(shard));
                 }
                 ShardChange::ReserveGeneration(generation) => {
                     status.highest_generation = generation.max(status.highest_generation);
@@ -308,7 +314,7 @@ impl Storage {
             let ShardState { record, households, unarchived_candidates, .. } = state;
             let mut unarchived = Vec::new();
             unarchived_candidates.retain(|id| {
-                let Some(household) = households.get(id) else { return false };
+                let Some(household) = households.get(id).filter(|_| !is_event_segment(*id)) else { return false };
                 let (position, state) =
                     (record.archived_positions.get(id).copied().unwrap_or(0), household.state.lock());
                 let is_unarchived = state.restore_attempt.is_none() && state.head.position > position;
@@ -323,7 +329,7 @@ impl Storage {
         })
     }
 
-    fn with_shard<T>(&self, shard: u32, operation: impl FnOnce(&mut ShardState) -> T) -> T {
+    pub(crate) fn with_shard<T>(&self, shard: u32, operation: impl FnOnce(&mut ShardState) -> T) -> T {
         match self.node.find_shard(shard) {
             Some(shard) => operation(&mut shard.state.lock()),
             None => operation(&mut ShardState::default()),

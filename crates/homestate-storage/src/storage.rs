@@ -231,7 +231,8 @@ impl Storage {
         let Some(shard) = self.node.find_shard(shard) else { return Vec::new() };
         let state = shard.state.lock();
         let households = state.households.values().filter(|household| household.state.lock().restore_attempt.is_none());
-        households.map(|household| household.id).collect::<BTreeSet<_>>().into_iter().collect()
+        let ids = households.map(|household| household.id).filter(|id| !crate::is_event_segment(*id));
+        ids.collect::<BTreeSet<_>>().into_iter().collect()
     }
 
     /// Returns the size of all households' current files.
@@ -372,23 +373,32 @@ impl Node {
         push: impl FnOnce(&mut HouseholdState) -> Option<usize>,
     ) -> Result<bool> {
         self.signals.wait_for_buffer(&self.options);
-        let applied = self.apply_entry(shard, index, |state| {
-            let byte_count = match state.households.get(&id) {
-                Some(household) => household.state.lock().apply_entry(index, push)?,
-                None if id.shard == shard => {
-                    let household = Household::generate(&self.directory, id, LogState::default());
-                    let byte_count = push(&mut household.state.lock())?;
-                    state.households.insert(id, household);
-                    byte_count
-                }
-                None => return None,
-            };
-            state.changed_households.insert(id);
-            self.signals.charge_buffer(byte_count, &self.options);
-            state.unarchived_candidates.extend(state.record.has_archive().then_some(id));
-            Some(())
-        });
-        Ok(applied.flatten().is_some())
+        let push_entry = |state: &mut ShardState| id.shard == shard && self.push_to_household(state, index, id, push);
+        Ok(self.apply_entry(shard, index, push_entry) == Some(true))
+    }
+
+    /// As [`Self::apply_to_household`], for one part of the entry at `index`. `state` is the shard of `id`.
+    pub fn push_to_household(
+        &self,
+        state: &mut ShardState,
+        index: u64,
+        id: HouseholdId,
+        push: impl FnOnce(&mut HouseholdState) -> Option<usize>,
+    ) -> bool {
+        let byte_count = match state.households.get(&id) {
+            Some(household) => household.state.lock().apply_entry(index, push),
+            None => {
+                let household = Household::generate(&self.directory, id, LogState::default());
+                let byte_count = push(&mut household.state.lock());
+                state.households.extend(byte_count.map(|_| (id, household)));
+                byte_count
+            }
+        };
+        let Some(byte_count) = byte_count else { return false };
+        state.changed_households.insert(id);
+        self.signals.charge_buffer(byte_count, &self.options);
+        state.unarchived_candidates.extend(state.record.has_archive().then_some(id));
+        true
     }
 
     /// Ends a household that has left its shard.

@@ -104,7 +104,7 @@ pub async fn serve_operation(
         if parts.method != http::Method::GET {
             return Ok(reject_method(name, &parts.method, "GET"));
         }
-        return stream::stream_changes(backend, query, &parts.headers, reservation).await;
+        return stream::stream_changes(backend, availability, query, &parts.headers, reservation).await;
     }
     let descriptor = find_operation(availability, name)?;
     let request = match parts.method {

@@ -7,7 +7,9 @@ use super::{
     CHANGE_STREAM_PATH,
     limits::{add_limits, describe_limits},
 };
-use crate::{Access, Availability, Changes, Error, Imported, StreamEffects, list_operations};
+use crate::{
+    Access, Availability, Changes, EVENTS_PATH, Error, EventPage, Imported, ListEvents, StreamEffects, list_operations,
+};
 
 /// Describes the daemon's API for [`Availability::Device`], and a cloud node's otherwise.
 pub fn build_openapi_document(availability: Availability) -> Value {
@@ -56,6 +58,16 @@ pub fn build_openapi_document(availability: Availability) -> Value {
         let body = json!({ "required": true, "content": lines });
         let operation = json!({ "summary": "Save the items of JSON Lines, all or none.", "requestBody": body });
         add_path("import", "post", operation, build_json_content(generator.subschema_for::<Imported>()));
+    } else {
+        let body = json!({ "content": build_json_content(generator.subschema_for::<ListEvents>()) });
+        let content = build_json_content(generator.subschema_for::<EventPage>());
+        let operation = json!({
+            "operationId": "events",
+            "summary": "Read the events of every household after a cursor.",
+            "requestBody": body,
+            "responses": { "200": { "description": "The result", "content": content }, "default": error },
+        });
+        paths.insert(EVENTS_PATH.to_owned(), json!({ "post": operation }));
     }
     json!({
         "openapi": "3.1.0",

@@ -1,9 +1,9 @@
 //! The change feed as server-sent events.
 //!
-//! Each page is its `item` events and then one `checkpoint` (or `reset`) event whose id is the
+//! Each page is its `item` events, on a device the events of actions, and then one `checkpoint` (or `reset`) event whose id is the
 //! cursor. The next page is read only when the client has taken this one, and each counts against the memory budget.
 
-use std::time::Duration;
+use std::{collections::HashMap, time::Duration};
 
 use axum::{
     body::{Body, Bytes},
@@ -14,6 +14,7 @@ use futures::{
     StreamExt,
     stream::{self, BoxStream},
 };
+use homestate_core::{contract::ActionId, events::ActionProgress};
 use serde::Serialize;
 use tokio::time::timeout;
 
@@ -21,15 +22,18 @@ use super::{
     MemoryReservation, NO_BUFFERING_HEADER, PAGE_BYTES, SMALL_BODY_BYTES,
     deferred::{encode_json, insert_values},
 };
-use crate::{Backend, Changes, Error, Operation, Result};
+use crate::{Availability, Backend, Changes, Error, ListActionChanges, Operation, Result};
 
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
 const KEEPALIVE_COMMENT: &[u8] = b":\n\n";
+/// A stream that has forgotten an action's status repeats its earlier events.
+const MAX_KNOWN_ACTION_COUNT: usize = 4096;
 
 type Chunks = BoxStream<'static, Result<Bytes>>;
 
 pub(super) async fn stream_changes(
     backend: impl Backend,
+    availability: Availability,
     query: &str,
     headers: &HeaderMap,
     reservation: MemoryReservation,
@@ -39,7 +43,9 @@ pub(super) async fn stream_changes(
         request.after = Some(cursor.to_str().map_err(Error::invalid_input)?.to_owned());
     }
     let notifications = backend.subscribe().await?;
-    let mut feed = Feed { backend, request, reservation, has_more: false };
+    let has_actions = availability == Availability::Device && request.prefix.is_empty();
+    let actions = has_actions.then(|| ActionFeed { after: request.after.clone(), known_statuses: HashMap::new() });
+    let mut feed = Feed { backend, request, reservation, has_more: false, actions };
     let first_events = feed.read_page().await?;
     let later_events = stream::unfold(Some((feed, notifications)), async |state| {
         let (mut feed, mut notifications) = state?;
@@ -81,6 +87,33 @@ struct Feed<B> {
     request: Changes,
     reservation: MemoryReservation,
     has_more: bool,
+    actions: Option<ActionFeed>,
+}
+
+struct ActionFeed {
+    /// At or after the last checkpoint, so a client that resumes there misses no action.
+    after: Option<String>,
+    known_statuses: HashMap<ActionId, ActionProgress>,
+}
+
+impl ActionFeed {
+    /// Appends the events through `page_cursor`, or further, to `text`.
+    async fn read_events(&mut self, backend: &impl Backend, page_cursor: &str, text: &mut Vec<u8>) -> Result<()> {
+        let after = self.after.take().unwrap_or_else(|| page_cursor.to_owned());
+        let changes = backend.call(ListActionChanges { after }).await?;
+        for status in changes.actions {
+            let id = ActionId::new(&status.request_id, status.device);
+            for event in status.list_events(self.known_statuses.get(&id)) {
+                text.extend(encode_event(&event.event_type.to_string(), &status, None));
+            }
+            if self.known_statuses.len() == MAX_KNOWN_ACTION_COUNT {
+                self.known_statuses.clear();
+            }
+            self.known_statuses.insert(id, status);
+        }
+        self.after = Some(changes.cursor);
+        Ok(())
+    }
 }
 
 impl<B: Backend> Feed<B> {
@@ -92,6 +125,10 @@ impl<B: Backend> Feed<B> {
         let name = if page.reset { "reset" } else { "checkpoint" };
         let mut text = Vec::new();
         page.items.iter().for_each(|item| text.extend(encode_event("item", item, None)));
+        if let Some(actions) = &mut self.actions {
+            actions.after.take_if(|_| page.reset);
+            actions.read_events(&self.backend, &page.cursor, &mut text).await?;
+        }
         text.extend(encode_event(name, &serde_json::json!({ "has_more": page.has_more }), Some(&page.cursor)));
         text.shrink_to_fit();
         (self.request.after, self.has_more) = (Some(page.cursor), page.has_more);

@@ -6,6 +6,7 @@ mod actions;
 mod budgets;
 mod changes;
 mod effects;
+mod events;
 mod household;
 mod overwrites;
 mod read;
@@ -16,8 +17,8 @@ mod write;
 use std::time::Duration;
 
 pub use self::{
-    actions::*, budgets::*, changes::*, effects::*, household::*, overwrites::is_saved_action, read::*, store::*,
-    sync::*, write::*,
+    actions::*, budgets::*, changes::*, effects::*, events::*, household::*, overwrites::is_saved_action, read::*,
+    store::*, sync::*, write::*,
 };
 use crate::{Error, Result};
 

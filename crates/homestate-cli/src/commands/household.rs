@@ -6,10 +6,10 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use homestate_core::{DeviceId, HouseholdId, Role};
+use homestate_core::{DeviceId, HouseholdId, Role, contract::Policy};
 use homestate_server::admin::{
-    AdminError, CreateHousehold, CreateInvite, Done, HouseholdCreated, HouseholdReport, InviteCreated, Method,
-    QuotaUsage, SetQuota,
+    AdminError, CreateHousehold, CreateInvite, Done, HouseholdCreated, HouseholdPage, HouseholdReport, InviteCreated,
+    ListHouseholds, Method, QuotaUsage, SetQuota,
 };
 use serde::de::DeserializeOwned;
 
@@ -49,6 +49,24 @@ pub enum Command {
         /// Seconds until the invite expires [default: 7 days]
         #[arg(long)]
         expires_in: Option<u32>,
+    },
+    /// List the households, in the order of their ids
+    List {
+        #[command(flatten)]
+        cluster: ClusterArgs,
+        /// The most households to list: 1 to 10000 [default: 1000]
+        #[arg(long)]
+        limit: Option<usize>,
+        /// Continue at the `next_page` of the previous list
+        #[arg(long)]
+        page: Option<String>,
+    },
+    /// Show or replace a household's policy
+    Policy {
+        #[command(flatten)]
+        target: Target,
+        /// The new policy as JSON, or - for standard input
+        file: Option<PathBuf>,
     },
     /// Show a household's devices, budgets and size, without its items
     Inspect(Target),
@@ -119,6 +137,21 @@ pub fn run_command(command: Command) -> Result<Output> {
                 let created: InviteCreated = target.call(Method::POST, "/invites", &request).await?;
                 Ok(Output::new(&created, &created.invite))
             }
+            Command::List { cluster, limit, page } => {
+                let path =
+                    format!("/v1/admin/households?{}", serde_urlencoded::to_string(ListHouseholds { limit, page })?);
+                let page: HouseholdPage = cluster.build_client()?.call(Method::GET, &path, &()).await?;
+                Ok(Output::new(&page, format_page(&page)))
+            }
+            Command::Policy { target, file: Some(file) } => {
+                let policy: Policy = read_json(&file, "policy")?;
+                target.call::<Done>(Method::PUT, "/policy", &policy).await?;
+                Ok(Output::new(&policy, format!("The policy is set, with {} action kinds.", policy.kinds.len())))
+            }
+            Command::Policy { target, file: None } => {
+                let policy: Policy = target.call(Method::GET, "/policy", &()).await?;
+                Ok(Output::new(&policy, serde_json::to_string_pretty(&policy)?))
+            }
             Command::Inspect(target) => {
                 let report: HouseholdReport = target.call(Method::GET, "", &()).await?;
                 Ok(Output::new(&report, format_report(&report)))
@@ -158,6 +191,15 @@ async fn create_household(cluster: &ClusterArgs, request: &CreateHousehold) -> R
         operation.finish()?;
     }
     Ok(result?)
+}
+
+fn format_page(page: &HouseholdPage) -> String {
+    let lines = page.households.iter().map(|listed| {
+        let external_id = listed.external_id.as_ref().map(|id| format!(", external id {id:?}")).unwrap_or_default();
+        format!("{} {:?}{external_id}", listed.household, listed.name)
+    });
+    let continuation = page.next_page.iter().map(|page| format!("More households follow: add --page {page}"));
+    lines.chain(continuation).collect::<Vec<_>>().join("\n")
 }
 
 fn format_report(report: &HouseholdReport) -> String {

@@ -86,6 +86,43 @@ fn service_shares_state_and_the_gate_with_devices() {
 }
 
 #[test]
+fn daemon_stream_and_cloud_feed_show_an_action_that_is_decided_finished_and_contested() {
+    let fixture = Fixture::start();
+    let [phone, laptop] = fixture.join_owners(["phone", "laptop"]);
+    phone.set_up_contracts();
+    let mut service = build_client(&fixture, 0, &fixture.household);
+    service.base_url = service.base_url.split("/households").next().unwrap().to_owned();
+    let mut cursor = service.post("events", Value::Null)["cursor"].clone();
+    laptop.call(&["put", "rule/no-red-eye", "true"]);
+
+    let daemon = phone.start_daemon(&["--exec", "true"]);
+    let client = HttpClient::for_daemon(&daemon);
+    let mut stream = client.open_stream("changes/stream");
+    let checkpoint = stream.read_event("checkpoint").id;
+    phone.submit_action(&phone.plan_booking("trip"), &[]).expect_json(0);
+    assert_eq!(stream.read_event("action.decided").data["request_id"], "trip");
+    assert_eq!(stream.read_event("action.finished").data["outcome"], "succeeded");
+    laptop.call(&["sync"]);
+    let expected = json!({ "request_id": "trip", "device": phone.id, "state": "committed", "reason": null,
+        "outcome": "succeeded", "contested": true });
+    assert_eq!(stream.read_event("action.contested").data, expected);
+    let mut resumed = client.with_header("last-event-id", &checkpoint).open_stream("changes/stream");
+    for name in ["action.decided", "action.finished", "action.contested"] {
+        assert_eq!(resumed.read_event(name).data, expected);
+    }
+
+    let mut types = Vec::new();
+    wait_until("the feed shows that the action is contested", || {
+        let page = service.post("events", json!({ "after": cursor, "wait_s": 1 }));
+        let events = page["events"].as_array().unwrap().iter().filter(|event| event["request_id"] == "trip");
+        types.extend(events.map(|event| event["type"].clone()));
+        cursor = page["cursor"].clone();
+        types.len() >= 3
+    });
+    assert_eq!(types, ["action.decided", "action.finished", "action.contested"]);
+}
+
+#[test]
 fn concurrent_large_writes_and_lists_stay_within_the_memory_budget() {
     let fixture = Fixture::start();
     let client = build_client(&fixture, 0, &fixture.create_household());

@@ -229,6 +229,11 @@ pub fn get_record_or_hold(view: &mut dyn ItemView, id: &ActionId) -> Result<Opti
     merge_summary(view, id, stored)?.map(|record| add_lost_reports(view, id, record)).transpose()
 }
 
+/// As [`get_record_or_hold`], if the record's item were `item`.
+pub(crate) fn resolve_item(view: &mut dyn ItemView, id: &ActionId, item: &Item) -> Result<Option<ActionRecord>> {
+    merge_summary(view, id, decode_record(item)?)?.map(|record| add_lost_reports(view, id, record)).transpose()
+}
+
 /// Merges the live versions of a record in the order of the log.
 fn decode_record(item: &Item) -> Result<Option<ActionRecord>> {
     let mut versions: SmallVec<[_; 2]> = item.versions.iter().collect();

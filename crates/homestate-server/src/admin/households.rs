@@ -129,6 +129,10 @@ pub async fn remove_device(
     Ok(Json(Done {}))
 }
 
+pub async fn get_policy(State(node): State<Arc<Node>>, Path(household): Path<HouseholdId>) -> NodeResult<Json<Policy>> {
+    node.read_household(household, |log| contract::get_policy(log)).await.map(Json)
+}
+
 pub async fn set_policy(
     State(node): State<Arc<Node>>,
     Path(household): Path<HouseholdId>,

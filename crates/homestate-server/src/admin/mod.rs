@@ -13,6 +13,7 @@ mod command;
 mod configuration;
 mod export;
 mod external_ids;
+mod household_list;
 mod households;
 mod life_cycle;
 mod mount_probe;
@@ -40,6 +41,7 @@ pub(crate) use self::{
     command::parse_command,
     configuration::MAX_TOKEN_COUNT,
     external_ids::{EXTERNAL_ID_COPY_COUNT, replicate_external_ids},
+    household_list::{SHARD_HOUSEHOLDS_PATH, handle_shard_households},
     nonces::{Nonces, SIGNATURE_HEADER, build_signed_message},
     preconditions::{attach_command, check_nonce, needs_command},
 };
@@ -48,6 +50,7 @@ pub use self::{
     client::{AdminClient, AdminError},
     command::COMMAND_HEADER,
     configuration::{AcceptedTokens, ClusterConfiguration, NewDeviceIssuer, RevokeNode, WebhookTargets},
+    household_list::{HouseholdPage, ListHouseholds, ListedHousehold},
     quota::{QuotaUsage, SetQuota},
     types::*,
 };
@@ -102,6 +105,8 @@ fn build_routes() -> Routes {
             "List the keys, versions and value checksums in this node's own copy of the household `replica`.")
         .add::<CreateHousehold, HouseholdCreated, _>(Method::POST, "/households", create_household,
             "Create a household with its first policy and budgets. Idempotent by `external_id`.")
+        .add::<ListHouseholds, HouseholdPage, _>(Method::GET, "/households", household_list::list_households,
+            "List the households in the order of their ids, one page at a time.")
         .add::<(), HouseholdCreated, _>(Method::POST, "/household-ids", choose_household_id,
             "Choose an id for a new household, on a shard that is serving. It creates nothing.")
         .add::<CreateHousehold, HouseholdCreated, _>(Method::PUT, "/households/{household}", create_household_with_id,
@@ -116,6 +121,8 @@ fn build_routes() -> Routes {
             "Create a single-use invite.")
         .add::<(), Done, _>(Method::DELETE, "/households/{household}/devices/{device}", remove_device,
             "Remove a device.")
+        .add::<(), Policy, _>(Method::GET, "/households/{household}/policy", get_policy,
+            "Report a household's policy.")
         .add::<Policy, Done, _>(Method::PUT, "/households/{household}/policy", set_policy,
             "Replace a household's policy.")
         .add::<(), QuotaUsage, _>(Method::GET, "/households/{household}/quota", get_quota,

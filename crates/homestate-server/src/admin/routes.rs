@@ -33,7 +33,7 @@ impl Routes {
         Self { router: Router::new(), generator: generator.into_generator(), paths: json!({}) }
     }
 
-    /// `Body` is `()` for a request without one. The handler's name is the operation id.
+    /// `Body` is `()` for a request without one, and the query of a GET. The handler's name is the operation id.
     pub fn add<Body: JsonSchema, Reply: JsonSchema, Arguments: 'static>(
         mut self,
         method: Method,
@@ -58,7 +58,12 @@ impl Routes {
                 },
             },
         });
-        if Body::schema_id() != <()>::schema_id() {
+        if Body::schema_id() != <()>::schema_id() && method == Method::GET {
+            let schema = Body::json_schema(&mut self.generator);
+            let fields = schema.get("properties").and_then(Value::as_object).into_iter().flatten();
+            let fields = fields.map(|(name, schema)| json!({ "name": name, "in": "query", "schema": schema }));
+            operation["parameters"].as_array_mut().expect("it is a list").extend(fields);
+        } else if Body::schema_id() != <()>::schema_id() {
             operation["requestBody"] = json!({ "required": true, "content": self.describe_content::<Body>() });
         }
         self.paths[&path][method.as_str().to_lowercase()] = operation;

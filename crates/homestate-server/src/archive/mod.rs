@@ -84,6 +84,10 @@ pub(crate) struct Archive {
 }
 
 impl Archive {
+    pub fn watch_progress(&self) -> watch::Receiver<()> {
+        self.progress.subscribe()
+    }
+
     fn request_flush(&self) {
         if !self.is_flush_requested.swap(true, Relaxed) {
             self.flush_request.notify_one();
@@ -100,13 +104,28 @@ impl Archive {
 impl Node {
     /// A shard that was added later, or that the archive's first backup missed, has archived nothing until its own.
     pub(crate) fn get_archive_progress(&self, household: HouseholdId) -> ArchiveProgress {
+        self.get_progress_in_phase(household, || get_archive_phase(self))
+    }
+
+    fn get_progress_in_phase(
+        &self,
+        household: HouseholdId,
+        get_phase: impl Fn() -> Option<ArchivePhase>,
+    ) -> ArchiveProgress {
         match self.storage.get_archive_progress(household) {
-            ArchiveProgress::Disabled
-                if get_archive_phase(self).is_some_and(ArchivePhase::blocks_unarchived_shards) =>
-            {
+            ArchiveProgress::Disabled if get_phase().is_some_and(ArchivePhase::blocks_unarchived_shards) => {
                 ArchiveProgress::Through(0)
             }
             progress => progress,
+        }
+    }
+
+    /// Returns a function that gives the position through which no restore can lose a household's log.
+    pub(crate) fn build_confirmation_lookup(&self) -> impl Fn(HouseholdId) -> Position {
+        let phase = get_archive_phase(self);
+        move |household| match phase.is_none_or(ArchivePhase::allows_confirmation) {
+            true => self.get_progress_in_phase(household, || phase).get_position(),
+            false => 0,
         }
     }
 

@@ -185,6 +185,22 @@ async fn submit_to_node(
     postcard::from_bytes::<NodeResult<_>>(&body).map_err(NodeError::from_unavailable)?.map(Some)
 }
 
+/// Returns the successful response of the leader of `shard` to an idempotent request, or `None` if this node leads.
+pub(crate) async fn post_to_leader(node: &Node, shard: u32, path: &str, body: Bytes) -> NodeResult<Option<Response>> {
+    let (parts, ()) = Request::post(path).body(()).expect("the path is valid").into_parts();
+    let mut search = LeaderSearch::new(node, shard);
+    loop {
+        let leader = search.find_next().await?;
+        if leader.node == node.get_id() {
+            return Ok(None);
+        }
+        match send_request(node, get_directory_id(shard), leader, &parts, body.clone()).await {
+            Ok(Some(response)) if response.status().is_success() => return Ok(Some(response)),
+            _ => {}
+        }
+    }
+}
+
 /// The handler of [`SUBMIT_PATH`].
 pub(crate) async fn handle_submit(State(node): State<Arc<Node>>, body: Bytes) -> NodeResult<Response> {
     let (household, principal, request): Submission =

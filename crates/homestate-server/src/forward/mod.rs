@@ -22,7 +22,9 @@ use tokio::{
 
 pub(crate) use self::{
     archive_wait::{ARCHIVE_WAIT_PATH, handle_archive_wait, wait_for_archive},
-    http::{HttpForwarder, SUBMIT_PATH, forward_to_leader, forward_to_node, handle_submit, submit_request},
+    http::{
+        HttpForwarder, SUBMIT_PATH, forward_to_leader, forward_to_node, handle_submit, post_to_leader, submit_request,
+    },
     map_version::{MAP_VERSION_PATH, confirm_map, handle_map_version},
     multiplex::{RelayStream, SessionForwarder},
     session::{restart_session, route_session},

@@ -111,6 +111,7 @@ impl Driver {
             drop(permit);
             if self.host.get_head() > previous_head {
                 self.node.record_commit_time(self.household, self.host.get_head());
+                self.node.feed.raise_version();
             }
             if let Some(sender) = &self.head_sender {
                 let head = self.host.get_head();

@@ -13,7 +13,7 @@ use axum::{
     Json, Router,
     extract::{Path, Request, State},
     response::Response,
-    routing::{MethodRouter, any, get},
+    routing::{MethodRouter, any, get, post},
 };
 use homestate_api::{
     Availability, Error, ErrorCode, Result,
@@ -28,7 +28,9 @@ use self::{
 use crate::{Node, NodeError};
 
 pub(crate) fn build_router() -> Router<Arc<Node>> {
-    Router::new().route("/v1/households/{household}/{*operation}", any(handle_operation))
+    Router::new()
+        .route("/v1/households/{household}/{*operation}", any(handle_operation))
+        .route(homestate_api::EVENTS_PATH, post(crate::events::list_events))
 }
 
 pub(crate) fn build_openapi_route() -> MethodRouter<Arc<Node>> {

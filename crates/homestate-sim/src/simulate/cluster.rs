@@ -15,6 +15,7 @@ use homestate_server::state_machine::Entry;
 use rand::{Rng as _, seq::IndexedRandom};
 
 use super::{
+    feed::FeedConsumer,
     host::{Caller, HostDriver, HostSettings, HostState, SimulatedIo},
     reference::Reference,
     socket::Socket,
@@ -41,6 +42,7 @@ pub struct Cluster {
     pub archived_positions: Option<BTreeMap<HouseholdId, Position>>,
     servers: BTreeMap<NodeId, Server>,
     pub started_host_count: u64,
+    pub feed: FeedConsumer,
 }
 
 pub fn draw_epoch(world: &mut World) -> EpochId {
@@ -58,6 +60,7 @@ impl Cluster {
             archived_positions: None,
             servers: BTreeMap::new(),
             started_host_count: 0,
+            feed: FeedConsumer::default(),
         }
     }
 
@@ -95,7 +98,7 @@ impl Cluster {
         Ok(result.filter(|result| result.is_ok() || !self.may_be_unreadable(node)).transpose()?)
     }
 
-    fn get_archive_progress(&self, household: HouseholdId) -> ArchiveProgress {
+    pub fn get_archive_progress(&self, household: HouseholdId) -> ArchiveProgress {
         let position =
             self.archived_positions.as_ref().map(|positions| positions.get(&household).copied().unwrap_or(0));
         position.map_or(ArchiveProgress::Disabled, ArchiveProgress::Through)
@@ -206,6 +209,7 @@ impl Cluster {
                 self.run_hosts(settings, node)?;
             }
         }
+        self.poll_feed()?;
         self.run_background_work()
     }
 

@@ -12,6 +12,7 @@ mod damaged_writes;
 mod destroyed_actions;
 mod device;
 mod faults;
+mod feed;
 mod guard;
 mod history;
 mod holds;

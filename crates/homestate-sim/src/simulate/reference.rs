@@ -1,11 +1,11 @@
 //! The reference model of the households' logs: the committed Raft entries, applied in memory and never compacted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use homestate_consensus::ShardId;
-use homestate_core::{HouseholdId, memory_log::MemoryLog, record::Append};
+use homestate_core::{HouseholdId, Position, events::Event, log::LogSource, memory_log::MemoryLog, record::Append};
 use homestate_server::state_machine::Entry;
 
 #[derive(Clone, Default)]
@@ -15,6 +15,8 @@ pub struct ReferenceLog {
     pub appends: Vec<Append>,
     /// `log` is then the one that was deleted.
     pub is_deleted: bool,
+    /// Each with the end of its append.
+    pub events: Vec<(Position, Event)>,
 }
 
 impl ReferenceLog {
@@ -41,11 +43,14 @@ impl ReferenceLog {
 pub struct Reference {
     pub households: BTreeMap<HouseholdId, ReferenceLog>,
     pub applied_counts: BTreeMap<ShardId, usize>,
+    /// By shard, the days on which it has had an event.
+    pub event_days: BTreeMap<ShardId, BTreeSet<i64>>,
 }
 
 impl Reference {
     pub fn new(households: &[HouseholdId]) -> Self {
         Self {
+            event_days: BTreeMap::new(),
             applied_counts: households.iter().map(|household| (household.shard, 0)).collect(),
             households: households.iter().map(|household| (*household, ReferenceLog::default())).collect(),
         }
@@ -60,6 +65,16 @@ impl Reference {
             match Entry::decode(payload).map_err(|error| anyhow!(error))? {
                 Entry::Append { household, append } => {
                     self.households.entry(household).or_default().apply_append(append)?
+                }
+                Entry::AppendWithEvents { household, append, events, time_ms } => {
+                    let log = self.households.entry(household).or_default();
+                    let previous_head = log.log.get_head()?;
+                    log.apply_append(append)?;
+                    let head = log.log.get_head()?;
+                    log.events.extend(
+                        events.into_iter().filter(|_| head != previous_head).map(|event| (head.position, event)),
+                    );
+                    self.event_days.entry(shard).or_default().insert(time_ms / 86_400_000);
                 }
                 Entry::DeleteHousehold { household } => self.households.entry(household).or_default().is_deleted = true,
                 entry => bail!("no simulated code proposes {entry:?}"),

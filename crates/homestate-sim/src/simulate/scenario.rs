@@ -223,6 +223,8 @@ impl Scenario {
         let mut trace = DefaultHasher::new();
         let mut counts = Counts::from([("cloud.host_started".to_owned(), self.cloud.cluster.started_host_count)]);
         trace.write_u64(self.cloud.get_trace_hash());
+        self.cloud.cluster.check_feed()?;
+        counts.insert("feed.event".to_owned(), self.cloud.cluster.feed.event_count);
         for household in self.households {
             let (trace_hash, household_counts) = household.check(&mut self.cloud)?;
             trace.write_u64(trace_hash);

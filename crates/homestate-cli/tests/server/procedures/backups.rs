@@ -2,6 +2,7 @@
 
 mod confirmed_changes;
 mod damaged_households;
+mod events;
 mod exports;
 mod incomplete_archives;
 mod lineages;

@@ -2,7 +2,7 @@
 
 use homestate_authority::Round;
 use homestate_consensus::Priority;
-use homestate_core::wire::Message;
+use homestate_core::{events::derive_events, wire::Message};
 
 use super::{Host, HostIo, OutputBuffer, Proposal, RoundState, Step};
 use crate::{NodeError, NodeResult, state_machine::Entry};
@@ -32,7 +32,12 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
             self.schedule_deadline(io.get_limits().max_deadline_wait_ms, now_ms, shard_time_ms);
             return Ok(());
         }
-        let round = io.with_log(|log| self.authority.prepare_round(log, shard_time_ms))?;
+        let (round, events) = io.with_log(|log| match self.authority.prepare_round(log, shard_time_ms)? {
+            Some(Round::Append(append)) => {
+                derive_events(log, &append).map(|events| (Some(Round::Append(append)), events))
+            }
+            round => Ok((round, Vec::new())),
+        })?;
         self.sessions.iter_mut().for_each(|session| session.release_inbox(&self.authority));
         step.has_more |= round.is_none();
         let (proposal, charge) = match round {
@@ -40,7 +45,11 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
             Some(Round::Barrier) => (Proposal::ReadBarrier, None),
             Some(Round::Append(append)) => {
                 io.observe_append(&append);
-                let data = Entry::Append { household: self.household, append }.encode();
+                let household = self.household;
+                let data = match events.is_empty() {
+                    true => Entry::Append { household, append }.encode(),
+                    false => Entry::AppendWithEvents { household, append, events, time_ms: shard_time_ms }.encode(),
+                };
                 let charge = (data.len() > io.get_limits().max_live_bytes).then(|| io.charge_upload(data.len()));
                 let priority = if charge.is_some() { Priority::Bulk } else { Priority::Interactive };
                 (Proposal::Entry { data, priority }, charge)

@@ -56,7 +56,9 @@ fn check_effects(household: &Household, record: &ActionRecord, report: &mut Repo
     let (id, effect_count) = (record.action.id, record.effect_times_ns.len());
     let transaction = &household.transactions[record.transaction];
     report.coverage.effect_count += effect_count as u64;
-    if effect_count > 1 && !may_repeat(household, record) {
+    // A gate that has lost the commit can give each copy of the store a permit of its own.
+    let max_effect_count = 1 + if record.is_waived { household.count_copies_with(record) } else { 0 };
+    if effect_count > max_effect_count && !may_repeat(household, record) {
         report.add_finding(Category::P3, format!("action {id} took effect {effect_count} times"));
     }
     if effect_count > 0 && transaction.status == Status::Rejected {
@@ -93,7 +95,7 @@ fn check_commit(registers: &Registers, record: &ActionRecord, report: &mut Repor
     let needs_gate = action.consistency == Consistency::Gated
         || action.idempotency_key.is_some()
         || action.consistency == Consistency::Local && record.was_held() && !household.may_have_forgotten(record);
-    if needs_gate && household.connectivity.find_cloud_link(action.device, record.submitted_ns) > transaction.end_ns {
+    if needs_gate && household.find_send_time(record) > transaction.end_ns {
         report.add_finding(Category::P5, format!("action {} committed without a link to the gate", action.id));
     }
     let removal = household.removals.get(&action.device);

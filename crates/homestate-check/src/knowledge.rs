@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 
 use crate::clock::{Clock, Dot};
 use crate::connectivity::NEVER;
-use crate::history::{Operation, Replica, SyncDirection, Version};
+use crate::history::{DeviceIndex, Operation, Replica, SyncDirection, Version};
 use crate::household::{Author, GATE, Household, Status};
 
 pub struct Chain {
@@ -57,6 +57,8 @@ struct Derivation<'a> {
     syncs: FxHashMap<usize, [Clock; 2]>,
     /// Per device: the time and the clock of its restored backup.
     device_backups: FxHashMap<Replica, (u64, Clock)>,
+    /// By copy: its clock when it was made.
+    copy_clocks: FxHashMap<DeviceIndex, Clock>,
     /// By action: what its `fresh_from` devices held at its submission.
     fresh_clocks: FxHashMap<usize, Clock>,
     /// By lost interval: the cloud's clock at the backup.
@@ -87,6 +89,7 @@ impl Knowledge {
             is_read_resolved: vec![false; read_count],
             syncs: FxHashMap::default(),
             device_backups: FxHashMap::default(),
+            copy_clocks: FxHashMap::default(),
             fresh_clocks: FxHashMap::default(),
             cloud_backups: FxHashMap::default(),
             recovered: Clock::default(),
@@ -175,7 +178,9 @@ impl Derivation<'_> {
             }
             Step::DeviceCopy(event) => {
                 if let Operation::DeviceCopied { device, copy } = household.events[event].operation {
-                    self.replicas.insert(Replica::Device(copy), self.get_clock(Replica::Device(device)));
+                    let clock = self.get_clock(Replica::Device(device));
+                    self.copy_clocks.insert(copy, clock.clone());
+                    self.replicas.insert(Replica::Device(copy), clock);
                 }
             }
             Step::CloudBackup(interval) => drop(self.cloud_backups.insert(interval, self.get_clock(Replica::Cloud))),
@@ -243,13 +248,18 @@ impl Derivation<'_> {
         let household = self.household;
         let transaction = &household.transactions[index];
         // The gate decides an action only after it has received the submitter's whole backlog. A
-        // restored backup that holds the action has lost any part of it that followed the backup.
-        let mut past = match (transaction.action, self.device_backups.get(&transaction.client)) {
-            (Some(action), Some((backup_ns, clock))) if household.actions[action].submitted_ns <= *backup_ns => {
-                clock.clone()
-            }
-            _ if transaction.client == Replica::Cloud => Clock::default(),
-            _ => self.get_clock(transaction.client),
+        // restored backup or a copy that sends the action lacks any part of it that followed.
+        let record = transaction.action.map(|action| &household.actions[action]);
+        let backup = self.device_backups.get(&transaction.client);
+        let backup = backup.filter(|(backup_ns, _)| record.is_some_and(|record| record.submitted_ns <= *backup_ns));
+        let copies = record.into_iter().flat_map(|record| household.iter_sending_copies(record));
+        let forks = copies.filter_map(|(copy, copy_ns)| Some((copy_ns, self.copy_clocks.get(&copy)?)));
+        let first_fork =
+            forks.chain(backup.map(|(backup_ns, clock)| (*backup_ns, clock))).min_by_key(|(time_ns, _)| *time_ns);
+        let mut past = match first_fork {
+            Some((_, clock)) => clock.clone(),
+            None if transaction.client == Replica::Cloud => Clock::default(),
+            None => self.get_clock(transaction.client),
         };
         if transaction.author == GATE {
             // A commit can outlive the lost writes that preceded it, or be decided again without them.

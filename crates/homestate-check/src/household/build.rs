@@ -300,7 +300,7 @@ impl<'a> Builder<'a, '_> {
             _ => (NEVER, Status::Indeterminate),
         };
         let client = record.action.get_client();
-        let sent_ns = self.household.connectivity.find_cloud_link(record.action.device, record.submitted_ns);
+        let sent_ns = self.household.find_send_time(record);
         let was_offline = sent_ns > end_ns;
         let (author, start_ns) = match record.action.consistency {
             Consistency::Gated if !was_offline => (GATE, sent_ns),

@@ -217,6 +217,41 @@ impl Household<'_> {
         store != Replica::Cloud && self.iter_ancestors(store).any(is_submitter)
     }
 
+    /// Counts the copies that were made of a store that had `record`.
+    pub fn count_copies_with(&self, record: &ActionRecord) -> usize {
+        let has_record = |event: &&Event| matches!(event.operation, Operation::DeviceCopied { copy, .. } if self.has_submission(Replica::Device(copy), record));
+        self.events.iter().filter(has_record).count()
+    }
+
+    /// Returns true if `store` is a restored, copied or repaired one that has completed no download since, at `time_ns`.
+    fn may_count_as_restored(&self, store: DeviceIndex, time_ns: u64) -> bool {
+        self.events.iter().any(|event| {
+            matches!(event.operation, Operation::DeviceBackup { restored_as: device, .. }
+                | Operation::DeviceCopied { copy: device, .. }
+                | Operation::DeviceRepaired { device, .. } if device == store)
+                && event.start_ns <= time_ns
+                && !self.has_downloaded_between(Replica::Device(store), event.end_ns, time_ns)
+        })
+    }
+
+    /// Lists the copies of the store of `record` that may send it although that store has had no link, each with its
+    /// time. An action counts as sent from its submission if its store counts as restored then.
+    pub fn iter_sending_copies(&self, record: &ActionRecord) -> impl Iterator<Item = (DeviceIndex, u64)> {
+        let (store, submitted_ns) = (record.action.device, record.submitted_ns);
+        self.events.iter().filter_map(move |event| match event.operation {
+            Operation::DeviceCopied { device, copy } if device == store && submitted_ns <= event.start_ns => {
+                self.may_count_as_restored(store, submitted_ns).then_some((copy, event.start_ns))
+            }
+            _ => None,
+        })
+    }
+
+    /// Returns the earliest time at which `record` can have been sent to the gate.
+    pub fn find_send_time(&self, record: &ActionRecord) -> u64 {
+        let senders = self.iter_sending_copies(record).chain([(record.action.device, record.submitted_ns)]);
+        senders.map(|(store, from_ns)| self.connectivity.find_cloud_link(store, from_ns)).fold(NEVER, u64::min)
+    }
+
     /// Returns true if an [`Operation::SubmitterLost`] follows the last submission of `record` before `time_ns`.
     pub fn has_lost_submitter(&self, record: &ActionRecord, time_ns: u64) -> bool {
         let changes = record.submitter_changes.iter().filter(|(change_ns, _)| *change_ns < time_ns);

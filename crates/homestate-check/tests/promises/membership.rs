@@ -150,3 +150,48 @@ fn restore_need_not_recover_a_write_that_only_a_removed_device_has() {
     assert_eq!(run(true), []);
     assert_eq!(run(false), [P3]);
 }
+
+/// The offline phone is a restored backup of the laptop. Returns after its submission of a gated action that puts "a".
+fn hold_on_restored_store(scenario: &mut Scenario, has_synchronized: bool) -> (ActionId, Stored) {
+    scenario.record(Operation::DeviceBackup { device: LAPTOP, restored_as: PHONE });
+    scenario.record(Operation::DeviceRetired { device: LAPTOP });
+    scenario.sync(&[PHONE][..usize::from(has_synchronized)]);
+    scenario.set_online(PHONE, false);
+    let stored = scenario.create_version("a", true);
+    let writes = vec![Write { key: stored.key.clone(), value: stored.value, version: None, replaces: None }];
+    (scenario.run_action(Action { device: PHONE, writes, ..Action::default() }, Held), stored)
+}
+
+#[test]
+fn copy_sends_an_offline_action_only_if_its_store_counted_as_restored() {
+    let run = |has_synchronized: bool, has_copy_link: bool| {
+        let mut scenario = Scenario::new();
+        scenario.set_online(WATCH, has_copy_link);
+        let (action, _) = hold_on_restored_store(&mut scenario, has_synchronized);
+        scenario.record(Operation::DeviceCopied { device: PHONE, copy: WATCH });
+        scenario.reply(action, Committed);
+        scenario.check()
+    };
+    assert_eq!(run(false, true), []);
+    assert_eq!(run(true, true), [P5]);
+    assert_eq!(run(false, false), [P5]);
+}
+
+#[test]
+fn action_that_a_copy_sends_depends_only_on_the_writes_before_the_copy() {
+    let run = |shown_count: usize| {
+        let mut scenario = Scenario::new();
+        scenario.set_online(WATCH, false);
+        let (action, written) = hold_on_restored_store(&mut scenario, false);
+        let copied = scenario.put(PHONE, "b", None);
+        scenario.record(Operation::DeviceCopied { device: PHONE, copy: WATCH });
+        scenario.put(PHONE, "c", None);
+        scenario.set_online(WATCH, true);
+        scenario.list(WATCH + 1, "", &[&written, &copied][..shown_count]);
+        scenario.set_online(PHONE, true);
+        scenario.reply(action, Committed);
+        scenario.check()
+    };
+    assert_eq!(run(2), []);
+    assert_eq!(run(1), [P2]);
+}

@@ -198,3 +198,29 @@ fn commit_may_miss_a_reapplied_write_only_while_a_waived_store_alone_has_it() {
     assert_eq!(run(true, WATCH, false), [P3]);
     assert_eq!(run(true, PHONE, true), [P3]);
 }
+
+#[test]
+fn waived_commit_runs_at_most_once_on_each_copy_that_has_its_action() {
+    let run = |is_waived: bool, is_copied_first: bool, effect_count: usize| {
+        let mut scenario = Scenario::new();
+        let copy_store =
+            |scenario: &mut Scenario| scenario.record(Operation::DeviceCopied { device: LAPTOP, copy: WATCH });
+        if is_copied_first {
+            copy_store(&mut scenario);
+        }
+        let action = scenario.run_action(Action { has_executor: true, ..Action::default() }, ActionState::Held);
+        if !is_copied_first {
+            copy_store(&mut scenario);
+        }
+        if is_waived {
+            scenario.record(Operation::DecisionWaived { action });
+        }
+        scenario.reply(action, Committed);
+        (0..effect_count).for_each(|_| scenario.record(Operation::Effect { action }));
+        scenario.check()
+    };
+    assert_eq!(run(true, false, 2), []);
+    assert_eq!(run(true, false, 3), [P3]);
+    assert_eq!(run(true, true, 2), [P3]);
+    assert_eq!(run(false, false, 2), [P3]);
+}

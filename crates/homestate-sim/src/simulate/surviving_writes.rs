@@ -138,12 +138,21 @@ impl LoggedWrites {
     }
 
     /// Returns the writes that a restore has lost and that `store` lacks. Each has `true` if another store has brought it back.
-    pub fn list_unrecovered(cloud: &Cloud, household: HouseholdId, store: &Store) -> Result<BTreeMap<Version, bool>> {
+    pub fn list_unrecovered(
+        cloud: &mut Cloud,
+        household: HouseholdId,
+        store: &Store,
+    ) -> Result<BTreeMap<Version, bool>> {
         let (mut logged, seen) = (Self::read(cloud, household)?, store.get_version_summary()?.visible);
         let mut versions = BTreeSet::from_iter(logged.missing.keys().copied());
-        for logs in cloud.lost_logs.values() {
-            let (kept, replaced) =
-                (logged.read_log(&logs.kept, household)?, logged.read_log(&logs.replaced, household)?);
+        // `LostLogs::replaced` is set only when its cluster stops.
+        let mut running = BTreeMap::new();
+        for cluster in cloud.iter_clusters() {
+            running.insert(cluster.generation, logged.read_log(&cluster.reference, household)?);
+        }
+        for (generation, logs) in &cloud.lost_logs {
+            let kept = logged.read_log(&logs.kept, household)?;
+            let replaced = running.remove(generation).map_or_else(|| logged.read_log(&logs.replaced, household), Ok)?;
             versions
                 .extend(replaced.into_keys().filter(|version| !kept.contains_key(version) && !seen.contains(*version)));
         }

@@ -16,7 +16,7 @@ use homestate_core::{
     knowledge::VersionVector,
     membership,
     replaced_values::restore_withheld_values,
-    restore::{SkippedWrites, find_copies, get_copy_version},
+    restore::{SkippedWrites, find_copies, find_late_copies, get_copy_version},
     sync::get_seen,
     system::is_system_key,
     view::ItemView,
@@ -143,7 +143,7 @@ pub(super) fn ingest_batch(
     candidates.retain(|candidate| !harmless_versions.contains(&candidate.version));
     let has_overwrites = system_keys.iter().any(|key| key.starts_with(contract::OVERWRITES_PREFIX));
     let overwrites = has_overwrites.then(|| UploadedOverwrites::read(&batch, rules, &candidates)).transpose()?;
-    let replaced_copies = find_copies(overlay, &batch)?;
+    let mut replaced_copies = find_copies(overlay, &batch)?;
     if !append_with_markers(overlay, batch, &candidates, copied_versions)? {
         return Ok(None);
     }
@@ -161,6 +161,7 @@ pub(super) fn ingest_batch(
             overlay.run_transaction(DeviceId::CLOUD, Overlay::record_retirement)?;
         }
     }
+    replaced_copies.append(&mut find_late_copies(overlay, &system_keys, &skipped)?);
     retire_copies(overlay, skipped, &overwritten)?;
     if !replaced_copies.is_empty() {
         overlay.run_transaction(DeviceId::CLOUD, |overlay| retire_live_copies(overlay, replaced_copies))?;

@@ -5,10 +5,12 @@ use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 use serde::{Deserialize, Serialize};
 
+use super::SkippedWrites;
 use crate::{
     ActorId, Result, Version,
     batch::Batch,
     system::{self, SystemKey},
+    token::SelectorSet,
     view::{ItemView, Transaction},
 };
 
@@ -26,6 +28,11 @@ fn build_prefix(actor: ActorId) -> String {
 
 fn build_key(original: Version) -> String {
     format!("{}{}", build_prefix(original.actor), original.sequence)
+}
+
+fn parse_key(key: &str) -> Option<Version> {
+    let (actor, sequence) = key.strip_prefix(COPIED_PREFIX)?.split_once('/')?;
+    Some(Version { actor: ActorId(u64::from_str_radix(actor, 16).ok()?), sequence: sequence.parse().ok()? })
 }
 
 /// Call it after `copy` is written.
@@ -57,4 +64,25 @@ pub fn find_copies(view: &mut dyn ItemView, batch: &Batch) -> Result<BTreeSet<(S
         }
     }
     Ok(copied)
+}
+
+/// Returns the copies that the records among `system_keys` name, and whose originals reached `view` first. Each has its key.
+pub fn find_late_copies(
+    view: &mut dyn ItemView,
+    system_keys: &[String],
+    skipped: &SkippedWrites,
+) -> Result<BTreeSet<(String, Version)>> {
+    let (mut versions, mut copies) = (BTreeSet::new(), BTreeSet::new());
+    for original in system_keys.iter().filter_map(|key| parse_key(key)) {
+        if original.sequence <= view.get_highest_sequence(original.actor)? && !skipped.contains(original) {
+            versions.extend(list_copies(view, original)?);
+        }
+    }
+    if !versions.is_empty() {
+        // A record has no key, and its copy may have arrived in any earlier batch.
+        view.scan_changes(0, &SelectorSet { prefixes: vec![""], ..Default::default() }, &mut |key, version, _| {
+            copies.extend(versions.contains(&version).then(|| (key.to_owned(), version)));
+        })?;
+    }
+    Ok(copies)
 }

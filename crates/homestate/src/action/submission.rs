@@ -25,7 +25,7 @@ use super::{
 use crate::{
     Caller, Error, Result, Store,
     store::{
-        caller::authorship::is_own_action,
+        caller::authorship::{is_own_action, supersede_action_deletes},
         quota::{check_quota, check_record_quota},
     },
 };
@@ -184,6 +184,7 @@ impl Store {
                 }
                 submission.writes = writes;
             }
+            supersede_action_deletes(step.transaction, action, &mut submission.writes)?;
             if let (LocalDecision::Hold { cause, .. }, Some(spend)) = (&decision, &submission.spend)
                 && cause.reason == Reason::InsufficientShare
                 && !step.is_connected

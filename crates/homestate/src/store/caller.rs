@@ -20,7 +20,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
-use self::authorship::{Origin, list_origins, record_origin};
+use self::authorship::{Origin, list_origins, record_handle_deletes, record_origin};
 use super::{StoreTransaction, Write};
 use crate::Result;
 
@@ -240,6 +240,7 @@ impl StoreTransaction<'_> {
 
     /// Attributes the writes of `action`, whenever it commits, to this transaction's caller.
     pub(crate) fn record_action_writes(&mut self, action: &Action) -> Result<()> {
+        record_handle_deletes(self, action)?;
         if self.get_caller().capacity == 0 {
             return Ok(());
         }

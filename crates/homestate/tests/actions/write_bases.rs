@@ -337,3 +337,32 @@ fn write_that_precedes_the_download_replaces_the_commit_when_a_peer_relays_its_s
     assert_eq!(get_sorted_values(&mut world), ["paid"]);
     assert_eq!(world.log.list_items("\0overwrites/", None, 1).unwrap(), []);
 }
+
+/// `deleter` deletes the absent [`KEY`] in an action, and `writer` then puts it with an earlier read. Each is the name
+/// of a caller, or `None` for the handle. Returns the number of live versions.
+fn put_after_delete_of_absent_key(kind: &str, deleter: Option<&str>, writer: Option<&str>) -> usize {
+    let build_caller = |name: &str| Arc::new(Caller::with_name(name.as_bytes(), 16));
+    let mut world = World::create();
+    let token = world.get_store(PHONE).get(KEY).unwrap().token;
+    let delete = Action { writes: vec![ActionWrite { key: KEY.into(), value: None }], ..Action::new("clear", kind) };
+    world.get_store(PHONE).submit_action_as(deleter.map(build_caller), delete).unwrap();
+    world.sync(PHONE);
+    world.restart_device(PHONE);
+    world.get_store(PHONE).submit_action_as(writer.map(build_caller), build_action(kind, token)).unwrap();
+    let [version_count, ..] = count_versions(&mut world);
+    ["clear", "set"].into_iter().for_each(|request_id| assert_committed(&world.get_status(PHONE, request_id)));
+    version_count
+}
+
+#[test]
+fn write_with_a_read_of_an_absent_key_supersedes_only_the_deletes_of_its_callers_actions() {
+    for kind in ["timer", "gated"] {
+        for deleter in [None, Some("planner"), Some("editor")] {
+            for writer in [None, Some("planner")] {
+                let expected_count = if deleter == writer { 1 } else { 2 };
+                let version_count = put_after_delete_of_absent_key(kind, deleter, writer);
+                assert_eq!(version_count, expected_count, "{kind}: {deleter:?}, then {writer:?}");
+            }
+        }
+    }
+}

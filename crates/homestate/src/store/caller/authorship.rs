@@ -2,7 +2,13 @@
 //!
 //! The records are a hash table by key. A lost record causes a conflict, but no overwrite.
 
-use homestate_core::Version;
+use homestate_core::{
+    Version,
+    contract::{self, Action, ActionId},
+    item::PreparedWrite,
+    token::Selector,
+};
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -14,6 +20,8 @@ const BUCKET_COUNT: u64 = 16_384;
 const MAX_EVICTABLE_COUNT: usize = 16;
 /// Per write. With more than one, the entries of superseded puts stay fewer than those of live ones.
 const CHECKED_PUT_COUNT: usize = 2;
+/// Stands for all handles of the store. Only the deletes of their actions are stored.
+const HANDLE_NAME_HASH: u64 = 0;
 
 /// The cause of a version. The gate assigns an action's versions later.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -53,7 +61,20 @@ fn read_bucket(transaction: &StoreTransaction<'_>, key: &str) -> Result<Vec<Entr
 
 /// Attributes `origin` to this transaction's caller if it is named, and forgets the superseded versions of `key`.
 pub(super) fn record_origin(transaction: &mut StoreTransaction<'_>, key: &str, origin: Origin) -> Result<()> {
-    let Some(name_hash) = transaction.get_caller().name_hash else { return Ok(()) };
+    get_caller_name_hash(transaction).map_or(Ok(()), |name_hash| store_origin(transaction, name_hash, key, origin))
+}
+
+/// Stores the deletes of `action` for [`supersede_action_deletes`], if a handle submits it.
+pub(super) fn record_handle_deletes(transaction: &mut StoreTransaction<'_>, action: &Action) -> Result<()> {
+    let is_handle = !transaction.has_caller();
+    for write in action.writes.iter().filter(|write| is_handle && write.value.is_none()) {
+        let origin = Origin::Action { request_id: action.request_id.clone() };
+        store_origin(transaction, HANDLE_NAME_HASH, &write.key, origin)?;
+    }
+    Ok(())
+}
+
+fn store_origin(transaction: &mut StoreTransaction<'_>, name_hash: u64, key: &str, origin: Origin) -> Result<()> {
     let (mut bucket, entry) = (read_bucket(transaction, key)?, Entry { key: key.to_owned(), name_hash, origin });
     if bucket.contains(&entry) {
         return Ok(());
@@ -93,7 +114,41 @@ pub(crate) fn is_own_action(transaction: &StoreTransaction<'_>, key: &str, reque
 
 /// Returns the stored origins of the writes of this transaction's caller to `key`.
 pub(super) fn list_origins(transaction: &StoreTransaction<'_>, key: &str) -> Result<Vec<Origin>> {
-    let Some(name_hash) = transaction.get_caller().name_hash else { return Ok(Vec::new()) };
+    get_caller_name_hash(transaction).map_or(Ok(Vec::new()), |name_hash| read_origins(transaction, name_hash, key))
+}
+
+fn read_origins(transaction: &StoreTransaction<'_>, name_hash: u64, key: &str) -> Result<Vec<Origin>> {
     let is_match = |entry: &Entry| entry.key == key && entry.name_hash == name_hash;
     Ok(read_bucket(transaction, key)?.into_iter().filter(is_match).map(|entry| entry.origin).collect())
+}
+
+/// Makes each of the `writes` of `action` whose key it has read as absent supersede the live versions of its caller's
+/// earlier actions. A delete leaves such a read current, although the read's token does not name it.
+pub(crate) fn supersede_action_deletes(
+    transaction: &mut StoreTransaction<'_>,
+    action: &Action,
+    writes: &mut [PreparedWrite],
+) -> Result<()> {
+    let name_hash = if transaction.has_caller() { get_caller_name_hash(transaction) } else { Some(HANDLE_NAME_HASH) };
+    let Some(name_hash) = name_hash.filter(|_| !writes.is_empty()) else { return Ok(()) };
+    let absent_keys = FxHashSet::from_iter(action.reads.iter().filter_map(|token| match &token.read.selector {
+        Selector::Key { key, is_absent: true, .. } => Some(key),
+        _ => None,
+    }));
+    let device = transaction.get_store().get_principal().device;
+    for write in writes.iter_mut().filter(|write| absent_keys.contains(&write.key)) {
+        let mut unseen_versions = transaction.get_item_versions(&write.key)?.get_version_ids();
+        unseen_versions.retain(|version| !write.basis.supersedes.contains(version));
+        if unseen_versions.is_empty() {
+            continue;
+        }
+        for origin in read_origins(transaction, name_hash, &write.key)? {
+            let Origin::Action { request_id } = origin else { continue };
+            let record = contract::get_record(transaction, &ActionId::new(&request_id, device))?;
+            let commit = record.as_ref().and_then(|record| record.get_commit());
+            let versions = commit.into_iter().flat_map(|commit| commit.get_write_versions());
+            write.basis.supersedes.extend(versions.filter(|version| unseen_versions.contains(version)));
+        }
+    }
+    Ok(())
 }

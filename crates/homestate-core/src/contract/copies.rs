@@ -194,6 +194,11 @@ pub(super) fn may_have_other_store(
     })
 }
 
+/// Reports whether `holder` has synchronized beside another store of `device`, and is neither replaced nor idle since.
+pub(super) fn has_store_record(view: &mut dyn ItemView, device: DeviceId, holder: HolderId) -> Result<bool> {
+    Ok(DeviceStores::load(view, device, holder)?.own.is_some())
+}
+
 /// Returns the end of the log at which `holder` replaced the other stores of `device`.
 pub(super) fn find_replacement_position(
     view: &mut dyn ItemView,

@@ -217,35 +217,42 @@ pub fn build_removal_cause() -> Cause {
 }
 
 /// Ends the pending effects of the stores that this one has replaced, and those that a restore made it forget:
-/// those whose record changed after `position`, and whose request id `is_tracked` rejects. Returns
-/// whether there was any.
+/// those whose record changed after `position`, and whose request id `is_tracked` rejects.
+///
+/// The gate may commit a request of a replaced store after the replacement. That store has no record until it
+/// synchronizes again, and without one its effect ends once it was decided before `expired_before_ms`.
+/// Returns whether any effect has ended, and whether one awaits that time.
 pub fn abandon_forgotten_effects(
     transaction: &mut dyn Transaction,
     (device, current): (DeviceId, Process),
     position: Position,
+    expired_before_ms: i64,
     is_tracked: impl Fn(&str) -> bool,
-) -> Result<bool> {
+) -> Result<(bool, bool)> {
     let (selectors, mut ids) = (SelectorSet { prefixes: vec![ACTION_PREFIX], ..Default::default() }, BTreeSet::new());
     transaction.scan_changes(position, &selectors, &mut |key, _, _| {
         ids.extend(ActionId::parse_key(key).filter(|id| id.device == device && !is_tracked(&id.request_id)));
     })?;
-    // This includes `current`, because the authority may revert the report that ended one of its effects.
-    let is_own = |process: Process| process.holder == current.holder;
     let replacement_position = super::copies::find_replacement_position(transaction, device, current.holder)?;
-    let is_abandoned = |record: &ActionRecord| {
-        let is_replaced =
-            |process: Process| process.holder != current.holder && Some(record.position) <= replacement_position;
-        let pending = record.get_commit().filter(|commit| commit.outcome.is_none());
-        pending.and_then(|commit| commit.process).is_some_and(|process| is_own(process) || is_replaced(process))
-    };
-    let mut has_abandoned = false;
+    let (mut has_abandoned, mut has_deferred) = (false, false);
     for id in ids {
-        if let Some(record) = get_record(transaction, &id)?.filter(is_abandoned) {
-            record_outcome(transaction, &id, record, Outcome::Unknown.into())?;
-            has_abandoned = true;
+        let Some(record) = get_record(transaction, &id)? else { continue };
+        let pending = record.get_commit().filter(|commit| commit.outcome.is_none());
+        let Some(Process { holder, .. }) = pending.and_then(|commit| commit.process) else { continue };
+        // Its own holder includes `current`, because the authority may revert the report that ended one of its effects.
+        if holder != current.holder && Some(record.position) > replacement_position {
+            if super::copies::has_store_record(transaction, device, holder)? {
+                continue;
+            }
+            if record.decided_at_ms >= Some(expired_before_ms) {
+                has_deferred = true;
+                continue;
+            }
         }
+        record_outcome(transaction, &id, record, Outcome::Unknown.into())?;
+        has_abandoned = true;
     }
-    Ok(has_abandoned)
+    Ok((has_abandoned, has_deferred))
 }
 
 pub(super) fn mark_effects_unknown(

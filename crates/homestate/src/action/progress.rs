@@ -345,8 +345,13 @@ pub(super) fn abandon_forgotten_effects(step: &mut Step<'_, '_>, entries: &[Entr
         tracked_ids.contains(request_id)
     };
     let submitter = (step.principal.device, step.process);
-    let has_abandoned = contract::abandon_forgotten_effects(step.transaction, submitter, position, is_tracked)?;
-    if record_count.get() > MAX_REAUDITED_RECORDS {
+    let now_ms = step.holder.get_latest_cloud_ms(step.now.boot_time).unwrap_or(step.now.wall_ms);
+    let expired_before_ms = now_ms.saturating_sub_unsigned(PERMIT_LIFETIME_MS);
+    let (has_abandoned, has_deferred) =
+        contract::abandon_forgotten_effects(step.transaction, submitter, position, expired_before_ms, is_tracked)?;
+    if has_deferred {
+        step.holder.document.audited_position = Some(position);
+    } else if record_count.get() > MAX_REAUDITED_RECORDS {
         step.holder.save(step.transaction)?;
     }
     Ok(has_abandoned)

@@ -1,6 +1,7 @@
-//! The actions that were unsent when a store was copied.
+//! The actions that the original of a copied store had not sent when the copy was made.
 
 use homestate::action::{Action, Executor, Outcome, Reason};
+use homestate_core::wire::Message;
 
 use crate::world::*;
 
@@ -80,4 +81,53 @@ fn store_whose_guard_returns_sends_its_actions() {
     world.restart_device(WATCH);
     world.sync(WATCH);
     assert_eq!(world.get_status(WATCH, "trip").outcome, Some(Outcome::Succeeded));
+}
+
+/// Returns the index of a copy that has replaced the watch. The gate has then committed an action of the watch, whose
+/// reply is lost.
+fn commit_after_replacement(world: &mut World) -> usize {
+    let copy_index = world.copy_device(WATCH);
+    world.connect(WATCH);
+    let link = world.devices[WATCH].link.take();
+    world.sync(copy_index);
+    world.devices[WATCH].link = link;
+    world.get_store(WATCH).submit_action(build_trip()).unwrap();
+    world.step_device(WATCH, Vec::new());
+    // The request follows a reading of the authority's clock. The download with the replacement does not arrive.
+    let mut messages = world.take_cloud_messages(WATCH);
+    messages.retain(|message| matches!(message, Message::Response { .. }));
+    world.step_device(WATCH, messages);
+    world.run_rounds();
+    world.disconnect(WATCH);
+    world.sync(copy_index);
+    let status = world.get_status(copy_index, "trip");
+    assert_committed(&status);
+    assert_eq!(status.outcome, None);
+    copy_index
+}
+
+#[test]
+fn late_commit_of_a_replaced_store_becomes_unknown_after_its_permit() {
+    for is_restarted in [false, true] {
+        let mut world = World::create_with_shares([0; 3]);
+        let copy_index = commit_after_replacement(&mut world);
+        if is_restarted {
+            world.restart_device(copy_index);
+        }
+        world.advance_time(10_001);
+        world.sync(copy_index);
+        world.sync(LAPTOP);
+        assert_eq!((world.get_status(LAPTOP, "trip").outcome, world.effects.len()), (Some(Outcome::Unknown), 0));
+    }
+}
+
+#[test]
+fn late_commit_of_a_store_that_has_returned_stays_pending() {
+    let mut world = World::create_with_shares([0; 3]);
+    let copy_index = commit_after_replacement(&mut world);
+    world.effect_outcome = None;
+    world.sync(WATCH);
+    world.advance_time(10_001);
+    world.sync(copy_index);
+    assert_eq!((world.get_status(copy_index, "trip").outcome, world.effects.len()), (None, 1));
 }

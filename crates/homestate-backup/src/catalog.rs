@@ -1,16 +1,17 @@
-//! Who may write to a location, which backups it has, and which generations have been claimed.
+//! Who may write to a location, and which backups it has.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use homestate_core::{HouseholdId, membership::directory::is_directory, restore::Generation};
-use homestate_storage::{ShardChange, Storage};
+use homestate_core::{membership::directory::is_directory, restore::Generation};
+use homestate_storage::Storage;
 
 use crate::{
-    BackupError, BackupId, BackupSummary, ClusterId, LedShard, ReplayOptions, Repository, Result, ShardEntry,
+    BackupError, BackupId, BackupSummary, ClusterId, ReplayOptions, Repository, Result,
     error::{Gaps, ignore_damage},
     layout::*,
+    legacy::list_legacy_summaries,
     repository::encode_object,
 };
 
@@ -192,7 +193,7 @@ impl Repository {
     /// Returns the ids of the complete backups, oldest first.
     pub async fn list_backup_ids(&self) -> Result<Vec<BackupId>> {
         let mut ids = self.list_summary_ids().await?;
-        ids.extend(self.list_legacy_summaries().await?.iter().map(|summary| summary.id));
+        ids.extend(list_legacy_summaries(self).await?.iter().map(|summary| summary.id));
         ids.sort_unstable();
         Ok(ids)
     }
@@ -203,7 +204,7 @@ impl Repository {
         if let Some(found) = self.list_summary_ids().await?.into_iter().rfind(|other| is_selected(*other)) {
             return self.read_object(&locate_summaries().build_name([found])).await;
         }
-        let mut summaries = self.list_legacy_summaries().await?.into_iter();
+        let mut summaries = list_legacy_summaries(self).await?.into_iter();
         summaries.rfind(|summary| is_selected(summary.id)).ok_or(BackupError::NotFound(id))
     }
 
@@ -288,55 +289,5 @@ impl Repository {
     pub(crate) async fn read_newest_manifest(&self, shard: u32) -> Result<Option<Manifest>> {
         let Some(id) = self.list_numbers(&locate_manifests(shard)).await?.pop() else { return Ok(None) };
         ignore_damage(self.read_manifest(shard, id).await)
-    }
-
-    /// Takes a generation of the shard above `known_generation` and every other one, by a conditional write.
-    ///
-    /// The ownership check and the reservation follow the listings. So a claim that is written late is below that of the
-    /// next leader or owner, and does not fence it.
-    pub(crate) async fn claim_generation(
-        &self,
-        target: &impl LedShard,
-        known_generation: Generation,
-        household: Option<HouseholdId>,
-    ) -> Result<Generation> {
-        let (cluster, shard) = (target.get_cluster_id(), target.get_shard());
-        let generation = known_generation.max(self.find_last_generation(shard).await?).0 + 1;
-        self.check_ownership(cluster).await?;
-        target.commit_entry(ShardEntry::Change(ShardChange::ReserveGeneration(Generation(generation)))).await?;
-        let claim = GenerationClaim { cluster, nonce: rand::random(), household };
-        match self.claim_object(&locate_generations(shard).build_name([generation]), encode_object(&claim)).await? {
-            true => Ok(Generation(generation)),
-            false => {
-                Err(BackupError::build_interrupted(shard, format!("another restore took generation {generation}")))
-            }
-        }
-    }
-
-    /// Returns the highest generation of `shard` that is claimed or backed up here.
-    pub(crate) async fn find_last_generation(&self, shard: u32) -> Result<Generation> {
-        let claimed = self.list_numbers(&locate_generations(shard)).await?.pop().map(|[generation]| generation);
-        let backed_up = self.list_numbers(&locate_manifests(shard)).await?.pop().map(|[generation, _]| generation);
-        Ok(Generation(claimed.max(backed_up).unwrap_or(0)))
-    }
-
-    pub(crate) async fn has_own_claim(&self, cluster: ClusterId, shard: u32, generation: Generation) -> Result<bool> {
-        let name = locate_generations(shard).build_name([generation.0]);
-        let claim = ignore_damage(self.read_object::<GenerationClaim>(&name).await)?;
-        Ok(claim.is_some_and(|claim| claim.cluster == cluster && claim.household.is_none()))
-    }
-
-    /// Fails if a restore has replaced the copy of `shard` that has `generation`.
-    pub async fn check_generation(&self, shard: u32, generation: Generation) -> Result<()> {
-        for ([later], object) in self.list_objects(&locate_generations(shard), Some([generation.0])).await? {
-            let is_shard_restore = match ignore_damage(self.read_object::<GenerationClaim>(&object.name).await)? {
-                Some(claim) => claim.household.is_none(),
-                None => self.has_object(&locate_served_generations(shard).build_name([later])).await?,
-            };
-            if is_shard_restore {
-                return Err(BackupError::Fenced { shard, generation: Generation(later) });
-            }
-        }
-        Ok(())
     }
 }

@@ -9,6 +9,7 @@ use crate::{
     Repository, Result, UNKNOWN_TIME_MS,
     error::ignore_damage,
     layout::{Manifest, StreamId, locate_coverage},
+    witness::list_registrations,
 };
 
 /// A list of commit times that starts with a known one has at most this many. Its last then stands for all later ones,
@@ -68,46 +69,52 @@ impl Coverage {
     }
 }
 
-impl Repository {
-    /// Returns the stream of the shard's leader at the time of `manifest`, if that is known, and the Unix times at which
-    /// it was the session's only one. In a copy of the location, no segment was read at those.
-    pub(crate) async fn find_first_stream(
-        &self,
-        shard: u32,
-        manifest: &Manifest,
-    ) -> Result<Option<(StreamId, Range<u64>)>> {
-        let registrations = self.list_registrations(shard, manifest).await?;
-        let streams = match manifest.stream_offsets.is_empty() {
-            true => Vec::from_iter(registrations.keys().map(|(stream, _)| *stream)),
-            false => Vec::from_iter(manifest.stream_offsets.keys().copied()),
-        };
-        if let [stream] = streams[..] {
-            return Ok(Some((stream, 0..UNKNOWN_TIME_MS)));
-        }
-        let mut starts = Vec::new();
-        for ((stream, _), name) in registrations.into_iter().filter(|_| manifest.stream_offsets.is_empty()) {
-            let Some(metadata) = self.read_metadata(&name).await? else { return Ok(None) };
-            starts.push((metadata.last_modified.timestamp_millis() as u64, stream));
-        }
-        starts.sort_unstable();
-        Ok(starts.first_chunk().map(|&[(start_ms, stream), (end_ms, _)]| (stream, start_ms..end_ms)))
+/// Returns the stream of the shard's leader at the time of `manifest`, if that is known, and the Unix times at which
+/// it was the session's only one. In a copy of the location, no segment was read at those.
+pub(crate) async fn find_first_stream(
+    repository: &Repository,
+    shard: u32,
+    manifest: &Manifest,
+) -> Result<Option<(StreamId, Range<u64>)>> {
+    let registrations = list_registrations(repository, shard, manifest).await?;
+    let streams = match manifest.stream_offsets.is_empty() {
+        true => Vec::from_iter(registrations.keys().map(|(stream, _)| *stream)),
+        false => Vec::from_iter(manifest.stream_offsets.keys().copied()),
+    };
+    if let [stream] = streams[..] {
+        return Ok(Some((stream, 0..UNKNOWN_TIME_MS)));
     }
+    let mut starts = Vec::new();
+    for ((stream, _), name) in registrations.into_iter().filter(|_| manifest.stream_offsets.is_empty()) {
+        let Some(metadata) = repository.read_metadata(&name).await? else { return Ok(None) };
+        starts.push((metadata.last_modified.timestamp_millis() as u64, stream));
+    }
+    starts.sort_unstable();
+    Ok(starts.first_chunk().map(|&[(start_ms, stream), (end_ms, _)]| (stream, start_ms..end_ms)))
+}
 
-    /// Records that archive `archive_id`, which has been stopped, has `shards` through Unix time `until_ms`.
-    pub async fn write_coverage(&self, archive_id: u64, shards: Vec<u32>, until_ms: u64) -> Result<()> {
-        self.write_object(locate_coverage().build_name([archive_id, until_ms, rand::random()]), &shards).await.map(drop)
-    }
+/// Records that archive `archive_id`, which has been stopped, has `shards` through Unix time `until_ms`.
+pub async fn write_coverage(repository: &Repository, archive_id: u64, shards: Vec<u32>, until_ms: u64) -> Result<()> {
+    repository
+        .write_object(locate_coverage().build_name([archive_id, until_ms, rand::random()]), &shards)
+        .await
+        .map(drop)
+}
 
-    pub(crate) async fn has_coverage(&self, shard: u32, session: Option<ArchiveSession>, time_ms: u64) -> Result<bool> {
-        for ([archive_id, until_ms, _], object) in self.list_objects(&locate_coverage(), None).await? {
-            if session.is_some_and(|session| session.archive_id == archive_id)
-                && until_ms >= time_ms
-                && let Some(shards) = ignore_damage(self.read_object::<Vec<u32>>(&object.name).await)?
-                && shards.contains(&shard)
-            {
-                return Ok(true);
-            }
+pub(crate) async fn has_coverage(
+    repository: &Repository,
+    shard: u32,
+    session: Option<ArchiveSession>,
+    time_ms: u64,
+) -> Result<bool> {
+    for ([archive_id, until_ms, _], object) in repository.list_objects(&locate_coverage(), None).await? {
+        if session.is_some_and(|session| session.archive_id == archive_id)
+            && until_ms >= time_ms
+            && let Some(shards) = ignore_damage(repository.read_object::<Vec<u32>>(&object.name).await)?
+            && shards.contains(&shard)
+        {
+            return Ok(true);
         }
-        Ok(false)
     }
+    Ok(false)
 }

@@ -13,10 +13,13 @@ use homestate_storage::{ArchiveSession, RestoreStep, Storage};
 
 use crate::{
     BackupError, ExportedItems, ReplayOptions, Repository, Result, UNKNOWN_TIME_MS,
+    coverage::has_coverage,
     error::{Gaps, ignore_damage},
     history::{Base, build_session_key},
     image::HouseholdImage,
     layout::{Manifest, build_read_times_name, locate_manifests},
+    replay::replay_household,
+    replay::replay_shard,
     replay::{ReplayScope, ReplayedHousehold},
 };
 
@@ -51,207 +54,213 @@ enum Reports {
     Complete { last_position: Position, is_compacted: bool },
 }
 
-impl Repository {
-    /// Returns the user items, in key order, as they were at Unix time `time_ms`, or fails if the location cannot show
-    /// that. `open_location` opens a location to which the archive has moved.
-    pub async fn export_household<F: Future<Output = Option<Self>>>(
-        &self,
-        household: HouseholdId,
-        time_ms: u64,
-        current_log: CurrentLog,
-        spool_directory: &Path,
-        open_location: impl Fn(String) -> F,
-    ) -> Result<ExportedItems> {
-        let image = match self.replay_exactly(household, time_ms, current_log, spool_directory, open_location).await {
-            Err(
-                error @ (BackupError::InexactTime { .. }
-                | BackupError::TooEarly { .. }
-                | BackupError::UnknownHousehold(_)),
-            ) => self.find_image_read_at(household, time_ms).await?.ok_or(error)?,
-            result => result?,
-        };
-        ExportedItems::read_image(self, household, &image, spool_directory).await
-    }
+/// Returns the user items, in key order, as they were at Unix time `time_ms`, or fails if the location cannot show
+/// that. `open_location` opens a location to which the archive has moved.
+pub async fn export_household<F: Future<Output = Option<Repository>>>(
+    repository: &Repository,
+    household: HouseholdId,
+    time_ms: u64,
+    current_log: CurrentLog,
+    spool_directory: &Path,
+    open_location: impl Fn(String) -> F,
+) -> Result<ExportedItems> {
+    let image = match replay_exactly(repository, household, time_ms, current_log, spool_directory, open_location).await
+    {
+        Err(
+            error @ (BackupError::InexactTime { .. } | BackupError::TooEarly { .. } | BackupError::UnknownHousehold(_)),
+        ) => find_image_read_at(repository, household, time_ms).await?.ok_or(error)?,
+        result => result?,
+    };
+    ExportedItems::read_image(repository, household, &image, spool_directory).await
+}
 
-    /// Returns the Unix time at which `household` was as `manifest` has it.
-    pub(crate) async fn read_exact_time_ms(&self, household: HouseholdId, manifest: &Manifest) -> Result<u64> {
-        let name = build_read_times_name(household.shard, manifest);
-        let read_times: Vec<(HouseholdId, u64)> =
-            if self.has_object(&name).await? { self.read_object(&name).await? } else { Vec::new() };
-        Ok(read_times
-            .into_iter()
-            .find(|(id, _)| *id == household)
-            .map_or(manifest.finished_at_ms, |(_, time_ms)| time_ms))
-    }
+/// Returns the Unix time at which `household` was as `manifest` has it.
+pub(crate) async fn read_exact_time_ms(
+    repository: &Repository,
+    household: HouseholdId,
+    manifest: &Manifest,
+) -> Result<u64> {
+    let name = build_read_times_name(household.shard, manifest);
+    let read_times: Vec<(HouseholdId, u64)> =
+        if repository.has_object(&name).await? { repository.read_object(&name).await? } else { Vec::new() };
+    Ok(read_times.into_iter().find(|(id, _)| *id == household).map_or(manifest.finished_at_ms, |(_, time_ms)| time_ms))
+}
 
-    /// Returns `household` from the backup that was running at `time_ms`, if that read it at exactly that time.
-    async fn find_image_read_at(&self, household: HouseholdId, time_ms: u64) -> Result<Option<HouseholdImage>> {
-        let ids = self.list_numbers(&locate_manifests(household.shard)).await?;
-        let Some(id) = ids.into_iter().rfind(|[_, sequence]| *sequence <= time_ms) else { return Ok(None) };
-        let Some(manifest) = ignore_damage(self.read_manifest(household.shard, id).await)? else { return Ok(None) };
-        let is_exact = self.read_exact_time_ms(household, &manifest).await? == time_ms;
-        Ok(manifest.households.into_iter().find(|backup| is_exact && backup.id == household).map(Into::into))
-    }
+/// Returns `household` from the backup that was running at `time_ms`, if that read it at exactly that time.
+async fn find_image_read_at(
+    repository: &Repository,
+    household: HouseholdId,
+    time_ms: u64,
+) -> Result<Option<HouseholdImage>> {
+    let ids = repository.list_numbers(&locate_manifests(household.shard)).await?;
+    let Some(id) = ids.into_iter().rfind(|[_, sequence]| *sequence <= time_ms) else { return Ok(None) };
+    let Some(manifest) = ignore_damage(repository.read_manifest(household.shard, id).await)? else { return Ok(None) };
+    let is_exact = read_exact_time_ms(repository, household, &manifest).await? == time_ms;
+    Ok(manifest.households.into_iter().find(|backup| is_exact && backup.id == household).map(Into::into))
+}
 
-    async fn replay_exactly<F: Future<Output = Option<Self>>>(
-        &self,
-        household: HouseholdId,
-        time_ms: u64,
-        current_log: CurrentLog,
-        spool_directory: &Path,
-        open_location: impl Fn(String) -> F,
-    ) -> Result<HouseholdImage> {
-        let ReplayedHousehold { image, coverage, session, is_session_open, next_manifest, base_time_ms, .. } =
-            self.replay_household(household, ReplayOptions::default(), Some(time_ms), spool_directory).await?;
-        let is_dated = |manifest: &Manifest| manifest.finished_at_ms != UNKNOWN_TIME_MS;
-        let is_unchanged = match next_manifest.as_ref().filter(|next| is_dated(next)) {
-            Some(next) => next.households.iter().any(|backup| backup.id == household && backup.head == image.head),
-            None => matches!(current_log, CurrentLog::Head(head) if head <= image.head.position),
-        };
-        let is_exact = match (coverage.is_head_exact(image.head.position, time_ms), next_manifest) {
-            _ if is_unchanged || time_ms == base_time_ms => true,
-            (Some(is_exact), _) => is_exact,
-            _ if !is_session_open => self.has_coverage(household.shard, session, time_ms).await?,
-            (None, None) => {
-                current_log == CurrentLog::Absent || current_log == CurrentLog::Deleted && coverage.is_deleted
-            }
-            (None, Some(next)) if !is_dated(&next) => false,
-            (None, Some(next)) if coverage.is_deleted => next.deleted_households.contains(&household),
-            (None, Some(next)) => {
-                session.is_some_and(|session| session.generation < next.generation)
-                    && self
-                        .is_restored_unchanged(household, image.head.position, next, spool_directory, open_location)
-                        .await?
-            }
-        };
-        is_exact.then_some(image).ok_or(BackupError::InexactTime { household, time_ms, base_time_ms })
-    }
+async fn replay_exactly<F: Future<Output = Option<Repository>>>(
+    repository: &Repository,
+    household: HouseholdId,
+    time_ms: u64,
+    current_log: CurrentLog,
+    spool_directory: &Path,
+    open_location: impl Fn(String) -> F,
+) -> Result<HouseholdImage> {
+    let ReplayedHousehold { image, coverage, session, is_session_open, next_manifest, base_time_ms, .. } =
+        replay_household(repository, household, ReplayOptions::default(), Some(time_ms), spool_directory).await?;
+    let is_dated = |manifest: &Manifest| manifest.finished_at_ms != UNKNOWN_TIME_MS;
+    let is_unchanged = match next_manifest.as_ref().filter(|next| is_dated(next)) {
+        Some(next) => next.households.iter().any(|backup| backup.id == household && backup.head == image.head),
+        None => matches!(current_log, CurrentLog::Head(head) if head <= image.head.position),
+    };
+    let is_exact = match (coverage.is_head_exact(image.head.position, time_ms), next_manifest) {
+        _ if is_unchanged || time_ms == base_time_ms => true,
+        (Some(is_exact), _) => is_exact,
+        _ if !is_session_open => has_coverage(repository, household.shard, session, time_ms).await?,
+        (None, None) => current_log == CurrentLog::Absent || current_log == CurrentLog::Deleted && coverage.is_deleted,
+        (None, Some(next)) if !is_dated(&next) => false,
+        (None, Some(next)) if coverage.is_deleted => next.deleted_households.contains(&household),
+        (None, Some(next)) => {
+            session.is_some_and(|session| session.generation < next.generation)
+                && is_restored_unchanged(
+                    repository,
+                    household,
+                    image.head.position,
+                    next,
+                    spool_directory,
+                    open_location,
+                )
+                .await?
+        }
+    };
+    is_exact.then_some(image).ok_or(BackupError::InexactTime { household, time_ms, base_time_ms })
+}
 
-    /// Reports whether the restore that wrote `manifest` found no user's write after `head`, on a replica or in a
-    /// store's report, and has every report.
-    async fn is_restored_unchanged<F: Future<Output = Option<Self>>>(
-        &self,
-        household: HouseholdId,
-        head: Position,
-        mut manifest: Manifest,
-        spool_directory: &Path,
-        open_location: impl Fn(String) -> F,
-    ) -> Result<bool> {
-        let backup = manifest.households.iter().find(|backup| backup.id == household);
-        let Some(restored) = backup.cloned().map(HouseholdImage::from) else { return Ok(false) };
-        let mut restore_item = Item::new(RESTORE_KEY, Vec::new());
-        match self.read_reports(household, head, &restored, &restore_item).await? {
+/// Reports whether the restore that wrote `manifest` found no user's write after `head`, on a replica or in a
+/// store's report, and has every report.
+async fn is_restored_unchanged<F: Future<Output = Option<Repository>>>(
+    repository: &Repository,
+    household: HouseholdId,
+    head: Position,
+    mut manifest: Manifest,
+    spool_directory: &Path,
+    open_location: impl Fn(String) -> F,
+) -> Result<bool> {
+    let backup = manifest.households.iter().find(|backup| backup.id == household);
+    let Some(restored) = backup.cloned().map(HouseholdImage::from) else { return Ok(false) };
+    let mut restore_item = Item::new(RESTORE_KEY, Vec::new());
+    match read_reports(repository, household, head, &restored, &restore_item).await? {
+        Reports::Changed => return Ok(false),
+        Reports::Missing(item) => restore_item = item,
+        Reports::Complete { .. } => {}
+    }
+    let mut repository = repository.clone();
+    loop {
+        let session = manifest.session;
+        let base = Base { manifest, gaps: Gaps::new(false), is_session_open: false };
+        let scope = ReplayScope { household: Some(household), ..ReplayScope::default() };
+        let has_backup = base.manifest.households.iter().any(|backup| backup.id == household);
+        let image = replay_shard(&repository, household.shard, base, scope, None, spool_directory).await?;
+        let Some(image) = image.households.get(&household).filter(|_| has_backup) else { return Ok(false) };
+        match read_reports(&repository, household, head, image, &restore_item).await? {
             Reports::Changed => return Ok(false),
+            Reports::Complete { last_position, is_compacted } => {
+                return Ok(!is_compacted || last_position <= restored.head.position);
+            }
             Reports::Missing(item) => restore_item = item,
-            Reports::Complete { .. } => {}
         }
-        let mut repository = self.clone();
-        loop {
-            let session = manifest.session;
-            let base = Base { manifest, gaps: Gaps::new(false), is_session_open: false };
-            let scope = ReplayScope { household: Some(household), ..ReplayScope::default() };
-            let has_backup = base.manifest.households.iter().any(|backup| backup.id == household);
-            let image = repository.replay_shard(household.shard, base, scope, None, spool_directory).await?;
-            let Some(image) = image.households.get(&household).filter(|_| has_backup) else { return Ok(false) };
-            match repository.read_reports(household, head, image, &restore_item).await? {
-                Reports::Changed => return Ok(false),
-                Reports::Complete { last_position, is_compacted } => {
-                    return Ok(!is_compacted || last_position <= restored.head.position);
-                }
-                Reports::Missing(item) => restore_item = item,
-            }
-            let Some(session) = session else { return Ok(false) };
-            let next = repository.find_next_session(household.shard, session, &open_location).await?;
-            let Some(next) = next else { return Ok(false) };
-            (repository, manifest) = next;
-        }
+        let Some(session) = session else { return Ok(false) };
+        let next = find_next_session(&repository, household.shard, session, &open_location).await?;
+        let Some(next) = next else { return Ok(false) };
+        (repository, manifest) = next;
     }
+}
 
-    /// Returns the location and the first manifest of the session that followed `session`.
-    async fn find_next_session<F: Future<Output = Option<Self>>>(
-        &self,
-        shard: u32,
-        session: ArchiveSession,
-        open_location: impl Fn(String) -> F,
-    ) -> Result<Option<(Self, Manifest)>> {
-        let local = self.find_manifest_after(shard, session).await?;
-        let local_id = local.as_ref().and_then(|manifest| manifest.session).map(|next| next.archive_id);
-        if local_id != Some(session.archive_id)
-            && let Some(location) = self.read_successor(session.archive_id).await?
-            && let Some(successor) = open_location(location).await
-            && let Some(manifest) = successor.find_manifest_after(shard, session).await?
+/// Returns the location and the first manifest of the session that followed `session`.
+async fn find_next_session<F: Future<Output = Option<Repository>>>(
+    repository: &Repository,
+    shard: u32,
+    session: ArchiveSession,
+    open_location: impl Fn(String) -> F,
+) -> Result<Option<(Repository, Manifest)>> {
+    let local = find_manifest_after(repository, shard, session).await?;
+    let local_id = local.as_ref().and_then(|manifest| manifest.session).map(|next| next.archive_id);
+    if local_id != Some(session.archive_id)
+        && let Some(location) = repository.read_successor(session.archive_id).await?
+        && let Some(successor) = open_location(location).await
+        && let Some(manifest) = find_manifest_after(&successor, shard, session).await?
+    {
+        return Ok(Some((successor, manifest)));
+    }
+    Ok(local.map(|manifest| (repository.clone(), manifest)))
+}
+
+async fn find_manifest_after(repository: &Repository, shard: u32, session: ArchiveSession) -> Result<Option<Manifest>> {
+    let ids = repository.list_numbers(&locate_manifests(shard)).await?;
+    for id in ids.into_iter().filter(|[generation, _]| *generation >= session.generation.0) {
+        if let Some(manifest) = ignore_damage(repository.read_manifest(shard, id).await)?
+            && manifest.session.map(build_session_key) > Some(build_session_key(session))
         {
-            return Ok(Some((successor, manifest)));
+            return Ok(Some(manifest));
         }
-        Ok(local.map(|manifest| (self.clone(), manifest)))
     }
+    Ok(None)
+}
 
-    async fn find_manifest_after(&self, shard: u32, session: ArchiveSession) -> Result<Option<Manifest>> {
-        let ids = self.list_numbers(&locate_manifests(shard)).await?;
-        for id in ids.into_iter().filter(|[generation, _]| *generation >= session.generation.0) {
-            if let Some(manifest) = ignore_damage(self.read_manifest(shard, id).await)?
-                && manifest.session.map(build_session_key) > Some(build_session_key(session))
-            {
-                return Ok(Some(manifest));
+/// Reads `image`, in which `head` ends what the archive had before the restore. `earlier_item` is a state of
+/// [`RESTORE_KEY`] that precedes the end of its compacted part, which may lack the states between them.
+async fn read_reports(
+    repository: &Repository,
+    household: HouseholdId,
+    head: Position,
+    image: &HouseholdImage,
+    earlier_item: &Item,
+) -> Result<Reports> {
+    let compacted_end = image.state.as_ref().map_or(0, |(position, _)| *position);
+    let (mut restore_end, mut first_user_write) = (0, Position::MAX);
+    let (mut restore_versions, mut has_lost_report) = (Vec::new(), false);
+    let visit_record = |record: &Record| {
+        let previous_item = Item::new(RESTORE_KEY, restore_versions.clone());
+        record.apply_to_item(RESTORE_KEY, &mut restore_versions, &Default::default())?;
+        Ok(record.visit_writes(|position, entry, value| {
+            // Each report follows its store's upload, and changes this item.
+            if entry.header.key == RESTORE_KEY {
+                restore_end = restore_end.max(position);
+            } else if position > head && !is_system_key(entry.header.key) {
+                first_user_write = first_user_write.min(position);
+            } else if position > head {
+                let item = if position <= compacted_end { earlier_item } else { &previous_item };
+                has_lost_report |= is_unreported_removal(item, entry.header.key, value)?;
             }
+            Ok::<_, Error>(())
+        })?)
+    };
+    visit_records(repository, household, image, visit_record).await?;
+    let item = Item::new(RESTORE_KEY, restore_versions);
+    Ok(match has_missing_report(&item)? {
+        _ if has_lost_report => Reports::Changed,
+        true if first_user_write == Position::MAX => Reports::Missing(item),
+        false if first_user_write > restore_end => {
+            Reports::Complete { last_position: restore_end, is_compacted: restore_end <= compacted_end }
         }
-        Ok(None)
-    }
+        _ => Reports::Changed,
+    })
+}
 
-    /// Reads `image`, in which `head` ends what the archive had before the restore. `earlier_item` is a state of
-    /// [`RESTORE_KEY`] that precedes the end of its compacted part, which may lack the states between them.
-    async fn read_reports(
-        &self,
-        household: HouseholdId,
-        head: Position,
-        image: &HouseholdImage,
-        earlier_item: &Item,
-    ) -> Result<Reports> {
-        let compacted_end = image.state.as_ref().map_or(0, |(position, _)| *position);
-        let (mut restore_end, mut first_user_write) = (0, Position::MAX);
-        let (mut restore_versions, mut has_lost_report) = (Vec::new(), false);
-        let visit_record = |record: &Record| {
-            let previous_item = Item::new(RESTORE_KEY, restore_versions.clone());
-            record.apply_to_item(RESTORE_KEY, &mut restore_versions, &Default::default())?;
-            Ok(record.visit_writes(|position, entry, value| {
-                // Each report follows its store's upload, and changes this item.
-                if entry.header.key == RESTORE_KEY {
-                    restore_end = restore_end.max(position);
-                } else if position > head && !is_system_key(entry.header.key) {
-                    first_user_write = first_user_write.min(position);
-                } else if position > head {
-                    let item = if position <= compacted_end { earlier_item } else { &previous_item };
-                    has_lost_report |= is_unreported_removal(item, entry.header.key, value)?;
-                }
-                Ok::<_, Error>(())
-            })?)
-        };
-        self.visit_records(household, image, visit_record).await?;
-        let item = Item::new(RESTORE_KEY, restore_versions);
-        Ok(match has_missing_report(&item)? {
-            _ if has_lost_report => Reports::Changed,
-            true if first_user_write == Position::MAX => Reports::Missing(item),
-            false if first_user_write > restore_end => {
-                Reports::Complete { last_position: restore_end, is_compacted: restore_end <= compacted_end }
+pub(crate) async fn visit_records(
+    repository: &Repository,
+    household: HouseholdId,
+    image: &HouseholdImage,
+    mut visit_record: impl FnMut(&Record) -> Result<()>,
+) -> Result<()> {
+    let visit_step = |step| {
+        std::future::ready(match step {
+            RestoreStep::Records { records, .. } | RestoreStep::Tail { records, .. } => {
+                records.iter().try_for_each(&mut visit_record)
             }
-            _ => Reports::Changed,
+            _ => Ok(()),
         })
-    }
-
-    pub(crate) async fn visit_records(
-        &self,
-        household: HouseholdId,
-        image: &HouseholdImage,
-        mut visit_record: impl FnMut(&Record) -> Result<()>,
-    ) -> Result<()> {
-        let visit_step = |step| {
-            std::future::ready(match step {
-                RestoreStep::Records { records, .. } | RestoreStep::Tail { records, .. } => {
-                    records.iter().try_for_each(&mut visit_record)
-                }
-                _ => Ok(()),
-            })
-        };
-        image.emit_steps(self, household, visit_step).await
-    }
+    };
+    image.emit_steps(repository, household, visit_step).await
 }

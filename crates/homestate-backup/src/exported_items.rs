@@ -12,6 +12,7 @@ use roaring::RoaringTreemap;
 
 use crate::{
     Repository, Result,
+    export::visit_records,
     image::HouseholdImage,
     repository::run_blocking,
     sorted_versions::{LocatedVersion, Merge, RangeFile, SortedVersions},
@@ -38,7 +39,7 @@ impl ExportedItems {
             let mut entries = record.iter_entries().filter(|(_, entry)| !is_system_key(entry.header.key));
             entries.try_for_each(|(position, entry)| versions.add_write(position, &entry.header, 0..0))
         };
-        repository.visit_records(household, image, add_writes).await?;
+        visit_records(repository, household, image, add_writes).await?;
         let live_positions = run_blocking(|| find_live_positions(versions)).await?;
 
         let (mut versions, mut values) = (SortedVersions::new(spool_directory), RangeFile::new(spool_directory));
@@ -54,7 +55,7 @@ impl ExportedItems {
             })?;
             values.append_bytes(&buffer)
         };
-        repository.visit_records(household, image, add_live_writes).await?;
+        visit_records(repository, household, image, add_live_writes).await?;
         run_blocking(|| Ok(Self { merge: versions.start_merge()?, versions, values })).await
     }
 

@@ -8,7 +8,10 @@ use std::collections::BTreeSet;
 use homestate_core::restore::Generation;
 use homestate_storage::ArchiveSession;
 
-use crate::{BackupError, BackupSummary, ReplayOptions, Repository, Result, error::Gaps, layout::*};
+use crate::{
+    BackupError, BackupSummary, ReplayOptions, Repository, Result, error::Gaps, layout::*,
+    legacy::list_legacy_summaries, legacy::read_legacy_manifest,
+};
 
 /// The generation and then the archive's id, which is 0 for the generation alone. A later session is greater.
 type SessionKey = [u64; 2];
@@ -47,70 +50,68 @@ pub(crate) struct History<'a> {
     gaps: Gaps,
 }
 
-impl Repository {
-    pub(crate) async fn open_history(&self, shard: u32, options: ReplayOptions) -> Result<History<'_>> {
-        // Each trace is written after a manifest, so it is listed before the manifests.
-        let newest_summary = match self.read_summary(None).await {
-            Err(BackupError::NotFound(_) | BackupError::Damaged { .. }) => None,
-            result => Some(result?),
-        };
-        let summary = if options.backup.is_some() { Some(self.read_summary(options.backup).await?) } else { None };
-        let served = self.list_numbers(&locate_served_generations(shard)).await?;
-        let mut expected_sessions: BTreeSet<_> = served.into_iter().map(|[generation]| [generation, 0]).collect();
-        for directory in locate_registrations(shard) {
-            let registrations = self.list_numbers(&directory).await?.into_iter();
-            expected_sessions.extend(registrations.map(|[archive_id, generation, ..]| [generation, archive_id]));
-        }
-        let [named_id, newest_id] = [summary, newest_summary].map(|summary| *summary?.manifests.get(shard as usize)?);
-        let listed_ids = self.list_numbers(&locate_manifests(shard)).await?;
-        let ids: BTreeSet<_> = listed_ids.into_iter().chain(named_id).chain(newest_id).collect();
-        expected_sessions.extend(ids.iter().map(|[generation, _]| [*generation, 0]));
-
-        let mut legacy_summaries = self.list_legacy_summaries().await?;
-        legacy_summaries.retain(|other| shard < other.shard_count && options.backup.is_none_or(|id| other.id <= id));
-        let has_chosen_manifest = options.backup.is_some() && (named_id.is_some() || !legacy_summaries.is_empty());
-        let legacy_sources = legacy_summaries.into_iter().map(|summary| (ManifestSource::Legacy(summary), false));
-        let is_later = |id| options.backup.is_some() && Some(id) > named_id;
-        let sources = ids.into_iter().map(|id| (ManifestSource::Current(id), is_later(id)));
-        Ok(History {
-            repository: self,
-            shard,
-            unread_sources: legacy_sources.chain(sources).collect(),
-            has_chosen_manifest,
-            expected_sessions,
-            stopped_archives: self.list_numbers(&locate_stopped_archives()).await?.concat(),
-            has_later_copy: false,
-            next_manifest: None,
-            gaps: Gaps::new(options.allows_gaps),
-        })
+pub(crate) async fn open_history(repository: &Repository, shard: u32, options: ReplayOptions) -> Result<History<'_>> {
+    // Each trace is written after a manifest, so it is listed before the manifests.
+    let newest_summary = match repository.read_summary(None).await {
+        Err(BackupError::NotFound(_) | BackupError::Damaged { .. }) => None,
+        result => Some(result?),
+    };
+    let summary = if options.backup.is_some() { Some(repository.read_summary(options.backup).await?) } else { None };
+    let served = repository.list_numbers(&locate_served_generations(shard)).await?;
+    let mut expected_sessions: BTreeSet<_> = served.into_iter().map(|[generation]| [generation, 0]).collect();
+    for directory in locate_registrations(shard) {
+        let registrations = repository.list_numbers(&directory).await?.into_iter();
+        expected_sessions.extend(registrations.map(|[archive_id, generation, ..]| [generation, archive_id]));
     }
+    let [named_id, newest_id] = [summary, newest_summary].map(|summary| *summary?.manifests.get(shard as usize)?);
+    let listed_ids = repository.list_numbers(&locate_manifests(shard)).await?;
+    let ids: BTreeSet<_> = listed_ids.into_iter().chain(named_id).chain(newest_id).collect();
+    expected_sessions.extend(ids.iter().map(|[generation, _]| [*generation, 0]));
 
-    /// Returns a manifest of the shard's last session: the newest or, with `options.backup`, the oldest since that
-    /// backup. `known_session` is the last one that a replica has archived in.
-    pub(crate) async fn read_base(
-        &self,
-        shard: u32,
-        options: ReplayOptions,
-        known_session: Option<ArchiveSession>,
-    ) -> Result<Base> {
-        let mut history = self.open_history(shard, options).await?;
-        let Some(mut base) = history.find_base(u64::MAX, |_| true).await? else {
-            history.gaps.tolerate_error(BackupError::MissingShard(shard))?;
-            // The segments alone have the households that were created in the session.
-            let last_key = history.expected_sessions.last().filter(|[_, archive_id]| *archive_id > 0);
-            let session = last_key
-                .map(|&[generation, archive_id]| ArchiveSession { archive_id, generation: Generation(generation) });
-            let manifest = Manifest { session, ..Manifest::default() };
-            return Ok(Base { manifest, gaps: history.gaps, is_session_open: false });
-        };
-        if let Some(known_key) = known_session.map(build_session_key)
-            && base.is_session_open
-            && Some(known_key) > base.manifest.session.map(build_session_key)
-        {
-            base.gaps.tolerate_error(build_lost_session(shard, known_key))?;
-        }
-        Ok(base)
+    let mut legacy_summaries = list_legacy_summaries(repository).await?;
+    legacy_summaries.retain(|other| shard < other.shard_count && options.backup.is_none_or(|id| other.id <= id));
+    let has_chosen_manifest = options.backup.is_some() && (named_id.is_some() || !legacy_summaries.is_empty());
+    let legacy_sources = legacy_summaries.into_iter().map(|summary| (ManifestSource::Legacy(summary), false));
+    let is_later = |id| options.backup.is_some() && Some(id) > named_id;
+    let sources = ids.into_iter().map(|id| (ManifestSource::Current(id), is_later(id)));
+    Ok(History {
+        repository,
+        shard,
+        unread_sources: legacy_sources.chain(sources).collect(),
+        has_chosen_manifest,
+        expected_sessions,
+        stopped_archives: repository.list_numbers(&locate_stopped_archives()).await?.concat(),
+        has_later_copy: false,
+        next_manifest: None,
+        gaps: Gaps::new(options.allows_gaps),
+    })
+}
+
+/// Returns a manifest of the shard's last session: the newest or, with `options.backup`, the oldest since that
+/// backup. `known_session` is the last one that a replica has archived in.
+pub(crate) async fn read_base(
+    repository: &Repository,
+    shard: u32,
+    options: ReplayOptions,
+    known_session: Option<ArchiveSession>,
+) -> Result<Base> {
+    let mut history = open_history(repository, shard, options).await?;
+    let Some(mut base) = history.find_base(u64::MAX, |_| true).await? else {
+        history.gaps.tolerate_error(BackupError::MissingShard(shard))?;
+        // The segments alone have the households that were created in the session.
+        let last_key = history.expected_sessions.last().filter(|[_, archive_id]| *archive_id > 0);
+        let session =
+            last_key.map(|&[generation, archive_id]| ArchiveSession { archive_id, generation: Generation(generation) });
+        let manifest = Manifest { session, ..Manifest::default() };
+        return Ok(Base { manifest, gaps: history.gaps, is_session_open: false });
+    };
+    if let Some(known_key) = known_session.map(build_session_key)
+        && base.is_session_open
+        && Some(known_key) > base.manifest.session.map(build_session_key)
+    {
+        base.gaps.tolerate_error(build_lost_session(shard, known_key))?;
     }
+    Ok(base)
 }
 
 impl History<'_> {
@@ -124,7 +125,7 @@ impl History<'_> {
         let (mut selected, mut later_damage) = (None::<Manifest>, None);
         while let Some((source, is_later)) = self.unread_sources.pop() {
             let result = match &source {
-                ManifestSource::Legacy(summary) => self.repository.read_legacy_manifest(summary, self.shard).await,
+                ManifestSource::Legacy(summary) => read_legacy_manifest(self.repository, summary, self.shard).await,
                 ManifestSource::Current(id) => self.repository.read_manifest(self.shard, *id).await,
             };
             if is_later && matches!(result, Err(BackupError::Damaged { .. })) {

@@ -37,6 +37,7 @@ mod directory;
 mod error;
 mod export;
 mod exported_items;
+mod generations;
 mod history;
 mod image;
 mod layout;
@@ -60,15 +61,27 @@ mod stream;
 mod witness;
 
 pub use self::{
+    backup::back_up_shard,
     collect::{Collector, Flush},
+    coverage::write_coverage,
     directory::FULL_LOCATION_CAUSE,
     error::{BackupError, Result},
     export::CurrentLog,
+    export::export_household,
     exported_items::ExportedItems,
+    generations::check_generation,
     layout::{BackupId, BackupSummary, ClusterId},
+    legacy::sample_legacy_households,
+    prune::list_unrestored_households,
+    prune::prune_backups,
+    prune::prune_verified_backups,
     register::{ArchiveState, LineageId, Register, RegisterRecord, RegisterRefusal, Registrant, RestoreDecision},
+    replay::verify_shard,
     replay::{ReplayOptions, VerifyReport},
     repository::Repository,
+    restore::check_shard_restore,
+    restore::restore_household,
+    restore::restore_shard,
     restore::{RestoreReport, SourceKind, finish_restore, restore_from_replica},
     schedule::FlushSchedule,
     segment::UNKNOWN_TIME_MS,

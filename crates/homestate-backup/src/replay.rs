@@ -21,14 +21,19 @@ use homestate_storage::{ArchiveSession, Storage};
 use crate::{
     BackupError, BackupId, Repository, Result, UNKNOWN_TIME_MS,
     collect::is_household_idle,
+    coverage::find_first_stream,
     coverage::{Coverage, LateIncrement},
     error::Gaps,
+    export::read_exact_time_ms,
     history::Base,
+    history::open_history,
+    history::read_base,
     image::{HouseholdImage, Part},
     layout::{Manifest, StreamId, locate_segments},
     repository::run_blocking,
     segment::{IncrementEnd, Section, Segment, count_bytes},
     spool::{PieceAddress, Source, Spool},
+    witness::find_stream_ranges,
 };
 
 /// Bounds the memory of a replay to this many segments.
@@ -104,7 +109,7 @@ struct Tail {
     /// The Raft indexes of each household's deletions.
     deletions: BTreeMap<HouseholdId, BTreeSet<u64>>,
     coverage: Coverage,
-    /// As [`Repository::find_first_stream`] returns it.
+    /// As [`crate::coverage::find_first_stream`] returns it.
     first_stream: Option<(StreamId, Range<u64>)>,
     /// The increments that were read at an unknown time. One counts if a later section precedes the replay's time.
     undated_increments: Vec<(HouseholdId, Increment)>,
@@ -311,151 +316,146 @@ fn chain_increments(image: &mut HouseholdImage, mut increments: Vec<Increment>) 
     Ok(())
 }
 
-impl Repository {
-    /// Returns the last log that `household` had by Unix time `until_ms`, even if it was then deleted.
-    pub(crate) async fn replay_household(
-        &self,
-        household: HouseholdId,
-        options: ReplayOptions,
-        until_ms: Option<u64>,
-        spool_directory: &Path,
-    ) -> Result<ReplayedHousehold> {
-        let (shard, scope) =
-            (household.shard, ReplayScope { household: Some(household), until_ms, adds_fences: false });
-        let (mut history, mut replayed_session) = (self.open_history(shard, options).await?, None);
-        let (mut gaps, mut has_base) = (Vec::new(), false);
-        // The household may have returned after a manifest that lists it as deleted, and have been deleted again.
-        let is_deleted = |manifest: &Manifest| manifest.deleted_households.contains(&household);
-        let is_sufficient = |manifest: &Manifest| !is_deleted(manifest) && !manifest.has_placeholder(household);
-        let mut has_later_placeholder = false;
-        while let Some(base) = history.find_base(until_ms.unwrap_or(u64::MAX), is_sufficient).await? {
-            let Manifest { session, households, .. } = &base.manifest;
-            let has_unread_segments =
-                session.is_some() && *session != std::mem::replace(&mut replayed_session, *session);
-            has_base = true;
-            if has_unread_segments || households.iter().any(|backup| backup.id == household) {
-                let (session, is_session_open) = (*session, base.is_session_open);
-                let base_time_ms = match until_ms {
-                    Some(_) => self.read_exact_time_ms(household, &base.manifest).await?,
-                    None => base.manifest.finished_at_ms,
-                };
-                let mut image = self.replay_shard(shard, base, scope, None, spool_directory).await?;
-                image.gaps.descriptions.retain(|description| !gaps.contains(description));
-                gaps.append(&mut image.gaps.descriptions);
-                let household_image = image.households.remove(&household);
-                has_later_placeholder |= household_image.as_ref().is_some_and(|image| image.is_placeholder);
-                if let Some(household_image) = household_image.filter(|image| !image.is_placeholder) {
-                    let (image, coverage, next_manifest) = (household_image, image.coverage, history.next_manifest);
-                    return Ok(ReplayedHousehold {
-                        has_later_placeholder,
-                        image,
-                        gaps,
-                        coverage,
-                        session,
-                        is_session_open,
-                        base_time_ms,
-                        next_manifest,
-                    });
-                }
+/// Returns the last log that `household` had by Unix time `until_ms`, even if it was then deleted.
+pub(crate) async fn replay_household(
+    repository: &Repository,
+    household: HouseholdId,
+    options: ReplayOptions,
+    until_ms: Option<u64>,
+    spool_directory: &Path,
+) -> Result<ReplayedHousehold> {
+    let (shard, scope) = (household.shard, ReplayScope { household: Some(household), until_ms, adds_fences: false });
+    let (mut history, mut replayed_session) = (open_history(repository, shard, options).await?, None);
+    let (mut gaps, mut has_base) = (Vec::new(), false);
+    // The household may have returned after a manifest that lists it as deleted, and have been deleted again.
+    let is_deleted = |manifest: &Manifest| manifest.deleted_households.contains(&household);
+    let is_sufficient = |manifest: &Manifest| !is_deleted(manifest) && !manifest.has_placeholder(household);
+    let mut has_later_placeholder = false;
+    while let Some(base) = history.find_base(until_ms.unwrap_or(u64::MAX), is_sufficient).await? {
+        let Manifest { session, households, .. } = &base.manifest;
+        let has_unread_segments = session.is_some() && *session != std::mem::replace(&mut replayed_session, *session);
+        has_base = true;
+        if has_unread_segments || households.iter().any(|backup| backup.id == household) {
+            let (session, is_session_open) = (*session, base.is_session_open);
+            let base_time_ms = match until_ms {
+                Some(_) => read_exact_time_ms(repository, household, &base.manifest).await?,
+                None => base.manifest.finished_at_ms,
+            };
+            let mut image = replay_shard(repository, shard, base, scope, None, spool_directory).await?;
+            image.gaps.descriptions.retain(|description| !gaps.contains(description));
+            gaps.append(&mut image.gaps.descriptions);
+            let household_image = image.households.remove(&household);
+            has_later_placeholder |= household_image.as_ref().is_some_and(|image| image.is_placeholder);
+            if let Some(household_image) = household_image.filter(|image| !image.is_placeholder) {
+                let (image, coverage, next_manifest) = (household_image, image.coverage, history.next_manifest);
+                return Ok(ReplayedHousehold {
+                    has_later_placeholder,
+                    image,
+                    gaps,
+                    coverage,
+                    session,
+                    is_session_open,
+                    base_time_ms,
+                    next_manifest,
+                });
             }
         }
-        Err(match until_ms.filter(|_| !has_base) {
-            Some(time_ms) => BackupError::TooEarly { shard, time_ms },
-            None if has_later_placeholder => BackupError::DamagedHousehold(household),
-            None => BackupError::UnknownHousehold(household),
-        })
     }
+    Err(match until_ms.filter(|_| !has_base) {
+        Some(time_ms) => BackupError::TooEarly { shard, time_ms },
+        None if has_later_placeholder => BackupError::DamagedHousehold(household),
+        None => BackupError::UnknownHousehold(household),
+    })
+}
 
-    /// With `replica`, the archive must have every segment that this copy of the shard knows of.
-    pub(crate) async fn replay_shard(
-        &self,
-        shard: u32,
-        Base { manifest: base, mut gaps, is_session_open }: Base,
-        scope: ReplayScope,
-        replica: Option<&Storage>,
-        spool_directory: &Path,
-    ) -> Result<ShardImage> {
-        let known_lengths = replica.map(|storage| base.get_known_lengths(shard, storage)).unwrap_or_default();
-        let found = self.find_stream_ranges(shard, &base, known_lengths, scope.adds_fences).await?;
-        gaps.tolerate_result(found.check_complete(shard, &base))?;
-        let mut tail = Tail::new(scope, Spool::create(spool_directory));
-        // The log of a deleted household may be archived after a manifest that has the deletion.
-        let is_deleted = scope.household.is_some_and(|household| base.deleted_households.contains(&household));
-        let (session, base_index) = (base.session, if is_deleted { 0 } else { base.applied_index });
-        if scope.until_ms.is_some() {
-            tail.first_stream = self.find_first_stream(shard, &base).await?;
-        }
-        for (stream, range) in found.ranges {
-            let reads = futures::stream::iter(range).map(|sequence| async move {
-                (sequence, self.read_object::<Segment>(&locate_segments(stream).build_name([sequence])).await)
-            });
-            let mut segments = reads.buffered(SEGMENT_PREFETCH_COUNT);
-            tail.open_parts.clear();
-            while let Some((sequence, result)) = segments.next().await {
-                let Some(Segment::Sections(sections)) = gaps.tolerate_result(result)? else { continue };
-                let is_idle = scope.household.is_some_and(|household| is_household_idle(&sections, household));
-                let is_own = |section: &Section| section.shard == shard && Some(section.session) == session;
-                for (section_index, section) in sections.into_iter().enumerate().filter(|(_, section)| is_own(section))
-                {
-                    let start = PieceAddress { stream, sequence, section_index, piece_index: 0 };
-                    tail = run_blocking(move || {
-                        tail.add_section(start, section, base_index, is_idle);
-                        Ok(tail)
-                    })
-                    .await?;
-                }
+/// With `replica`, the archive must have every segment that this copy of the shard knows of.
+pub(crate) async fn replay_shard(
+    repository: &Repository,
+    shard: u32,
+    Base { manifest: base, mut gaps, is_session_open }: Base,
+    scope: ReplayScope,
+    replica: Option<&Storage>,
+    spool_directory: &Path,
+) -> Result<ShardImage> {
+    let known_lengths = replica.map(|storage| base.get_known_lengths(shard, storage)).unwrap_or_default();
+    let found = find_stream_ranges(repository, shard, &base, known_lengths, scope.adds_fences).await?;
+    gaps.tolerate_result(found.check_complete(shard, &base))?;
+    let mut tail = Tail::new(scope, Spool::create(spool_directory));
+    // The log of a deleted household may be archived after a manifest that has the deletion.
+    let is_deleted = scope.household.is_some_and(|household| base.deleted_households.contains(&household));
+    let (session, base_index) = (base.session, if is_deleted { 0 } else { base.applied_index });
+    if scope.until_ms.is_some() {
+        tail.first_stream = find_first_stream(repository, shard, &base).await?;
+    }
+    for (stream, range) in found.ranges {
+        let reads = futures::stream::iter(range).map(|sequence| async move {
+            (sequence, repository.read_object::<Segment>(&locate_segments(stream).build_name([sequence])).await)
+        });
+        let mut segments = reads.buffered(SEGMENT_PREFETCH_COUNT);
+        tail.open_parts.clear();
+        while let Some((sequence, result)) = segments.next().await {
+            let Some(Segment::Sections(sections)) = gaps.tolerate_result(result)? else { continue };
+            let is_idle = scope.household.is_some_and(|household| is_household_idle(&sections, household));
+            let is_own = |section: &Section| section.shard == shard && Some(section.session) == session;
+            for (section_index, section) in sections.into_iter().enumerate().filter(|(_, section)| is_own(section)) {
+                let start = PieceAddress { stream, sequence, section_index, piece_index: 0 };
+                tail = run_blocking(move || {
+                    tail.add_section(start, section, base_index, is_idle);
+                    Ok(tail)
+                })
+                .await?;
             }
         }
-        let is_continuous = is_session_open && gaps.descriptions.is_empty();
-        let ids = base.households.iter().map(|backup| backup.id).chain(base.deleted_households.iter().copied());
-        let mut image = ShardImage {
-            generation: base.generation,
-            applied_indexes: ids.map(|id| (id, base_index)).collect(),
-            gaps,
-            coverage: Coverage::default(),
-            households: base.households.into_iter().map(|backup| (backup.id, backup.into())).collect(),
-            deleted_households: base.deleted_households.into_iter().collect(),
-            source: if is_continuous { RestoreSource::ArchiveEnd } else { RestoreSource::Snapshot },
-        };
-        tail.extend_image(&mut image)?;
-        Ok(image)
     }
+    let is_continuous = is_session_open && gaps.descriptions.is_empty();
+    let ids = base.households.iter().map(|backup| backup.id).chain(base.deleted_households.iter().copied());
+    let mut image = ShardImage {
+        generation: base.generation,
+        applied_indexes: ids.map(|id| (id, base_index)).collect(),
+        gaps,
+        coverage: Coverage::default(),
+        households: base.households.into_iter().map(|backup| (backup.id, backup.into())).collect(),
+        deleted_households: base.deleted_households.into_iter().collect(),
+        source: if is_continuous { RestoreSource::ArchiveEnd } else { RestoreSource::Snapshot },
+    };
+    tail.extend_image(&mut image)?;
+    Ok(image)
+}
 
-    /// Reads and checks everything that a restore of `shard` would use. It writes nothing. `replica` is as in a
-    /// replay, so it is `None` for a copy of the archive's location.
-    pub async fn verify_shard(
-        &self,
-        shard: u32,
-        backup: Option<BackupId>,
-        replica: Option<&Storage>,
-        spool_directory: &Path,
-    ) -> Result<VerifyReport> {
-        let mut backup_ids = self.list_summary_ids().await?;
-        for _ in 1..MAX_VERIFICATION_COUNT {
-            let result = self.verify_shard_once(shard, backup, replica, spool_directory).await;
-            // A prune follows a new backup, and deletes the summaries before the objects that this attempt needed.
-            if result.is_ok() || std::mem::replace(&mut backup_ids, self.list_summary_ids().await?) == backup_ids {
-                return result;
-            }
+/// Reads and checks everything that a restore of `shard` would use. It writes nothing. `replica` is as in a
+/// replay, so it is `None` for a copy of the archive's location.
+pub async fn verify_shard(
+    repository: &Repository,
+    shard: u32,
+    backup: Option<BackupId>,
+    replica: Option<&Storage>,
+    spool_directory: &Path,
+) -> Result<VerifyReport> {
+    let mut backup_ids = repository.list_summary_ids().await?;
+    for _ in 1..MAX_VERIFICATION_COUNT {
+        let result = verify_shard_once(repository, shard, backup, replica, spool_directory).await;
+        // A prune follows a new backup, and deletes the summaries before the objects that this attempt needed.
+        if result.is_ok() || std::mem::replace(&mut backup_ids, repository.list_summary_ids().await?) == backup_ids {
+            return result;
         }
-        self.verify_shard_once(shard, backup, replica, spool_directory).await
     }
+    verify_shard_once(repository, shard, backup, replica, spool_directory).await
+}
 
-    async fn verify_shard_once(
-        &self,
-        shard: u32,
-        backup: Option<BackupId>,
-        replica: Option<&Storage>,
-        spool_directory: &Path,
-    ) -> Result<VerifyReport> {
-        let known_session = replica.and_then(|storage| storage.get_established_session(shard));
-        let base = self.read_base(shard, ReplayOptions { backup, allows_gaps: false }, known_session).await?;
-        let image = self.replay_shard(shard, base, ReplayScope::default(), replica, spool_directory).await?;
-        let mut report = VerifyReport { household_count: 0, is_continuous: image.source == RestoreSource::ArchiveEnd };
-        for (household, household_image) in &image.households {
-            household_image.verify_objects(self, *household).await?;
-            report.household_count += u64::from(!is_directory(*household));
-        }
-        Ok(report)
+async fn verify_shard_once(
+    repository: &Repository,
+    shard: u32,
+    backup: Option<BackupId>,
+    replica: Option<&Storage>,
+    spool_directory: &Path,
+) -> Result<VerifyReport> {
+    let known_session = replica.and_then(|storage| storage.get_established_session(shard));
+    let base = read_base(repository, shard, ReplayOptions { backup, allows_gaps: false }, known_session).await?;
+    let image = replay_shard(repository, shard, base, ReplayScope::default(), replica, spool_directory).await?;
+    let mut report = VerifyReport { household_count: 0, is_continuous: image.source == RestoreSource::ArchiveEnd };
+    for (household, household_image) in &image.households {
+        household_image.verify_objects(repository, *household).await?;
+        report.household_count += u64::from(!is_directory(*household));
     }
+    Ok(report)
 }

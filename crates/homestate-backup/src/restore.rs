@@ -21,9 +21,15 @@ use homestate_storage::{HouseholdHandle, RestoreEntry, RestoreStep, ShardChange,
 use crate::{
     BackupError, BackupId, ClusterId, LedShard, ReplayOptions, Repository, Result, ShardEntry,
     error::{Gaps, ignore_damage},
+    generations::claim_generation,
+    generations::find_last_generation,
+    generations::has_own_claim,
     history::Base,
+    history::read_base,
     image::HouseholdImage,
     layout::{Manifest, build_unrestored_name, locate_stopped_archives},
+    replay::replay_household,
+    replay::replay_shard,
     replay::{ReplayScope, ReplayedHousehold, ShardImage},
     repository::run_blocking,
     segment::IncrementReader,
@@ -61,276 +67,279 @@ impl RestoreReport {
     }
 }
 
-impl Repository {
-    /// Restores the shard, unless it is serving and its newest backup in the archive is this cluster's own. If the shard
-    /// is then not in [`ShardPhase::Serving`], the caller backs it up and calls [`finish_restore`].
-    pub async fn restore_shard(
-        &self,
-        target: &impl LedShard,
-        kind: SourceKind,
-        options: ReplayOptions,
-    ) -> Result<RestoreReport> {
-        let (shard, storage, cluster) = (target.get_shard(), target.get_storage(), target.get_cluster_id());
-        target.confirm_leadership().await?;
-        let (status, is_archive) = (storage.get_shard_status(shard), kind == SourceKind::Archive);
-        if is_archive {
-            self.check_mounted().await?;
-        }
-        if is_archive && status.phase == ShardPhase::Serving && self.has_own_manifest(target).await? {
-            let households = storage.list_households(shard).into_iter().filter(|id| !is_directory(*id));
-            return Ok(RestoreReport { existing_count: households.count() as u64, ..RestoreReport::default() });
-        }
-        let is_rolled_back =
-            matches!(status.phase, ShardPhase::RolledBack | ShardPhase::Restoring { is_rolled_back: true });
-        let replica_index = storage.get_applied_index(shard);
-        if status.phase == ShardPhase::RolledBack {
-            // No generation is claimed at a location that lacks the shard, because the operator will name another.
-            self.read_restore_base(target, kind, options, is_rolled_back).await?;
-        }
-        let generation = match status.phase {
-            // An attempt at another location has not fenced the cluster that archives here.
-            ShardPhase::Restoring { .. }
-                if is_archive && self.has_own_claim(cluster, shard, status.generation).await? =>
-            {
-                status.generation
-            }
-            _ => self.take_generation(target, kind, find_highest_generation(target).await?, None).await?,
-        };
-        target.commit_entry(ShardEntry::Change(ShardChange::BeginRestore(generation))).await?;
-        let scope = ReplayScope { adds_fences: is_archive, ..ReplayScope::default() };
-        let base = self.read_restore_base(target, kind, options, is_rolled_back).await?;
-        let unrestored = self.read_unrestored_households(shard, &base.manifest).await?;
-        let mut image = self.replay_shard(shard, base, scope, Some(storage), target.get_spool_directory()).await?;
-        if is_rolled_back {
-            merge_deletions(&mut image, storage, shard, replica_index);
-        } else {
-            image.households.retain(|id, _| !storage.is_deleted(*id));
-            image.deleted_households.retain(|id| storage.get_household(*id).is_none());
-        }
-        let mut report = self.apply_image(target, image, generation).await?;
-        // The hidden, empty log keeps a repeated creation from taking the id.
-        for id in BTreeSet::from_iter(unrestored.into_iter().chain(report.skipped_households.drain(..))) {
-            if storage.get_household(id).is_none() && !storage.is_deleted(id) {
-                let entry = RestoreEntry { attempt: rand::random(), step: RestoreStep::Begin };
-                target.commit_entry(ShardEntry::Restore(id, entry)).await?;
-                report.skipped_households.push(id);
-            }
-        }
-        Ok(report)
+/// Restores the shard, unless it is serving and its newest backup in the archive is this cluster's own. If the shard
+/// is then not in [`ShardPhase::Serving`], the caller backs it up and calls [`finish_restore`].
+pub async fn restore_shard(
+    repository: &Repository,
+    target: &impl LedShard,
+    kind: SourceKind,
+    options: ReplayOptions,
+) -> Result<RestoreReport> {
+    let (shard, storage, cluster) = (target.get_shard(), target.get_storage(), target.get_cluster_id());
+    target.confirm_leadership().await?;
+    let (status, is_archive) = (storage.get_shard_status(shard), kind == SourceKind::Archive);
+    if is_archive {
+        repository.check_mounted().await?;
     }
-
-    async fn take_generation(
-        &self,
-        target: &impl LedShard,
-        kind: SourceKind,
-        known_generation: Generation,
-        household: Option<HouseholdId>,
-    ) -> Result<Generation> {
-        if kind == SourceKind::Archive {
-            return self.claim_generation(target, known_generation, household).await;
-        }
-        let generation = Generation(known_generation.max(self.find_last_generation(target.get_shard()).await?).0 + 1);
-        target.commit_entry(ShardEntry::Change(ShardChange::ReserveGeneration(generation))).await.map(|()| generation)
+    if is_archive && status.phase == ShardPhase::Serving && has_own_manifest(repository, target).await? {
+        let households = storage.list_households(shard).into_iter().filter(|id| !is_directory(*id));
+        return Ok(RestoreReport { existing_count: households.count() as u64, ..RestoreReport::default() });
     }
-
-    /// Fails if [`Self::restore_shard`] would find a gap in `shard`, which is serving in `storage`. It writes nothing.
-    pub async fn check_shard_restore(
-        &self,
-        cluster: ClusterId,
-        shard: u32,
-        backup: Option<BackupId>,
-        storage: &Storage,
-        spool_directory: &Path,
-    ) -> Result<()> {
-        let options = ReplayOptions { backup, allows_gaps: false };
-        // The restore leaves an owner's own shard as it is, and its start refuses a former owner.
-        if self.read_newest_manifest(shard).await?.is_some_and(|manifest| manifest.cluster == Some(cluster))
-            || self.is_former_owner(cluster).await?
-            || shard >= self.read_restore_summary(options).await?.0.shard_count
+    let is_rolled_back =
+        matches!(status.phase, ShardPhase::RolledBack | ShardPhase::Restoring { is_rolled_back: true });
+    let replica_index = storage.get_applied_index(shard);
+    if status.phase == ShardPhase::RolledBack {
+        // No generation is claimed at a location that lacks the shard, because the operator will name another.
+        read_restore_base(repository, target, kind, options, is_rolled_back).await?;
+    }
+    let generation = match status.phase {
+        // An attempt at another location has not fenced the cluster that archives here.
+        ShardPhase::Restoring { .. }
+            if is_archive && has_own_claim(repository, cluster, shard, status.generation).await? =>
         {
-            return Ok(());
+            status.generation
         }
-        let base = self.read_base(shard, options, None).await?;
-        let image = self.replay_shard(shard, base, ReplayScope::default(), None, spool_directory).await?;
-        for (id, image) in image.households {
-            let Some(household) = storage.get_household(id) else {
-                if !storage.is_deleted(id) {
-                    image.verify_objects(self, id).await?;
-                }
-                continue;
-            };
-            if !is_directory(id) && is_restored_behind(household, &image).await? {
-                return Err(BackupError::OutdatedHousehold(id));
+        _ => take_generation(repository, target, kind, find_highest_generation(target).await?, None).await?,
+    };
+    target.commit_entry(ShardEntry::Change(ShardChange::BeginRestore(generation))).await?;
+    let scope = ReplayScope { adds_fences: is_archive, ..ReplayScope::default() };
+    let base = read_restore_base(repository, target, kind, options, is_rolled_back).await?;
+    let unrestored = read_unrestored_households(repository, shard, &base.manifest).await?;
+    let mut image = replay_shard(repository, shard, base, scope, Some(storage), target.get_spool_directory()).await?;
+    if is_rolled_back {
+        merge_deletions(&mut image, storage, shard, replica_index);
+    } else {
+        image.households.retain(|id, _| !storage.is_deleted(*id));
+        image.deleted_households.retain(|id| storage.get_household(*id).is_none());
+    }
+    let mut report = apply_image(repository, target, image, generation).await?;
+    // The hidden, empty log keeps a repeated creation from taking the id.
+    for id in BTreeSet::from_iter(unrestored.into_iter().chain(report.skipped_households.drain(..))) {
+        if storage.get_household(id).is_none() && !storage.is_deleted(id) {
+            let entry = RestoreEntry { attempt: rand::random(), step: RestoreStep::Begin };
+            target.commit_entry(ShardEntry::Restore(id, entry)).await?;
+            report.skipped_households.push(id);
+        }
+    }
+    Ok(report)
+}
+
+async fn take_generation(
+    repository: &Repository,
+    target: &impl LedShard,
+    kind: SourceKind,
+    known_generation: Generation,
+    household: Option<HouseholdId>,
+) -> Result<Generation> {
+    if kind == SourceKind::Archive {
+        return claim_generation(repository, target, known_generation, household).await;
+    }
+    let generation =
+        Generation(known_generation.max(find_last_generation(repository, target.get_shard()).await?).0 + 1);
+    target.commit_entry(ShardEntry::Change(ShardChange::ReserveGeneration(generation))).await.map(|()| generation)
+}
+
+/// Fails if [`restore_shard`] would find a gap in `shard`, which is serving in `storage`. It writes nothing.
+pub async fn check_shard_restore(
+    repository: &Repository,
+    cluster: ClusterId,
+    shard: u32,
+    backup: Option<BackupId>,
+    storage: &Storage,
+    spool_directory: &Path,
+) -> Result<()> {
+    let options = ReplayOptions { backup, allows_gaps: false };
+    // The restore leaves an owner's own shard as it is, and its start refuses a former owner.
+    if repository.read_newest_manifest(shard).await?.is_some_and(|manifest| manifest.cluster == Some(cluster))
+        || repository.is_former_owner(cluster).await?
+        || shard >= repository.read_restore_summary(options).await?.0.shard_count
+    {
+        return Ok(());
+    }
+    let base = read_base(repository, shard, options, None).await?;
+    let image = replay_shard(repository, shard, base, ReplayScope::default(), None, spool_directory).await?;
+    for (id, image) in image.households {
+        let Some(household) = storage.get_household(id) else {
+            if !storage.is_deleted(id) {
+                image.verify_objects(repository, id).await?;
             }
+            continue;
+        };
+        if !is_directory(id) && is_restored_behind(household, &image).await? {
+            return Err(BackupError::OutdatedHousehold(id));
         }
-        Ok(())
     }
+    Ok(())
+}
 
-    /// Returns the households that a restore had skipped at the time of `manifest`.
-    pub(crate) async fn read_unrestored_households(&self, shard: u32, manifest: &Manifest) -> Result<Vec<HouseholdId>> {
-        let name = build_unrestored_name(shard, manifest);
-        let households =
-            if self.has_object(&name).await? { ignore_damage(self.read_object(&name).await)? } else { None };
-        Ok(households.unwrap_or_default())
+/// Returns the households that a restore had skipped at the time of `manifest`.
+pub(crate) async fn read_unrestored_households(
+    repository: &Repository,
+    shard: u32,
+    manifest: &Manifest,
+) -> Result<Vec<HouseholdId>> {
+    let name = build_unrestored_name(shard, manifest);
+    let households =
+        if repository.has_object(&name).await? { ignore_damage(repository.read_object(&name).await)? } else { None };
+    Ok(households.unwrap_or_default())
+}
+
+/// As [`read_base`]. It is also a gap if the shard's backup in the archive precedes that archive.
+async fn read_restore_base(
+    repository: &Repository,
+    target: &impl LedShard,
+    kind: SourceKind,
+    options: ReplayOptions,
+    is_rolled_back: bool,
+) -> Result<Base> {
+    let (shard, is_archive) = (target.get_shard(), kind == SourceKind::Archive);
+    let known_session = target.get_storage().get_established_session(shard).filter(|_| is_rolled_back && is_archive);
+    let mut base = read_base(repository, shard, options, known_session).await?;
+    if is_archive && !base.is_session_open && base.manifest.finished_at_ms > 0 {
+        let description = format!("the location's backup of shard {shard} is older than its running archive");
+        base.gaps.tolerate_error(BackupError::OutdatedBackup(description))?;
     }
+    base.is_session_open &= is_archive;
+    Ok(base)
+}
 
-    /// As [`Self::read_base`]. It is also a gap if the shard's backup in the archive precedes that archive.
-    async fn read_restore_base(
-        &self,
-        target: &impl LedShard,
-        kind: SourceKind,
-        options: ReplayOptions,
-        is_rolled_back: bool,
-    ) -> Result<Base> {
-        let (shard, is_archive) = (target.get_shard(), kind == SourceKind::Archive);
-        let known_session =
-            target.get_storage().get_established_session(shard).filter(|_| is_rolled_back && is_archive);
-        let mut base = self.read_base(shard, options, known_session).await?;
-        if is_archive && !base.is_session_open && base.manifest.finished_at_ms > 0 {
-            let description = format!("the location's backup of shard {shard} is older than its running archive");
-            base.gaps.tolerate_error(BackupError::OutdatedBackup(description))?;
-        }
-        base.is_session_open &= is_archive;
-        Ok(base)
+async fn has_own_manifest(repository: &Repository, target: &impl LedShard) -> Result<bool> {
+    let manifest = repository.read_newest_manifest(target.get_shard()).await?;
+    Ok(manifest.is_some_and(|manifest| manifest.cluster == Some(target.get_cluster_id())))
+}
+
+async fn apply_image(
+    repository: &Repository,
+    target: &impl LedShard,
+    image: ShardImage,
+    generation: Generation,
+) -> Result<RestoreReport> {
+    let (shard, storage) = (target.get_shard(), target.get_storage());
+    let ShardImage { mut households, deleted_households, source, mut gaps, .. } = image;
+    let is_rolled_back = storage.get_shard_status(shard).phase == ShardPhase::Restoring { is_rolled_back: true };
+    for households in Vec::from_iter(deleted_households).chunks(MAX_DELETIONS_PER_ENTRY) {
+        target.commit_entry(ShardEntry::Change(ShardChange::DeleteHouseholds(households.to_vec()))).await?;
     }
-
-    async fn has_own_manifest(&self, target: &impl LedShard) -> Result<bool> {
-        let manifest = self.read_newest_manifest(target.get_shard()).await?;
-        Ok(manifest.is_some_and(|manifest| manifest.cluster == Some(target.get_cluster_id())))
-    }
-
-    async fn apply_image(
-        &self,
-        target: &impl LedShard,
-        image: ShardImage,
-        generation: Generation,
-    ) -> Result<RestoreReport> {
-        let (shard, storage) = (target.get_shard(), target.get_storage());
-        let ShardImage { mut households, deleted_households, source, mut gaps, .. } = image;
-        let is_rolled_back = storage.get_shard_status(shard).phase == ShardPhase::Restoring { is_rolled_back: true };
-        for households in Vec::from_iter(deleted_households).chunks(MAX_DELETIONS_PER_ENTRY) {
-            target.commit_entry(ShardEntry::Change(ShardChange::DeleteHouseholds(households.to_vec()))).await?;
-        }
-        let mut report = RestoreReport::default();
-        for id in storage.list_households(shard) {
-            let Some(household) = storage.get_household(id) else { continue };
-            if !is_rolled_back {
-                let Some(image) = households.remove(&id).filter(|_| !is_directory(id)) else { continue };
-                if is_restored_behind(household, &image).await? {
-                    gaps.tolerate_error(BackupError::OutdatedHousehold(id))?;
-                }
-                report.existing_count += 1;
-                continue;
+    let mut report = RestoreReport::default();
+    for id in storage.list_households(shard) {
+        let Some(household) = storage.get_household(id) else { continue };
+        if !is_rolled_back {
+            let Some(image) = households.remove(&id).filter(|_| !is_directory(id)) else { continue };
+            if is_restored_behind(household, &image).await? {
+                gaps.tolerate_error(BackupError::OutdatedHousehold(id))?;
             }
-            let result = match is_replica_current(&household, households.get(&id), source).await {
-                Ok(true) => begin_in_place(target, household, generation, source).await,
-                Ok(false) => continue,
-                Err(error) => Err(error),
-            };
-            // A damaged copy is replaced, as one that is behind is.
-            if !is_replica_damage(&result, storage, id) || !households.contains_key(&id) {
-                households.remove(&id);
-                keep_or_discard_replica(target, id, result.map(|()| source), &mut gaps, &mut report).await?;
-            }
+            report.existing_count += 1;
+            continue;
         }
-        for (id, image) in households {
-            // The first step discards the replica's copy, and a skipped household must leave no records.
-            let replica = storage.get_household(id);
-            let needs_check = replica.is_some() || gaps.is_allowed;
-            if !needs_check || gaps.tolerate_result(image.verify_objects(self, id).await)?.is_some() {
-                self.rebuild_household(target, id, &image, RestoreStep::Replace, (generation, source)).await?;
-                report.count_restored(id, source);
-            } else if let Some(household) = replica {
-                let result = begin_in_place(target, household, generation, RestoreSource::Snapshot).await;
-                keep_or_discard_replica(target, id, result.map(|()| RestoreSource::Snapshot), &mut gaps, &mut report)
-                    .await?;
-            } else if !is_directory(id) {
-                tracing::error!(household = %id, "skipping a household whose backup is damaged");
-                report.skipped_households.push(id);
-            }
+        let result = match is_replica_current(&household, households.get(&id), source).await {
+            Ok(true) => begin_in_place(target, household, generation, source).await,
+            Ok(false) => continue,
+            Err(error) => Err(error),
+        };
+        // A damaged copy is replaced, as one that is behind is.
+        if !is_replica_damage(&result, storage, id) || !households.contains_key(&id) {
+            households.remove(&id);
+            keep_or_discard_replica(target, id, result.map(|()| source), &mut gaps, &mut report).await?;
         }
-        Ok(RestoreReport { gaps: gaps.descriptions, ..report })
     }
+    for (id, image) in households {
+        // The first step discards the replica's copy, and a skipped household must leave no records.
+        let replica = storage.get_household(id);
+        let needs_check = replica.is_some() || gaps.is_allowed;
+        if !needs_check || gaps.tolerate_result(image.verify_objects(repository, id).await)?.is_some() {
+            rebuild_household(repository, target, id, &image, RestoreStep::Replace, (generation, source)).await?;
+            report.count_restored(id, source);
+        } else if let Some(household) = replica {
+            let result = begin_in_place(target, household, generation, RestoreSource::Snapshot).await;
+            keep_or_discard_replica(target, id, result.map(|()| RestoreSource::Snapshot), &mut gaps, &mut report)
+                .await?;
+        } else if !is_directory(id) {
+            tracing::error!(household = %id, "skipping a household whose backup is damaged");
+            report.skipped_households.push(id);
+        }
+    }
+    Ok(RestoreReport { gaps: gaps.descriptions, ..report })
+}
 
-    /// Restores `household`, even if it was deleted, while its shard serves. One that exists is left as it is.
-    pub async fn restore_household(
-        &self,
-        target: &impl LedShard,
-        household: HouseholdId,
-        kind: SourceKind,
-        options: ReplayOptions,
-    ) -> Result<RestoreReport> {
-        let (storage, mut report) = (target.get_storage(), RestoreReport::default());
-        target.confirm_leadership().await?;
-        // The deletion must precede the restored log in the archive.
-        target.wait_until_archived(household, 0).await?;
-        if storage.get_household(household).is_some() {
-            report.existing_count = 1;
-        } else {
-            let replayed = self.replay_household(household, options, None, target.get_spool_directory()).await?;
-            let is_complete = self.has_last_log(target, kind, &replayed).await?;
-            let ReplayedHousehold { image, mut gaps, .. } = replayed;
-            if !is_complete {
-                let description = format!("the location may lack the last changes of household {household}");
-                if !options.allows_gaps {
-                    return Err(BackupError::OutdatedBackup(description));
-                }
-                gaps.push(description);
+/// Restores `household`, even if it was deleted, while its shard serves. One that exists is left as it is.
+pub async fn restore_household(
+    repository: &Repository,
+    target: &impl LedShard,
+    household: HouseholdId,
+    kind: SourceKind,
+    options: ReplayOptions,
+) -> Result<RestoreReport> {
+    let (storage, mut report) = (target.get_storage(), RestoreReport::default());
+    target.confirm_leadership().await?;
+    // The deletion must precede the restored log in the archive.
+    target.wait_until_archived(household, 0).await?;
+    if storage.get_household(household).is_some() {
+        report.existing_count = 1;
+    } else {
+        let replayed = replay_household(repository, household, options, None, target.get_spool_directory()).await?;
+        let is_complete = has_last_log(repository, target, kind, &replayed).await?;
+        let ReplayedHousehold { image, mut gaps, .. } = replayed;
+        if !is_complete {
+            let description = format!("the location may lack the last changes of household {household}");
+            if !options.allows_gaps {
+                return Err(BackupError::OutdatedBackup(description));
             }
-            report.gaps = gaps;
-            let generation = self.take_generation(target, kind, get_generation_bound(target)?, Some(household)).await?;
-            // A damaged log, or one without an archive, lost its last writes with the deletion, so every device is awaited.
-            let restore = (generation, RestoreSource::Snapshot);
-            self.rebuild_household(target, household, &image, RestoreStep::Begin, restore).await?;
-            report.count_restored(household, RestoreSource::Snapshot);
+            gaps.push(description);
         }
-        let head = storage.get_household(household).map_or(0, |household| household.get_head().position);
-        target.wait_until_archived(household, head).await.map(|()| report)
+        report.gaps = gaps;
+        let generation =
+            take_generation(repository, target, kind, get_generation_bound(target)?, Some(household)).await?;
+        // A damaged log, or one without an archive, lost its last writes with the deletion, so every device is awaited.
+        let restore = (generation, RestoreSource::Snapshot);
+        rebuild_household(repository, target, household, &image, RestoreStep::Begin, restore).await?;
+        report.count_restored(household, RestoreSource::Snapshot);
     }
+    let head = storage.get_household(household).map_or(0, |household| household.get_head().position);
+    target.wait_until_archived(household, head).await.map(|()| report)
+}
 
-    /// Reports whether `replayed` is known to reach the household's last deletion.
-    async fn has_last_log(
-        &self,
-        target: &impl LedShard,
-        kind: SourceKind,
-        replayed: &ReplayedHousehold,
-    ) -> Result<bool> {
-        let Some(session) = replayed.session.filter(|_| !replayed.has_later_placeholder) else { return Ok(false) };
-        // A deleted household returns only by a restore, which takes a generation.
-        let highest_generation = target.get_storage().get_shard_status(target.get_shard()).highest_generation;
-        if replayed.coverage.is_deleted && highest_generation <= session.generation {
-            return Ok(true);
-        }
-        let last_stopped_id = self.list_numbers(&locate_stopped_archives()).await?.pop();
-        Ok(kind == SourceKind::Archive && last_stopped_id < Some([session.archive_id]))
+/// Reports whether `replayed` is known to reach the household's last deletion.
+async fn has_last_log(
+    repository: &Repository,
+    target: &impl LedShard,
+    kind: SourceKind,
+    replayed: &ReplayedHousehold,
+) -> Result<bool> {
+    let Some(session) = replayed.session.filter(|_| !replayed.has_later_placeholder) else { return Ok(false) };
+    // A deleted household returns only by a restore, which takes a generation.
+    let highest_generation = target.get_storage().get_shard_status(target.get_shard()).highest_generation;
+    if replayed.coverage.is_deleted && highest_generation <= session.generation {
+        return Ok(true);
     }
+    let last_stopped_id = repository.list_numbers(&locate_stopped_archives()).await?.pop();
+    Ok(kind == SourceKind::Archive && last_stopped_id < Some([session.archive_id]))
+}
 
-    async fn rebuild_household(
-        &self,
-        target: &impl LedShard,
-        id: HouseholdId,
-        image: &HouseholdImage,
-        first_step: RestoreStep,
-        (generation, source): (Generation, RestoreSource),
-    ) -> Result<()> {
-        let (attempt, storage) = (rand::random(), target.get_storage());
-        let commit_step = |step| target.commit_entry(ShardEntry::Restore(id, RestoreEntry { attempt, step }));
-        let compacted = image.compact_tail(self, id).await?;
-        let image = compacted.as_ref().unwrap_or(image);
-        commit_step(first_step).await?;
-        image.emit_steps(self, id, commit_step).await?;
-        let build_conflict = || target.build_interruption("another restore or a change of leader interfered");
-        let household = storage.get_restoring_household(id, attempt).filter(|other| other.get_head() == image.head);
-        let household = household.ok_or_else(build_conflict)?;
-        // The claim of a household that was once restored alone may be at another location.
-        let generation = generation.max(Generation(read_generation(household.clone()).await?.0 + 1));
-        if generation > storage.get_shard_status(id.shard).highest_generation {
-            target.commit_entry(ShardEntry::Change(ShardChange::ReserveGeneration(generation))).await?;
-        }
-        let append = prepare_beginning(target, household, generation, source).await?;
-        commit_step(RestoreStep::Publish { after: image.head.position, append }).await?;
-        storage.get_household(id).map(drop).ok_or_else(build_conflict)
+async fn rebuild_household(
+    repository: &Repository,
+    target: &impl LedShard,
+    id: HouseholdId,
+    image: &HouseholdImage,
+    first_step: RestoreStep,
+    (generation, source): (Generation, RestoreSource),
+) -> Result<()> {
+    let (attempt, storage) = (rand::random(), target.get_storage());
+    let commit_step = |step| target.commit_entry(ShardEntry::Restore(id, RestoreEntry { attempt, step }));
+    let compacted = image.compact_tail(repository, id).await?;
+    let image = compacted.as_ref().unwrap_or(image);
+    commit_step(first_step).await?;
+    image.emit_steps(repository, id, commit_step).await?;
+    let build_conflict = || target.build_interruption("another restore or a change of leader interfered");
+    let household = storage.get_restoring_household(id, attempt).filter(|other| other.get_head() == image.head);
+    let household = household.ok_or_else(build_conflict)?;
+    // The claim of a household that was once restored alone may be at another location.
+    let generation = generation.max(Generation(read_generation(household.clone()).await?.0 + 1));
+    if generation > storage.get_shard_status(id.shard).highest_generation {
+        target.commit_entry(ShardEntry::Change(ShardChange::ReserveGeneration(generation))).await?;
     }
+    let append = prepare_beginning(target, household, generation, source).await?;
+    commit_step(RestoreStep::Publish { after: image.head.position, append }).await?;
+    storage.get_household(id).map(drop).ok_or_else(build_conflict)
 }
 
 /// Restores a shard that was rolled back, in a cluster without an archive. The caller then calls [`finish_restore`].

@@ -14,10 +14,12 @@ use homestate_storage::{ArchiveSession, Storage};
 use crate::{
     BackupError, Flush, Repository, Result,
     catalog::REQUEST_CONCURRENCY,
+    generations::check_generation,
     layout::{StreamId, locate_registrations, locate_segments, locate_stream_lengths},
     length::LengthWriter,
     repository::encode_object,
     segment::Segment,
+    witness::read_stream_length,
 };
 
 type Member = (u32, ArchiveSession);
@@ -85,7 +87,7 @@ impl StreamWriter {
         }
         let repository = &self.repository;
         let checks = futures::stream::iter(candidates).map(|(shard, session)| async move {
-            match repository.check_generation(shard, session.generation).await {
+            match check_generation(repository, shard, session.generation).await {
                 Err(error @ BackupError::Fenced { .. }) => {
                     tracing::error!(%error, "the shard is no longer archived");
                     Ok(((shard, session), false))
@@ -146,7 +148,7 @@ impl StreamWriter {
         async move {
             let Some(registration) = registration else { return Ok(true) };
             Ok(repository.has_object(&registration).await?
-                && repository.read_stream_length(stream).await? >= Some(length)
+                && read_stream_length(&repository, stream).await? >= Some(length)
                 && !writer.lock().await.has_found_rollback)
         }
     }

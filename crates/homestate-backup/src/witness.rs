@@ -50,80 +50,82 @@ impl StreamRanges {
     }
 }
 
-impl Repository {
-    /// Returns the registrations of the session of `manifest`, each with its stream and first sequence.
-    pub(crate) async fn list_registrations(
-        &self,
-        shard: u32,
-        manifest: &Manifest,
-    ) -> Result<BTreeMap<(StreamId, u64), String>> {
-        let mut registrations = BTreeMap::new();
-        let Some(session) = manifest.session else { return Ok(registrations) };
-        for directory in locate_registrations(shard) {
-            for ([archive_id, generation, stream, sequence], object) in self.list_objects(&directory, None).await? {
-                if (archive_id, generation) == (session.archive_id, session.generation.0) {
-                    registrations.entry((stream, sequence)).or_insert(object.name);
-                }
+/// Returns the registrations of the session of `manifest`, each with its stream and first sequence.
+pub(crate) async fn list_registrations(
+    repository: &Repository,
+    shard: u32,
+    manifest: &Manifest,
+) -> Result<BTreeMap<(StreamId, u64), String>> {
+    let mut registrations = BTreeMap::new();
+    let Some(session) = manifest.session else { return Ok(registrations) };
+    for directory in locate_registrations(shard) {
+        for ([archive_id, generation, stream, sequence], object) in repository.list_objects(&directory, None).await? {
+            if (archive_id, generation) == (session.archive_id, session.generation.0) {
+                registrations.entry((stream, sequence)).or_insert(object.name);
             }
         }
-        Ok(registrations)
     }
+    Ok(registrations)
+}
 
-    /// Returns, for each stream of the session, the first segment that `manifest` may not include.
-    pub(crate) async fn find_stream_starts(&self, shard: u32, manifest: &Manifest) -> Result<BTreeMap<StreamId, u64>> {
-        let mut starts = manifest.stream_offsets.clone();
-        for (stream, sequence) in self.list_registrations(shard, manifest).await?.into_keys() {
-            starts.entry(stream).or_insert(sequence);
-        }
-        Ok(starts)
+/// Returns, for each stream of the session, the first segment that `manifest` may not include.
+pub(crate) async fn find_stream_starts(
+    repository: &Repository,
+    shard: u32,
+    manifest: &Manifest,
+) -> Result<BTreeMap<StreamId, u64>> {
+    let mut starts = manifest.stream_offsets.clone();
+    for (stream, sequence) in list_registrations(repository, shard, manifest).await?.into_keys() {
+        starts.entry(stream).or_insert(sequence);
     }
+    Ok(starts)
+}
 
-    /// Returns `None` if the stream has no intact record of its length.
-    pub(crate) async fn read_stream_length(&self, stream: StreamId) -> Result<Option<u64>> {
-        ignore_damage(self.read_object(&locate_stream_lengths().build_name([stream])).await)
+/// Returns `None` if the stream has no intact record of its length.
+pub(crate) async fn read_stream_length(repository: &Repository, stream: StreamId) -> Result<Option<u64>> {
+    ignore_damage(repository.read_object(&locate_stream_lengths().build_name([stream])).await)
+}
+
+/// Returns the segments that follow `manifest`. `known_lengths` are those of the shard's record, as read before the
+/// call. With `adds_fences`, the session can add no more afterwards.
+pub(crate) async fn find_stream_ranges(
+    repository: &Repository,
+    shard: u32,
+    manifest: &Manifest,
+    mut known_lengths: StreamLengths,
+    adds_fences: bool,
+) -> Result<StreamRanges> {
+    let names: Vec<_> = list_registrations(repository, shard, manifest).await?.into_values().collect();
+    let reads = futures::stream::iter(names)
+        .map(|name| async move { ignore_damage(repository.read_object::<StreamLengths>(&name).await) });
+    let copies: Vec<_> = reads.buffer_unordered(REQUEST_CONCURRENCY).try_collect().await?;
+    for (stream, length) in copies.into_iter().flatten().flatten() {
+        known_lengths.entry(stream).and_modify(|known| *known = length.max(*known)).or_insert(length);
     }
-
-    /// Returns the segments that follow `manifest`. `known_lengths` are those of the shard's record, as read before the
-    /// call. With `adds_fences`, the session can add no more afterwards.
-    pub(crate) async fn find_stream_ranges(
-        &self,
-        shard: u32,
-        manifest: &Manifest,
-        mut known_lengths: StreamLengths,
-        adds_fences: bool,
-    ) -> Result<StreamRanges> {
-        let names: Vec<_> = self.list_registrations(shard, manifest).await?.into_values().collect();
-        let reads = futures::stream::iter(names)
-            .map(|name| async move { ignore_damage(self.read_object::<StreamLengths>(&name).await) });
-        let copies: Vec<_> = reads.buffer_unordered(REQUEST_CONCURRENCY).try_collect().await?;
-        for (stream, length) in copies.into_iter().flatten().flatten() {
-            known_lengths.entry(stream).and_modify(|known| *known = length.max(*known)).or_insert(length);
-        }
-        // This listing follows the reads, so it has every stream that they name.
-        let (mut starts, mut found) = (self.find_stream_starts(shard, manifest).await?, StreamRanges::default());
-        for (&stream, &length) in &known_lengths {
-            starts.entry(stream).or_insert_with(|| {
-                found.unregistered_streams.push(stream);
-                length
-            });
-        }
-        let known_lengths = &known_lengths;
-        let searches = futures::stream::iter(starts).map(|(stream, start)| async move {
-            let (directory, length) = (locate_segments(stream), self.read_stream_length(stream).await?);
-            let segments = self.list_objects(&directory, start.checked_sub(1).map(|previous| [previous])).await?;
-            let listed_end = segments.last_key_value().map(|([last], _)| last + 1);
-            let mut end =
-                [listed_end, length, known_lengths.get(&stream).copied()].into_iter().flatten().fold(start, u64::max);
-            while adds_fences && !self.create_object(&directory.build_name([end]), encode_fence()).await? {
-                end += 1;
-            }
-            Ok::<_, BackupError>((stream, start..end, length.is_some()))
+    // This listing follows the reads, so it has every stream that they name.
+    let (mut starts, mut found) = (find_stream_starts(repository, shard, manifest).await?, StreamRanges::default());
+    for (&stream, &length) in &known_lengths {
+        starts.entry(stream).or_insert_with(|| {
+            found.unregistered_streams.push(stream);
+            length
         });
-        let results: Vec<_> = searches.buffer_unordered(REQUEST_CONCURRENCY).try_collect().await?;
-        for (stream, range, has_length) in results {
-            found.ranges.insert(stream, range);
-            found.unbounded_streams.extend((!has_length).then_some(stream));
-        }
-        Ok(found)
     }
+    let known_lengths = &known_lengths;
+    let searches = futures::stream::iter(starts).map(|(stream, start)| async move {
+        let (directory, length) = (locate_segments(stream), read_stream_length(repository, stream).await?);
+        let segments = repository.list_objects(&directory, start.checked_sub(1).map(|previous| [previous])).await?;
+        let listed_end = segments.last_key_value().map(|([last], _)| last + 1);
+        let mut end =
+            [listed_end, length, known_lengths.get(&stream).copied()].into_iter().flatten().fold(start, u64::max);
+        while adds_fences && !repository.create_object(&directory.build_name([end]), encode_fence()).await? {
+            end += 1;
+        }
+        Ok::<_, BackupError>((stream, start..end, length.is_some()))
+    });
+    let results: Vec<_> = searches.buffer_unordered(REQUEST_CONCURRENCY).try_collect().await?;
+    for (stream, range, has_length) in results {
+        found.ranges.insert(stream, range);
+        found.unbounded_streams.extend((!has_length).then_some(stream));
+    }
+    Ok(found)
 }

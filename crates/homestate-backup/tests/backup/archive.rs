@@ -154,11 +154,10 @@ async fn a_deleted_household_stays_deleted_until_it_is_named() {
             node.back_up().await;
         }
         assert_eq!(node.verify_backup().await.unwrap().household_count, 0);
-        let report = node
-            .repository
-            .restore_household(&node, HOUSEHOLD, SourceKind::Archive, ReplayOptions::default())
-            .await
-            .unwrap();
+        let report =
+            restore_household(&node.repository, &node, HOUSEHOLD, SourceKind::Archive, ReplayOptions::default())
+                .await
+                .unwrap();
         assert!(report.restored_count == 1 && !node.storage.is_deleted(HOUSEHOLD));
         let mut node = node.check_restored(&original);
         if backs_up_return {

@@ -36,8 +36,8 @@ async fn check_incremental_backups(repository: Repository) {
     node.write_items(0..10, 10);
     assert!(!node.flush_logs(true).await && !node.flush_logs(true).await);
     assert!(matches!(node.try_back_up().await, Err(BackupError::ForeignCluster(_))));
-    assert!(matches!(repository.back_up_shard(&node, 1, None, false).await, Err(BackupError::Fenced { .. })));
-    assert!(matches!(repository.prune_backups(node.cluster, 1, u64::MAX).await, Err(BackupError::ForeignCluster(_))));
+    assert!(matches!(back_up_shard(&repository, &node, 1, None, false).await, Err(BackupError::Fenced { .. })));
+    assert!(matches!(prune_backups(&repository, node.cluster, 1, u64::MAX).await, Err(BackupError::ForeignCluster(_))));
 
     restored.write_items(0..200, 10);
     assert!(restored.back_up().await.1 < 100_000);
@@ -140,7 +140,7 @@ async fn a_prune_deletes_only_what_the_cluster_wrote_in_either_format() {
     foreign_paths.iter().for_each(|path| write_file(path, b"not ours"));
     let (repository, cluster) = (open_directory(&directory), 1);
     assert_eq!(repository.list_backup_ids().await.unwrap(), [1799372737692, 1799372738075]);
-    assert_eq!(repository.sample_legacy_households(9).await.unwrap().len(), 1);
+    assert_eq!(sample_legacy_households(&repository, 9).await.unwrap().len(), 1);
 
     let mut node = Node::with_household(&repository);
     node.cluster = cluster;
@@ -171,7 +171,7 @@ async fn another_cluster_is_refused_even_if_the_owner_record_has_expired() {
     fs::remove_dir_all(directory.path().join("homestate-v2/owners")).unwrap();
     assert!(matches!(other.try_back_up().await, Err(BackupError::ForeignCluster(_))));
     assert!(matches!(
-        other.repository.back_up_shard(&other, 1, None, false).await,
+        back_up_shard(&other.repository, &other, 1, None, false).await,
         Err(BackupError::ForeignCluster(_))
     ));
     node.back_up().await;
@@ -242,7 +242,7 @@ async fn an_interrupted_restore_serves_nothing_and_can_be_repeated() {
         assert_eq!(report.restored_count + report.existing_count, 1);
         let target = target.check_restored(&node.expected);
         let report =
-            target.repository.restore_shard(&target, SourceKind::Archive, ReplayOptions::default()).await.unwrap();
+            restore_shard(&target.repository, &target, SourceKind::Archive, ReplayOptions::default()).await.unwrap();
         assert_eq!(report, RestoreReport { existing_count: 1, ..RestoreReport::default() });
         let late_entry = RestoreEntry { attempt: 1, step: RestoreStep::Begin };
         assert!(!target.storage.apply_restore(target.get_next_index(), HOUSEHOLD, late_entry).unwrap());
@@ -255,7 +255,7 @@ async fn an_incomplete_or_damaged_backup_is_refused() {
     let (repository, node) = (open_directory(&directory), Node::with_household(&open_directory(&directory)));
     repository.acquire_ownership(node.cluster).await.unwrap();
     assert!(repository.complete_backup(node.cluster, 1, SHARD_COUNT, Default::default()).await.is_err());
-    repository.back_up_shard(&node, 1, None, false).await.unwrap();
+    back_up_shard(&repository, &node, 1, None, false).await.unwrap();
     assert!(matches!(repository.read_summary(None).await, Err(BackupError::NotFound(None))));
 
     node.back_up().await;

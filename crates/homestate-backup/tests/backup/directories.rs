@@ -55,7 +55,7 @@ fn an_unmount_at_any_step_of_a_write_leaves_the_mount_point_empty() {
                         1 => writer.write_segment(&mut Flush::default()).await.map(drop),
                         2 => repository.write_cluster_state(cluster, 1, Default::default()).await,
                         3 => repository.complete_backup(cluster, 1, SHARD_COUNT, Default::default()).await.map(drop),
-                        _ => repository.prune_backups(cluster, 1, u64::MAX).await.map(drop),
+                        _ => prune_backups(repository, cluster, 1, u64::MAX).await.map(drop),
                     }
                 };
                 let unmount =

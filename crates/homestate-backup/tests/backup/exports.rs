@@ -22,10 +22,11 @@ impl Node {
 
     pub async fn export_items(&self, time_ms: u64) -> Result<Vec<Item>> {
         let current_log = CurrentLog::from_storage(&self.storage, HOUSEHOLD);
-        self.repository
-            .export_household(HOUSEHOLD, time_ms, current_log, self.get_spool_directory(), |_| async { None })
-            .await?
-            .collect()
+        export_household(&self.repository, HOUSEHOLD, time_ms, current_log, self.get_spool_directory(), |_| async {
+            None
+        })
+        .await?
+        .collect()
     }
 }
 
@@ -88,7 +89,7 @@ async fn an_export_for_a_time_without_an_archive_fails_unless_the_household_is_u
         }
         let time_ms = read_clock_ms();
         assert_eq!(node.export_items(time_ms).await.is_err(), is_changed);
-        node.repository.back_up_shard(&node, time_ms, Some(ARCHIVE_ID + 1), false).await.unwrap();
+        back_up_shard(&node.repository, &node, time_ms, Some(ARCHIVE_ID + 1), false).await.unwrap();
         node.write_items(0..5, 10);
         assert_eq!(node.export_items(time_ms).await.is_err(), is_changed);
     }
@@ -190,10 +191,15 @@ async fn replay_without_disk_space_reads_the_segments_again() {
         node.archive_logs().await;
     }
     let spool_directory = directory.path().join("missing");
-    let items = node
-        .repository
-        .export_household(HOUSEHOLD, read_clock_ms(), CurrentLog::Absent, &spool_directory, |_| async { None })
-        .await;
+    let items = export_household(
+        &node.repository,
+        HOUSEHOLD,
+        read_clock_ms(),
+        CurrentLog::Absent,
+        &spool_directory,
+        |_| async { None },
+    )
+    .await;
     assert_eq!(items.unwrap().collect::<Result<Vec<_>>>().unwrap(), node.list_user_items());
 }
 
@@ -206,7 +212,7 @@ async fn export_of_a_household_that_changed_during_its_backup_is_exact_at_the_na
     *node.late_append.get_mut().unwrap() = Some(build_append(&mut node.expected.clone(), 99, &[vec![late_write]]));
     node.repository.acquire_ownership(node.cluster).await.unwrap();
     let start_ms = read_clock_ms();
-    node.repository.back_up_shard(&node, start_ms, None, false).await.unwrap();
+    back_up_shard(&node.repository, &node, start_ms, None, false).await.unwrap();
     let end_ms = read_clock_ms();
     let Err(BackupError::InexactTime { base_time_ms, .. }) = node.export_items(end_ms).await else {
         panic!("the export lacks a write")

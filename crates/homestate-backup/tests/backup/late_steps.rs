@@ -42,7 +42,7 @@ async fn a_deposed_leader_does_not_fence_the_shard_that_its_successor_restored()
         };
         if !run_with_pause(
             poll_count,
-            repository.restore_shard(&deposed, SourceKind::Archive, ReplayOptions::default()),
+            restore_shard(repository, &deposed, SourceKind::Archive, ReplayOptions::default()),
             takeover,
         )
         .await
@@ -62,7 +62,7 @@ async fn a_restore_does_not_fence_the_cluster_that_has_taken_its_location() {
     let repository = &original.repository;
     repository.take_ownership(replaced.cluster, repository.read_owner().await.unwrap()).await.unwrap();
     let successor = successor.restore(&original.expected).await;
-    let late_result = repository.restore_shard(&replaced, SourceKind::Archive, ReplayOptions::default()).await;
+    let late_result = restore_shard(repository, &replaced, SourceKind::Archive, ReplayOptions::default()).await;
     assert!(matches!(late_result, Err(BackupError::ForeignCluster(_))), "{late_result:?}");
     successor.back_up().await;
 }

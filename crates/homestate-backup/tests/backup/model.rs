@@ -62,10 +62,7 @@ impl Model {
             8 => self.node.replace_stream(),
             9..12 => self.back_up().await,
             12 => {
-                _ = self
-                    .node
-                    .repository
-                    .prune_backups(self.node.cluster, self.random.random_range(1..4), u64::MAX)
+                _ = prune_backups(&self.node.repository, self.node.cluster, self.random.random_range(1..4), u64::MAX)
                     .await
             }
             13 if is_archived && !is_deleted => self.stop_archive().await,
@@ -101,8 +98,8 @@ impl Model {
         let [root, unmounted] = ["homestate-v2", "unmounted"].map(|name| self.directories[0].path().join(name));
         if fs::rename(&root, &unmounted).is_ok() {
             let node = &self.node;
-            node.repository.back_up_shard(node, read_clock_ms(), Some(node.archive_id), false).await.unwrap_err();
-            node.repository.prune_backups(node.cluster, 1, u64::MAX).await.unwrap_err();
+            back_up_shard(&node.repository, node, read_clock_ms(), Some(node.archive_id), false).await.unwrap_err();
+            prune_backups(&node.repository, node.cluster, 1, u64::MAX).await.unwrap_err();
             fs::rename(unmounted, root).unwrap();
         }
     }
@@ -119,7 +116,7 @@ impl Model {
     async fn restore_household(&mut self) {
         let options = self.choose_options().await;
         let is_exportable = self.node.export_items(read_clock_ms()).await.is_ok();
-        match self.node.repository.restore_household(&self.node, HOUSEHOLD, SourceKind::Archive, options).await {
+        match restore_household(&self.node.repository, &self.node, HOUSEHOLD, SourceKind::Archive, options).await {
             // A prune has deleted its last backup.
             Err(BackupError::UnknownHousehold(_)) => assert!(!is_exportable),
             result => {
@@ -179,7 +176,7 @@ impl Model {
         }
         let mut target = Node::new(&open_directory(&copy));
         target.archive_id = read_clock_ms();
-        let verification = target.repository.verify_shard(SHARD, options.backup, None, copy.path()).await;
+        let verification = verify_shard(&target.repository, SHARD, options.backup, None, copy.path()).await;
         // Only a continuous archive has an active record.
         let is_passive = verification.as_ref().is_ok_and(|report| !report.is_continuous);
         let kind = if is_passive { SourceKind::Passive } else { SourceKind::Archive };

@@ -260,7 +260,7 @@ impl Node {
     pub async fn try_back_up(&self) -> Result<(BackupId, u64)> {
         self.repository.acquire_ownership(self.cluster).await?;
         let id = self.repository.allocate_backup_id(read_clock_ms()).await?;
-        let uploaded_bytes = self.repository.back_up_shard(self, id, Some(self.archive_id), false).await?;
+        let uploaded_bytes = back_up_shard(&self.repository, self, id, Some(self.archive_id), false).await?;
         let summary = self.repository.complete_backup(self.cluster, id, SHARD_COUNT, Bytes::new()).await?;
         assert_eq!(summary.missed_shards, Vec::from_iter(0..SHARD));
         assert_eq!(summary.household_count, self.storage.list_households(SHARD).len() as u64);
@@ -272,15 +272,15 @@ impl Node {
     }
 
     pub async fn prune_backups(&self, keep_count: usize) -> u64 {
-        self.repository.prune_backups(self.cluster, keep_count, BackupId::MAX).await.unwrap()
+        prune_backups(&self.repository, self.cluster, keep_count, BackupId::MAX).await.unwrap()
     }
 
     pub async fn verify_backup(&self) -> Result<VerifyReport> {
-        self.repository.verify_shard(SHARD, None, None, self.directory.path()).await
+        verify_shard(&self.repository, SHARD, None, None, self.directory.path()).await
     }
 
     pub async fn verify_against_replica(&self) -> Result<VerifyReport> {
-        self.repository.verify_shard(SHARD, None, Some(&self.storage), self.directory.path()).await
+        verify_shard(&self.repository, SHARD, None, Some(&self.storage), self.directory.path()).await
     }
 
     pub async fn try_restore(&self, options: ReplayOptions) -> Result<RestoreReport> {
@@ -289,8 +289,8 @@ impl Node {
 
     pub async fn try_restore_as(&self, kind: SourceKind, options: ReplayOptions) -> Result<RestoreReport> {
         self.repository.take_ownership(self.cluster, self.repository.read_owner().await?).await?;
-        let report = self.repository.restore_shard(self, kind, options).await?;
-        self.repository.back_up_shard(self, 0, Some(self.archive_id), false).await?;
+        let report = restore_shard(&self.repository, self, kind, options).await?;
+        back_up_shard(&self.repository, self, 0, Some(self.archive_id), false).await?;
         finish_restore(self).await.map(|()| report)
     }
 

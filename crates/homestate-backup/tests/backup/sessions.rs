@@ -38,8 +38,7 @@ impl Node {
 
     pub async fn restore_household(self, options: ReplayOptions) -> Self {
         assert_eq!(
-            self.repository
-                .restore_household(&self, HOUSEHOLD, SourceKind::Archive, options)
+            restore_household(&self.repository, &self, HOUSEHOLD, SourceKind::Archive, options)
                 .await
                 .unwrap()
                 .restored_count,
@@ -90,7 +89,7 @@ async fn nothing_counts_as_archived_before_the_first_manifest() {
 async fn a_shard_without_a_manifest_fails_the_verification() {
     let directory = TempDir::new().unwrap();
     let node = start_archive(&directory).await;
-    let error = node.repository.verify_shard(0, None, None, directory.path()).await.unwrap_err();
+    let error = verify_shard(&node.repository, 0, None, None, directory.path()).await.unwrap_err();
     assert!(error.to_string().contains("no backup of shard 0"), "{error}");
 }
 
@@ -185,7 +184,7 @@ async fn a_restore_exceeds_a_household_generation_that_the_location_has_no_claim
     let mut node = node.restore_household(ReplayOptions::default()).await;
     node.repository = open_directory(&second);
     node.repository.acquire_ownership(node.cluster).await.unwrap();
-    node.repository.back_up_shard(&node, 1, None, false).await.unwrap();
+    back_up_shard(&node.repository, &node, 1, None, false).await.unwrap();
     node.repository.complete_backup(node.cluster, 1, SHARD_COUNT, Default::default()).await.unwrap();
 
     let target = Node::new(&node.repository);
@@ -249,9 +248,9 @@ async fn a_prune_keeps_the_objects_of_a_kept_manifest_that_it_cannot_read() {
         if has_stat_error {
             std::os::unix::fs::symlink(&path, &path).unwrap();
         }
-        assert_eq!(node.repository.prune_backups(node.cluster, 2, u64::MAX).await.is_err(), has_stat_error);
+        assert_eq!(prune_backups(&node.repository, node.cluster, 2, u64::MAX).await.is_err(), has_stat_error);
         fs::rename(hidden_path, path).unwrap();
-        node.repository.verify_shard(SHARD, Some(backup), None, directory.path()).await.unwrap();
+        verify_shard(&node.repository, SHARD, Some(backup), None, directory.path()).await.unwrap();
     }
 }
 
@@ -262,7 +261,7 @@ async fn no_write_of_a_running_archive_initializes_an_empty_mount_point() {
     fs::remove_dir_all(directory.path().join("homestate-v2")).unwrap();
     node.stream.lock().await.0.record_length().await.unwrap_err();
     node.repository.complete_backup(node.cluster, 1, SHARD_COUNT, Default::default()).await.unwrap_err();
-    node.repository.prune_backups(node.cluster, 1, u64::MAX).await.unwrap_err();
+    prune_backups(&node.repository, node.cluster, 1, u64::MAX).await.unwrap_err();
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
 }
 
@@ -286,7 +285,7 @@ async fn a_restore_from_a_second_location_follows_the_generations_of_the_first()
     let [first, second] = [(); 2].map(|()| TempDir::new().unwrap());
     let (mut node, copy) = (start_archive(&first).await, open_directory(&second));
     copy.acquire_ownership(node.cluster).await.unwrap();
-    copy.back_up_shard(&node, 1, None, false).await.unwrap();
+    back_up_shard(&copy, &node, 1, None, false).await.unwrap();
     for _ in 0..2 {
         node = Node::new(&node.repository).restore(&node.expected).await;
     }
@@ -337,6 +336,6 @@ async fn an_older_backup_of_a_stopped_archive_does_not_replace_a_lost_later_mani
     node.write_items(0..5, 10);
     node.back_up().await;
     fs::remove_file(list_shard_files(&directory, "manifests").pop().unwrap()).unwrap();
-    let result = node.repository.verify_shard(SHARD, Some(backup), None, directory.path()).await;
+    let result = verify_shard(&node.repository, SHARD, Some(backup), None, directory.path()).await;
     assert!(matches!(result, Err(BackupError::Damaged { .. })), "{result:?}");
 }

@@ -59,7 +59,7 @@ pub(super) fn check_not_restoring(setting: Option<&ArchiveSetting>) -> NodeResul
 /// Backups of format version 1 name no cluster. They are this one's if it has, or has deleted, at least half of their
 /// households.
 async fn check_legacy_ownership(node: &Arc<Node>, repository: &Repository) -> NodeResult<()> {
-    let households = repository.sample_legacy_households(LEGACY_SAMPLE_COUNT).await?;
+    let households = homestate_backup::sample_legacy_households(repository, LEGACY_SAMPLE_COUNT).await?;
     let probes = futures::stream::iter(households).map(|household| node.is_known_household(household));
     let results: Vec<_> = probes.buffer_unordered(LEGACY_SAMPLE_COUNT).collect().await;
     let count = |is_known: bool| results.iter().filter(|result| **result == Ok(is_known)).count();
@@ -88,7 +88,8 @@ pub async fn back_up_shard(
             }
             None => {}
         }
-        let uploaded_bytes = repository.back_up_shard(&target, plan.backup, plan.archive, plan.full).await?;
+        let uploaded_bytes =
+            homestate_backup::back_up_shard(&repository, &target, plan.backup, plan.archive, plan.full).await?;
         Ok(BackupProgress { uploaded_bytes, ..BackupProgress::default() })
     };
     node.backup_tasks.poll_progress(name, watch_location(watched_location, task)).await
@@ -125,9 +126,9 @@ pub async fn complete_backup(
         complete_archive_start(&node, &repository, &plan).await?;
         if let Some(keep_count) = keep_count {
             // The backups of later commands are not this one's to delete.
-            repository.prune_backups(cluster, keep_count, plan.backup).await?;
+            homestate_backup::prune_backups(&repository, cluster, keep_count, plan.backup).await?;
             // They suspend pruning, which the operator must notice.
-            skipped_households.extend(repository.list_unrestored_households().await?);
+            skipped_households.extend(homestate_backup::list_unrestored_households(&repository).await?);
         }
         Ok(BackupProgress { household_count, missed_shards, skipped_households, ..BackupProgress::default() })
     };
@@ -145,7 +146,13 @@ pub async fn prune_backups(
     let watched_location = Some(body.location.clone());
     let task = async move {
         let (repository, cluster) = (open_repository(&body.location).await?, get_cluster_id(&task_node).await?);
-        repository.prune_verified_backups(cluster, body.keep_count, &task_node.config.data_directory).await?;
+        homestate_backup::prune_verified_backups(
+            &repository,
+            cluster,
+            body.keep_count,
+            &task_node.config.data_directory,
+        )
+        .await?;
         Ok(BackupProgress::default())
     };
     node.backup_tasks.poll_progress(name, watch_location(watched_location, task)).await
@@ -180,7 +187,9 @@ pub async fn verify_shard(
             None => false,
         };
         let replica = is_archive.then_some(&node.storage);
-        let report = repository.verify_shard(body.shard, body.backup, replica, &node.config.data_directory).await?;
+        let report =
+            homestate_backup::verify_shard(&repository, body.shard, body.backup, replica, &node.config.data_directory)
+                .await?;
         let lineage_id =
             body.lineage_id.unwrap_or(if is_archive { cluster.lineage_id } else { get_first_lineage_id(&node) });
         let (register, _) =

@@ -60,9 +60,15 @@ pub async fn export_household(
         }
         let _ = tokio::time::timeout(EXPORT_FLUSH_TIMEOUT, node.wait_until_archived(household, head)).await;
         let open_location = |location: String| async move { open_repository(&location).await.ok() };
-        let mut items = repository
-            .export_household(household, body.time_ms, current_log, &node.config.data_directory, open_location)
-            .await?;
+        let mut items = homestate_backup::export_household(
+            &repository,
+            household,
+            body.time_ms,
+            current_log,
+            &node.config.data_directory,
+            open_location,
+        )
+        .await?;
         let mut later_keys = None;
         if body.with_deletions && head > 0 {
             add_current_keys(node, household, &mut items).await?;

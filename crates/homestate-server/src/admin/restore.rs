@@ -202,9 +202,15 @@ pub async fn check_shard_restore(
             }
             let (repository, cluster) =
                 (open_responsive_repository(&body.location).await?, get_cluster_id(node).await?);
-            repository
-                .check_shard_restore(cluster, shard, body.backup, &node.storage, &node.config.data_directory)
-                .await?;
+            homestate_backup::check_shard_restore(
+                &repository,
+                cluster,
+                shard,
+                body.backup,
+                &node.storage,
+                &node.config.data_directory,
+            )
+            .await?;
         }
         Ok(BackupProgress::default())
     };
@@ -233,7 +239,8 @@ pub async fn restore_shard(
                 node.check_household_id(household).and(node.check_serving(shard))?;
                 let is_archive = is_archive_location(&get_cluster_archive(&node), &repository.read_register().await?);
                 let kind = if is_archive { SourceKind::Archive } else { SourceKind::Passive };
-                let report = repository.restore_household(&target, household, kind, options).await?;
+                let report =
+                    homestate_backup::restore_household(&repository, &target, household, kind, options).await?;
                 record_losses(&node, shard, Some(household), &report).await.map(|()| report)?
             }
             (None, setting) if setting.is_some() || plan.is_passive => {
@@ -243,7 +250,7 @@ pub async fn restore_shard(
                 }
                 let kind = if plan.is_passive { SourceKind::Passive } else { SourceKind::Archive };
                 end_outdated_session(&node, shard).await?;
-                let report = repository.restore_shard(&target, kind, options).await?;
+                let report = homestate_backup::restore_shard(&repository, &target, kind, options).await?;
                 record_losses(&node, shard, None, &report).await?;
                 resume_shard(&node, &target, shard, setting.as_ref()).await.map(|()| report)?
             }
@@ -278,7 +285,8 @@ pub(super) async fn resume_shard(
         return Ok(());
     }
     if let Some(archive) = archive {
-        open_repository(&archive.location).await?.back_up_shard(target, 0, Some(archive.id), false).await?;
+        homestate_backup::back_up_shard(&open_repository(&archive.location).await?, target, 0, Some(archive.id), false)
+            .await?;
     }
     Ok(finish_restore(target).await?)
 }

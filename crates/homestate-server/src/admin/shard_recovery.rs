@@ -218,7 +218,7 @@ async fn recover_households(
         let repository = open_repository(location).await?;
         gaps.extend(check_recovery_location(node, &repository, options.allows_gaps).await?);
         set_backup_required(node, shard, true).await?;
-        repository.restore_shard(target, kind, options).await?
+        homestate_backup::restore_shard(&repository, target, kind, options).await?
     } else {
         if map.records.contains_key(&format_backup_required_key(shard)) {
             let gap = format!("shard {shard} needs a backup, because it had no replica or its restore from one failed");

@@ -115,7 +115,7 @@ async fn renew_requested_leases(
     let record = &confirm_register(node, repository, setting).shared();
     let checks = futures::stream::iter(shards).map(|shard| async move {
         let generation = node.storage.get_shard_status(shard).generation;
-        tokio::try_join!(record.clone(), repository.check_generation(shard, generation).err_into())?;
+        tokio::try_join!(record.clone(), homestate_backup::check_generation(repository, shard, generation).err_into())?;
         // An empty mount point has no later generation either.
         repository.check_mounted().await?;
         if expiry.has_passed() {

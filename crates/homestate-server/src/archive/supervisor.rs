@@ -149,7 +149,9 @@ fn record_coverage(
     tokio::spawn(async move {
         let unconfirmed_shards = list_unconfirmed_shards(&node, terms.clone()).await;
         let shards = terms.into_keys().filter(|shard| !unconfirmed_shards.contains(shard)).collect();
-        NodeResult::Ok(open_repository(&location).await?.write_coverage(id, shards, until_ms).await?)
+        NodeResult::Ok(
+            homestate_backup::write_coverage(&open_repository(&location).await?, id, shards, until_ms).await?,
+        )
     });
 }
 
@@ -207,7 +209,7 @@ async fn start_sessions(node: Arc<Node>, setting: ArchiveSetting, shards: Vec<Sh
                 (open_repository(&setting.location).await?, NodeShard::acquire(&node, shard).await?);
             if needs_first_backup(&node, shard) {
                 confirm_register(&node, &repository, &setting).await?;
-                repository.back_up_shard(&target, 0, Some(setting.id), false).await?;
+                homestate_backup::back_up_shard(&repository, &target, 0, Some(setting.id), false).await?;
             }
             NodeResult::Ok(())
         };

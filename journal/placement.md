@@ -72,3 +72,39 @@ the two disks that shared the most shards: 10, 11 and 11 of 24. In the last two,
 In a cluster of up to eight nodes, a node now gets the one of 32 rank seeds that minimizes the squared overlaps of all pairs. It is
 chosen when the node is first placed, so no other node changes its rank. A removal does not repeat the search, so replacing one of six nodes can
 still leave such a pair, and with four or five nodes one is unavoidable.
+
+## Bytes and load
+
+The lines balance counts. Shards differ in size after `add-shards`, and in load whenever a household is busy.
+
+| Design | Result |
+|---|---|
+| Weigh each slot of a line by its shard's size | Not built. Every measurement would shift intervals, and a line cannot balance two resources |
+| Move single shards from full to empty nodes | Not built. It undoes the balance of counts, which the next change of the lines restores: flapping by design |
+| Swap two shards between two nodes, stored as exceptions to the lines | Kept. It costs the transfer of a second, small shard |
+
+Replicas are swapped only within a zone, so a later constraint on regions needs no change here. Each step lowers the higher of
+two pressures by at least 5% of a share, so steady usage ends the steps: in 500 random layouts with sizes and loads from a
+sixth power, none needed 30 rounds. Load is the lower of two intervals, because a reconnect storm would otherwise move shards
+just after it has passed. Nothing moves below 1 GiB or 200 requests a second for each node.
+
+Wrong guess: that a node without free space fails the capacity check. A shard of 0 bytes passed `size <= 0.8 * free`.
+
+Shard 0 is not balanced, because the metadata group shares its nodes. The check before an automatic repair now has each shard's size, and no
+longer estimates it from a node's mean.
+
+## The shard count
+
+The docs had two rules: 8 shards per node, and 200 households per shard. For 2 million households on 84 nodes they give 672 and
+10,000. The second was never in the code. A rebuild's cost follows households, not shards, and with 4,200 households in a shard it
+takes [14 s](dense-nodes.md). The first is kept, and `add-shards` now defaults to it.
+
+## The request rate of a household
+
+| Question | Choice |
+|---|---|
+| One limit, or one for devices and one for the service? | Two. With one, a looping service would lock out the household's devices |
+| Delay or refuse? | Refuse. A delayed request holds memory, and its client sends more |
+| Status | 429. 503 means that a request may have taken effect. A 429 for a request that a leader change had interrupted becomes 503 |
+| What counts? | Sessions and requests. Uploads and downloads already take permits, and a storm consists of them |
+| The default | 5,000 a second. The busiest household of the fixed workloads sends about 22 |

@@ -8,6 +8,7 @@ use crate::{
     CommandId, Error, METADATA_SHARD, NodeId, Result, SettingsDigest, ShardId,
     map_commands::COMMANDS_RECORD,
     map_records::{ADDED_SHARDS_RECORD, LAYOUT_RECORD},
+    placement::{MOVED_SHARDS_RECORD, ShardMove},
 };
 
 const MAX_SHARD_COUNT: u32 = 1 << 20;
@@ -116,6 +117,10 @@ pub enum ClusterChange {
         disk_id: u64,
         boot_id: u64,
     },
+    /// Moves a shard to these nodes, with its preferred leader first, and keeps it there. An empty list ends that.
+    PinShard(ShardId, Vec<NodeId>),
+    /// Sent by the metadata leader, to balance bytes and load.
+    BalanceShards(Vec<ShardMove>),
 }
 
 impl ClusterMap {
@@ -166,7 +171,9 @@ impl ClusterMap {
     pub(crate) fn update_layout(&mut self, previous: &Self) {
         let get_inputs = |map: &Self| (map.shard_count, map.get_leader_zones());
         if self.nodes != previous.nodes || get_inputs(self) != get_inputs(previous) {
-            let layout = previous.get_layout().adapt(self);
+            let previous_layout = previous.get_line_layout();
+            let layout = previous_layout.adapt(self);
+            self.adapt_moved_shards(&previous_layout, &layout);
             let added_shards = previous.shard_count..self.shard_count;
             self.new_shards.extend(added_shards.map(|shard| (shard, layout.get_targets(shard).to_vec())));
             self.set_layout(&layout);
@@ -231,6 +238,8 @@ impl ClusterMap {
             ClusterChange::RegisterVoter { node, shard_count, disk_id, boot_id } => {
                 self.register_voter(node, shard_count, disk_id, boot_id);
             }
+            ClusterChange::PinShard(shard, ref targets) => return self.pin_shard(shard, targets),
+            ClusterChange::BalanceShards(ref moves) => self.balance_shards(moves),
             ClusterChange::Read => {}
             ClusterChange::InsertRecord { ref key, .. } if self.records.contains_key(key) => {}
             ClusterChange::InsertRecord { ref key, ref value } => {
@@ -244,7 +253,8 @@ impl ClusterMap {
                 self.shard_count = count;
             }
             ClusterChange::SetRecord { ref key, value: Some(ref value) } => {
-                let excluded_keys = [key.as_str(), LAYOUT_RECORD, COMMANDS_RECORD, ADDED_SHARDS_RECORD];
+                let excluded_keys =
+                    [key.as_str(), LAYOUT_RECORD, COMMANDS_RECORD, ADDED_SHARDS_RECORD, MOVED_SHARDS_RECORD];
                 let others = self.records.iter().filter(|(other_key, _)| !excluded_keys.contains(&other_key.as_str()));
                 let total_bytes: usize = others.chain([(key, value)]).map(|(key, value)| key.len() + value.len()).sum();
                 if total_bytes > MAX_RECORD_BYTES {

@@ -33,4 +33,4 @@ pub use repair_policy::RepairDeferral;
 pub use state_machine::{
     CommittedEntry, SnapshotSink, SnapshotSource, StateMachine, StateMachineError, StateMachineHealth,
 };
-pub use status::{ClusterStatus, NodeReport, NodeStatus, ReplicaRole, ReplicaStatus};
+pub use status::{ClusterStatus, NodeReport, NodeStatus, ReplicaRole, ReplicaStatus, ShardStatus};

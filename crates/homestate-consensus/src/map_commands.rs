@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterChange, ClusterMap, Error, NodeId, Result};
+use crate::{ClusterChange, ClusterMap, Error, NodeId, Result, ShardId};
 
 pub(crate) const COMMANDS_RECORD: &str = "last_commands";
 
@@ -27,6 +27,7 @@ enum Subject {
     /// One subject for all nodes, because the quorum check of one revocation depends on the others.
     Revocations,
     LeaderZones,
+    Shard(ShardId),
 }
 
 impl Subject {
@@ -38,6 +39,7 @@ impl Subject {
             ClusterChange::DrainNode(node) => Some(Self::Node(*node)),
             ClusterChange::RevokeNode(_) => Some(Self::Revocations),
             ClusterChange::SetLeaderZones(_) => Some(Self::LeaderZones),
+            ClusterChange::PinShard(shard, _) => Some(Self::Shard(*shard)),
             _ => None,
         }
     }

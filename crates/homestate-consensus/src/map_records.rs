@@ -8,7 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{ClusterMap, NodeId, ShardId, placement::Layout};
+use crate::{
+    ClusterMap, NodeId, ShardId,
+    placement::{Layout, MOVED_SHARDS_RECORD},
+};
 
 pub(crate) const LAYOUT_RECORD: &str = "layout";
 pub(crate) const ADDED_SHARDS_RECORD: &str = "added_shards";
@@ -64,7 +67,7 @@ struct Agreement {
 
 impl ClusterMap {
     /// A map of release 0.1.0 has none until its nodes or shards change, and stands for the layout of a new cluster.
-    pub fn get_layout(&self) -> Layout {
+    pub(crate) fn get_line_layout(&self) -> Layout {
         let stored: Layout = self.read_record(LAYOUT_RECORD);
         if self.records.contains_key(LAYOUT_RECORD) || self.shard_count == 0 { stored } else { stored.adapt(self) }
     }
@@ -74,7 +77,7 @@ impl ClusterMap {
     }
 
     pub(crate) fn has_same_layout(&self, other: &Self) -> bool {
-        self.records.get(LAYOUT_RECORD) == other.records.get(LAYOUT_RECORD)
+        [LAYOUT_RECORD, MOVED_SHARDS_RECORD].iter().all(|key| self.records.get(*key) == other.records.get(*key))
     }
 
     /// The shards that were added to the running cluster, and of which an initial voter may not have created its replica.

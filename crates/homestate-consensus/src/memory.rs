@@ -31,6 +31,8 @@ struct StateMachineContents {
     is_checkpoint_failing: bool,
     /// For the payloads of all shards.
     capacity_bytes: Option<u64>,
+    /// The reported size of each byte of a payload.
+    size_scale: Option<u64>,
     max_transfer_bytes: Option<u64>,
     /// The shard's payloads count against the limit of a transfer.
     is_transfer_space_shared: bool,
@@ -85,6 +87,11 @@ impl MemoryStateMachine {
 
     pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
         self.0.lock().capacity_bytes = capacity_bytes;
+    }
+
+    /// Reports each byte of a payload as `size_scale` bytes, so that a test needs no large shards.
+    pub fn set_size_scale(&self, size_scale: u64) {
+        self.0.lock().size_scale = Some(size_scale);
     }
 
     /// Refuses a snapshot or a repair above `max_transfer_bytes` for lack of space. `None` applies the capacity.
@@ -163,9 +170,12 @@ impl StateMachine for MemoryStateMachine {
         capacity_bytes.map_or(u64::MAX, |capacity_bytes| capacity_bytes.saturating_sub(self.get_stored_bytes()))
     }
 
-    fn get_stored_bytes(&self) -> u64 {
+    fn list_shard_bytes(&self) -> BTreeMap<ShardId, u64> {
         let contents = self.0.lock();
-        contents.shards.values().flat_map(|shard| &shard.payloads).map(|payload| payload.len() as u64).sum()
+        let count_bytes =
+            |shard: &ShardContents| shard.payloads.iter().map(|payload| payload.len() as u64).sum::<u64>();
+        let scale = contents.size_scale.unwrap_or(1);
+        contents.shards.iter().map(|(number, shard)| (*number, scale * count_bytes(shard))).collect()
     }
 
     fn checkpoint(&self) -> Result<(), StateMachineError> {

@@ -24,6 +24,9 @@ pub struct Options {
     /// The time between two shards' returns to one node. Each return restarts all of a shard's
     /// sessions. 0 returns all shards at once.
     pub leader_return_interval_ms: u64,
+    /// The time between two measurements of the shards, after each of which a few may move to balance bytes and load.
+    /// 0 turns that off.
+    pub balance_interval_ms: u64,
     /// The uncommitted bulk bytes that may precede an interactive entry. One larger entry is admitted alone.
     pub max_bulk_bytes: usize,
     /// How long a node that applies thousands of entries a second collects proposals, so that they share WAL syncs
@@ -87,6 +90,7 @@ impl Default for Options {
             repair_delay_ms: 300_000,
             leader_return_delay_ms: 1_000,
             leader_return_interval_ms: 1_000,
+            balance_interval_ms: 300_000,
             max_bulk_bytes: 256 << 10,
             max_batch_delay_us: 3_500,
             max_queued_bytes: 256 << 20,

@@ -12,8 +12,8 @@ use crate::{ClusterMap, METADATA_SHARD, NodeId, NodeReport, NodeState, ReplicaSt
 
 /// A zone outage is repaired after this many repair delays: 6 hours by default, after which no log is kept for it.
 pub(crate) const ZONE_OUTAGE_DELAY_COUNT: u64 = 72;
-/// A rebuild may take this share of a node's usable space. The rest covers growth, and the error of the estimate.
-const MAX_USED_SHARE: f64 = 0.8;
+/// A rebuild may take this share of a node's usable space. The rest covers growth.
+pub(crate) const MAX_USED_SHARE: f64 = 0.8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RepairDeferral {
@@ -50,24 +50,21 @@ pub(crate) fn check_zone(
     }
 }
 
-fn iter_stored_shards(report: &NodeReport) -> impl Iterator<Item = ShardId> + Clone {
+fn iter_stored_shards(report: &NodeReport) -> impl Iterator<Item = ShardId> {
     let has_state = |replica: &&ReplicaStatus| !replica.is_witness && replica.shard != METADATA_SHARD;
     report.replicas.iter().filter(has_state).map(|replica| replica.shard)
 }
 
 /// Fails if a node has no room for the replicas that the layout of `next_map` adds to it, those of earlier repairs
-/// included. A shard's size is estimated as the largest mean size on a node that holds it.
+/// included. A shard's size is that of its largest replica.
 pub(crate) fn check_capacity(
     next_map: &ClusterMap,
     reports: &BTreeMap<NodeId, NodeReport>,
 ) -> Result<(), RepairDeferral> {
     let mut shard_bytes = BTreeMap::<ShardId, u64>::new();
-    for report in reports.values() {
-        let shards = iter_stored_shards(report);
-        let mean_bytes = report.stored_bytes.unwrap_or(0) / shards.clone().count().max(1) as u64;
-        for shard in shards {
-            shard_bytes.entry(shard).and_modify(|bytes| *bytes = mean_bytes.max(*bytes)).or_insert(mean_bytes);
-        }
+    for replica in reports.values().flat_map(|report| &report.replicas).filter(|replica| replica.stored_bytes > 0) {
+        let bytes = shard_bytes.entry(replica.shard).or_default();
+        *bytes = replica.stored_bytes.max(*bytes);
     }
     let (layout, mut added_bytes) = (next_map.get_layout(), BTreeMap::<NodeId, u64>::new());
     for (&shard, bytes) in &shard_bytes {

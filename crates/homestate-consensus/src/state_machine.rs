@@ -1,6 +1,6 @@
 //! The interface to the replicated state.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
@@ -75,14 +75,19 @@ pub trait StateMachine: Send + Sync + 'static {
         u64::MAX
     }
 
-    /// *Non-blocking.* The size of all shards, which sizes the WAL's spare files and an automatic repair.
+    /// *Non-blocking.* The size of all shards, which sizes the WAL's spare files.
     fn get_stored_bytes(&self) -> u64 {
-        0
+        self.list_shard_bytes().values().sum()
+    }
+
+    /// *Non-blocking.* Polled every few ticks. The size of each shard, for placement.
+    fn list_shard_bytes(&self) -> BTreeMap<ShardId, u64> {
+        BTreeMap::new()
     }
 
     /// *Non-blocking.* Called at every tick with the led shards whose voters' disks limit their growth. The proposer
     /// enforces that, because only it knows which entries free space.
-    fn set_shard_allowances(&self, _allowances: std::collections::BTreeMap<ShardId, u64>) {}
+    fn set_shard_allowances(&self, _allowances: BTreeMap<ShardId, u64>) {}
 
     /// Makes everything applied so far durable. Called when the log has grown or the node has become idle.
     fn checkpoint(&self) -> Result<(), StateMachineError>;

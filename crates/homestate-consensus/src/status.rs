@@ -31,6 +31,10 @@ pub struct ReplicaStatus {
     pub applied_index: u64,
     /// The payload bytes in the log that are not yet truncated.
     pub log_bytes: u64,
+    /// The size of the state.
+    pub stored_bytes: u64,
+    /// On the leader: the proposals and read barriers of its term.
+    pub request_count: u64,
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
     /// The voters and learners that store only the log.
@@ -77,8 +81,6 @@ pub struct NodeReport {
     /// The shortest of the recent WAL syncs.
     pub sync_latency_ms: u64,
     pub replicas: Vec<ReplicaStatus>,
-    /// The size of its shards. It is sampled only while a peer has been silent for half the repair delay.
-    pub stored_bytes: Option<u64>,
     pub usable_disk_bytes: u64,
     /// On the metadata leader: the silent nodes that it has not marked down.
     pub repair_deferrals: BTreeMap<NodeId, RepairDeferral>,
@@ -108,6 +110,15 @@ pub struct NodeStatus {
     pub dependent_group_count: usize,
 }
 
+/// What a shard's leader reports.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardStatus {
+    pub leader: NodeId,
+    /// The voters that store the state.
+    pub nodes: Vec<NodeId>,
+    pub stored_bytes: u64,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterStatus {
     /// Every node is up, every group has a leader and a full set of ready voters, and no membership is changing.
@@ -116,6 +127,8 @@ pub struct ClusterStatus {
     pub leaders_settled: bool,
     pub shard_count: u32,
     pub nodes: Vec<NodeStatus>,
+    /// By data shard. One that has no leader has none.
+    pub shards: Vec<Option<ShardStatus>>,
     /// Groups with no leader or no ready quorum. It may include [`METADATA_SHARD`].
     pub stalled_shards: Vec<ShardId>,
     /// Groups with a leader, and a voter that is not ready, a damaged part or a pending membership change.
@@ -252,7 +265,13 @@ impl ClusterStatus {
             }
         };
         let nodes: Vec<_> = map.nodes.iter().map(build_node_status).collect();
+        let build_shard_status = |shard| {
+            let leader = leaders.get(&shard)?;
+            let nodes = leader.voters.iter().copied().filter(|voter| !leader.witnesses.contains(voter)).collect();
+            Some(ShardStatus { leader: leader.leader?, nodes, stored_bytes: leader.stored_bytes })
+        };
         Self {
+            shards: (0..map.shard_count).map(build_shard_status).collect(),
             healthy: nodes.iter().all(|node| node.up) && stalled_shards.is_empty() && degraded_shards.is_empty(),
             leaders_settled: leaders.values().all(|leader| !leader.is_moving_leadership),
             shard_count: map.shard_count,

@@ -147,6 +147,9 @@ pub(crate) fn check_repeated_response(response: Response) -> NodeResult<Response
             "the token was revoked during the request, which may have taken effect",
         ));
     }
+    if response.status() == StatusCode::TOO_MANY_REQUESTS {
+        return Err(NodeError::from_unavailable("the leader changed during the request, which may have taken effect"));
+    }
     Ok(response)
 }
 

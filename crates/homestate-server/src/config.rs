@@ -13,7 +13,7 @@ use homestate_storage::StorageOptions;
 use serde::{Deserialize, Serialize};
 
 pub use crate::outbox::WebhookConfig;
-use crate::{NodeId, files};
+use crate::{NodeId, files, rate_limit::MIN_REQUESTS_PER_SECOND};
 
 pub const CONFIG_FORMAT_VERSION: u32 = 1;
 /// In a public address it stands for a node's id. A load balancer routes such an address to that node.
@@ -139,6 +139,8 @@ pub struct AdmissionConfig {
     pub max_bulk_bytes: usize,
     /// While this many households wait for bulk capacity, new sessions that need it are refused.
     pub max_bulk_waiter_count: usize,
+    /// For each household's devices together, and again for the cloud service. Further requests are refused.
+    pub max_household_requests_per_second: u32,
     /// The mean delay after which a refused device retries.
     pub retry_after_ms: u64,
 }
@@ -152,6 +154,7 @@ impl Default for AdmissionConfig {
             max_webhook_connection_count: crate::outbox::MAX_CONNECTIONS,
             max_bulk_bytes: 256 << 20,
             max_bulk_waiter_count: 512,
+            max_household_requests_per_second: 5000,
             retry_after_ms: 2000,
         }
     }
@@ -227,6 +230,10 @@ impl Config {
             .iter()
             .all(|limit| *limit > 0),
             "every limit in [admission] must be at least 1"
+        );
+        ensure!(
+            limits.max_household_requests_per_second >= MIN_REQUESTS_PER_SECOND,
+            "admission.max_household_requests_per_second must be at least {MIN_REQUESTS_PER_SECOND}"
         );
         let mut ids: Vec<_> = self.cluster.initial_nodes.iter().map(|node| node.id).collect();
         ids.sort_unstable();

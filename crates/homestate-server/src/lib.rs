@@ -34,6 +34,7 @@ mod metrics;
 mod node;
 mod outbox;
 mod public_addresses;
+mod rate_limit;
 mod server;
 mod service_api;
 mod settings;

@@ -3,11 +3,12 @@
 use std::sync::{Arc, OnceLock};
 
 use axum::{extract::State, http::header, response::IntoResponse};
-use homestate_consensus::{METADATA_SHARD, ReplicaRole, ReplicaStatus};
+use homestate_consensus::{METADATA_SHARD, ReplicaRole, ReplicaStatus, ShardId};
 use homestate_core::{contract, request::Response};
 use prometheus_client::{
     metrics::{
         counter::{ConstCounter, Counter},
+        family::Family,
         gauge::{ConstGauge, Gauge},
         histogram::{Histogram, exponential_buckets},
     },
@@ -31,6 +32,7 @@ pub(crate) struct Metrics {
     pub resumed_handshakes: Counter,
     pub handshake_failures: Counter,
     pub overload_refusals: Counter,
+    pub rate_limited_requests: Counter,
     pub household_failures: Counter,
     pub received_bytes: Counter,
     pub sent_bytes: Counter,
@@ -63,6 +65,7 @@ impl Metrics {
                 "TLS handshakes that failed, timed out or were shed",
             ),
             overload_refusals: register_counter("overload_refusals", "Sessions refused with a retry delay"),
+            rate_limited_requests: register_counter("rate_limited_requests", "Requests above their household's rate"),
             household_failures: register_counter(
                 "household_failures",
                 "Households stopped by a storage error or a failed assertion",
@@ -102,6 +105,21 @@ impl Metrics {
     pub fn get_gate_decision_count(&self) -> u64 {
         self.gate_commits.get() + self.gate_refusals.get()
     }
+}
+
+/// Only a shard's leader reports it, so that a sum over the nodes counts each shard once.
+fn register_shard_metrics<'a>(registry: &mut Registry, replicas: impl Iterator<Item = &'a ReplicaStatus>) {
+    type ByShard<Metric> = Family<[(&'static str, ShardId); 1], Metric>;
+    let (requests, entries, bytes): (ByShard<Counter>, ByShard<Counter>, ByShard<Gauge>) = Default::default();
+    for leader in replicas.filter(|replica| replica.role == ReplicaRole::Leader) {
+        let labels = [("shard", leader.shard)];
+        requests.get_or_create(&labels).inc_by(leader.request_count);
+        entries.get_or_create(&labels).inc_by(leader.applied_index);
+        bytes.get_or_create(&labels).set(leader.stored_bytes as i64);
+    }
+    registry.register("shard_requests", "Commits and reads that the shard's leader has begun in its term", requests);
+    registry.register("shard_entries", "Entries that the shard has applied", entries);
+    registry.register("shard_stored_bytes", "Size of the shard's files at the leader's last checkpoint", bytes);
 }
 
 /// The handler of `/metrics`. Gauges of the node's state are sampled here, never on a timer.
@@ -174,6 +192,7 @@ pub(crate) async fn serve_metrics(State(node): State<Arc<Node>>) -> NodeResult<i
     let dropped_lines = ConstCounter::new(COUNT_DROPPED_LOG_LINES.get().map_or(0, |count| count() as u64));
     sampled.register("dropped_log_lines", "Log lines dropped because stderr was not read", dropped_lines);
     node.outbox.register_metrics(&mut sampled);
+    register_shard_metrics(&mut sampled, data_replicas());
     let mut text = String::new();
     prometheus_client::encoding::text::encode_registry(&mut text, &node.metrics.registry)
         .and_then(|()| prometheus_client::encoding::text::encode(&mut text, &sampled))

@@ -23,6 +23,7 @@ use crate::{
     forward::{self, HttpForwarder, SessionForwarder},
     household::{Command, Households, SendError},
     metrics::Metrics,
+    rate_limit::{RateLimiter, RequestSource},
     test_controls::ActiveTestControls,
     trust::Trust,
 };
@@ -42,6 +43,7 @@ pub struct Node {
     pub(crate) households: Households,
     pub(crate) connections: Arc<crate::connection_table::ConnectionTable>,
     pub(crate) admission: Arc<Admission>,
+    pub(crate) rate_limiter: RateLimiter,
     pub(crate) archive: crate::archive::Archive,
     pub(crate) feed: crate::events::FeedState,
     pub(crate) backup_tasks: crate::admin::BackupTasks,
@@ -251,6 +253,16 @@ impl Node {
 
     pub(crate) fn get_forward_address(&self, node: NodeId) -> Option<String> {
         self.get_device_address(node).filter(|_| !self.is_peer_blocked(node))
+    }
+
+    /// Returns `false` if the request exceeds the household's rate.
+    pub(crate) fn admit_request(&self, household: HouseholdId, source: RequestSource) -> bool {
+        let is_admitted = self.rate_limiter.admit_request(household, source, std::time::Instant::now());
+        if !is_admitted {
+            self.metrics.rate_limited_requests.inc();
+            tracing::debug!(%household, "refusing a request above the household's rate");
+        }
+        is_admitted
     }
 
     pub(crate) fn refuse_for_overload(&self) -> CloseReason {

@@ -190,6 +190,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
         consensus,
         // Two permits for each worker keep it busy while some steps wait for the disk.
         admission: Admission::new(config.admission.clone(), 2 * worker_count),
+        rate_limiter: crate::rate_limit::RateLimiter::new(config.admission.max_household_requests_per_second),
         connections: ConnectionTable::new(config.admission.max_connection_count),
         http_forwarder: HttpForwarder::new(proxy_connector.clone()),
         households: Default::default(),

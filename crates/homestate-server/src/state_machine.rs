@@ -131,8 +131,8 @@ impl StateMachine for StorageStateMachine {
         self.disk_reserve.get_usable_bytes()
     }
 
-    fn get_stored_bytes(&self) -> u64 {
-        self.storage.get_stored_bytes()
+    fn list_shard_bytes(&self) -> BTreeMap<ShardId, u64> {
+        self.storage.list_shard_bytes()
     }
 
     fn set_shard_allowances(&self, allowances: BTreeMap<ShardId, u64>) {

@@ -155,7 +155,8 @@ impl Node {
             !file.is_rewrite_due(&self.directory)
                 && previous.iter().map(Weak::as_ptr).eq(references.iter().map(Weak::as_ptr))
         });
-        let updates = shards.iter().map(|(number, shard)| self.prepare_update(writer, *number, shard, file.is_none()));
+        let is_whole = file.is_none();
+        let updates = shards.iter().map(|(number, shard)| self.prepare_update(writer, *number, shard, is_whole));
         let updates = updates.collect::<Result<Vec<_>>>()?;
         writer.unsynced_paths.sync_all()?;
         let file = match file {
@@ -165,6 +166,9 @@ impl Node {
         writer.catalog = Some((file, references));
         writer.changed_households.clear();
         for ((number, shard), update) in shards.iter().zip(&updates) {
+            if !update.households.is_empty() || !update.removed_households.is_empty() || is_whole {
+                shard.stored_bytes.store(shard.state.lock().count_stored_bytes(), Ordering::Relaxed);
+            }
             let previous_index = shard.durable_index.swap(update.applied_index, Ordering::Release);
             assert!(
                 previous_index <= update.applied_index,

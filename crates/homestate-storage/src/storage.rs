@@ -67,6 +67,8 @@ pub(crate) struct Node {
 pub(crate) struct Shard {
     pub state: Mutex<ShardState>,
     pub durable_index: AtomicU64,
+    /// The size of the households' files at the last checkpoint.
+    pub stored_bytes: AtomicU64,
 }
 
 #[derive(Default)]
@@ -83,6 +85,10 @@ pub(crate) struct ShardState {
 }
 
 impl ShardState {
+    pub fn count_stored_bytes(&self) -> u64 {
+        self.households.values().map(|household| household.state.lock().written.get_stored_bytes()).sum()
+    }
+
     /// Returns the household that it replaces, which the caller retires.
     pub fn insert_household(&mut self, household: Arc<Household>) -> Option<Arc<Household>> {
         self.changed_households.insert(household.id);
@@ -108,14 +114,9 @@ impl Shard {
     ) -> Arc<Self> {
         let households: FxHashMap<_, _> = households.map(|household| (household.id, household)).collect();
         let unarchived_candidates = households.keys().copied().filter(|_| record.has_archive()).collect();
-        let state = Mutex::new(ShardState {
-            applied_index,
-            households,
-            record,
-            unarchived_candidates,
-            ..ShardState::default()
-        });
-        Arc::new(Self { state, durable_index: durable_index.into() })
+        let state = ShardState { applied_index, households, record, unarchived_candidates, ..ShardState::default() };
+        let stored_bytes = state.count_stored_bytes().into();
+        Arc::new(Self { state: Mutex::new(state), durable_index: durable_index.into(), stored_bytes })
     }
 }
 
@@ -240,6 +241,12 @@ impl Storage {
         self.node.get_stored_bytes()
     }
 
+    /// Returns the size of each shard's files at the last checkpoint. Its cost follows the shards.
+    pub fn list_shard_bytes(&self) -> BTreeMap<u32, u64> {
+        let shards = self.node.shards.read();
+        shards.iter().map(|(number, shard)| (*number, shard.stored_bytes.load(Ordering::Relaxed))).collect()
+    }
+
     /// Returns the memory of the applied records that are not yet in a file.
     pub fn get_buffered_bytes(&self) -> usize {
         self.node.signals.get_buffered_bytes()
@@ -302,7 +309,7 @@ impl Node {
     }
 
     pub fn get_stored_bytes(&self) -> u64 {
-        self.list_all_households().iter().map(|household| household.state.lock().written.get_stored_bytes()).sum()
+        self.list_shards().iter().map(|(_, shard)| shard.state.lock().count_stored_bytes()).sum()
     }
 
     pub fn is_damaged(&self, household: HouseholdId) -> bool {

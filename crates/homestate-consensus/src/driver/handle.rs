@@ -187,7 +187,7 @@ impl Consensus {
 
     /// Collects a report from every node. A node that is silent for a second is down.
     pub async fn get_cluster_status(&self) -> Result<ClusterStatus> {
-        call!(self, Request::GetClusterStatus, Reply::ClusterStatus)
+        call!(self, Request::GetClusterStatus, Reply::ClusterStatus).map(|status| *status)
     }
 
     /// Lets this node's empty disk take part in forming a cluster. It has no effect on a member of one.

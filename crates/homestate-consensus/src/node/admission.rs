@@ -35,6 +35,8 @@ struct Barrier {
 
 #[derive(Default)]
 pub(super) struct Requests {
+    /// The proposals and barriers that were ever queued.
+    pub total_count: u64,
     admitted: Vec<Proposal>,
     waiting_bulk: VecDeque<Proposal>,
     appended: VecDeque<Appended>,
@@ -164,6 +166,7 @@ impl Replica {
             return Err(Error::Overloaded { shard });
         }
         requests.total_bytes += length;
+        requests.total_count += 1;
         let proposal = Proposal { request_id, data, is_bulk };
         if !is_bulk {
             requests.admitted.push(proposal);
@@ -179,6 +182,7 @@ impl Replica {
     pub fn queue_barrier(&mut self, request_id: RequestId, term: u64) -> Result<()> {
         let commit_index = self.raft.get_commit_index();
         let requests = self.get_requests(term)?;
+        requests.total_count += 1;
         requests.barriers.push_back(Barrier { request_id, round: requests.sent_round + 1, commit_index });
         Ok(())
     }

@@ -7,13 +7,13 @@ use std::collections::BTreeMap;
 
 use super::context::Context;
 use crate::{
-    ClusterChange, ClusterMap, Error, NodeId, NodeReport, NodeState, RepairDeferral, Result, StateMachine,
+    ClusterChange, ClusterMap, Error, NodeId, NodeReport, NodeState, RepairDeferral, Result,
     repair_policy::{ZONE_OUTAGE_DELAY_COUNT, check_capacity, check_zone},
 };
 
 /// The metadata leader marks a node down only after it has itself heard nothing for this many peer timeouts.
 const VERIFICATION_TIMEOUT_COUNT: u64 = 4;
-/// The time between a node's reports of its silent peers, and between its samples of the stored bytes.
+/// The time between a node's reports of its silent peers.
 const REPORT_INTERVAL_MS: u64 = 10_000;
 /// The reports of all nodes are collected again after this time.
 const SURVEY_LIFETIME_MS: u64 = 5_000;
@@ -38,8 +38,6 @@ pub(super) struct DeadNodes {
     /// The reports of all nodes that are up, with the time of their collection.
     survey: Option<(u64, BTreeMap<NodeId, NodeReport>)>,
     next_report_ms: u64,
-    /// The size of this node's shards, with the time of the sample.
-    stored_bytes: Option<(u64, u64)>,
 }
 
 impl DeadNodes {
@@ -51,33 +49,24 @@ impl DeadNodes {
         self.suspects.iter().filter_map(|(node, suspect)| Some((*node, suspect.deferral.clone()?.1))).collect()
     }
 
-    pub fn get_stored_bytes(&self) -> Option<u64> {
-        self.stored_bytes.map(|(_, byte_count)| byte_count)
+    /// Returns the reports of a collection that has ended at `min_time_ms` or later.
+    pub fn get_survey(&self, min_time_ms: u64) -> Option<&BTreeMap<NodeId, NodeReport>> {
+        self.survey.as_ref().filter(|(time_ms, _)| *time_ms >= min_time_ms).map(|(_, reports)| reports)
     }
 
     /// Returns the peers for which this node must now request [`ClusterChange::MarkDown`].
-    pub fn tick(&mut self, state_machine: &dyn StateMachine, context: &mut Context) -> Vec<NodeId> {
+    pub fn tick(&mut self, context: &mut Context) -> Vec<NodeId> {
         let (now_ms, delay_ms, map) = (context.get_now_ms(), context.options.repair_delay_ms, &context.map);
         let expired = self.suspects.extract_if(.., |_, suspect| now_ms >= suspect.monitored_until_ms);
         context.has_membership_change |= expired.count() > 0;
         self.survey.take_if(|(time_ms, _)| now_ms - *time_ms > SURVEY_LIFETIME_MS);
-        self.stored_bytes.take_if(|(time_ms, _)| now_ms - *time_ms > REPORT_INTERVAL_MS);
-        let list_silent_peers = |silence_ms: u64| {
-            let peers =
-                context.peers.table.iter().filter(|(_, peer)| peer.is_monitored() && peer.silence_ms >= silence_ms);
-            Vec::from_iter(
-                peers.map(|(node, _)| *node).filter(|node| map.get_node_state(*node) == Some(NodeState::Active)),
-            )
-        };
-        if list_silent_peers(delay_ms / 2).is_empty() {
-            return Vec::new();
-        }
-        self.stored_bytes.get_or_insert_with(|| (now_ms, state_machine.get_stored_bytes()));
-        let active_count = map.nodes.values().filter(|record| record.state == NodeState::Active).count();
-        let silent_peers = list_silent_peers(delay_ms);
+        let peers = context.peers.table.iter().filter(|(_, peer)| peer.is_monitored() && peer.silence_ms >= delay_ms);
+        let is_active = |node: &NodeId| map.get_node_state(*node) == Some(NodeState::Active);
+        let silent_peers = Vec::from_iter(peers.map(|(node, _)| *node).filter(is_active));
+        let count_active = || map.nodes.values().filter(|record| record.state == NodeState::Active).count();
         if silent_peers.is_empty()
             || now_ms < self.next_report_ms
-            || active_count <= usize::from(map.replication_factor)
+            || count_active() <= usize::from(map.replication_factor)
         {
             return Vec::new();
         }

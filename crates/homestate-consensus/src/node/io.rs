@@ -73,7 +73,7 @@ pub enum Reply {
     Map(Arc<ClusterMap>),
     NodeReport(NodeReport),
     RepairFailed(bool),
-    ClusterStatus(ClusterStatus),
+    ClusterStatus(Box<ClusterStatus>),
     Shards(Vec<ShardId>),
 }
 

@@ -13,7 +13,7 @@ use super::{
     Message, Node, Output, Reply, RequestId, context::Context, dead_nodes::DeadNodes, dead_nodes::Readiness,
     durable::encode_payload, replicas::Replicas,
 };
-use crate::{ClusterChange, ClusterMap, Error, METADATA_SHARD, NodeId, NodeState, Priority, Result, StateMachine};
+use crate::{ClusterChange, ClusterMap, Error, METADATA_SHARD, NodeId, NodeState, Priority, Result};
 
 const CHANGE_TIMEOUT_MS: u64 = 10_000;
 const MAX_QUEUED_CHANGE_COUNT: usize = 4_096;
@@ -242,7 +242,7 @@ impl Node {
     }
 
     /// Requests the changes that nodes make by themselves.
-    pub(super) fn request_automatic_changes(&mut self, state_machine: &dyn StateMachine) {
+    pub(super) fn request_automatic_changes(&mut self) {
         let map = self.context.map.clone();
         if map.get_node_state(self.context.node) == Some(NodeState::Down) {
             self.request_change_once(ClusterChange::MarkUp(self.context.node));
@@ -252,7 +252,7 @@ impl Node {
         if !started.is_empty() {
             self.request_change_once(ClusterChange::MarkStarted(started));
         }
-        for node in self.dead_nodes.tick(state_machine, &mut self.context) {
+        for node in self.dead_nodes.tick(&mut self.context) {
             self.request_change(None, ClusterChange::MarkDown(node));
         }
     }

@@ -6,6 +6,7 @@
 
 mod adapter;
 mod admission;
+mod balancer;
 mod bootstrap;
 mod clock;
 mod context;
@@ -91,6 +92,9 @@ pub struct Node {
     fencing: fencing::Fencing,
     metadata: metadata::Metadata,
     dead_nodes: dead_nodes::DeadNodes,
+    balancer: balancer::Balancer,
+    /// A recent result of [`StateMachine::list_shard_bytes`].
+    shard_bytes: BTreeMap<ShardId, u64>,
     router: routing::Router,
     collections: report::Collections,
     /// `Resign` requests with their deadlines.
@@ -153,6 +157,8 @@ impl Node {
             fencing: Default::default(),
             metadata: Default::default(),
             dead_nodes: Default::default(),
+            balancer: Default::default(),
+            shard_bytes: state_machine.list_shard_bytes(),
             router: Default::default(),
             collections: Default::default(),
             resignations: Vec::new(),
@@ -222,7 +228,9 @@ impl Node {
             self.replicas.broadcast_leader_list(&mut self.context);
             self.truncate_logs(&get_durable_index);
             self.replicas.query_orphans(&get_durable_index, &mut self.context);
-            self.request_automatic_changes(state_machine);
+            self.shard_bytes = state_machine.list_shard_bytes();
+            self.request_automatic_changes();
+            self.tick_balancer();
             self.request_fencing_changes();
             self.report_replicated_shards();
             self.context.expire_foreign_peers();

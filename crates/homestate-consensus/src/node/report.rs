@@ -1,4 +1,4 @@
-//! Status reports, collected from all nodes on request. They cause no background traffic.
+//! Status reports, collected from all nodes on request.
 //!
 //! A request for many nodes is flooded from peer to peer, and each report returns along its path, so that it opens no
 //! connection.
@@ -9,7 +9,7 @@ use super::{
     Message, Node, Reply, RequestId, context::Context, dead_nodes::DeadNodes, replica::Replica,
     successor::select_successor,
 };
-use crate::{ClusterStatus, NodeId, NodeReport, ReplicaId, ReplicaRole, ReplicaStatus};
+use crate::{ClusterStatus, NodeId, NodeReport, ReplicaId, ReplicaRole, ReplicaStatus, ShardId};
 
 const COLLECTION_TIMEOUT_MS: u64 = 1_000;
 const MAX_DIRECT_REQUEST_COUNT: usize = 16;
@@ -24,7 +24,7 @@ pub(super) struct Collections {
 }
 
 struct Collection {
-    /// `None` for the survey that precedes an automatic repair.
+    /// `None` for a survey, which precedes an automatic repair or a step of the balancer.
     request_id: Option<RequestId>,
     /// One for each attempt.
     nonces: Vec<u64>,
@@ -33,7 +33,7 @@ struct Collection {
     deadline_ms: u64,
 }
 
-fn build_status(replica: &Replica, context: &mut Context) -> ReplicaStatus {
+fn build_status(replica: &Replica, shard_bytes: &BTreeMap<ShardId, u64>, context: &mut Context) -> ReplicaStatus {
     let is_leader = replica.is_ready_leader();
     let role = match () {
         () if replica.is_damaged => ReplicaRole::Damaged,
@@ -56,6 +56,8 @@ fn build_status(replica: &Replica, context: &mut Context) -> ReplicaStatus {
         last_term: replica.get_last_position().term,
         applied_index: replica.applied_index,
         log_bytes: replica.raft.get_log().total_bytes,
+        stored_bytes: shard_bytes.get(&replica.shard).copied().filter(|_| !replica.is_witness).unwrap_or(0),
+        request_count: replica.leadership.as_ref().map_or(0, |leadership| leadership.requests.total_count),
         voters: list_nodes(&replica.membership.voters),
         learners: list_nodes(&replica.membership.learners),
         witnesses: list_nodes(&replica.membership.witnesses),
@@ -123,7 +125,7 @@ impl Collections {
                 reports.retain(|node, _| !revoked_nodes.contains(node));
                 if let Some(request_id) = collection.request_id {
                     let status = ClusterStatus::from_reports(&map, &Vec::from_iter(reports.into_values()));
-                    context.reply(request_id, Ok(Reply::ClusterStatus(status)));
+                    context.reply(request_id, Ok(Reply::ClusterStatus(status.into())));
                 } else {
                     dead_nodes.record_survey(reports, now_ms);
                 }
@@ -154,8 +156,7 @@ impl Node {
             map_version,
             clock_error_ms: context.clock.get_error_ms(),
             sync_latency_ms: context.wal.get_latency_ms(context.get_now_ms()),
-            replicas: self.replicas.values().map(|replica| build_status(replica, context)).collect(),
-            stored_bytes: self.dead_nodes.get_stored_bytes(),
+            replicas: self.replicas.values().map(|replica| build_status(replica, &self.shard_bytes, context)).collect(),
             usable_disk_bytes: context.usable_disk_bytes,
             repair_deferrals: self.dead_nodes.list_deferrals(),
         }

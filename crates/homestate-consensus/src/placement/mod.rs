@@ -2,10 +2,13 @@
 //!
 //! It is a record of the cluster map. Each change starts from the previous placement, and moves only what the zone
 //! constraint and the balance require. The shards are dealt into [`LAYER_COUNT`] layers. In each, a node holds one
-//! interval of a [`line`], so its number of peers does not grow with the cluster.
+//! interval of a [`line`], so its number of peers does not grow with the cluster. That balances counts. On top of
+//! the lines, operators and the [balancer](balance) [move](moves) single shards.
 
+mod balance;
 mod leaders;
 mod line;
+mod moves;
 mod shares;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,6 +16,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use self::line::Line;
+pub(crate) use self::moves::MOVED_SHARDS_RECORD;
+pub use self::{
+    balance::{ClusterUsage, ShardUsage, plan_moves},
+    moves::ShardMove,
+};
 use crate::{ClusterMap, METADATA_SHARD, NodeId, NodeInfo, NodeState, ShardId};
 
 /// A layer gives a node two to four peers. More layers rebuild a node faster, but cost heartbeats, and let more pairs

@@ -2,6 +2,7 @@
 
 mod added_shards;
 mod automatic_repair;
+mod balance;
 mod clock;
 mod damage;
 mod elasticity;

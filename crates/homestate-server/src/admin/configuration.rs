@@ -92,7 +92,7 @@ pub struct RevokeNode {
     pub force: bool,
 }
 
-async fn change_nodes(node: &Node, command: CommandId, change: ClusterChange) -> NodeResult<Json<Done>> {
+pub(super) async fn change_nodes(node: &Node, command: CommandId, change: ClusterChange) -> NodeResult<Json<Done>> {
     node.settings.change_cluster(ClusterChange::Command(command, change.clone().into())).await?;
     tracing::info!(?change, "changed the cluster");
     Ok(Json(Done {}))

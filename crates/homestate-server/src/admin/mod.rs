@@ -18,6 +18,7 @@ mod households;
 mod life_cycle;
 mod mount_probe;
 mod nonces;
+mod placement;
 mod preconditions;
 mod quota;
 mod restore;
@@ -51,6 +52,7 @@ pub use self::{
     command::COMMAND_HEADER,
     configuration::{AcceptedTokens, ClusterConfiguration, NewDeviceIssuer, RevokeNode, WebhookTargets},
     household_list::{HouseholdPage, ListHouseholds, ListedHousehold},
+    placement::{ShardList, ShardSummary, ShardTargets},
     quota::{QuotaUsage, SetQuota},
     types::*,
 };
@@ -85,6 +87,10 @@ fn build_routes() -> Routes {
             "Make every node refuse this one now, before its replicas have moved.")
         .add::<ShardCount, Done, _>(Method::PUT, "/cluster/shards", set_shard_count,
             "Raise the shard count. Refused while an active node is down.")
+        .add::<(), ShardList, _>(Method::GET, "/cluster/shards", placement::list_shards,
+            "Report each shard's nodes and size.")
+        .add::<ShardTargets, Done, _>(Method::PUT, "/cluster/shards/{number}/targets", placement::move_shard,
+            "Move a shard to the given nodes and pin it there, or end its pin.")
         .add::<LeaderZones, Done, _>(Method::PUT, "/cluster/leader-zones", set_leader_zones,
             "Prefer zones for the shards' leaders.")
         .add::<EscrowSetting, Done, _>(Method::PUT, "/cluster/escrow", set_escrow,

@@ -112,7 +112,13 @@ impl HostIo for NodeIo<'_> {
         };
         let frame = frame.map_err(convert_error)?;
         self.node.metrics.received_bytes.inc_by(frame.len() as u64);
-        Ok(Some((homestate_net::decode_frame(&frame).map_err(convert_error)?, frame.len())))
+        let message = homestate_net::decode_frame(&frame).map_err(convert_error)?;
+        if matches!(message, Message::Hello { .. } | Message::Request { .. })
+            && !self.node.admit_request(self.household, crate::rate_limit::RequestSource::Devices)
+        {
+            return Err(Ending::Close(self.node.refuse_for_overload()));
+        }
+        Ok(Some((message, frame.len())))
     }
 
     fn queue_message(&self, connection: &mut Box<Connection>, message: Message) -> Result<(), Ending> {

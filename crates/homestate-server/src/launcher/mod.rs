@@ -54,7 +54,8 @@ use crate::{
 
 const MANIFEST_FILE: &str = "cluster.toml";
 const TEST_CONTROLS_FILE: &str = "test-controls.json";
-const SHARDS_PER_NODE: u32 = 8;
+/// The rule for the shard count. Fewer balance coarsely and are rebuilt from few senders; more only add idle cost.
+pub const SHARDS_PER_NODE: u32 = 8;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -12,7 +12,8 @@ use std::sync::Arc;
 use axum::{
     Json, Router,
     extract::{Path, Request, State},
-    response::Response,
+    http::StatusCode,
+    response::{IntoResponse, Response},
     routing::{MethodRouter, any, get, post},
 };
 use homestate_api::{
@@ -25,7 +26,7 @@ use self::{
     backend::HouseholdBackend,
     large_actions::{STATUS_OPERATION, get_content_hashes, get_decision_timeout},
 };
-use crate::{Node, NodeError};
+use crate::{Node, NodeError, rate_limit::RequestSource};
 
 pub(crate) fn build_router() -> Router<Arc<Node>> {
     Router::new()
@@ -59,6 +60,12 @@ async fn handle_operation(
         (MemoryReservation::from_extensions(request.extensions()), get_decision_timeout(request.headers()));
     // The status request of a large action has the route of its submission, if this node received that.
     let is_status = decision_timeout.is_some() && request.uri().path().ends_with(STATUS_OPERATION);
+    if !is_status && !node.admit_request(household, RequestSource::Service) {
+        let limit = node.config.admission.max_household_requests_per_second;
+        let cause =
+            format!("household {household} is above its limit of {limit} requests a second; nothing was changed");
+        return Ok((StatusCode::TOO_MANY_REQUESTS, Error::new(ErrorCode::Unavailable, cause)).into_response());
+    }
     let name = if is_status { STATUS_OPERATION } else { &name };
     let content_hashes = get_content_hashes(request.headers());
     let backend = HouseholdBackend { node, household, reservation, decision_timeout, content_hashes };

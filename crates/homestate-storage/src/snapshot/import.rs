@@ -179,9 +179,7 @@ impl ShardImport {
             self.node.free_space_for_copy(required_bytes, &self.list_deleted_households(copy_index, copied_ids));
         if let Err(StorageError::NoSpace { usable_bytes, .. }) = freed {
             let shard = self.node.find_shard(self.shard).unwrap_or_default();
-            let households = Vec::from_iter(shard.state.lock().households.values().cloned());
-            let stored_bytes: u64 =
-                households.iter().map(|household| household.state.lock().written.get_stored_bytes()).sum();
+            let stored_bytes = shard.state.lock().count_stored_bytes();
             self.would_fit_alone = required_bytes <= usable_bytes.saturating_add(stored_bytes);
         }
         freed?;

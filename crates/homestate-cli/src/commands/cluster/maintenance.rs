@@ -50,9 +50,12 @@ pub async fn bootstrap_cluster(cluster: ClusterArgs) -> Result<Output> {
     Ok(Output::new(&json!({ "created": is_new }), text))
 }
 
-pub async fn add_shards(cluster: ClusterArgs, total: u32) -> Result<Output> {
-    let (client, body) = (cluster.build_client()?, ShardCount { shard_count: total });
-    let previous_count = client.get_cluster_status().await?.shard_count;
+pub async fn add_shards(cluster: ClusterArgs, total: Option<u32>) -> Result<Output> {
+    let client = cluster.build_client()?;
+    let ClusterStatus { shard_count: previous_count, nodes, .. } = wait_for_status(&client, 0, |_| Ok(None)).await?;
+    let node_count = nodes.iter().filter(|node| !node.draining && !node.revoked).count() as u32;
+    let total = total.unwrap_or(previous_count.max(homestate_server::launcher::SHARDS_PER_NODE * node_count));
+    let body = ShardCount { shard_count: total };
     client.call::<Done>(Method::PUT, "/v1/admin/cluster/shards", &body).await?;
     // A repeated command does not know which shards are new.
     let new_shards = if previous_count < total { previous_count..total } else { 0..total };

@@ -6,6 +6,7 @@ mod maintenance;
 mod nodes;
 mod restore;
 mod shard_restore;
+mod shards;
 mod shared_location;
 mod status;
 mod up;
@@ -57,10 +58,14 @@ pub enum Command {
     AddShards {
         #[command(flatten)]
         cluster: ClusterArgs,
-        /// The new total
+        /// The new total [default: 8 per node]
         #[arg(long)]
-        total: u32,
+        total: Option<u32>,
     },
+    /// Show each shard's nodes and size
+    ListShards(ClusterArgs),
+    /// Move a shard to other nodes, and pin it there
+    MoveShard(shards::MoveArgs),
     /// Move the shards' leaders to the zones of one region, and keep them there while those are healthy
     PreferLeaders {
         #[command(flatten)]
@@ -138,6 +143,8 @@ pub fn run_command(command: Command) -> Result<Output> {
             Command::ReplaceDeviceIssuer(args) => maintenance::replace_device_issuer(args).await,
             Command::ConfirmClock(cluster) => maintenance::confirm_clock(&cluster.build_client()?).await,
             Command::AddShards { cluster, total } => maintenance::add_shards(cluster, total).await,
+            Command::ListShards(cluster) => shards::list_shards(cluster).await,
+            Command::MoveShard(args) => shards::move_shard(args).await,
             Command::PreferLeaders { cluster, zones } => {
                 let text = "The leaders are moving. `cluster status` shows the progress.";
                 cluster.put_setting("leader-zones", &LeaderZones { zones }, text).await

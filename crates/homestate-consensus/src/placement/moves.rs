@@ -1,0 +1,129 @@
+//! The shards whose targets differ from those of the lines, because an operator or the [balancer](super::balance) has
+//! moved them. They are a record of the cluster map.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::Layout;
+use crate::{ClusterMap, Error, NodeId, NodeState, Result, ShardId};
+
+pub(crate) const MOVED_SHARDS_RECORD: &str = "moved_shards";
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct MovedShard {
+    /// Active nodes, as many as the lines give the shard and in as many zones.
+    targets: Vec<NodeId>,
+    /// An operator has chosen `targets`, and the balancer leaves them alone.
+    is_pinned: bool,
+}
+
+/// One shard's part of a step of the balancer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardMove {
+    pub shard: ShardId,
+    /// The step is void unless these are still the shard's targets.
+    pub previous_targets: Vec<NodeId>,
+    pub targets: Vec<NodeId>,
+}
+
+impl ClusterMap {
+    fn list_moved_shards(&self) -> BTreeMap<ShardId, MovedShard> {
+        self.read_record(MOVED_SHARDS_RECORD)
+    }
+
+    pub fn list_pinned_shards(&self) -> BTreeSet<ShardId> {
+        self.list_moved_shards().into_iter().filter(|(_, moved)| moved.is_pinned).map(|(shard, _)| shard).collect()
+    }
+
+    /// Returns the targets of every shard.
+    pub fn get_layout(&self) -> Layout {
+        let mut layout = self.get_line_layout();
+        for (shard, moved) in self.list_moved_shards() {
+            layout.targets[shard as usize] = moved.targets;
+        }
+        layout
+    }
+
+    fn count_zone_nodes(&self, nodes: &[NodeId], node: NodeId) -> usize {
+        let get_zone = |node| self.get_node(node).map(|info| &info.zone);
+        nodes.iter().filter(|other| get_zone(**other) == get_zone(node)).count()
+    }
+
+    /// Fails with the reason unless `targets` are as tolerant of failures as `line_targets`.
+    fn check_targets(&self, targets: &[NodeId], line_targets: &[NodeId]) -> Result<(), String> {
+        let count_largest_zone = |nodes: &[NodeId]| nodes.iter().map(|node| self.count_zone_nodes(nodes, *node)).max();
+        if let Some(node) = targets.iter().find(|node| self.get_node_state(**node) != Some(NodeState::Active)) {
+            Err(format!("node {node} is not an active member"))
+        } else if targets.len() != line_targets.len() || BTreeSet::from_iter(targets).len() != targets.len() {
+            Err(format!("a shard needs {} different nodes; got {targets:?}", line_targets.len()))
+        } else if count_largest_zone(targets) > count_largest_zone(line_targets) {
+            Err(format!("too many of the nodes {targets:?} are in one zone"))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Empty `targets` return the shard to its lines.
+    pub(crate) fn pin_shard(&mut self, shard: ShardId, targets: &[NodeId]) -> Result<()> {
+        let reject = |reason| Error::InvalidChange(format!("shard {shard} was not moved: {reason}"));
+        if shard >= self.shard_count {
+            return Err(reject(format!("the cluster has {} shards", self.shard_count)));
+        }
+        let mut moved_shards = self.list_moved_shards();
+        if targets.is_empty() {
+            moved_shards.remove(&shard);
+        } else {
+            self.check_targets(targets, self.get_line_layout().get_targets(shard)).map_err(reject)?;
+            moved_shards.insert(shard, MovedShard { targets: targets.to_vec(), is_pinned: true });
+        }
+        self.write_record(MOVED_SHARDS_RECORD, &moved_shards);
+        Ok(())
+    }
+
+    /// Applies all of `moves`, or none if the map has changed under one.
+    pub(crate) fn balance_shards(&mut self, moves: &[ShardMove]) {
+        let (line_layout, mut moved_shards) = (self.get_line_layout(), self.list_moved_shards());
+        for ShardMove { shard, previous_targets, targets } in moves {
+            let (line_targets, previous) = (line_layout.get_targets(*shard), moved_shards.remove(shard));
+            let is_current = match &previous {
+                Some(moved) => !moved.is_pinned && moved.targets == *previous_targets,
+                None => *shard < self.shard_count && line_targets == previous_targets,
+            };
+            if !is_current || self.check_targets(targets, line_targets).is_err() {
+                return;
+            }
+            if targets != line_targets {
+                moved_shards.insert(*shard, MovedShard { targets: targets.clone(), is_pinned: false });
+            }
+        }
+        self.write_record(MOVED_SHARDS_RECORD, &moved_shards);
+    }
+
+    /// Follows a change of the lines from `previous` to `layout`. A pinned shard keeps its active nodes. The balancer's
+    /// move of a shard ends if the lines move that shard too, because their counts include it.
+    pub(crate) fn adapt_moved_shards(&mut self, previous: &Layout, layout: &Layout) {
+        let mut moved_shards = self.list_moved_shards();
+        moved_shards.retain(|&shard, moved| {
+            let (old_targets, line_targets) = (previous.get_targets(shard), layout.get_targets(shard));
+            if moved.is_pinned {
+                moved.targets = self.replace_inactive_targets(&moved.targets, line_targets);
+            }
+            let is_unmoved = old_targets.first() == line_targets.first()
+                && BTreeSet::from_iter(old_targets) == BTreeSet::from_iter(line_targets);
+            (moved.is_pinned || is_unmoved) && self.check_targets(&moved.targets, line_targets).is_ok()
+        });
+        self.write_record(MOVED_SHARDS_RECORD, &moved_shards);
+    }
+
+    fn replace_inactive_targets(&self, targets: &[NodeId], line_targets: &[NodeId]) -> Vec<NodeId> {
+        let mut targets = targets.to_vec();
+        targets.retain(|node| self.get_node_state(*node) == Some(NodeState::Active));
+        while targets.len() < line_targets.len() {
+            let unused = line_targets.iter().copied().filter(|node| !targets.contains(node));
+            let node = unused.min_by_key(|node| self.count_zone_nodes(&targets, *node));
+            targets.push(node.expect("line_targets has more nodes than targets"));
+        }
+        targets
+    }
+}

@@ -103,8 +103,8 @@ impl Node {
                 &mut self.context,
             ),
             Message::StartWitness(header) => self.receive_witness_start(from, *header),
-            Message::TruncateWitness { shard, witness, index } => {
-                if let Some(local) = self.replicas.get_mut(&shard).filter(|local| local.id == witness) {
+            Message::CopiedIndex { shard, member, index } => {
+                if let Some(local) = self.replicas.get_mut(&shard).filter(|local| local.id == member) {
                     local.copied_index = local.copied_index.max(index);
                 }
             }

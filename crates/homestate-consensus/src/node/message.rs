@@ -131,10 +131,10 @@ pub enum Message {
     },
     /// Creates a witness, or restarts its log, at the header's position.
     StartWitness(Box<SnapshotHeader>),
-    /// The witness may drop its entries through `index`, which is committed.
-    TruncateWitness {
+    /// A member of a group with witnesses may drop its entries through `index`, which two full voters hold.
+    CopiedIndex {
         shard: ShardId,
-        witness: ReplicaId,
+        member: ReplicaId,
         index: u64,
     },
     /// Echoes a vote request to a replica that the sender does not have.

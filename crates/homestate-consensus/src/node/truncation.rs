@@ -24,12 +24,15 @@ fn get_unneeded_index(replica: &Replica, node_log_bytes: u64, context: &Context)
     if replica.is_witness {
         return replica.copied_index;
     }
+    // A witness starts at the copied index, and the other full voter may have nothing after it.
+    let is_pinned = !replica.membership.witnesses.is_empty() && !context.health.is_disk_full;
+    let max_index = if is_pinned { replica.copied_index } else { u64::MAX };
     if replica.leadership.is_none() {
         let has_returned = |node| context.peers.get_uptime_ms(node, context.get_now_ms()) >= Some(RETURN_GRACE_MS);
         let mut others = replica.membership.iter_members().filter(|member| *member != replica.id);
         let is_unneeded = node_log_bytes > retained_bytes
             || others.all(|member| has_returned(member.get_node()) || is_gone(member.get_node()));
-        return if is_unneeded { u64::MAX } else { 0 };
+        return if is_unneeded { max_index } else { 0 };
     }
     let needed = replica.iter_followers().filter_map(|(id, follower, progress)| {
         if let Some(retention) = follower.retention.filter(|_| !context.health.is_disk_full) {
@@ -39,9 +42,7 @@ fn get_unneeded_index(replica: &Replica, node_log_bytes: u64, context: &Context)
         let is_retained = node_log_bytes <= retained_bytes.saturating_mul(factor) && !is_gone(id.get_node());
         is_retained.then_some(progress.matched_index)
     });
-    // A witness starts at the copied index.
-    let is_pinned = !replica.membership.witnesses.is_empty() && !context.health.is_disk_full;
-    needed.chain(is_pinned.then_some(replica.copied_index)).min().unwrap_or(u64::MAX)
+    needed.fold(max_index, u64::min)
 }
 
 impl Node {

@@ -3,6 +3,7 @@
 //! A witness starts at, and is truncated to, the *copied index*: the highest committed index that two full voters hold. So
 //! its log continues that of the remaining one if the other loses its disk. While a group has only one running full voter,
 //! the copied index stands still, and the leader refuses proposals once the log after it exceeds `retained_log_bytes`.
+//! A full replica keeps that log too: if its state is damaged, it can send no snapshot to the replica that would repair it.
 //!
 //! A witness campaigns, because its log may be the longest. As a leader it never becomes ready: it replicates its log, and
 //! hands leadership to a full voter.
@@ -77,7 +78,7 @@ pub(super) fn start_witnesses(leader: &mut Replica, context: &mut Context) {
     }
 }
 
-/// Advances the copied index of each led group that has witnesses, tells them, and applies the limit on their logs.
+/// Advances the copied index of each led group that has witnesses, tells its members, and applies the limit on their logs.
 pub(super) fn update_retention(replicas: &mut BTreeMap<ShardId, Replica>, context: &mut Context) {
     let (mut retained_bytes, mut pinned_shards) = (0, Vec::new());
     for replica in replicas.values_mut() {
@@ -88,9 +89,9 @@ pub(super) fn update_retention(replicas: &mut BTreeMap<ShardId, Replica>, contex
         }
         let copied_index = find_copied_index(replica, 2, None).unwrap_or(0).min(replica.applied_index);
         replica.copied_index = replica.copied_index.max(copied_index);
-        for &witness in replica.membership.witnesses.iter().filter(|witness| **witness != replica.id) {
-            let message = Message::TruncateWitness { shard: replica.shard, witness, index: replica.copied_index };
-            context.send(witness.get_node(), message);
+        for member in replica.membership.iter_members().filter(|member| *member != replica.id) {
+            let message = Message::CopiedIndex { shard: replica.shard, member, index: replica.copied_index };
+            context.send(member.get_node(), message);
         }
         let running = replica.membership.iter_full_voters().filter(|voter| replica.can_member_append(*voter, context));
         // The metadata group's entries are small, and a repair needs them.

@@ -348,3 +348,22 @@ fn old_disk_of_two_voters_does_not_lead_beside_an_emptied_former_member() {
     assert!(!has_recovered(&mut world, leader));
     heal_and_check(&mut world);
 }
+
+#[test]
+fn only_full_voter_keeps_its_log_across_a_restart_so_that_the_other_can_repair_it() {
+    let options = Options { checkpoint_bytes: 1, retained_log_bytes: 2_000, ..Options::default() };
+    let (mut world, [leader, follower, _], _) = start_outage(options);
+    world.cut_power(follower);
+    world.commit_entry(0, 5_000);
+    world.run_for(5_000);
+    // The restarted node is no leader until `follower` answers, and its log exceeds `retained_log_bytes`.
+    world.kill_node(leader);
+    world.start_node(leader);
+    world.run_for(5_000);
+    world.machines[&leader].disk.state_machine.mark_part_damaged(0, 1);
+    world.start_node(follower);
+    world.wait_until("the repair", 100, |world| {
+        world.machines[&leader].disk.state_machine.get_health().damaged_parts.is_empty()
+    });
+    heal_and_check(&mut world);
+}

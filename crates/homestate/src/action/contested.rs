@@ -8,7 +8,7 @@ pub(crate) mod acknowledgements;
 mod causes;
 mod changes;
 mod lost_logs;
-mod lost_reads;
+pub(super) mod lost_reads;
 mod refusals;
 mod retention;
 mod single_stores;

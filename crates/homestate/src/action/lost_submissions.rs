@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     RollbackGuard,
+    contested::lost_reads::read_unwatched_position,
     coordinator::Step,
     entry::{Entry, LocalTime},
     watch_index::{Watch, WatchKind, list_watches},
@@ -46,13 +47,9 @@ impl LoggedSubmission {
         now.estimate_age_ms(self.submitted_at) > self.expiry_ms.saturating_add(WATCH_DURATION_MS)
     }
 
-    /// Returns `None` unless `record` is an uncontested commit of it, at a position of this log.
+    /// Returns `None` unless `record` is an uncontested commit of it.
     fn build_watch(&self, step: &mut Step<'_, '_>, record: &ActionRecord) -> Result<Option<Watch>> {
-        if self.reads.groups.is_empty()
-            || record.get_commit().is_none_or(|commit| commit.contest.is_contested())
-            || record.precedes_restore(step.transaction)?
-            || (record.decided_at_ms.is_none() && !step.transaction.contains_cursor(self.cursor)?)
-        {
+        if self.reads.groups.is_empty() || record.get_commit().is_none_or(|commit| commit.contest.is_contested()) {
             return Ok(None);
         }
         let cloud_times_ms = step.holder.get_latest_cloud_ms(step.now.boot_time).zip(record.decided_at_ms);
@@ -65,7 +62,12 @@ impl LoggedSubmission {
                 subtract_age(step.now, now_ms.saturating_sub(decided_at_ms).try_into().unwrap_or(0))
             }),
         };
-        Ok(Some(watch))
+        let has_cursor = step.transaction.contains_cursor(self.cursor)?;
+        if !record.precedes_restore(step.transaction)? && (has_cursor || record.decided_at_ms.is_some()) {
+            return Ok(Some(watch));
+        }
+        let fork = if has_cursor { Some(self.cursor.position) } else { read_unwatched_position(step.transaction)? };
+        watch.move_to_fork(step.transaction, fork.unwrap_or(0)).map(Some)
     }
 }
 

@@ -11,7 +11,7 @@ use homestate_core::{
     contract::{ACTION_PREFIX, ActionId, ActionRecord, get_record_position},
     limits::MAX_KEY_BYTES,
     system,
-    token::{Read, ReadSet, Selector},
+    token::{Read, ReadSet, Selector, translate_lost_cursor},
     view::ItemView,
 };
 use serde::{Deserialize, Serialize};
@@ -46,7 +46,7 @@ pub(super) enum WatchKind {
     Gated,
     /// The commit has the position of its record.
     Local,
-    /// The gate committed in a log that a restore has lost, and [`Watch::position`] is the fork.
+    /// The commit was made in a log that a restore has lost, and [`Watch::position`] is the fork.
     Moved,
     /// The store has lost the reads, so every key is watched. The gate may still hold the action.
     WithoutReads,
@@ -155,6 +155,17 @@ impl Watch {
             IndexEntry::Unordered => find_commit_position(transaction, &self.build_action_id(transaction)),
             entry => entry.find_position(transaction),
         }
+    }
+
+    /// Returns the watch of a commit of a lost log. `fork` is at most the last position that this log shares with it.
+    pub fn move_to_fork(mut self, transaction: &mut StoreTransaction<'_>, fork: Position) -> Result<Self> {
+        // The lost writes that the action has read follow the fork too.
+        for (knowledge, _) in &mut self.reads.groups {
+            if let Some(translated) = translate_lost_cursor(transaction, knowledge)? {
+                *knowledge = translated;
+            }
+        }
+        Ok(Self { position: fork, kind: WatchKind::Moved, ..self })
     }
 
     fn build_index_entry(&self) -> IndexEntry {

@@ -204,6 +204,8 @@ pub(super) struct Acknowledgements {
     pub start_position: Position,
     /// The versions of each record, oldest first, by request id.
     records: FxHashMap<String, Vec<(Version, Option<Position>)>>,
+    /// The actor that created each record, by request id. A compaction may have dropped that version.
+    committing_actors: FxHashMap<String, ActorId>,
     /// What those with [`COPY_SCOPE`] cover.
     inherited_versions: VersionVector,
     /// By author and acknowledged actor: each one's index, with the highest sequence so far.
@@ -236,6 +238,9 @@ impl Acknowledgements {
             } else if let Some((scope, version)) = parse_key(header.key) {
                 result.add_acknowledgement(header, index, scope, version);
             } else if let Some(id) = ActionId::parse_key(header.key).filter(|id| id.device == device) {
+                if header.supersedes.is_empty() {
+                    result.committing_actors.entry(id.request_id.clone()).or_insert(header.version.actor);
+                }
                 result.records.entry(id.request_id).or_default().push((header.version, position));
             } else if let Some(id) = ActionId::parse_prefixed_key(SUBMISSION_PREFIX, header.key)
                 && id.device == header.device
@@ -280,6 +285,10 @@ impl Acknowledgements {
     /// Returns the position of the record's first version. An outcome or a report rewrites the record.
     pub fn find_commit_position(&self, request_id: &str) -> Option<Position> {
         self.iter_record_writes(request_id).next()?.1
+    }
+
+    pub fn is_committing_actor(&self, request_id: &str, actor: ActorId) -> bool {
+        self.committing_actors.get(request_id) == Some(&actor)
     }
 
     /// Reports whether a store was copied or restored with the commit `request_id` while that had no position.

@@ -17,7 +17,10 @@ use super::{
 };
 use crate::{
     Result, StoreTransaction,
-    action::watch_index::{Watch, WatchKind},
+    action::{
+        own_actors::AuthorStore,
+        watch_index::{Watch, WatchKind},
+    },
 };
 
 /// What the comparisons of one list of changes share.
@@ -83,11 +86,14 @@ impl<'a> Comparison<'a> {
         };
         let (commit, mut cause) = (self.locate_commit(watch, position), None);
         for change in changes.filter(|change| change.get_sort_position() > decision_position) {
-            let found =
-                self.compare_change(&commit, id.device, change).filter(|_| includes_copies || !change.is_from_copy);
+            let found = self
+                .compare_change(&commit, id.device, change)
+                .filter(|_| includes_copies || !change.may_be_from_copy());
             let is_acknowledged = match &acknowledgements {
                 Some(known) if found > cause => {
-                    known.covers_write(transaction, &watch.request_id, &change.header, change.position)?
+                    (change.author_store == Some(AuthorStore::Unknown)
+                        && known.is_committing_actor(&watch.request_id, change.header.version.actor))
+                        || known.covers_write(transaction, &watch.request_id, &change.header, change.position)?
                 }
                 _ => false,
             };
@@ -136,7 +142,7 @@ impl<'a> Comparison<'a> {
             return change.may_hide_contest(submitter, watch).then_some(ContestedCause::Unverifiable);
         }
         let is_proven = match watch.kind {
-            _ if is_moved || is_incomparable => false,
+            _ if is_moved || is_incomparable || change.author_store == Some(AuthorStore::Unknown) => false,
             WatchKind::Gated | WatchKind::Local => true,
             // An author that had seen the commit would have uploaded it first.
             WatchKind::LocalBeforeUpgrade => change.get_sort_position() < position,

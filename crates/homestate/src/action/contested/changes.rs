@@ -15,7 +15,7 @@ use super::Watches;
 use crate::{
     Result, StoreTransaction,
     action::{
-        own_actors::{is_write_of_copy, list_gate_actors},
+        own_actors::{AuthorStore, find_author_store, list_gate_actors},
         watch_index::{SelectorId, Watch, read_watch, visit_unseen_watches},
     },
     store::catch_up_start::read_catch_up_start,
@@ -28,13 +28,17 @@ pub(super) struct Change {
     pub position: Option<Position>,
     /// Present if a reupload brought it. A greater `read_position` is then of a lost log.
     pub fork: Option<Position>,
-    /// Another store of this device has made it.
-    pub is_from_copy: bool,
+    /// `None` for a write of another device.
+    pub author_store: Option<AuthorStore>,
     /// Present if it supersedes a write that this store never received. It is what that write may have been.
     pub omitted_operation: Option<Operation>,
 }
 
 impl Change {
+    pub fn may_be_from_copy(&self) -> bool {
+        matches!(self.author_store, Some(AuthorStore::Copy | AuthorStore::Unknown))
+    }
+
     /// Reports whether it changes a read of `watch`, and its author had not read through `commit_position`. The writes of
     /// `submitter` are exempt, unless they are a copy's.
     pub fn contests(&self, submitter: DeviceId, watch: &Watch, commit_position: Position) -> bool {
@@ -51,7 +55,7 @@ impl Change {
     fn contests_as(&self, header: WriteHeader<'_>, submitter: DeviceId, watch: &Watch, position: Position) -> bool {
         let header = WriteHeader { key: &self.key, ..header };
         // No write of a copy has the device `CLOUD`, so none is exempt as the submitter's.
-        let submitter = if self.is_from_copy { DeviceId::CLOUD } else { submitter };
+        let submitter = if self.may_be_from_copy() { DeviceId::CLOUD } else { submitter };
         watch.reads.groups.iter().any(|(knowledge, reads)| {
             !knowledge.unpositioned.contains(header.version) && header.contests(submitter, reads, position)
         })
@@ -87,24 +91,18 @@ impl Watches {
                 let changes = if header.device == device { &mut device_changes } else { &mut changes };
                 let key = header.key.to_owned();
                 let header = WriteHeader { key: "", supersedes: header.supersedes.clone(), ..*header };
-                changes.push(Change {
-                    key,
-                    header,
-                    position,
-                    fork: None,
-                    is_from_copy: false,
-                    omitted_operation: None,
-                });
+                changes.push(Change { key, header, position, fork: None, author_store: None, omitted_operation: None });
             })?;
-        let mut copy_actors = BTreeMap::new();
+        let mut author_stores = BTreeMap::new();
         for mut change in device_changes {
             let version = change.header.version;
-            change.is_from_copy = match copy_actors.get(&version.actor) {
-                Some(&is_from_copy) => is_from_copy,
-                None => is_write_of_copy(transaction, version, change.position)?,
+            let author_store = match author_stores.get(&version.actor) {
+                Some(&author_store) => author_store,
+                None => find_author_store(transaction, version, change.position)?,
             };
-            copy_actors.insert(version.actor, change.is_from_copy);
-            if change.is_from_copy {
+            author_stores.insert(version.actor, author_store);
+            change.author_store = Some(author_store);
+            if change.may_be_from_copy() {
                 changes.push(change);
             } else if includes_own {
                 own_changes.push(change);
@@ -117,7 +115,7 @@ impl Watches {
             }
             // A write that the gate had made for this device no longer has the epoch of its position as its actor.
             if let Some(fork) =
-                changes.iter().filter(|change| change.is_from_copy).filter_map(|change| change.fork).min()
+                changes.iter().filter(|change| change.may_be_from_copy()).filter_map(|change| change.fork).min()
             {
                 let gate_actors = list_gate_actors(transaction, fork)?;
                 changes.retain(|change| !gate_actors.contains(&change.header.version.actor));

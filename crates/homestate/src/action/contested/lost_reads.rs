@@ -7,11 +7,17 @@ use std::collections::BTreeSet;
 
 use homestate_core::{
     Knowledge, Position,
-    contract::{ACTION_PREFIX, ActionId, ActionRecord, ContestState, Decision, Submission, get_record_or_hold},
+    contract::{
+        ACTION_PREFIX, ActionId, ActionRecord, ContestState, Decision, Submission, WATCH_DURATION_MS,
+        get_record_or_hold, have_stores_coexisted,
+    },
     knowledge::VersionVector,
     membership::synced_position::get_synced_position,
+    restore::get_awaited_devices,
     token::{Read, ReadSet},
+    view::ItemView,
 };
+use serde::{Deserialize, Serialize};
 
 use super::Watches;
 use crate::{
@@ -19,18 +25,43 @@ use crate::{
     action::{
         entry::LocalTime,
         holder::Holder,
-        own_actors::recover_own_actors,
+        own_actors::{ACTOR_PREFIX, recover_own_actors},
         watch_index::{WATCH_PREFIX, Watch, WatchKind, find_watch, list_watches},
     },
     store::integrity::completion::{read_losses, update_document},
 };
 
-/// Has the position after which a commit of this device may lack its watch, until the store's next confirmed sync.
+/// Has the position after which a commit of this device may lack its watch, until the [`Search`] ends.
 const UNWATCHED_POSITION_DOCUMENT: &str = "action/unwatched-position";
+const SEARCH_DOCUMENT: &str = "action/unwatched-search";
 
-/// A rewind to `fork` lowers that position too.
+/// The search for the commits that lack a watch. Each confirmed sync continues it, because a peer, a report to a restored
+/// cloud or a session of the lost store may deliver one later.
+#[derive(Serialize, Deserialize)]
+struct Search {
+    /// The records through it have been examined.
+    position: Position,
+    started_at: LocalTime,
+}
+
+impl Search {
+    /// Outside a restore hold it lasts as long as a watch, unless the former store turns out to exist.
+    fn has_ended(&self, transaction: &mut StoreTransaction<'_>, now: LocalTime) -> Result<bool> {
+        let device = transaction.get_store().get_principal().device;
+        Ok(get_awaited_devices(transaction)?.is_none()
+            && (now.estimate_age_ms(self.started_at) > WATCH_DURATION_MS
+                || have_stores_coexisted(transaction, device, Position::MAX)?))
+    }
+}
+
+pub(in crate::action) fn read_unwatched_position(transaction: &StoreTransaction<'_>) -> Result<Option<Position>> {
+    transaction.read_document(UNWATCHED_POSITION_DOCUMENT)
+}
+
+/// A rewind to `fork` lowers that position too, and restarts the search.
 pub(super) fn rewind_unwatched_position(transaction: &StoreTransaction<'_>, fork: Position) -> Result<()> {
-    match transaction.read_document::<Position>(UNWATCHED_POSITION_DOCUMENT)? {
+    transaction.delete_document(SEARCH_DOCUMENT)?;
+    match read_unwatched_position(transaction)? {
         Some(position) if position > fork => transaction.write_document(UNWATCHED_POSITION_DOCUMENT, &fork),
         _ => Ok(()),
     }
@@ -46,12 +77,18 @@ impl Watches {
         let position = self.loaded_position.take().filter(|_| holder.is_restored || holder.is_salvaged);
         let Some(mut position) = position else { return Ok(()) };
         let losses = read_losses(transaction)?;
-        let has_lost_watch = losses.is_incomplete || losses.records.iter().any(|name| name.starts_with(WATCH_PREFIX));
-        if holder.is_salvaged && has_lost_watch {
+        let may_have_lost = |prefix| {
+            holder.is_salvaged && (losses.is_incomplete || losses.records.iter().any(|name| name.starts_with(prefix)))
+        };
+        if may_have_lost(ACTOR_PREFIX) {
+            recover_own_actors(transaction, 0)?;
+        }
+        if may_have_lost(WATCH_PREFIX) {
             let device = transaction.get_store().get_principal().device;
             position = get_synced_position(transaction, device)?;
         }
-        let recorded: Option<Position> = transaction.read_document(UNWATCHED_POSITION_DOCUMENT)?;
+        transaction.delete_document(SEARCH_DOCUMENT)?;
+        let recorded = read_unwatched_position(transaction)?;
         update_document(
             transaction,
             UNWATCHED_POSITION_DOCUMENT,
@@ -78,18 +115,34 @@ impl Watches {
         has_reads: impl Fn(&str) -> bool,
         now: LocalTime,
     ) -> Result<bool> {
-        let Some(position) = transaction.read_document(UNWATCHED_POSITION_DOCUMENT)? else { return Ok(false) };
-        transaction.delete_document(UNWATCHED_POSITION_DOCUMENT)?;
+        let Some(position) = read_unwatched_position(transaction)? else { return Ok(false) };
+        let earlier: Option<Search> = transaction.read_document(SEARCH_DOCUMENT)?;
+        let started_at = earlier.as_ref().map_or(now, |search| search.started_at);
+        let search = Search { position: transaction.get_knowledge()?.cursor.position, started_at };
+        if search.has_ended(transaction, now)? {
+            [UNWATCHED_POSITION_DOCUMENT, SEARCH_DOCUMENT]
+                .into_iter()
+                .try_for_each(|name| transaction.delete_document(name))?;
+        } else {
+            update_document(transaction, SEARCH_DOCUMENT, &search)?;
+        }
+        // A report may rewrite the record of an older commit, whose watch has ended.
+        let (start_position, min_decision_position) =
+            earlier.map_or((position, 0), |search| (search.position, position));
         let (device, mut request_ids) = (transaction.get_store().get_principal().device, BTreeSet::new());
         let is_record = |key: &[u8]| key.starts_with(ACTION_PREFIX.as_bytes());
-        transaction.scan_headers(position, &VersionVector::default(), is_record, |header, _| {
+        transaction.scan_headers(start_position, &VersionVector::default(), is_record, |header, _| {
             request_ids
                 .extend(ActionId::parse_key(header.key).filter(|id| id.device == device).map(|id| id.request_id));
         })?;
+        if request_ids.is_empty() {
+            return Ok(false);
+        }
         list_watches(transaction)?.iter().for_each(|(_, watch)| _ = request_ids.remove(&watch.request_id));
         let mut watches = Vec::new();
         for request_id in request_ids.into_iter().filter(|request_id| !has_reads(request_id)) {
             let record = get_record_or_hold(transaction, &ActionId::new(&request_id, device))?;
+            let record = record.filter(|record| record.position >= min_decision_position);
             let may_be_contested = record.is_some_and(|record| match record.decision {
                 Decision::Committed(commit) => commit.contest == ContestState::Uncontested,
                 decision => matches!(decision, Decision::Held(_)),
@@ -124,6 +177,7 @@ impl Watches {
             self.remove_watch_without_reads(transaction, request_id)?;
             self.add_action(transaction, submission, record, now)?;
             self.new_gated_watches.truncate(new_watch_count);
+            recover_own_actors(transaction, record.position)?;
             self.checked_unpositioned = VersionVector::default();
             self.save_position(transaction, true)?;
         }

@@ -5,7 +5,6 @@ use homestate_core::{
     Cursor, Position,
     contract::{ActionId, ContentHash, Submission, WATCH_DURATION_MS, get_record, is_same_content},
     restore::{self, RESTORE_KEY, get_restore_position},
-    token::translate_lost_cursor,
     view::ItemView,
 };
 use serde::{Deserialize, Serialize};
@@ -101,19 +100,13 @@ impl Refusals {
                 continue;
             }
             transaction.delete_document(&refusal.build_document_name())?;
-            let Refusal { mut watch, content_hash, fork, .. } = refusal;
+            let Refusal { watch, content_hash, fork, .. } = refusal;
             if let Some((record, fork)) = record.zip(fork)
                 && is_same_content(&record.content_hash, &content_hash)
                 && record.decided_at_ms.is_some()
                 && record.get_commit().is_some_and(|commit| !commit.contest.is_contested())
             {
-                // The lost writes that the action has read follow the fork too.
-                for (knowledge, _) in &mut watch.reads.groups {
-                    if let Some(translated) = translate_lost_cursor(transaction, knowledge)? {
-                        *knowledge = translated;
-                    }
-                }
-                committed.push(Watch { position: fork, kind: WatchKind::Moved, ..watch });
+                committed.push(watch.move_to_fork(transaction, fork)?);
             }
         }
         Ok(committed)

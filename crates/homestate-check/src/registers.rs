@@ -10,8 +10,8 @@ use smallvec::SmallVec;
 
 use crate::clock::{Clock, Dot, DotSet};
 use crate::connectivity::NEVER;
-use crate::history::{Consistency, Replica};
-use crate::household::{Author, Household, ObservedItem};
+use crate::history::{ActionState, Consistency, Replica};
+use crate::household::{ActionRecord, Author, Household, ObservedItem};
 use crate::knowledge::Knowledge;
 
 /// An action supersedes the writes of at most this many earlier actions for each key.
@@ -229,14 +229,17 @@ impl<'a> Registers<'a> {
         Superseded { certain, possible }
     }
 
-    /// Returns true if `write` has no token, and its store may commit its action. The store checks that action's reads
+    /// Returns true if `write` has no token, and its store may have committed its action. The store checks that action's reads
     /// before it downloads the write of an earlier one.
     fn is_offline_action_write(&self, write: usize) -> bool {
         let (household, transaction) = (self.household, self.household.get_transaction(write));
-        transaction.action.map(|index| &household.actions[index].action).is_some_and(|action| {
-            action.consistency != Consistency::Gated
-                && action.writes[write - transaction.writes.start].replaces.is_none()
-        })
+        transaction.action.map(|index| &household.actions[index]).is_some_and(
+            |ActionRecord { action, replies, .. }| {
+                action.consistency != Consistency::Gated
+                    && !matches!(replies.first(), Some((_, ActionState::Held)))
+                    && action.writes[write - transaction.writes.start].replaces.is_none()
+            },
+        )
     }
 
     /// An action's write also supersedes those of the earlier actions in its store that commit first. `bounds` has those

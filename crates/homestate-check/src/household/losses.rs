@@ -51,7 +51,8 @@ impl Losses {
         losses
     }
 
-    /// Any unsent write of the device may follow a lost one, and so get a new version.
+    /// Any unsent write of the device may follow a lost one, and so get a new version, unless the store claims it at the
+    /// end of the repair.
     fn add_repair(&mut self, household: &Household, store: Replica, lost: &[Version], repair: &Event) {
         let damage_ns = repair.start_ns;
         let upload_ns = find_last_upload(household, store, damage_ns);
@@ -83,6 +84,11 @@ impl Losses {
                     continue;
                 }
             } else if is_own && transaction.status != Status::Rejected && transaction.start_ns < damage_ns {
+                let is_claim_of_repair =
+                    |(claimant, claim_ns)| claimant == store && (damage_ns + 1..=repair.end_ns).contains(&claim_ns);
+                if write.version.is_some_and(|version| iter_claims(household.events, version).any(is_claim_of_repair)) {
+                    continue;
+                }
                 self.rewritten.insert(index);
             } else {
                 continue;

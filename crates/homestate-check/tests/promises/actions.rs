@@ -334,7 +334,10 @@ fn held_actions_keep_another_devices_commit_that_precedes_both() {
 
 #[test]
 fn local_action_that_reads_its_key_supersedes_only_its_own_stores_earlier_action_and_only_without_a_token() {
-    for (device, has_token, is_superseded) in [(LAPTOP, false, true), (LAPTOP, true, false), (PHONE, false, false)] {
+    for (device, has_token, is_held) in
+        [(LAPTOP, false, false), (LAPTOP, true, false), (PHONE, false, false), (LAPTOP, false, true)]
+    {
+        let is_superseded = device == LAPTOP && !has_token && !is_held;
         let mut scenario = Scenario::new();
         let [first, second] = [(); 2].map(|()| scenario.create_version("trip", true));
         let held = scenario.hold_blind_write(&first);
@@ -343,9 +346,10 @@ fn local_action_that_reads_its_key_supersedes_only_its_own_stores_earlier_action
         let write =
             Write { key: "trip".into(), value: second.value, version: None, replaces: has_token.then_some(read) };
         let action = Action { consistency: Consistency::Local, writes: vec![write], ..build_action(device, &[read]) };
-        scenario.run_action(action, Committed);
-        scenario.reply(held, Committed);
+        let id = scenario.run_action(action, if is_held { Held } else { Committed });
+        [id, held].into_iter().for_each(|id| scenario.reply(id, Committed));
         scenario.record_final_states(&[LAPTOP, PHONE], &[&second]);
-        assert_eq!(scenario.check_complete(), Vec::from_iter((!is_superseded).then_some(P1)), "{device}, {has_token}");
+        let expected = Vec::from_iter((!is_superseded).then_some(P1));
+        assert_eq!(scenario.check_complete(), expected, "{device}, {has_token}, {is_held}");
     }
 }

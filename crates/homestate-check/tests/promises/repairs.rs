@@ -140,6 +140,24 @@ fn only_an_unsent_write_may_get_a_new_version() {
 }
 
 #[test]
+fn key_of_an_unsent_write_that_has_kept_its_version_is_checked_after_a_reported_loss() {
+    let run = |claimant: DeviceIndex| {
+        let mut scenario = Scenario::new();
+        let old = scenario.put(LAPTOP, "a", None);
+        let read = scenario.get(LAPTOP, "a", &[&old]);
+        let new = scenario.put(LAPTOP, "a", Some(read));
+        let lost = scenario.put(LAPTOP, "b", None);
+        let damage_ns = scenario.advance_time();
+        scenario.record(Operation::Progress { replica: Replica::Device(claimant), versions: vec![new.version] });
+        scenario.record_since(damage_ns, Operation::DeviceRepaired { device: LAPTOP, lost: vec![lost.version] });
+        scenario.get(LAPTOP, "a", &[&old, &new]);
+        scenario.check()
+    };
+    assert_eq!(run(PHONE), []);
+    assert_eq!(run(LAPTOP), [P2]);
+}
+
+#[test]
 fn superseded_value_may_return_only_on_the_key_of_a_lost_write() {
     let run = |lost_key: &str| {
         let mut scenario = Scenario::new();

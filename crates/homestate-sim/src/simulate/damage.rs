@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, anyhow, ensure};
-use homestate::{Error, action::ActionState::Refused};
+use homestate::{Error, Store, Version, action::ActionState::Refused};
 use homestate_check::history::Operation;
 use homestate_core::{Error::NotFound, contract};
 use rand::{Rng as _, rngs::SmallRng, seq::IndexedRandom};
@@ -37,6 +37,16 @@ fn damage_bytes(bytes: &mut Vec<u8>, random: &mut SmallRng) {
     random.fill(&mut bytes[start..end]);
 }
 
+/// A store under repair has only its salvaged writes.
+fn lacks_any_version(store: &Store, mut versions: impl Iterator<Item = Version>) -> Result<bool> {
+    if store.is_repairing() {
+        let salvaged_versions = store.list_salvaged_versions()?;
+        return Ok(versions.any(|version| !salvaged_versions.contains(&version)));
+    }
+    let seen_versions = store.get_version_summary()?.visible;
+    Ok(versions.any(|version| !seen_versions.contains(version)))
+}
+
 impl Household {
     pub(super) fn damage_store(&mut self, cloud: &mut Cloud, index: usize) -> Result<()> {
         if !self.begin_data_loss(cloud, index, DataLoss::Damage)? {
@@ -57,6 +67,8 @@ impl Household {
         self.history.log(format_args!("the store of {:?} is damaged", device.get_replica()));
         let contents = StoreContents::read(&device.store)?;
         let pending_writes = PendingWrite::list(&device.store)?;
+        let seen_versions = device.store.get_version_summary()?.visible;
+        device.unwatched_actions = self.history.outcomes.list_actions(device.get_id());
         device.damage_ns = Some(self.history.read_clock_ns());
         device.forgotten_actions.extend(device.submitted.iter().map(|(_, description)| description.id));
         device.forgotten_actions.extend(device.held.keys());
@@ -66,21 +78,36 @@ impl Household {
             |request_id: &str| store.get_action_status(request_id).is_ok_and(|status| status.state == Refused);
         device.submitted.retain(|(action, _)| !is_refused(&action.request_id));
         device.salvage_store(random.random(), |bytes| damage_bytes(bytes, random))?;
-        self.damaged_writes.add_damage(device.history_index, pending_writes, &device.store)?;
+        self.damaged_writes.add_damage(device.history_index, pending_writes, seen_versions, &device.store)?;
         device.damage.add_damage(contents, &device.store)
     }
 
-    /// Returns the index of a store that has lost its guard, and whose device the error of a repair names.
-    fn find_awaited_lost_guard(&self) -> Option<usize> {
-        let is_awaited = |id: String| {
-            let mut repairing = self.devices.iter().filter(|device| device.store.is_repairing());
-            repairing
-                .any(|device| matches!(device.store.get("note/0"), Err(Error::Damaged(text)) if text.contains(&id)))
-        };
-        self.devices.iter().position(|device| device.has_lost_guard() && is_awaited(device.get_id().to_string()))
+    /// Returns the writes that the store at `index`, which is under repair, had and has lost.
+    fn iter_destroyed_versions(&self, index: usize) -> impl Iterator<Item = Version> {
+        let device = &self.devices[index];
+        device.damage.destroyed_versions.iter().copied().chain(self.damaged_writes.iter_destroyed(device.history_index))
     }
 
-    /// A store that has lost its guard cannot answer for its former holder, so the operator removes its device, as the
+    /// Returns the index of a store whose device the error of a repair names, and that lacks both its guard and a write
+    /// that the damaged store has lost.
+    fn find_awaited_lost_guard(&self) -> Result<Option<usize>> {
+        for (waiting_index, waiting) in
+            self.devices.iter().enumerate().filter(|(_, device)| device.store.is_repairing())
+        {
+            for (index, awaited) in self.devices.iter().enumerate().filter(|(_, device)| device.has_lost_guard()) {
+                let id = awaited.get_id().to_string();
+                if matches!(waiting.store.get("note/0"), Err(Error::Damaged(text)) if text.contains(&id)) {
+                    let destroyed_versions = self.iter_destroyed_versions(waiting_index);
+                    if lacks_any_version(&awaited.store, destroyed_versions)? {
+                        return Ok(Some(index));
+                    }
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// A store that has lost the write and its guard cannot answer for its former holder, so the operator removes its device, as the
     /// error of the waiting repair asks.
     pub(super) fn remove_awaited_device(&mut self, cloud: &mut Cloud) -> Result<()> {
         if self.has_requests() {
@@ -89,7 +116,7 @@ impl Household {
         if self.devices.iter().any(|device| self.history.outcomes.removed_devices.contains(&device.get_id())) {
             self.discard_removed_devices();
         }
-        let Some(index) = self.find_awaited_lost_guard() else {
+        let Some(index) = self.find_awaited_lost_guard()? else {
             self.lost_guard_wait_start_ms = None;
             return Ok(());
         };
@@ -121,9 +148,11 @@ impl Household {
     /// Records what a completed repair has lost, and submits each action that the store has forgotten again.
     pub(super) fn check_repair(&mut self, cloud: &mut Cloud, index: usize) -> Result<()> {
         let device = &mut self.devices[index];
-        let may_be_destroyed =
-            |version| device.damage.destroyed_versions.contains(&version) || self.damaged_writes.was_pending(version);
-        let result = device.repair_restarts.check_limit(cloud.cluster.reference.get_log(self.id), may_be_destroyed);
+        let is_destroyed = |version| {
+            device.damage.destroyed_versions.contains(&version)
+                || self.damaged_writes.iter_destroyed(device.history_index).any(|destroyed| destroyed == version)
+        };
+        let result = device.repair_restarts.check_limit(cloud.cluster.reference.get_log(self.id), is_destroyed);
         result.map_err(|error| anyhow!("the repair of store {} {error}", device.history_index))?;
         let Some(damage_ns) = device.damage_ns.take_if(|_| !device.store.is_repairing()) else { return Ok(()) };
         // The first call on actions completes the report.
@@ -150,6 +179,8 @@ impl Household {
             self.history.record_between([damage_ns; 2], Operation::WritesReturned { versions: returned_versions });
         }
         if !losses.is_empty() || !versions.is_empty() {
+            // It shows which unsent writes have kept their versions.
+            device.record_progress(true, &mut self.history)?;
             self.history
                 .record_since(damage_ns, Operation::DeviceRepaired { device: device.history_index, lost: versions });
         }

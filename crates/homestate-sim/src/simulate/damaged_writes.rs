@@ -47,6 +47,8 @@ struct Damage {
     store_index: DeviceIndex,
     pending_writes: Vec<PendingWrite>,
     intact_versions: BTreeSet<Version>,
+    /// What the store had seen before the damage.
+    seen_versions: VersionVector,
     /// Its repair has ended.
     is_repaired: bool,
 }
@@ -81,6 +83,7 @@ impl DamagedWrites {
         &mut self,
         store_index: DeviceIndex,
         pending_writes: Vec<PendingWrite>,
+        seen_versions: VersionVector,
         salvaged: &Store,
     ) -> Result<()> {
         let intact_versions = salvaged.list_salvaged_versions()?;
@@ -88,11 +91,26 @@ impl DamagedWrites {
         for earlier in self.damages.iter_mut().filter(|damage| damage.store_index == store_index) {
             earlier.intact_versions.retain(|version| intact_versions.contains(version));
         }
-        self.damages.push(Damage { store_index, pending_writes, intact_versions, is_repaired: false });
+        self.damages.push(Damage { store_index, pending_writes, intact_versions, seen_versions, is_repaired: false });
         Ok(())
     }
 
-    pub fn was_pending(&self, version: Version) -> bool {
+    /// Reports whether a store had seen `version` when it was damaged.
+    pub fn was_seen(&self, version: Version) -> bool {
+        self.damages.iter().any(|damage| damage.seen_versions.contains(version))
+    }
+
+    /// Returns the pending writes that the store `store_index` has lost since its last completed repair.
+    pub fn iter_destroyed(&self, store_index: DeviceIndex) -> impl Iterator<Item = Version> {
+        let damages =
+            self.damages.iter().filter(move |damage| damage.store_index == store_index && !damage.is_repaired);
+        damages.flat_map(|damage| {
+            let versions = damage.pending_writes.iter().map(|write| write.version);
+            versions.filter(|version| !damage.intact_versions.contains(version))
+        })
+    }
+
+    fn was_pending(&self, version: Version) -> bool {
         self.damages.iter().flat_map(|damage| &damage.pending_writes).any(|write| write.version == version)
     }
 
@@ -170,6 +188,19 @@ mod tests {
     }
 
     #[test]
+    fn destroyed_writes_exclude_intact_ones_and_those_of_other_stores_and_of_completed_repairs() {
+        let build_damage = |store_index, actor, is_repaired| Damage {
+            store_index,
+            pending_writes: Vec::from([1, 2].map(|sequence| build_delete(build_version(actor, sequence), &[]))),
+            intact_versions: [build_version(actor, 1)].into(),
+            seen_versions: VersionVector::default(),
+            is_repaired,
+        };
+        let damages = vec![build_damage(0, 1, true), build_damage(0, 2, false), build_damage(1, 3, false)];
+        assert_eq!(Vec::from_iter(DamagedWrites { damages }.iter_destroyed(0)), [build_version(2, 2)]);
+    }
+
+    #[test]
     fn only_a_write_that_lacks_a_predecessor_may_be_copied() {
         let [destroyed, follower, successor, independent, confirmed, overwrite] =
             [(1, 1), (1, 2), (2, 1), (3, 1), (4, 1), (5, 1)].map(|(actor, sequence)| build_version(actor, sequence));
@@ -183,6 +214,7 @@ mod tests {
                 build_delete(overwrite, &[confirmed]),
             ],
             intact_versions: [follower, successor, independent, overwrite].into(),
+            seen_versions: VersionVector::default(),
             is_repaired: true,
         };
         let list_orphans = |is_restored: bool| {

@@ -1,6 +1,9 @@
 //! A device: the production store in memory, with its clock, its rollback guard and what its application remembers.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use anyhow::{Result, ensure};
 use homestate::{
@@ -54,6 +57,8 @@ struct Backup {
     store: Store,
     guard: Arc<SimulatedGuard>,
     held: BTreeMap<ActionId, String>,
+    /// The decided actions, except the `unwatched_actions`.
+    watched_actions: BTreeSet<ActionId>,
     has_synchronized: bool,
     time_ns: u64,
 }
@@ -89,6 +94,8 @@ pub struct SimulatedDevice {
     pub held: BTreeMap<ActionId, String>,
     /// The actions that the store may have forgotten, by a restore or by damage.
     pub forgotten_actions: Vec<ActionId>,
+    /// The actions whose watches a restore or damage may have lost, until the next sync outside a restore hold.
+    pub unwatched_actions: BTreeSet<ActionId>,
     /// The time of the damage whose repair has not been checked.
     pub damage_ns: Option<u64>,
     pub damage: DamageRecord,
@@ -148,6 +155,7 @@ impl SimulatedDevice {
             submitted: Vec::new(),
             held: BTreeMap::new(),
             forgotten_actions: Vec::new(),
+            unwatched_actions: BTreeSet::new(),
             damage_ns: None,
             damage: DamageRecord::default(),
             repair_restarts: RepairRestarts::default(),
@@ -208,7 +216,10 @@ impl SimulatedDevice {
 
     pub fn take_backup(&mut self, seed: u64, history: &mut History) -> Result<()> {
         let store = self.store.copy_to_memory(&build_options(&self.clock, Arc::new(UnavailableGuard), seed))?;
+        let mut watched_actions = history.outcomes.list_actions(self.get_id());
+        watched_actions.retain(|id| !self.held.contains_key(id) && !self.unwatched_actions.contains(id));
         self.backup = Some(Backup {
+            watched_actions,
             store,
             guard: Arc::new(self.guard.copy_files()),
             held: self.held.clone(),
@@ -241,7 +252,8 @@ impl SimulatedDevice {
         self.set_links(true, true, history);
         history.record(Operation::DeviceRetired { device: self.history_index });
         self.retired_indexes.push(self.history_index);
-        let Backup { store, held, has_synchronized, time_ns, .. } = self.backup.take().expect("checked by the caller");
+        let Backup { store, held, watched_actions, has_synchronized, time_ns, .. } =
+            self.backup.take().expect("checked by the caller");
         history
             .record_since(time_ns, Operation::DeviceBackup { device: self.history_index, restored_as: history_index });
         if held.keys().any(|action| self.held.contains_key(action)) {
@@ -249,6 +261,7 @@ impl SimulatedDevice {
         }
         let submitted = self.submitted.iter().map(|(_, description)| description.id);
         self.forgotten_actions.extend(submitted.chain(self.held.keys().copied()).filter(|id| !held.contains_key(id)));
+        self.unwatched_actions = &history.outcomes.list_actions(self.get_id()) - &watched_actions;
         // Each action that the backup holds needs a decision again, which must equal any earlier one.
         (self.store, self.held, self.history_index) = (store, held, history_index);
         (self.has_synchronized, self.last_download) = (has_synchronized, (0, 0));

@@ -333,14 +333,13 @@ impl Household {
         let store = &self.devices[0].store;
         let (statuses, summarized_count) = self.history.outcomes.list_statuses(store)?;
         (0..summarized_count).for_each(|_| self.history.count_event("checked.summarized_action_count"));
-        for (index, status) in statuses.iter().enumerate() {
+        for status in &statuses {
             self.history.log(format_args!("{status:?}"));
             self.history.outcomes.check_final_status(status).with_context(|| {
                 let id = ActionId::new(&status.request_id, status.device);
                 format!("{:?}", store.read(|view| Ok(contract::get_record(view, &id)?)))
             })?;
-            // A store that has lost the watch of a commit cannot find it among the summaries.
-            let is_unwatched = index >= statuses.len() - summarized_count && self.may_have_forgotten(status.device);
+            let is_unwatched = self.history.outcomes.is_unwatched(parse_action_id(&status.request_id));
             if status.state == ActionState::Committed && (status.contested || !is_unwatched) {
                 let cause = status.contested_cause.map(|cause| match cause {
                     contract::ContestedCause::Write => ContestedCause::Write,

@@ -76,7 +76,9 @@ impl Household {
                 }
                 if status.state == ActionState::Committed {
                     self.history.record(Operation::CommitLost { action });
-                    self.history.outcomes.record_lost_write_versions(&status);
+                    self.history
+                        .outcomes
+                        .record_lost_write_versions(&status, |version| self.damaged_writes.was_seen(version));
                 }
                 self.history.log(format_args!("generation {generation} lost {status:?}"));
                 let waivers = || self.holds.waivers.range(generation + 1..).map(|(_, waiver)| waiver);

@@ -175,6 +175,9 @@ impl Endpoint {
                 Event::SyncCompleted => {
                     if peer == Replica::Cloud && device.store.get_restore_hold()?.is_none() {
                         device.unheld_sync_ms = device.unheld_sync_ms.max(Some(self.opened_ms));
+                        let (ids, outcomes) =
+                            (std::mem::take(&mut device.unwatched_actions), &mut context.history.outcomes);
+                        device.store.read(|view| Ok(outcomes.record_resumed_watches(view, ids)?))?;
                     }
                     self.record_sync(device, peer, context.history)
                 }

@@ -42,6 +42,8 @@ struct TrackedAction {
     had_link: bool,
     /// Damage destroyed one of its local documents, and the repair reported that.
     has_destroyed_document: bool,
+    /// Its store lost its watch, and at the next sync found only a summary that was not contested.
+    is_unwatched: bool,
     is_cancelled: bool,
     has_effect: bool,
     /// From the last status that was seen.
@@ -51,6 +53,11 @@ struct TrackedAction {
 }
 
 impl TrackedAction {
+    /// Without `has_item`, `status` is from a summary.
+    fn record_resumed_watch(&mut self, status: Option<ActionStatus>, has_item: bool) {
+        self.is_unwatched |= !has_item && status.is_some_and(|status| !status.contested);
+    }
+
     fn has_executor(&self) -> bool {
         matches!(self.executor, Executor::Device | Executor::Cloud)
     }
@@ -81,6 +88,7 @@ impl OutcomeChecker {
             is_refused_for_deletion: false,
             had_link: has_link,
             has_destroyed_document: false,
+            is_unwatched: false,
             is_cancelled: false,
             has_effect: false,
             write_versions: Vec::new(),
@@ -109,6 +117,31 @@ impl OutcomeChecker {
         let mut statuses = store.list_actions()?;
         let summarized_count = store.read(|view| Ok(self.add_summarized(view, &mut statuses)?))?;
         Ok((statuses, summarized_count))
+    }
+
+    pub fn list_actions(&self, device: DeviceId) -> BTreeSet<ActionId> {
+        self.actions.iter().filter(|(_, action)| action.device == device).map(|(id, _)| *id).collect()
+    }
+
+    /// Call it when a store that may have lost the watches of `ids` has synchronized. It cannot find summaries in `view`.
+    pub fn record_resumed_watches(
+        &mut self,
+        view: &mut dyn ItemView,
+        ids: BTreeSet<ActionId>,
+    ) -> homestate_core::Result<()> {
+        for id in ids {
+            let action = self.actions.get_mut(&id).expect("the ids are from `list_actions`");
+            let id = contract::ActionId::new(&id.to_string(), action.device);
+            let has_item = !view.get_item(&id.build_key(contract::ACTION_PREFIX))?.is_absent();
+            action
+                .record_resumed_watch(contract::get_record(view, &id)?.map(|record| record.get_status(&id)), has_item);
+        }
+        Ok(())
+    }
+
+    /// Reports whether a write may have failed to contest the action `id`, by the limit on summarized commits.
+    pub fn is_unwatched(&self, id: ActionId) -> bool {
+        self.actions.get(&id).is_some_and(|action| action.is_unwatched)
     }
 
     pub fn record_shard_times(&mut self, earliest_ms: i64, latest_ms: i64) {
@@ -213,13 +246,20 @@ impl OutcomeChecker {
         self.actions.get(&id).map(|action| action.write_versions.clone()).unwrap_or_default()
     }
 
-    /// Takes the versions from `status`, which a restore has lost. They count as earlier ones if another status has shown any.
-    pub fn record_lost_write_versions(&mut self, status: &ActionStatus) {
+    /// Takes the versions from `status`, which a restore has lost. They count as earlier ones if another status has shown any,
+    /// and if `was_in_damaged_store` accepts them.
+    pub fn record_lost_write_versions(
+        &mut self,
+        status: &ActionStatus,
+        was_in_damaged_store: impl Fn(homestate::Version) -> bool,
+    ) {
         let Some(action) = self.actions.get_mut(&parse_action_id(&status.request_id)) else { return };
         if action.write_versions.is_empty() {
             return self.record_write_versions(status);
         }
-        action.earlier_write_versions.extend(status.write_versions.iter().copied().map(convert_version).enumerate());
+        let versions = status.write_versions.iter().copied().enumerate();
+        let versions = versions.filter(|(_, version)| was_in_damaged_store(*version));
+        action.earlier_write_versions.extend(versions.map(|(index, version)| (index, convert_version(version))));
     }
 
     /// Checks the decision of an action that was held.
@@ -330,6 +370,40 @@ mod tests {
         assert!(checker.needs_resubmission(&status, false, false).is_err());
         assert!(!checker.needs_resubmission(&status, true, true).unwrap());
         assert!(!checker.needs_resubmission(&build_status("submit it again"), true, false).unwrap());
+    }
+
+    fn build_checker() -> (OutcomeChecker, ActionStatus) {
+        let mut checker = OutcomeChecker::default();
+        checker.add_action(&Action { expires_in_s: Some(1), ..Action::new("1", "book") }, DeviceId(1), true);
+        (checker, ActionStatus::for_lost_commit(&contract::ActionId::new("1", DeviceId(1)), "book"))
+    }
+
+    #[test]
+    fn commit_is_unwatched_only_if_its_store_finds_a_summary_that_is_not_contested() {
+        let is_unwatched = |has_record: bool, has_item: bool, contested: bool| {
+            let (mut checker, status) = build_checker();
+            let status = has_record.then_some(ActionStatus { contested, ..status });
+            checker.actions.get_mut(&1).unwrap().record_resumed_watch(status, has_item);
+            checker.is_unwatched(1)
+        };
+        assert!(is_unwatched(true, false, false));
+        assert!(
+            !is_unwatched(true, true, false) && !is_unwatched(true, false, true) && !is_unwatched(false, false, false)
+        );
+    }
+
+    #[test]
+    fn version_that_only_a_lost_log_shows_counts_only_if_a_damaged_store_had_it() {
+        for was_in_damaged_store in [false, true] {
+            let (mut checker, status) = build_checker();
+            let [lost, last] = [1, 2].map(|actor| ActionStatus {
+                write_versions: vec![homestate::Version { actor: homestate_core::ActorId(actor), sequence: 1 }],
+                ..status.clone()
+            });
+            checker.record_write_versions(&last);
+            checker.record_lost_write_versions(&lost, |_| was_in_damaged_store);
+            assert_eq!(checker.iter_reapplied_versions().count(), usize::from(was_in_damaged_store));
+        }
     }
 
     #[test]

@@ -265,6 +265,7 @@ an intact one. The tests of the first and the last two supply the conditions the
 | `resubmit_destroyed_actions` | The detail must be exact, and the reference log must lack the content. The request is a violation without both a restore and a reported destroyed document | `request_for_a_resubmission_needs_the_loss_of_both_copies` |
 | `RepairRestarts` | The delivered write must have been destroyed in this store, or pending in a damaged one | `third_restart_needs_a_write_that_the_first_reupload_lacked` |
 
+The fourth, `record_lost_write_versions` and the keys after a reported loss were [narrowed again](replaced-tests/late-changes.md#narrowed-since).
 The first two still suspend the check for superseded values of the write's key. Seed 133533 no longer reaches the third.
 
 Of seeds 400000 to 400599 and 401000 to 406999 with `--kinds device-damage restore-cycle`, none reaches the third. Only 406362 failed,

@@ -351,19 +351,13 @@ each may be the fault of the product or of the checker.
 | Seed | First violation |
 |---|---|
 | 2100000776 | the store is damaged: it shows nothing until it has downloaded the household again; a sync repairs it |
-| 2100002676 | P3: action 3 is not contested by the put of "rule/3" |
-| 2100003215 | P3: action 49 is contested with the cause Write, but its reads have seen every write |
 | 2100007020 | P5: action 36 committed without a link to the gate |
 | 2100008515 | P2: read of Prefix("") on Device(1) at 5636000001 ns shows the superseded delete of "note/0" |
-| 2100008747 | P3: action 14 is not contested by the put of "rule/3" |
 | 2100011165 | P1: final state of Device(1) shows two versions of the put of "rule/2" |
 | 2100015232 | P2: read of Prefix("") on Device(2) at 6196000002 ns returned "note/5": put of "note/5" had not started |
-| 2100016046 | P3: action 6 is not contested by the put of "rule/3" |
 | 2100017150 | the final status is wrong |
 | 2100020731 | the final status is wrong |
 | 2100021682 | P3: action 9 took effect 2 times |
-| 2100023366 | P3: action 91 is not contested by the put of "rule/5" |
-| 2100026643 | P3: action 32 is not contested by the put of "rule/1" |
 | 2100026911 | P1: final state of Device(7) neither shows nor supersedes the put of "note/0" |
-| 2100031246 | timed out waiting for a healthy cluster: ClusterStatus { healthy: false, leaders_settled: true, shard_count: 3, nodes: [NodeStatus { id: 1, up: true, state: Active, leade |
-| 2100035681 | P3: action 33 is not contested by the put of "rule/3" |
+
+The causes of the `contested` seeds and of the stalled repair are in [their own page](late-commits.md).

@@ -13,3 +13,16 @@ Each verdict is model-labelled, by a model that did not write the change. It rea
 | `a_new_session_displaces_the_dead_ones…` | As strict: the same connection counts | In a run with an election, the restart closes the dead sessions, so displacement is untested. A host unit test covers it |
 | `a_device_in_the_background_gets_writes…` | **Slightly looser:** it retries after any disconnection, without checking for an election. A write must still arrive without a later `sync` | A background connection that sometimes closes instead of delivering a write |
 | `flag-outlasts-late-relaxation.py` | As strict: only its setup changed, by a [documented upgrade step](../../docs/backup.md#recover-without-the-archive). It is still an expected failure | Nothing that it covered, except the same bug in a restore that keeps the lineage |
+
+## Narrowed since
+
+No second model has checked these. The first three narrow the looser rows above, and the others [older waivers](../replaced-tests.md#narrowed-waivers).
+
+| Check | Now | Test | What it could still hide |
+|---|---|---|---|
+| `check_outcomes` | The store lost the commit's watch, by damage or by a backup from before the decision. At its next sync outside a hold, it found only a summary that was not contested | `commit_is_unwatched_only_if_…` | A flag that was due before that loss, on such a commit |
+| `remove_awaited_device` | The awaited store also lacks a write that the waiting store has lost | Only seeds, and `destroyed_writes_exclude_…` for the lost writes | A wrong wait, if that store lacks another lost write or is itself under repair |
+| `Registers::is_offline_action_write` | It excludes an action that the gate decided | `local_action_that_reads_its_key_…` | Nothing for one caller per store, which is all that a history describes |
+| `RepairRestarts` | The delivered write was destroyed in this store, since its last completed repair | `destroyed_writes_exclude_…` | A needless third restart after such a delivery |
+| `record_lost_write_versions` | A version that only the lost log shows counts only if a store had it when it was damaged | `version_that_only_a_lost_log_shows_…` | A report that names it, from another damaged store |
+| `Losses::is_key_affected` | It excludes an unsent write that its store claims under the same version at the end of the repair | `key_of_an_unsent_write_that_has_kept_its_version_…` | A superseded value on the key of a lost or rewritten write, or of an action's write with no known version |

@@ -23,6 +23,6 @@ Each verdict is model-labelled, by a model that did not write the change.
 |---|---|---|
 | `remove_awaited_device` | After the faults the operator removes a device that a repair has named for 20 s, if its guard was restored as a file | **Weaker:** seed 1100091826 passes with no change of the product. That guard now counts as lost, and [the documented remedy](../../docs/integrity.md#writes-that-wait) is the removal. Any other wait still fails. No second model has checked it |
 | `take_rewritten` | A rewritten delete stands for one original | Stricter, with a test |
-| `RepairRestarts`, `record_lost_write_versions`, `Losses::is_key_affected` | Unchanged in their waivers | Still loose: a third restart, the versions of a lost commit, and the keys of a device's other unsent writes after a reported loss |
+| `RepairRestarts`, `record_lost_write_versions`, `Losses::is_key_affected` | Unchanged in their waivers | Loose then, and [narrowed since](late-changes.md#narrowed-since) |
 | `check_outcomes` | An unflagged commit is not checked if it is a summary and its device has lost data | **Weaker:** seeds 2000001422 and 2000001707 pass with no change of the product, whose [limit](../simulator.md#the-first-seeds-of-040) it is. No second model has checked it |
 | `Registers::is_offline_action_write` | A local or escrow action may supersede its store's earlier one also if it has read the key | **Weaker:** seed 2000002562 passes with no change of the product, which follows its docs. A test rejects a token and another store. No second model has checked it |

@@ -14,7 +14,10 @@ mod operations;
 mod table;
 
 pub use homestate_core::{
-    contract::{Action, ActionState, ActionStatus, EffectResult, Outcome, Policy, Reason, Report},
+    contract::{
+        Action, ActionGroup, ActionState, ActionStatus, EffectResult, GroupStatus, Outcome, PendingApproval, Policy,
+        Reason, Report,
+    },
     damage::{Losses, Verification},
     escrow::BudgetStatus,
 };

@@ -167,6 +167,10 @@ define_operations! {
     Write "budget/write-off" WriteOffShare -> BudgetStatus, Device, "Write off a lost device's share. Online, owner only.";
     Write "budget/transfer" TransferShare -> BudgetStatus, Device, "Give part of this device's share to another device.";
     Write "action/submit" SubmitAction -> ActionStatus, DeviceAndCloud, "Submit an action. A retry returns the same decision.";
+    Write "action/submit-group" SubmitGroup -> GroupStatus, DeviceAndCloud, "Submit actions that all commit, or none does.";
+    ReadPage "action/approvals" ListApprovals -> ApprovalList, DeviceAndCloud, "List the actions that wait for an approver, with their content. Online.";
+    Write "action/approve" ApproveAction -> ActionStatus, Device, "Approve a held action. Online, with the approval token.";
+    Write "action/deny" DenyAction -> ActionStatus, Device, "Refuse an action that needs an approval. Online, with the approval token.";
     Write "action/explain" ExplainAction -> ActionStatus, DeviceAndCloud, "Report whether an action can run now, with no side effect.";
     Read "action/status" GetActionStatus -> ActionStatus, DeviceAndCloud, "Read the state of an action that this principal submitted.";
     ReadPage "action/list" ListActions -> ActionList, DeviceAndCloud, "List the household's actions.";

@@ -26,10 +26,12 @@ impl Evaluator<'_> {
     /// Fails with an error that every client repeats if `request` depends on a time that may be behind.
     /// A cancellation applies first, so that the action cannot commit before its repetition.
     pub fn check_time_dependency(&mut self, session: &Session, id: u64, request: &Request) -> Result<()> {
-        use contract::Request::{CancelSubmission, CheckEffect, FindSubmission, StartAttempt, Submit, SubmitAction};
+        use contract::Request::{
+            CancelSubmission, CheckEffect, FindSubmission, StartAttempt, Submit, SubmitAction, SubmitGroup,
+        };
         let depends_on_time = matches!(
             request,
-            Request::Contract(Submit { .. } | SubmitAction(_) | CheckEffect { .. } | StartAttempt { .. })
+            Request::Contract(Submit { .. } | SubmitAction(_) | SubmitGroup(_) | CheckEffect { .. } | StartAttempt { .. })
                 // A device takes the answers to these for clock readings.
                 | Request::Contract(CancelSubmission { .. } | FindSubmission { .. })
                 | Request::Membership(membership::Request::Enroll { .. } | membership::Request::CreateInvite { .. })

@@ -107,7 +107,9 @@ impl Evaluator<'_> {
     /// Gives the deferred requests their records if `request` finds an action only by its record. All have one
     /// afterwards, unless the round is full.
     pub fn log_deferred_requests_before(&mut self, request: &contract::Request) -> Result<()> {
-        if let contract::Request::Cancel { .. } | contract::Request::GetStatus { .. } = request {
+        use contract::Request::{Cancel, GetStatus, SubmitAction, SubmitGroup};
+        let has_dependencies = matches!(request, SubmitAction(action) if !action.depends_on.is_empty());
+        if has_dependencies || matches!(request, Cancel { .. } | GetStatus { .. } | SubmitGroup(_)) {
             self.household.held.deferred.iter_mut().for_each(|(_, _, request)| request.end_deferral());
             self.resume_deferred_requests()?;
         }

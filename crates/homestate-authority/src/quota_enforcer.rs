@@ -49,9 +49,9 @@ pub(super) enum Restriction {
 
 impl Restriction {
     pub fn for_request(request: &contract::Request) -> Self {
-        use contract::Request::{CancelSubmission, Refund, Report, Submit, SubmitAction};
+        use contract::Request::{CancelSubmission, Refund, Report, Submit, SubmitAction, SubmitGroup};
         match request {
-            Submit { .. } | SubmitAction(_) | CancelSubmission { .. } => Self::NewAction,
+            Submit { .. } | SubmitAction(_) | SubmitGroup(_) | CancelSubmission { .. } => Self::NewAction,
             Report { .. } | Refund { .. } => Self::Puts(Limit::SavedPut),
             _ => Self::None,
         }

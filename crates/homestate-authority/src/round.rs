@@ -239,8 +239,8 @@ impl<'a> Evaluator<'a> {
     /// Returns `None` if a later round answers the request.
     fn evaluate_request(&mut self, session: &mut Session, id: u64, request: Request) -> Result<Option<Response>> {
         self.check_time_dependency(session, id, &request)?;
-        if let Request::Contract(contract::Request::Submit { submission, .. }) = &request
-            && contract::has_outdated_executor(&mut self.overlay, session.principal.device, submission)?
+        if let Request::Contract(contract::Request::Submit { submission, followers, .. }) = &request
+            && contract::has_outdated_executor(&mut self.overlay, session.principal.device, submission, followers)?
             && session.begin_policy_refresh(submission.content_hash)
         {
             let (position, now_ms) = (self.overlay.get_head_position(), self.get_time_ms());
@@ -343,6 +343,6 @@ impl<'a> Evaluator<'a> {
 }
 
 fn is_spend(message: &Message) -> bool {
-    matches!(message.get_request(), Some((Request::Contract(contract::Request::Submit { submission, .. }), _))
-        if submission.spend.is_some())
+    matches!(message.get_request(), Some((Request::Contract(contract::Request::Submit { submission, followers, .. }), _))
+        if followers.iter().chain([&**submission]).any(|submission| submission.spend.is_some()))
 }

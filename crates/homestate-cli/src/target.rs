@@ -11,8 +11,8 @@ use futures::StreamExt;
 use homestate::{Device, Options};
 use homestate_api::{
     ActionStatus, Backend, CloseEffectStream, DEFAULT_SYNC_TIMEOUT_S, ErrorCode, ExplainAction, FinishEffect,
-    GetActionStatus, List, ListDevices, LocalBackend, MAX_PAGE_ITEMS, Operation, StreamEffects, SubmitAction,
-    SyncReport, Synchronize,
+    GetActionStatus, GroupStatus, List, ListDevices, LocalBackend, MAX_PAGE_ITEMS, Operation, StreamEffects,
+    SubmitAction, SubmitGroup, SyncReport, Synchronize,
 };
 use homestate_core::{DeviceId, token::ReadToken};
 use tokio::task::JoinSet;
@@ -74,6 +74,21 @@ impl Drop for Target {
 impl Target {
     pub fn open(directory: &DirectoryArgs) -> Result<Self> {
         Self::open_path(directory.get_path())
+    }
+
+    /// As [`Self::open`], for a command that a person has typed. The MCP server never calls it.
+    pub fn open_as_approver(directory: &DirectoryArgs) -> Result<Self> {
+        let mut target = Self::open(directory)?;
+        match &mut target {
+            Self::Local(backend) => *backend = backend.clone().with_approver_rights(true),
+            Self::Daemon(client) => {
+                let Some(endpoint) = Endpoint::find(directory.get_path())? else {
+                    bail!("the daemon has just stopped")
+                };
+                **client = DaemonClient::new(&endpoint.with_approval_token(directory.get_path())?);
+            }
+        }
+        Ok(target)
     }
 
     pub fn open_path(directory: &Path) -> Result<Self> {
@@ -171,6 +186,21 @@ impl Target {
                 .is_err_and(|error| error.code == ErrorCode::InvalidInput);
         let filter = build_action_filter(&request.action.request_id, request.offline);
         self.call_with_handler(request, command.filter(|_| !is_rejected), filter).await
+    }
+
+    /// As [`Self::submit_action`], for a group.
+    pub async fn submit_group(&self, request: SubmitGroup, command: Option<EffectCommand>) -> Result<GroupStatus> {
+        // A held group that is sent as soon as it has a handler must be this one.
+        let actions = &request.group.actions;
+        if let (Some(_), Self::Daemon(_), Some(first)) = (&command, self, actions.first())
+            && self.call(GetActionStatus { request_id: first.request_id.clone() }).await.is_ok()
+            && let Err(error) = self.call(SubmitGroup { offline: true, ..request.clone() }).await
+        {
+            return Err(error.into());
+        }
+        let request_ids = Vec::from_iter(actions.iter().map(|action| action.request_id.as_str())).join("\n");
+        let filter = build_action_filter(&request_ids, request.offline);
+        self.call_with_handler(request, command, filter).await
     }
 
     /// A connected daemon may start effects between the opening of the stream and the sync, which then does not wait for the

@@ -90,6 +90,24 @@ pub struct Action {
     pub refuse_if_unavailable: bool,
     #[uniffi(default = false)]
     pub accept_conflicts: bool,
+    /// The request ids of this device's actions that must have succeeded first.
+    #[uniffi(default = [])]
+    pub depends_on: Vec<String>,
+    #[uniffi(default = [])]
+    pub writes_on_success: Vec<ActionWrite>,
+}
+
+#[derive(uniffi::Record)]
+pub struct GroupStatus {
+    pub group_id: String,
+    pub state: ActionState,
+    pub actions: Vec<ActionStatus>,
+}
+
+impl From<contract::GroupStatus> for GroupStatus {
+    fn from(contract::GroupStatus { group_id, state, actions }: contract::GroupStatus) -> Self {
+        Self { group_id, state, actions: actions.into_iter().map(Into::into).collect() }
+    }
 }
 
 pub(crate) fn parse_json_text(text: Option<String>) -> Result<Option<JsonText>> {
@@ -113,6 +131,8 @@ impl Action {
             on_unavailable: if self.refuse_if_unavailable { OnUnavailable::Refuse } else { OnUnavailable::Hold },
             executor: self.executor.unwrap_or(Executor::Default),
             payload: parse_json_text(self.payload_json)?,
+            depends_on: self.depends_on,
+            writes_on_success: self.writes_on_success.into_iter().map(convert_write).collect(),
             ..contract::Action::default()
         })
     }

@@ -9,7 +9,7 @@ use futures::{
 use homestate::{ApplicationState, Options, PageRequest, action::FileGuard};
 use homestate_api::{Availability, Backend, LocalBackend, find_operation, input::expand_path, parse_json};
 use homestate_core::{
-    contract::{ActionId, Outcome, Report},
+    contract::{ActionGroup, ActionId, Outcome, Report, Verdict},
     escrow::BudgetChange,
     token::ReadToken,
 };
@@ -135,7 +135,10 @@ impl Device {
     pub fn call(&self, operation: String, parameters_json: String) -> Result<String> {
         let request = (find_operation(Availability::Device, &operation)?.parse_body)(parameters_json.as_bytes())?;
         let device = self.get_handle()?;
-        let response = self.process.runtime.block_on(LocalBackend::new(device.clone()).execute(request))?;
+        let response = self
+            .process
+            .runtime
+            .block_on(LocalBackend::new(device.clone()).with_approver_rights(true).execute(request))?;
         Ok(serde_json::to_string(&response)?)
     }
 
@@ -304,6 +307,43 @@ impl Device {
             false => device.run_action(action, Duration::from_millis(timeout_ms)).await,
         });
         status.map(Into::into)
+    }
+
+    /// As `submit_action`, for up to 100 actions that all commit, or none does. Their effects run in order.
+    #[uniffi::method(default(offline = false, timeout_ms = 15000))]
+    pub fn submit_group(
+        &self,
+        group_id: String,
+        actions: Vec<Action>,
+        offline: bool,
+        timeout_ms: u64,
+    ) -> Result<GroupStatus> {
+        let group = ActionGroup { group_id, actions: actions.into_iter().map(Action::convert).collect::<Result<_>>()? };
+        let status = match offline {
+            true => self.get_handle()?.submit_group(group)?,
+            false => {
+                self.run_online(async |device| device.run_group(group, Duration::from_millis(timeout_ms)).await)?
+            }
+        };
+        Ok(status.into())
+    }
+
+    /// Online, like the next two. Returns the household's actions that wait for an approver, with their content.
+    pub fn list_approvals(&self) -> Result<Vec<PendingApproval>> {
+        Ok(self.run_online(async |device| device.list_approvals().await)?.into_iter().map(Into::into).collect())
+    }
+
+    /// Call it only on a person's word, never for the model that submits actions.
+    #[uniffi::method(default(content_hash = None))]
+    pub fn approve_action(&self, request_id: String, content_hash: Option<String>) -> Result<ActionStatus> {
+        self.run_online(async |device| device.answer_approval(&request_id, Verdict::Approved, content_hash).await)
+            .map(Into::into)
+    }
+
+    #[uniffi::method(default(content_hash = None))]
+    pub fn deny_action(&self, request_id: String, content_hash: Option<String>) -> Result<ActionStatus> {
+        self.run_online(async |device| device.answer_approval(&request_id, Verdict::Denied, content_hash).await)
+            .map(Into::into)
     }
 
     /// Answers as an offline submission would, with no side effect.

@@ -4,6 +4,7 @@
 //! strings, values are bytes, and payloads and results are JSON text.
 
 mod action;
+mod approval;
 mod device;
 mod error;
 mod handle;
@@ -14,7 +15,8 @@ mod process;
 mod verification;
 
 pub use self::{
-    action::*, device::Device, error::HomestateError, item::*, permit::PermitDeadline, verification::Verification,
+    action::*, approval::PendingApproval, device::Device, error::HomestateError, item::*, permit::PermitDeadline,
+    verification::Verification,
 };
 
 uniffi::setup_scaffolding!();

@@ -69,7 +69,7 @@ enum Destination {
 
 impl Filter {
     fn matches_request_id(&self, request_id: &str) -> bool {
-        self.request.request_id.as_ref().is_none_or(|expected| expected == request_id)
+        (self.request.request_id.is_none() || self.request.names_action(request_id))
             && self.awaited_ids.as_ref().is_none_or(|expected| expected.contains(request_id))
     }
 
@@ -265,8 +265,7 @@ impl EffectHandler for EffectRouter {
     }
 
     fn is_dedicated_to(&self, request_id: &str) -> bool {
-        let names_action =
-            |subscriber: &Subscriber| subscriber.filter.request.request_id.as_deref() == Some(request_id);
+        let names_action = |subscriber: &Subscriber| subscriber.filter.request.names_action(request_id);
         self.state.lock().subscribers.iter().any(|subscriber| names_action(subscriber) && !subscriber.is_closed())
     }
 

@@ -39,6 +39,8 @@ pub struct LocalBackend {
     /// The current request is from a `homestate` command or MCP server.
     is_command: bool,
     identified_writes: Arc<Mutex<IdentifiedWrites>>,
+    /// The current request is from a person, or from code that has the store open, and never from the assistant.
+    has_approver_rights: bool,
     /// Set by `serve --offline`.
     is_cloud_disabled: bool,
 }
@@ -46,7 +48,16 @@ pub struct LocalBackend {
 impl LocalBackend {
     pub fn new(device: Device) -> Self {
         let (effects, callers, identified_writes) = Default::default();
-        Self { device, effects, callers, caller: None, is_command: false, identified_writes, is_cloud_disabled: false }
+        Self {
+            device,
+            effects,
+            callers,
+            caller: None,
+            is_command: false,
+            has_approver_rights: false,
+            identified_writes,
+            is_cloud_disabled: false,
+        }
     }
 
     pub fn with_cloud_disabled(self, is_cloud_disabled: bool) -> Self {
@@ -60,6 +71,19 @@ impl LocalBackend {
 
     pub fn with_command(self, is_command: bool) -> Self {
         Self { is_command, ..self }
+    }
+
+    pub fn with_approver_rights(self, has_approver_rights: bool) -> Self {
+        Self { has_approver_rights, ..self }
+    }
+
+    pub(crate) fn require_approver_rights(&self, purpose: &str) -> Result<()> {
+        if !self.has_approver_rights {
+            let message =
+                format!("http-token cannot {purpose}; use the `homestate` command, the console or approval-token");
+            return Err(Error::new(ErrorCode::PermissionDenied, message));
+        }
+        Ok(())
     }
 
     /// Attributes `versions` to the client of the current request.

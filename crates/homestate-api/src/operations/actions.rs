@@ -1,7 +1,9 @@
 //! The submission, the status and the settlement of actions.
 
+use std::sync::Arc;
+
 use homestate::Caller;
-use homestate_core::contract::ActionId;
+use homestate_core::{DeviceId, contract::ActionId, token::ReadToken};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
@@ -9,7 +11,7 @@ use tokio::task::block_in_place;
 use super::{read::build_page_error, sync::OPTIONAL_SYNC_TIMEOUT};
 use crate::{
     Action, ActionState, ActionStatus, Error, ErrorCode, HandlerLock, LocalBackend, Outcome, Report, Result,
-    convert_timeout, is_saved_action, item::is_false, local::ExecuteOnDevice, resolve_limit,
+    convert_timeout, find_overwrite, is_saved_action, item::is_false, local::ExecuteOnDevice, resolve_limit,
 };
 
 pub const DEFAULT_ACTION_TIMEOUT_S: f64 = 15.0;
@@ -34,29 +36,16 @@ pub struct SubmitAction {
     /// With `session`, the client's reads of keys that the action writes. They select what those writes supersede,
     /// and the gate does not check them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub session_reads: Vec<homestate_core::token::ReadToken>,
+    pub session_reads: Vec<ReadToken>,
 }
 
 impl ExecuteOnDevice for SubmitAction {
     async fn execute(self, backend: &LocalBackend) -> Result<ActionStatus> {
         let timeout = convert_timeout(self.timeout_s.unwrap_or(DEFAULT_ACTION_TIMEOUT_S))?;
-        if self.needs_overwrite_check() && backend.get_caller().is_none() {
-            let (principal, request_id) = (backend.get_device().get_principal(), self.action.request_id.clone());
-            let is_foreign = |version| backend.is_foreign_write(version);
-            if let Some(refusal) = backend.read_store(|view| self.find_overwrite(view, principal, &is_foreign))? {
-                let lookup = GetActionStatus { request_id }.execute(backend).await;
-                if !is_saved_action(lookup, &self.action.request_id, principal.device)? {
-                    return Err(refusal);
-                }
-            }
+        if !self.overwrite {
+            check_overwrites(backend, &self.action, &self.session_reads).await?;
         }
-        let session = self.session.as_deref().filter(|_| backend.get_caller().is_none());
-        let build_caller = |name| {
-            let caller = Caller::for_session(name);
-            self.session_reads.iter().for_each(|token| caller.record_read(token));
-            caller.into()
-        };
-        let caller = Some(session.map_or_else(|| backend.get_action_caller(), build_caller));
+        let caller = Some(build_submitter(backend, self.session.as_deref(), &self.session_reads));
         let status = match backend.require_cloud() {
             Ok(device) if !self.offline => device.run_action_as(caller, self.action, timeout).await?,
             _ => backend.get_device().run_action_offline_as(caller, self.action).await?,
@@ -64,6 +53,44 @@ impl ExecuteOnDevice for SubmitAction {
         backend.record_writes(&status.write_versions);
         Ok(status)
     }
+}
+
+/// Fails if an anonymous client's new action would supersede another writer's version that it has not read.
+pub(super) async fn check_overwrites(
+    backend: &LocalBackend,
+    action: &Action,
+    session_reads: &[ReadToken],
+) -> Result<()> {
+    if action.iter_writes().next().is_none() || backend.get_caller().is_some() {
+        return Ok(());
+    }
+    let (principal, is_foreign) = (backend.get_device().get_principal(), |version| backend.is_foreign_write(version));
+    let refusal = backend.read_store(|view| find_overwrite(view, action, session_reads, principal, &is_foreign))?;
+    let Some(refusal) = refusal else { return Ok(()) };
+    let lookup = GetActionStatus { request_id: action.request_id.clone() }.execute(backend).await;
+    if is_saved_action(lookup, &action.request_id, principal.device)? { Ok(()) } else { Err(refusal) }
+}
+
+/// Returns the caller of a submission with these [`SubmitAction::session`] and [`SubmitAction::session_reads`].
+pub(super) fn build_submitter(
+    backend: &LocalBackend,
+    session: Option<&str>,
+    session_reads: &[ReadToken],
+) -> Arc<Caller> {
+    let Some(name) = session.filter(|_| backend.get_caller().is_none()) else { return backend.get_action_caller() };
+    let caller = Caller::for_session(name);
+    session_reads.iter().for_each(|token| caller.record_read(token));
+    caller.into()
+}
+
+pub(super) fn format_action_page(device: DeviceId, request_id: &str) -> String {
+    format!("{device}:{request_id}")
+}
+
+pub(super) fn parse_action_page(text: &str) -> Result<ActionId> {
+    text.split_once(':')
+        .and_then(|(device, id)| Some(ActionId::new(id, device.parse().ok()?)))
+        .ok_or_else(build_page_error)
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
@@ -114,14 +141,10 @@ impl ListActions {
         &self,
         list: impl FnOnce(Option<&ActionId>, usize) -> Result<Vec<ActionStatus>>,
     ) -> Result<ActionList> {
-        let parse_page = |text: &str| {
-            let id = text.split_once(':').and_then(|(device, id)| Some(ActionId::new(id, device.parse().ok()?)));
-            id.ok_or_else(build_page_error)
-        };
         let limit = resolve_limit(self.limit)?;
-        let mut actions = list(self.page.as_deref().map(parse_page).transpose()?.as_ref(), limit + 1)?;
+        let mut actions = list(self.page.as_deref().map(parse_action_page).transpose()?.as_ref(), limit + 1)?;
         let last = (actions.len() > limit).then(|| &actions[limit - 1]);
-        let next_page = last.map(|status| format!("{}:{}", status.device, status.request_id));
+        let next_page = last.map(|status| format_action_page(status.device, &status.request_id));
         actions.truncate(limit);
         Ok(ActionList { actions, next_page })
     }

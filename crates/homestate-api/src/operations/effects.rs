@@ -10,6 +10,7 @@ use crate::{LocalBackend, Outcome, Result, local::ExecuteOnDevice};
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct StreamEffects {
+    /// One request id, or several with a line feed between them.
     pub request_id: Option<String>,
     pub kind: Option<String>,
     /// A unique name, for `effect/close`.
@@ -18,6 +19,12 @@ pub struct StreamEffects {
     pub max_running: Option<usize>,
     /// Extends the 10 minutes after which an unfinished effect is `unknown`.
     pub extra_timeout_s: Option<u32>,
+}
+
+impl StreamEffects {
+    pub(crate) fn names_action(&self, request_id: &str) -> bool {
+        self.request_id.as_ref().is_some_and(|ids| ids.split('\n').any(|id| id == request_id))
+    }
 }
 
 /// An event of the effect stream. It is delivered to one client, once.

@@ -78,7 +78,17 @@ pub struct SetPolicy {
 
 impl ExecuteOnDevice for SetPolicy {
     async fn execute(self, backend: &LocalBackend) -> Result<Policy> {
-        backend.require_cloud()?.set_policy(self.policy).await?;
+        let device = backend.require_cloud()?;
+        // Whoever can drop an approval rule needs no approval.
+        if let Err(refusal) = backend.require_approver_rights("replace a policy that has an approval rule") {
+            if device.get_sync_state().phase != homestate::ConnectionPhase::Synced {
+                device.sync_without_effects(crate::convert_timeout(crate::DEFAULT_SYNC_TIMEOUT_S)?).await?;
+            }
+            if (ShowPolicy {}).execute(backend).await?.kinds.values().any(|kind| kind.approval.is_some()) {
+                return Err(refusal);
+            }
+        }
+        device.set_policy(self.policy).await?;
         ShowPolicy {}.execute(backend).await
     }
 }

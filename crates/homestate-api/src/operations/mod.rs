@@ -3,10 +3,12 @@
 //! A request rejects unknown fields, so that a misspelled one is not silently ignored.
 
 mod actions;
+mod approvals;
 mod budgets;
 mod changes;
 mod effects;
 mod events;
+mod groups;
 mod household;
 mod overwrites;
 mod read;
@@ -17,8 +19,19 @@ mod write;
 use std::time::Duration;
 
 pub use self::{
-    actions::*, budgets::*, changes::*, effects::*, events::*, household::*, overwrites::is_saved_action, read::*,
-    store::*, sync::*, write::*,
+    actions::*,
+    approvals::*,
+    budgets::*,
+    changes::*,
+    effects::*,
+    events::*,
+    groups::*,
+    household::*,
+    overwrites::{find_overwrite, is_saved_action},
+    read::*,
+    store::*,
+    sync::*,
+    write::*,
 };
 use crate::{Error, Result};
 

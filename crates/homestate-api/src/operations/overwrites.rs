@@ -4,11 +4,11 @@ use homestate_core::{
     DeviceId, Principal, Version, contract,
     item::LiveVersion,
     limits,
-    token::{Coverage, Selector, SelectorSet},
+    token::{Coverage, ReadToken, Selector, SelectorSet},
     view::ItemView,
 };
 
-use crate::{ActionStatus, Error, ErrorCode, Item, Result, SubmitAction};
+use crate::{Action, ActionStatus, Error, ErrorCode, Item, Result};
 
 /// Fails if the only version of `key` is a put of a writer other than `principal`, or one that `is_foreign` selects.
 /// A write that the policy forbids gets that error, because no read would help it.
@@ -50,33 +50,27 @@ pub fn is_saved_action(lookup: Result<ActionStatus>, request_id: &str, device: D
     }
 }
 
-impl SubmitAction {
-    pub fn needs_overwrite_check(&self) -> bool {
-        !self.overwrite && !self.action.writes.is_empty()
-    }
-
-    /// Returns the refusal of the first write that no read covers and that would supersede another writer's put. It does
-    /// not apply to a retry.
-    pub fn find_overwrite(
-        &self,
-        view: &mut dyn ItemView,
-        principal: &Principal,
-        is_foreign: &dyn Fn(Version) -> bool,
-    ) -> Result<Option<Error>> {
-        let writes = &self.action.writes;
-        limits::validate_transaction(writes.iter().map(|write| (write.key.as_str(), write.value.as_deref())))?;
-        let reads = self.action.reads.iter().chain(&self.session_reads).map(|token| &token.read);
-        let reads =
-            reads.filter(|read| read.coverage != Coverage::NoItems || matches!(read.selector, Selector::Key { .. }));
-        let read_keys = SelectorSet::for_reads(reads);
-        let mut unread = writes.iter().filter(|write| !read_keys.matches(write.key.as_bytes()));
-        match unread.try_for_each(|write| {
-            check_overwrite(view, &write.key, write.value.is_none(), principal, is_foreign, "reads")
-        }) {
-            Err(error) if error.item.is_some() => Ok(Some(error)),
-            // The submission gets that refusal as its decision.
-            Err(error) if error.code == ErrorCode::PermissionDenied => Ok(None),
-            result => result.map(|()| None),
-        }
+/// Returns the refusal of the first write of `action` that no read covers and that would supersede another writer's put. It
+/// does not apply to a retry.
+pub fn find_overwrite(
+    view: &mut dyn ItemView,
+    action: &Action,
+    session_reads: &[ReadToken],
+    principal: &Principal,
+    is_foreign: &dyn Fn(Version) -> bool,
+) -> Result<Option<Error>> {
+    limits::validate_transaction(action.iter_writes().map(|write| (write.key.as_str(), write.value.as_deref())))?;
+    let reads = action.reads.iter().chain(session_reads).map(|token| &token.read);
+    let reads =
+        reads.filter(|read| read.coverage != Coverage::NoItems || matches!(read.selector, Selector::Key { .. }));
+    let read_keys = SelectorSet::for_reads(reads);
+    let mut unread = action.iter_writes().filter(|write| !read_keys.matches(write.key.as_bytes()));
+    match unread
+        .try_for_each(|write| check_overwrite(view, &write.key, write.value.is_none(), principal, is_foreign, "reads"))
+    {
+        Err(error) if error.item.is_some() => Ok(Some(error)),
+        // The submission gets that refusal as its decision.
+        Err(error) if error.code == ErrorCode::PermissionDenied => Ok(None),
+        result => result.map(|()| None),
     }
 }

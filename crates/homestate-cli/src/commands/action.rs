@@ -3,13 +3,18 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
-use clap::Subcommand;
+use clap::{Args, Subcommand};
 use homestate_api::{
-    Action, ActionList, ActionState, ActionStatus, CancelAction, ExplainAction, GetActionStatus, ListActions, Outcome,
-    RefundAction, Report, ReportOutcome, SubmitAction, parse_json,
+    Action, ActionList, ActionState, ActionStatus, CancelAction, ExplainAction, GetActionStatus, ListActions,
+    ListApprovals, Outcome, RefundAction, Report, ReportOutcome, SubmitAction, SubmitGroup, parse_json,
 };
 
-use super::pages::{Page, print_pages};
+use homestate_core::contract::Verdict;
+
+use super::{
+    approval::answer_approval,
+    pages::{Page, print_pages},
+};
 use crate::{
     exec::ExecArgs,
     input::{parse_seconds, read_json},
@@ -25,33 +30,73 @@ const SUBMIT_HELP: &str = r#"Example:
 
 Exit codes: 0 committed, 3 held, 4 refused. Submitting the same action again returns the same decision."#;
 
+const GROUP_HELP: &str = r#"Example:
+  echo '{"group_id": "trip-9", "actions": [
+         {"request_id": "flight-9", "kind": "book_flight", "executor": "device"},
+         {"request_id": "hotel-9", "kind": "book_hotel", "executor": "device"}]}' |
+    homestate action submit-group - --exec ./book.sh
+
+Exit codes: 0 committed, 3 held, 4 refused. After an effect that has failed, the rest are not run."#;
+
+#[derive(Args)]
+pub struct SubmitArgs {
+    /// A JSON file, or - for standard input
+    file: PathBuf,
+    /// Do not connect; an action that needs the gate is held
+    #[arg(long)]
+    offline: bool,
+    /// Return it as held if it is not decided in this time [default: 15]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    timeout: Option<Duration>,
+    #[command(flatten)]
+    exec: ExecArgs,
+}
+
+#[derive(Args)]
+pub struct ActionName {
+    request_id: String,
+    /// The id or name of the submitter, if several devices have an action with this request id
+    #[arg(long)]
+    device: Option<String>,
+}
+
+impl ActionName {
+    /// Returns the `request_id` of an operation.
+    pub(super) async fn resolve(&self, target: &Target) -> Result<String> {
+        Ok(match self.device.as_deref() {
+            Some("cloud") => format!("{}:{}", homestate::DeviceId::CLOUD, self.request_id),
+            Some(device) => format!("{}:{}", target.resolve_device(device).await?, self.request_id),
+            None => self.request_id.clone(),
+        })
+    }
+}
+
 #[derive(Subcommand)]
 pub enum ActionCommand {
     /// Run an action if everything it read is still current
     #[command(after_help = SUBMIT_HELP)]
-    Submit {
-        /// The action as JSON, or - for standard input
-        file: PathBuf,
-        /// Do not connect; an action that needs the gate is held
-        #[arg(long)]
-        offline: bool,
-        /// Return the action as held if it is not decided in this time [default: 15]
-        #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
-        timeout: Option<Duration>,
-        #[command(flatten)]
-        exec: ExecArgs,
-    },
+    Submit(SubmitArgs),
+    /// Commit all of several actions or none, and run their effects in order
+    #[command(after_help = GROUP_HELP)]
+    SubmitGroup(SubmitArgs),
+    /// List the actions that wait for an approver, with their content. Online
+    Approvals,
+    /// Approve a held action, which the gate then checks again. Online, approvers only
+    Approve(ActionName),
+    /// Refuse an action that needs an approval. Online, approvers only
+    Deny(ActionName),
     /// Show what `submit --offline` would answer, with no side effect
     Explain { file: PathBuf },
     /// Show an action's state and outcome
-    Status { request_id: String },
+    Status(ActionName),
     /// Cancel a held action, or an effect that has not started
-    Cancel { request_id: String },
+    Cancel(ActionName),
     /// List the household's actions
     List,
     /// Settle a committed action with its outcome. While its effect is pending, only succeeded is accepted
     Report {
-        request_id: String,
+        #[command(flatten)]
+        name: ActionName,
         /// succeeded, failed, not_run or unknown
         #[arg(long)]
         outcome: Outcome,
@@ -63,7 +108,8 @@ pub enum ActionCommand {
     },
     /// Return money to the period that an action charged
     Refund {
-        request_id: String,
+        #[command(flatten)]
+        name: ActionName,
         /// A retry with the same id refunds once
         #[arg(long)]
         refund_id: String,
@@ -77,7 +123,7 @@ pub async fn run_command(command: ActionCommand, directory: &DirectoryArgs, is_j
     // An action may arrive through a pipe from another command on this store, so it is read first.
     let open_target = || Target::open(directory);
     let status = match command {
-        ActionCommand::Submit { file, offline, timeout, exec } => {
+        ActionCommand::Submit(SubmitArgs { file, offline, timeout, exec }) => {
             let action: Action = read_json(&file, "action")?;
             let (target, command) = (open_target()?, exec.build_command(directory.get_path()));
             let request = SubmitAction {
@@ -90,31 +136,56 @@ pub async fn run_command(command: ActionCommand, directory: &DirectoryArgs, is_j
             };
             target.submit_action(request, command).await?
         }
+        ActionCommand::SubmitGroup(SubmitArgs { file, offline, timeout, exec }) => {
+            let (group, timeout_s) = (read_json(&file, "group")?, timeout.map(|timeout| timeout.as_secs_f64()));
+            let request =
+                SubmitGroup { group, offline, timeout_s, overwrite: true, session: None, session_reads: Vec::new() };
+            let status = open_target()?.submit_group(request, exec.build_command(directory.get_path())).await?;
+            let lines: String = status.actions.iter().map(format_status).collect();
+            let output = Output::new(&status, format!("group {}: {}\n{lines}", status.group_id, status.state));
+            return Ok(set_exit_code(output, status.state));
+        }
+        ActionCommand::Approvals => {
+            return print_pages(directory, |page| ListApprovals { page }, is_json, "No action waits for an approval.")
+                .await;
+        }
+        ActionCommand::Approve(name) => return answer_approval(directory, name, Verdict::Approved).await,
+        ActionCommand::Deny(name) => return answer_approval(directory, name, Verdict::Denied).await,
         ActionCommand::Explain { file } => {
             let action = read_json(&file, "action")?;
             open_target()?.call(ExplainAction { action }).await?
         }
-        ActionCommand::Status { request_id } => open_target()?.call(GetActionStatus { request_id }).await?,
-        ActionCommand::Cancel { request_id } => open_target()?.call(CancelAction { request_id }).await?,
-        ActionCommand::Report { request_id, outcome, charged, result } => {
-            let result = result.map(|text| parse_json(text.as_bytes())).transpose().context("--result is not JSON")?;
-            let report = Report { outcome, charged, result, writes: Vec::new() };
-            open_target()?.call(ReportOutcome { request_id, report }).await?
+        ActionCommand::Status(name) => {
+            let target = open_target()?;
+            target.call(GetActionStatus { request_id: name.resolve(&target).await? }).await?
         }
-        ActionCommand::Refund { request_id, refund_id, amount } => {
-            open_target()?.call(RefundAction { request_id, refund_id, amount }).await?
+        ActionCommand::Cancel(name) => {
+            let target = open_target()?;
+            target.call(CancelAction { request_id: name.resolve(&target).await? }).await?
+        }
+        ActionCommand::Report { name, outcome, charged, result } => {
+            let result = result.map(|text| parse_json(text.as_bytes())).transpose().context("--result is not JSON")?;
+            let (target, report) = (open_target()?, Report { outcome, charged, result, writes: Vec::new() });
+            target.call(ReportOutcome { request_id: name.resolve(&target).await?, report }).await?
+        }
+        ActionCommand::Refund { name, refund_id, amount } => {
+            let target = open_target()?;
+            target.call(RefundAction { request_id: name.resolve(&target).await?, refund_id, amount }).await?
         }
         ActionCommand::List => {
             return print_pages(directory, |page| ListActions { limit: None, page }, is_json, "No actions.").await;
         }
     };
-    let mut output = Output::new(&status, format_status(&status));
-    output.exit_code = match status.state {
+    Ok(set_exit_code(Output::new(&status, format_status(&status)), status.state))
+}
+
+pub(super) fn set_exit_code(mut output: Output, state: ActionState) -> Output {
+    output.exit_code = match state {
         ActionState::Committed => 0,
         ActionState::Held => 3,
         ActionState::Refused => 4,
     };
-    Ok(output)
+    output
 }
 
 impl Page for ActionList {
@@ -134,7 +205,7 @@ impl Page for ActionList {
     }
 }
 
-fn format_status(status: &ActionStatus) -> String {
+pub(super) fn format_status(status: &ActionStatus) -> String {
     let parts = [
         Some(format!("{} ({}): {}", status.request_id, status.kind, status.state)),
         status.reason.map(|reason| format!(", {reason}")),

@@ -1,6 +1,7 @@
 //! The subcommands. Each module has its arguments and a `run_command` that returns an [`Output`].
 
 mod action;
+mod approval;
 mod budget;
 mod cluster;
 mod device;

@@ -234,7 +234,7 @@ pub async fn run_policy_command(command: PolicyCommand, directory: &DirectoryArg
     match command {
         PolicyCommand::Set { file } => {
             let policy = read_json(&file, "policy")?;
-            let policy = Target::open(directory)?.call(SetPolicy { policy }).await?;
+            let policy = Target::open_as_approver(directory)?.call(SetPolicy { policy }).await?;
             Ok(Output::new(&policy, format!("The policy is set, with {} action kinds.", policy.kinds.len())))
         }
         PolicyCommand::Show => {

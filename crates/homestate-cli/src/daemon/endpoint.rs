@@ -16,11 +16,13 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-/// Above the size of either file.
+/// Above the size of each file.
 const RESERVED_BYTES: usize = 512;
 const ENDPOINT_FILE: &str = "daemon.json";
 /// Kept across restarts, so that applications need to read it only once.
-const TOKEN_FILE: &str = "http-token";
+pub const TOKEN_FILE: &str = "http-token";
+/// Is accepted wherever [`TOKEN_FILE`] is, and also approves. So it is not in [`ENDPOINT_FILE`], which applications read.
+pub const APPROVAL_TOKEN_FILE: &str = "approval-token";
 const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
 #[derive(Serialize, Deserialize)]
@@ -79,6 +81,11 @@ impl Endpoint {
         Ok(Some(endpoint))
     }
 
+    /// Replaces `token` by the one that may approve.
+    pub fn with_approval_token(self, directory: &Path) -> Result<Self> {
+        Ok(Self { token: homestate_api::input::read_token_file(&directory.join(APPROVAL_TOKEN_FILE))?, ..self })
+    }
+
     /// The caller has the store open, which excludes other daemons.
     pub fn publish(&self, directory: &Path) -> Result<Publication> {
         let path = directory.join(ENDPOINT_FILE);
@@ -110,7 +117,7 @@ fn open_temporary_file(path: &Path) -> std::io::Result<File> {
 /// Allocates the files that a daemon will write, if the disk has room. The caller has the store open.
 pub fn reserve_files(directory: &Path) {
     let has_bytes = |path: &Path| path.metadata().is_ok_and(|metadata| metadata.len() > 0);
-    for path in [ENDPOINT_FILE, TOKEN_FILE].map(|name| directory.join(name)) {
+    for path in [ENDPOINT_FILE, TOKEN_FILE, APPROVAL_TOKEN_FILE].map(|name| directory.join(name)) {
         if !has_bytes(&get_temporary_path(&path)) && !has_bytes(&path) {
             let _ = open_temporary_file(&path).and_then(|mut file| file.write_all(&[b' '; RESERVED_BYTES]));
         }
@@ -121,8 +128,8 @@ pub fn get_token_path(directory: &Path) -> PathBuf {
     directory.join(TOKEN_FILE)
 }
 
-pub fn load_or_create_token(directory: &Path) -> Result<String> {
-    let path = get_token_path(directory);
+pub fn load_or_create_token(directory: &Path, file_name: &str) -> Result<String> {
+    let path = directory.join(file_name);
     match homestate_api::input::read_token_file(&path) {
         Ok(token) if !token.is_empty() => Ok(token),
         Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),

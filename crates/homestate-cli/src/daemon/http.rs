@@ -39,8 +39,8 @@ pub(super) const COMMAND_USER_AGENT: &str = "homestate-command";
 pub(super) const UPTIME_HEADER: &str = "homestate-uptime-ms";
 const MEMORY_BUDGET_BYTES: usize = 64 << 20;
 
-pub fn build_router(backend: LocalBackend, token: String) -> Router {
-    let (token, budget) = (Arc::<str>::from(token), MemoryBudget::new(MEMORY_BUDGET_BYTES));
+pub fn build_router(backend: LocalBackend, token: String, approval_token: String) -> Router {
+    let (tokens, budget) = (Arc::new(Tokens { token, approval_token }), MemoryBudget::new(MEMORY_BUDGET_BYTES));
     Router::new()
         .route("/v1/import", post(import_lines))
         .route("/v1/export", get(export_lines))
@@ -48,7 +48,7 @@ pub fn build_router(backend: LocalBackend, token: String) -> Router {
         .route("/v1/{*operation}", any(handle_operation).layer(middleware::from_fn_with_state(budget, limit_memory)))
         .route_layer(Extension(WaitingBudget::default()))
         .route_layer(middleware::map_response(record_delivered_reads))
-        .route_layer(middleware::from_fn_with_state(token, authenticate_request))
+        .route_layer(middleware::from_fn_with_state(tokens, authenticate_request))
         .route("/openapi.json", get(async || Json(build_openapi_document(Availability::Device))))
         .merge(super::console::build_router())
         .fallback(async || Error::new(ErrorCode::NotFound, "there is no such path; see /openapi.json"))
@@ -61,8 +61,20 @@ pub fn build_router(backend: LocalBackend, token: String) -> Router {
         .with_state(backend)
 }
 
-async fn authenticate_request(State(token): State<Arc<str>>, request: Request, next: Next) -> Result<Response> {
-    verify_bearer_token(request.headers(), &token)?;
+struct Tokens {
+    token: String,
+    approval_token: String,
+}
+
+/// The extension of a request that has the approval token.
+#[derive(Clone)]
+struct ApproverRights;
+
+async fn authenticate_request(State(tokens): State<Arc<Tokens>>, mut request: Request, next: Next) -> Result<Response> {
+    if verify_bearer_token(request.headers(), &tokens.token).is_err() {
+        verify_bearer_token(request.headers(), &tokens.approval_token)?;
+        request.extensions_mut().insert(ApproverRights);
+    }
     Ok(next.run(request).await)
 }
 
@@ -74,7 +86,10 @@ impl FromRequestParts<LocalBackend> for CallerBackend {
 
     async fn from_request_parts(parts: &mut Parts, backend: &LocalBackend) -> Result<Self> {
         let is_command = parts.headers.get(header::USER_AGENT).is_some_and(|name| name == COMMAND_USER_AGENT);
-        let backend = backend.clone().with_command(is_command);
+        let backend = backend
+            .clone()
+            .with_command(is_command)
+            .with_approver_rights(parts.extensions.get::<ApproverRights>().is_some());
         match parts.headers.get(CALLER_HEADER) {
             Some(name) => backend.with_caller(name.as_bytes()).map(Self),
             None => Ok(Self(backend)),

@@ -109,8 +109,14 @@ pub async fn run_daemon(arguments: ServeArgs, directory: &Path, is_json: bool) -
         http_address: http_listener.local_addr()?,
         handler_address: Some(handler_listener.local_addr()?),
         listen_address: peer_listener.as_ref().map(|listener| listener.get_address()),
-        token: endpoint::load_or_create_token(directory)?,
+        token: endpoint::load_or_create_token(directory, endpoint::TOKEN_FILE)?,
     };
+    let approval_token = endpoint::load_or_create_token(directory, endpoint::APPROVAL_TOKEN_FILE)?;
+    ensure!(
+        approval_token != endpoint.token,
+        "approval-token equals http-token in {}; delete one",
+        directory.display()
+    );
     if let Some(command) = arguments.exec.build_command(directory) {
         command.register(&backend, Default::default());
     }
@@ -136,7 +142,7 @@ pub async fn run_daemon(arguments: ServeArgs, directory: &Path, is_json: bool) -
         }
         drop(publication);
     };
-    let routes = http::build_router(backend.clone(), endpoint.token);
+    let routes = http::build_router(backend.clone(), endpoint.token, approval_token);
     let stop = run_until_stopped.shared();
     tokio::join!(
         connections::serve_clients(handler_listener, routes.clone(), usize::MAX, stop.clone()),
@@ -172,9 +178,10 @@ async fn record_sync_times(backend: &LocalBackend) {
     }
 }
 
-/// The link holds the token, so it is printed only on request and never into the daemon's log.
+/// The link holds the approval token, so it is printed only on request and never into the daemon's log.
 pub fn describe_console(directory: &Path) -> Result<Output> {
     let endpoint = Endpoint::find(directory)?.context("no daemon runs on this store; start `homestate serve`")?;
+    let endpoint = endpoint.with_approval_token(directory)?;
     let url = format!("http://{}/#token={}", endpoint.http_address, endpoint.token);
     Ok(Output::new(&json!({ "url": url }), &url))
 }

@@ -40,7 +40,10 @@ pub(super) struct WaitingBackend<B> {
 
 impl<B: Backend> Backend for WaitingBackend<B> {
     async fn execute(&self, request: Request) -> Result<Response> {
-        let may_wait = matches!(request, Request::SubmitAction(_) | Request::ReportOutcome(_) | Request::SetPolicy(_));
+        let may_wait = matches!(
+            request,
+            Request::SubmitAction(_) | Request::SubmitGroup(_) | Request::ReportOutcome(_) | Request::SetPolicy(_)
+        );
         if !may_wait || self.body_bytes <= SMALL_BODY_BYTES {
             return self.backend.execute(request).await;
         }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use clap::Args;
-use homestate_api::{Action, CancelAction, Empty, GetActionStatus, ListBudgets, ShowBudget, ShowPolicy};
+use homestate_api::{Action, ActionGroup, CancelAction, Empty, GetActionStatus, ListBudgets, ShowBudget, ShowPolicy};
 use rmcp::{
     RoleServer, ServerHandler, ServiceExt,
     model::{CallToolResult, ContentBlock, Implementation, ServerCapabilities, ServerConfig},
@@ -275,6 +275,13 @@ impl Server {
     #[tool(annotations(idempotent_hint = true))]
     async fn submit_action(&self, call: Parameters<Action>) -> CallToolResult {
         self.run_tool(call, async |session, target, input| session.submit_action(target, input).await).await
+    }
+
+    /// As submit_action, for up to 100 actions that only make sense together, such as a flight and its hotel. All
+    /// commit or none does, and their effects run in order. After one that has failed, the rest are not run.
+    #[tool(annotations(idempotent_hint = true))]
+    async fn submit_group(&self, call: Parameters<ActionGroup>) -> CallToolResult {
+        self.run_tool(call, async |session, target, input| session.submit_group(target, input).await).await
     }
 
     /// Show the state and outcome of an action that was submitted earlier.

@@ -116,7 +116,7 @@ impl ReadLog {
     /// Returns the declared reads, and the model's last sight of each other key that `action` would overwrite. It omits
     /// a sight that an unfinished action of the model would make stale, unless that sight is of a conflict.
     pub fn list_tokens(&self, action: &Action) -> Vec<ReadToken> {
-        let known_keys = action.writes.iter().filter_map(|write| self.item_tokens.get_key_value(&write.key));
+        let known_keys = action.iter_writes().filter_map(|write| self.item_tokens.get_key_value(&write.key));
         let expected_keys: HashSet<&String> = self.expected_writes.values().flatten().collect();
         let undeclared = known_keys
             .filter(|(key, token)| !self.is_declared(key) && (token.read.is_flagged || !expected_keys.contains(key)))

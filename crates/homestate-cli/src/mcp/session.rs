@@ -82,6 +82,27 @@ struct Attachment {
     is_unconfirmed: bool,
 }
 
+/// What the session keeps of an action while its submission runs.
+struct SubmittedAction {
+    request_id: String,
+    written_keys: Vec<String>,
+    attachment: Attachment,
+}
+
+impl SubmittedAction {
+    fn new(action: &Action, attachment: Attachment) -> Self {
+        let written_keys = action.writes.iter().map(|write| write.key.clone()).collect();
+        Self { request_id: action.request_id.clone(), written_keys, attachment }
+    }
+}
+
+#[derive(Serialize)]
+pub struct PresentedGroup {
+    group_id: String,
+    state: ActionState,
+    actions: Vec<PresentedStatus>,
+}
+
 /// An action's status, with what the model should do next and the `recall` calls that this needs.
 #[derive(Serialize)]
 pub struct PresentedStatus {
@@ -239,24 +260,63 @@ impl Session {
 
     pub async fn submit_action(&mut self, target: &Target, action: Action) -> Result<PresentedStatus> {
         let (action, attachment) = self.prepare_action(target, action).await?;
-        let request_id = action.request_id.clone();
-        let written_keys: Vec<String> = action.writes.iter().map(|write| write.key.clone()).collect();
-        let session = (!written_keys.is_empty()).then(|| self.name.clone());
-        let mut session_reads: Vec<_> = written_keys.iter().filter_map(|key| self.reads.get_item_token(key)).collect();
-        session_reads.extend(attachment.checked_reads.iter().cloned());
+        let submitted = vec![SubmittedAction::new(&action, attachment)];
+        let (session, session_reads) = self.get_write_context([&action], &submitted);
         let request =
             SubmitAction { action, offline: self.is_offline, timeout_s: None, overwrite: true, session, session_reads };
         let result = target.submit_action(request, self.effect_command.clone()).await;
+        let statuses = self.finish_submission(target, submitted, result.map(|status| vec![status])).await?;
+        Ok(statuses.into_iter().next().expect("each action has a status"))
+    }
+
+    pub async fn submit_group(&mut self, target: &Target, mut group: ActionGroup) -> Result<PresentedGroup> {
+        group.clone().into_actions()?;
+        let mut submitted = Vec::new();
+        for action in &mut group.actions {
+            let (prepared, attachment) = self.prepare_action(target, std::mem::take(action)).await?;
+            submitted.push(SubmittedAction::new(&prepared, attachment));
+            *action = prepared;
+        }
+        let (group_id, (session, session_reads)) =
+            (group.group_id.clone(), self.get_write_context(&group.actions, &submitted));
+        let request =
+            SubmitGroup { group, offline: self.is_offline, timeout_s: None, overwrite: true, session, session_reads };
+        let result = target.submit_group(request, self.effect_command.clone()).await;
+        let state = result.as_ref().map_or(ActionState::Held, |status| status.state);
+        let actions = self.finish_submission(target, submitted, result.map(|status| status.actions)).await?;
+        Ok(PresentedGroup { group_id, state, actions })
+    }
+
+    /// Returns [`SubmitAction::session`] and [`SubmitAction::session_reads`].
+    fn get_write_context<'a>(
+        &self,
+        actions: impl IntoIterator<Item = &'a Action>,
+        submitted: &[SubmittedAction],
+    ) -> (Option<String>, Vec<ReadToken>) {
+        let writes = Vec::from_iter(actions.into_iter().flat_map(Action::iter_writes));
+        let mut reads: Vec<_> = writes.iter().filter_map(|write| self.reads.get_item_token(&write.key)).collect();
+        reads.extend(submitted.iter().flat_map(|action| &action.attachment.checked_reads).cloned());
+        ((!writes.is_empty()).then(|| self.name.clone()), reads)
+    }
+
+    /// Keeps the attachments of the `submitted` actions for their retries, and presents the `result`.
+    async fn finish_submission(
+        &mut self,
+        target: &Target,
+        submitted: Vec<SubmittedAction>,
+        result: Result<Vec<ActionStatus>>,
+    ) -> Result<Vec<PresentedStatus>> {
         let error_code = result.as_ref().err().and_then(|error| Some(error.downcast_ref::<Error>()?.code));
         if matches!(error_code, Some(ErrorCode::Unavailable | ErrorCode::Internal)) {
-            self.attachments
-                .entry(request_id.clone())
-                .or_insert(Attachment { is_unconfirmed: true, ..attachment.clone() });
+            for SubmittedAction { request_id, attachment, .. } in &submitted {
+                let unconfirmed = Attachment { is_unconfirmed: true, ..attachment.clone() };
+                self.attachments.entry(request_id.clone()).or_insert(unconfirmed);
+            }
         }
-        let status = match result {
-            Ok(status) => status,
+        let statuses = match result {
+            Ok(statuses) => statuses,
             // A retry after a restart of the server has other reads. A model that took a new id would pay twice.
-            Err(error) => match target.call(GetActionStatus { request_id }).await {
+            Err(error) => match target.call(GetActionStatus { request_id: submitted[0].request_id.clone() }).await {
                 Ok(earlier) if earlier.device == target.call(GetStatus {}).await?.device => bail!(
                     "{}. An action with this request_id exists; to retry it, do not take a new request_id. Its status \
                      is {}",
@@ -266,11 +326,13 @@ impl Session {
                 _ => return Err(error),
             },
         };
-        self.attachments.insert(request_id, Attachment { is_unconfirmed: false, ..attachment });
-        self.reads.expect_action_writes(&status, written_keys);
-        // The action is saved. The next write or action repeats this step, and fails with it.
+        for (SubmittedAction { request_id, written_keys, attachment }, status) in submitted.into_iter().zip(&statuses) {
+            self.attachments.insert(request_id, Attachment { is_unconfirmed: false, ..attachment });
+            self.reads.expect_action_writes(status, written_keys);
+        }
+        // The actions are saved. The next write or action repeats this step, and fails with it.
         let _ = self.reads.absorb_action_writes(target).await;
-        Ok(self.present_status(status))
+        Ok(statuses.into_iter().map(|status| self.present_status(status)).collect())
     }
 
     pub async fn synchronize(&self, target: &Target) -> Result<Value> {
@@ -328,12 +390,12 @@ impl Session {
         action: &Action,
     ) -> Result<Vec<ReadToken>> {
         let mut checked_reads = Vec::new();
-        if action.writes.is_empty() {
+        if action.iter_writes().next().is_none() {
             return Ok(checked_reads);
         }
         // After a restart of the server, a retry finds its own writes. The store saves no second action under its id.
         let is_saved = has_saved_action(target, &action.request_id).await?;
-        for write in &action.writes {
+        for write in action.iter_writes() {
             let (key, is_protected) = (&write.key, self.rights.is_protected(policy, &write.key));
             self.rights.check_write(target, policy, key, write.value.is_none()).await?;
             let is_expected = self.reads.is_write_expected(key);
@@ -365,7 +427,7 @@ impl Session {
         let mut reads = self.reads.list_tokens(action);
         // Only the server declares the model's rights.
         reads.retain(|token| !Delegation::is_declaration(&token.read));
-        let keys: Vec<&str> = action.writes.iter().map(|write| write.key.as_str()).collect();
+        let keys: Vec<&str> = action.iter_writes().map(|write| write.key.as_str()).collect();
         if !keys.is_empty() {
             let household = target.call(GetStatus {}).await?.household;
             reads.extend(self.rights.build_delegation(&keys).build_reads(household));
@@ -378,6 +440,11 @@ impl Session {
         let build_required_read = |name: &String| json!({ if name.ends_with('/') { "prefix" } else { "key" }: name });
         let (recall, next_step) = match (status.state, status.reason) {
             (ActionState::Committed, _) => return PresentedStatus { status, recall: None, next_step: None },
+            (ActionState::Held, Some(Reason::NeedsApproval)) => (
+                Vec::new(),
+                "The action has not run. Only a person can approve it, with `homestate action approve` or in the \
+                 console. Tell the user, and do not submit another one or split it; call sync and get_action_status later.",
+            ),
             (ActionState::Held, _) => {
                 (Vec::new(), "The action has not run. Do not submit another one; call get_action_status later.")
             }
@@ -396,6 +463,9 @@ impl Session {
                 "The policy requires reads that you have not made. Make each call in recall, with all of its pages, \
                  check the plan against the results, and submit with a new request_id.",
             ),
+            (_, Some(Reason::GroupFailed)) => {
+                (Vec::new(), "Nothing in its group ran. The action at fault has the reason.")
+            }
             (_, Some(Reason::MissingSpend)) => {
                 (Vec::new(), "Add spend, with the most that the action may cost, and submit with a new request_id.")
             }

@@ -1,8 +1,11 @@
 //! The checks that a device and the gate both make, each against its own state.
 
-use super::{Cause, Commit, Consistency, KindPolicy, Policy, Reason, Submission, build_removal_cause};
+use super::{
+    Cause, Commit, Consistency, KindPolicy, Policy, Reason, Relations, Submission, build_removal_cause,
+    relations::{Readiness, RelatedWrites, check_dependencies},
+};
 use crate::{
-    DeviceId, Principal, Result, Version,
+    DeviceId, Principal, Result,
     delegation::Delegation,
     membership,
     model::policy::find_policy,
@@ -33,11 +36,16 @@ impl PolicyEvaluation {
         let household_policy = household_policy.unwrap_or_default();
         let violation = find_policy_violation(&policy, principal, submission)
             .or_else(|| household_policy.find_forbidden_write(principal, &submission.writes))
+            .or_else(|| household_policy.find_forbidden_write(principal, &submission.extension.writes_on_success))
             .or(delegation_violation)
             .map(|detail| Cause::new(Reason::Policy, detail))
             .or_else(|| find_missing_reads(&policy, &submission.reads))
             .or_else(|| find_missing_spend(&policy, submission));
         Ok(Self { policy, violation })
+    }
+
+    pub fn needs_approval(&self, submission: &Submission) -> bool {
+        self.policy.needs_approval(submission.spend.as_ref())
     }
 
     pub fn get_expiry_ms(&self, submission: &Submission) -> i64 {
@@ -60,7 +68,10 @@ pub fn find_refusal(view: &mut dyn ItemView, principal: &Principal, submission: 
     let terms = PolicyEvaluation::evaluate(view, principal, submission)?;
     match terms.violation.or_else(|| find_flagged_reads(submission)) {
         Some(cause) => Ok(Some(cause)),
-        None => find_changed_state(view, &terms.policy, &submission.reads, &[]),
+        None => match check_dependencies(view, principal.device, &submission.extension.relations.depends_on)? {
+            Readiness::Failed(cause) => Ok(Some(cause)),
+            _ => find_changed_state(view, &terms.policy, submission, principal.device),
+        },
     }
 }
 
@@ -94,11 +105,11 @@ fn find_delegation_violation(
     principal: &Principal,
     submission: &Submission,
 ) -> Result<Option<String>> {
-    let delegation = submission.writes.first().and_then(|_| Delegation::from_reads(submission.reads.iter()));
+    let delegation = submission.iter_writes().next().and_then(|_| Delegation::from_reads(submission.reads.iter()));
     let Some(delegation) = delegation else { return Ok(None) };
     let default_policy = Policy::default();
     let policy = policy.unwrap_or(&default_policy);
-    for write in &submission.writes {
+    for write in submission.iter_writes() {
         let rights = delegation.apply_to_write(view, &write.key, write.value.as_deref())?;
         if let Some(violation) = rights.find_violation(policy, principal, &write.key, write.value.is_none()) {
             return Ok(Some(violation));
@@ -107,9 +118,10 @@ fn find_delegation_violation(
     Ok(None)
 }
 
-/// Without this check, a caller would avoid `budget` and `max_amount` by omitting `spend`.
+/// Without this check, a caller would avoid `budget`, `max_amount` and `approval` by omitting `spend`.
 fn find_missing_spend(policy: &KindPolicy, submission: &Submission) -> Option<Cause> {
-    if submission.spend.is_some() || (policy.budget.is_none() && policy.max_amount.is_none()) {
+    let has_threshold = || policy.approval.as_ref().is_some_and(|rule| rule.above.is_some());
+    if submission.spend.is_some() || (policy.budget.is_none() && policy.max_amount.is_none() && !has_threshold()) {
         return None;
     }
     let source = policy.budget.as_ref().map(|budget| format!(" from budget {budget:?}")).unwrap_or_default();
@@ -141,7 +153,7 @@ pub(super) fn recheck_commit(
     submitter: DeviceId,
     kind: &str,
     commit: &Commit,
-    reads: &ReadSet,
+    (reads, relations): (&ReadSet, &Relations),
     expires_at_ms: i64,
 ) -> Result<Option<Cause>> {
     if let Some(cause) = commit.stop_cause.clone().or((context.now_ms > expires_at_ms).then(build_expiry_cause)) {
@@ -151,7 +163,11 @@ pub(super) fn recheck_commit(
         return Ok(Some(build_removal_cause()));
     }
     match take_kind_policy(&mut find_policy(context.transaction)?, kind) {
-        Ok(policy) => find_changed_state(context.transaction, &policy, reads, &commit.get_write_versions()),
+        Ok(policy) => {
+            let mut related = RelatedWrites::load(context.transaction, submitter, relations)?;
+            related.own.extend(commit.get_write_versions());
+            check_reads_and_grant(context.transaction, &policy, reads, &related)
+        }
         Err(cause) => Ok(Some(cause)),
     }
 }
@@ -160,20 +176,31 @@ pub(super) fn build_expiry_cause() -> Cause {
     Cause::new(Reason::Expired, "")
 }
 
-/// Checks the reads, and then the grant. The `own_writes` of a committed action change neither.
+/// Checks the reads and the grant of an action of `submitter` that has not committed.
 pub(super) fn find_changed_state(
     view: &mut dyn ItemView,
     policy: &KindPolicy,
-    reads: &ReadSet,
-    own_writes: &[Version],
+    submission: &Submission,
+    submitter: DeviceId,
 ) -> Result<Option<Cause>> {
-    let stale_keys = reads.find_stale_keys_except(view, own_writes)?;
+    let related = RelatedWrites::load(view, submitter, &submission.extension.relations)?;
+    check_reads_and_grant(view, policy, &submission.reads, &related)
+}
+
+/// A dependency that has deleted the grant has revoked it.
+fn check_reads_and_grant(
+    view: &mut dyn ItemView,
+    policy: &KindPolicy,
+    reads: &ReadSet,
+    related: &RelatedWrites,
+) -> Result<Option<Cause>> {
+    let stale_keys = reads.find_stale_keys_except(view, &related.list_versions())?;
     if !stale_keys.is_empty() {
         return Ok(Some(Cause::for_keys(Reason::StaleRead, stale_keys)));
     }
     let Some(grant) = &policy.grant else { return Ok(None) };
     let item = view.get_versions(grant)?;
-    let is_own = matches!(&item.versions[..], [live] if own_writes.contains(&live.version));
+    let is_own = matches!(&item.versions[..], [live] if related.own.contains(&live.version));
     let is_granted = is_own || !(item.is_absent() || item.is_conflict());
     Ok((!is_granted).then(|| Cause::for_keys(Reason::NoGrant, vec![grant.clone()])))
 }

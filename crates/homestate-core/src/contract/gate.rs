@@ -5,12 +5,16 @@
 
 use super::{
     ActionId, ActionRecord, Attempt, Cause, Charge, Commit, Consistency, ContestState, Decision, Executor, GateReply,
-    Hold, Permit, Predecessors, Reason, Submission, Transition,
+    Permit, Predecessors, Reason, Relations, Spend, Submission, Transition,
+    approval::{StoredVerdict, await_approval},
     checks::{PolicyEvaluation, build_expiry_cause, find_changed_state, find_flagged_reads},
     get_lost_commit,
+    group::evaluate_group,
     hold::{self, Condition, Content, HoldIndex, IndexEntry},
     outbox,
     permit::request_permit,
+    relations::{Readiness, RelatedWrites, check_dependencies},
+    success_writes::store_success_writes,
     suspension::find_suspension,
     sync_wait::{SyncWaits, WaitingAction},
     watch::add_watch,
@@ -18,7 +22,7 @@ use super::{
     write_record,
 };
 use crate::{
-    DeviceId, Error, Position, Result,
+    DeviceId, Error, Position, Principal, Result,
     escrow::{self, ChargeId, Debit},
     item::LiveVersion,
     model::{
@@ -38,6 +42,8 @@ const RECALL_LOG_DELAY_MS: i64 = 1000;
 pub(super) struct GateInput {
     pub id: ActionId,
     pub content: Content,
+    /// The other actions of its group that the request has.
+    pub followers: Vec<Submission>,
     pub attempt: Attempt,
     /// Fixed by the first evaluation.
     pub expires_at_ms: Option<i64>,
@@ -51,21 +57,32 @@ pub(super) enum GateOutput {
     Deferred(Box<GateInput>),
 }
 
-enum CheckResult {
+pub(super) enum CheckResult {
     Commit(Option<Charge>),
     Refuse(Cause),
     Hold(Cause, Condition),
 }
 
 impl GateInput {
-    pub fn new(context: &Context<'_>, submission: Submission, attempt: Attempt) -> Result<Self> {
+    pub fn validate(principal: &Principal, submission: &Submission) -> Result<()> {
         submission.validate()?;
-        if submission.executor == Executor::Device && context.principal.device == DeviceId::CLOUD {
+        if submission.executor == Executor::Device && principal.device == DeviceId::CLOUD {
             return Err(Error::InvalidInput(
                 "executor \"device\" needs a device; use \"cloud\" or \"none\"".to_owned(),
             ));
         }
+        Ok(())
+    }
+
+    pub fn for_held_action(id: ActionId, content: Content) -> Self {
+        let (followers, attempt, expires_at_ms) = Default::default();
+        Self { id, content, followers, attempt, expires_at_ms, log_deadline_ms: i64::MIN }
+    }
+
+    pub fn new(context: &Context<'_>, submission: Submission, attempt: Attempt) -> Result<Self> {
+        Self::validate(context.principal, &submission)?;
         Ok(Self {
+            followers: Vec::new(),
             id: ActionId::new(&submission.request_id, context.principal.device),
             content: Content { principal: context.principal.clone(), submission },
             attempt,
@@ -76,63 +93,72 @@ impl GateInput {
 }
 
 /// Reports whether a new submission of `device` has another executor than a policy that was set after it was prepared.
-pub fn has_outdated_executor(view: &mut dyn ItemView, device: DeviceId, submission: &Submission) -> Result<bool> {
+pub fn has_outdated_executor(
+    view: &mut dyn ItemView,
+    device: DeviceId,
+    submission: &Submission,
+    followers: &[Submission],
+) -> Result<bool> {
     let is_newer = |live: &LiveVersion| live.position > Some(submission.cursor.position);
-    Ok(view.get_item(POLICY_KEY)?.versions.iter().any(is_newer)
-        && get_kind_policy(view, &submission.kind)?
-            .and_then(|policy| policy.executor)
-            .is_some_and(|executor| executor != submission.executor)
-        && get_record_or_hold(view, &ActionId::new(&submission.request_id, device))?.is_none())
+    if view.get_item(POLICY_KEY)?.versions.iter().any(is_newer) {
+        for Submission { request_id, kind, executor, .. } in followers.iter().chain([submission]) {
+            if get_kind_policy(view, kind)?.and_then(|policy| policy.executor).is_some_and(|named| named != *executor)
+                && get_record_or_hold(view, &ActionId::new(request_id, device))?.is_none()
+            {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
+
+/// An action with its record, and the policy's terms for it.
+pub(super) struct Evaluation<'a> {
+    pub input: &'a GateInput,
+    pub record: ActionRecord,
+    /// That of a stored hold, or else the one that this request implies.
+    pub expires_at_ms: i64,
+    terms: PolicyEvaluation,
+    is_stored: bool,
 }
 
 /// Decides or holds an action. `context` attributes user writes to its submitter.
 pub(super) fn evaluate_action(context: &mut Context<'_>, input: GateInput) -> Result<GateOutput> {
-    let GateInput { id, content: Content { principal, submission }, attempt, .. } = &input;
-    let stored = get_record_or_hold(context.transaction, id)?;
+    let (mut evaluation, id) = (Evaluation::begin(context, &input)?, &input.id);
+    let (expires_at_ms, is_stored) = (evaluation.expires_at_ms, evaluation.is_stored);
+    if !evaluation.record.is_held() {
+        return request_permit(context, &input, evaluation.record, expires_at_ms).map(GateOutput::Answered);
+    }
+    if input.content.submission.get_group().is_some() {
+        return evaluate_group(context, input).map(GateOutput::Answered);
+    }
     let mut waits = SyncWaits::load(context.transaction)?;
-    let terms = PolicyEvaluation::evaluate(context.transaction, principal, submission)?;
-    let submitted_at_ms = context.now_ms.saturating_sub(attempt.age_ms.max(0));
-    let submitted_at_ms = attempt.not_before_ms.map_or(submitted_at_ms, |bound| submitted_at_ms.max(bound));
-    let expires_at_ms = input.expires_at_ms.unwrap_or(submitted_at_ms.saturating_add(terms.get_expiry_ms(submission)));
-
-    let is_stored = stored.is_some();
-    let mut record = stored.unwrap_or_else(|| {
-        ActionRecord::for_arrival(submission.content_hash, &submission.kind, submission.spend.clone(), expires_at_ms)
-    });
-    id.check_content(&record.content_hash, &submission.content_hash)?;
-    let Decision::Held(hold) = &record.decision else {
-        return request_permit(context, &input, record, expires_at_ms).map(GateOutput::Answered);
-    };
-    // The timer of a stored hold fires at `expires_at_ms` itself.
-    let (expires_at_ms, is_expired) = (hold.expires_at_ms, context.now_ms + i64::from(is_stored) > hold.expires_at_ms);
     let position = context.transaction.get_knowledge()?.cursor.position;
-    let transition = match check_action(context, &input, &terms, &mut waits, hold, is_expired)? {
+    // The debit is the last check, so that no later one can fail.
+    let result = match (evaluation.check_contract(context, &mut waits)?, &input.content.submission.spend) {
+        (Some(result), _) => result,
+        (None, None) => CheckResult::Commit(None),
+        (None, Some(spend)) => {
+            let debit = escrow::debit_budget(context, spend, || ChargeId::for_action(id))?;
+            CheckResult::for_debit(context, spend, debit)
+        }
+    };
+    let transition = match result {
         CheckResult::Hold(_, Condition::Recall { .. }) if !is_stored && context.now_ms < input.log_deadline_ms => {
             return Ok(GateOutput::Deferred(GateInput { expires_at_ms: Some(expires_at_ms), ..input }.into()));
         }
         CheckResult::Hold(cause, condition) => {
-            let reply = hold_action(context, id, record, cause, IndexEntry { condition, expires_at_ms })?;
+            let reply = hold_action(context, id, evaluation.record, cause, IndexEntry { condition, expires_at_ms })?;
             if matches!(reply, GateReply::Held { .. }) {
-                hold::store_content(context, id, &input.content)?;
+                hold::store_content(context, id, &input.content, condition)?;
             }
             return Ok(GateOutput::Answered(reply));
         }
         CheckResult::Refuse(cause) => Transition::Refuse(cause),
-        CheckResult::Commit(charge) => {
-            Transition::Commit(apply_commit(context, &input, charge, position, expires_at_ms)?)
-        }
+        CheckResult::Commit(charge) => Transition::Commit(evaluation.apply_commit(context, charge, position)?),
     };
-    record.decide(transition, position, context.now_ms)?;
-    if is_stored {
-        write_record(context.transaction, id, &record)?;
-        hold::delete_content(context, id)?;
-    } else {
-        insert_record(context.transaction, id, &record)?;
-    }
-    waits.remove_action(context, id)?;
-    if !submission.writes.is_empty() {
-        Predecessors::delete(context.transaction, id)?;
-    }
+    evaluation.decide(context, &mut waits, transition, position)?;
+    let record = evaluation.record;
     let is_unclaimed = record.get_commit().is_some_and(Commit::is_unclaimed);
     if is_stored || is_unclaimed {
         let entry = IndexEntry { condition: Condition::Submitter, expires_at_ms };
@@ -143,102 +169,189 @@ pub(super) fn evaluate_action(context: &mut Context<'_>, input: GateInput) -> Re
     Ok(GateOutput::Answered(GateReply::Decided { record, permit }))
 }
 
-/// Runs the checks in order. The debit is the last, so that no later check can fail.
-fn check_action(
-    context: &mut Context<'_>,
-    GateInput { id, content: Content { submission, .. }, .. }: &GateInput,
-    terms: &PolicyEvaluation,
-    waits: &mut SyncWaits,
-    hold: &Hold,
-    is_expired: bool,
-) -> Result<CheckResult> {
-    if let Some(cause) = find_suspension(context, id.device)? {
-        return Condition::for_suspension(&cause).map(|condition| CheckResult::Hold(cause, condition));
+impl<'a> Evaluation<'a> {
+    /// Fails if the request id has other content.
+    pub fn begin(context: &mut Context<'_>, input: &'a GateInput) -> Result<Self> {
+        let GateInput { id, content: Content { principal, submission }, attempt, .. } = input;
+        let stored = get_record_or_hold(context.transaction, id)?;
+        let terms = PolicyEvaluation::evaluate(context.transaction, principal, submission)?;
+        let submitted_at_ms = context.now_ms.saturating_sub(attempt.age_ms.max(0));
+        let submitted_at_ms = attempt.not_before_ms.map_or(submitted_at_ms, |bound| submitted_at_ms.max(bound));
+        let expires_at_ms =
+            input.expires_at_ms.unwrap_or(submitted_at_ms.saturating_add(terms.get_expiry_ms(submission)));
+        let is_stored = stored.is_some();
+        let record = stored.unwrap_or_else(|| {
+            ActionRecord::for_arrival(
+                submission.content_hash,
+                &submission.kind,
+                submission.spend.clone(),
+                expires_at_ms,
+            )
+        });
+        id.check_content(&record.content_hash, &submission.content_hash)?;
+        let expires_at_ms =
+            if let Decision::Held(hold) = &record.decision { hold.expires_at_ms } else { expires_at_ms };
+        Ok(Self { input, record, expires_at_ms, terms, is_stored })
     }
-    // Whatever the action's class is now: the policy may have changed since the lost commit.
-    if get_lost_commit(context.transaction, id)?.is_some() {
-        let detail = "the action committed before the device's store was restored, which lost its record";
-        return Ok(CheckResult::Refuse(Cause::new(Reason::Duplicate, detail)));
-    }
-    if hold.is_cancel_requested {
-        return Ok(CheckResult::Refuse(Cause::new(Reason::Cancelled, "")));
-    }
-    if is_expired {
-        return Ok(CheckResult::Refuse(build_expiry_cause()));
-    }
-    if let Err(error) = submission.validate_total_size() {
-        return Ok(CheckResult::Refuse(Cause::new(Reason::Policy, error.to_string())));
-    }
-    if let Some(cause) = terms.violation.clone().or_else(|| find_flagged_reads(submission)) {
-        return Ok(CheckResult::Refuse(cause));
-    }
-    if !submission.fresh_from.is_empty() || !terms.policy.fresh_from.is_empty() {
-        let (content_hash, kind) = (submission.content_hash, submission.kind.clone());
-        let action = WaitingAction { id: id.clone(), content_hash, kind, expires_at_ms: hold.expires_at_ms };
-        match waits.wait_for_devices(context, action, submission, &terms.policy.fresh_from)? {
-            Some(cause) if cause.reason == Reason::Policy => return Ok(CheckResult::Refuse(cause)),
-            Some(cause) => {
-                let awaited_count = waits.count_awaited_devices(id);
-                return Ok(CheckResult::Hold(cause, Condition::Devices { awaited_count }));
+
+    /// Runs the checks of an undecided action in order, and returns `None` if only its debit remains.
+    pub fn check_contract(&self, context: &mut Context<'_>, waits: &mut SyncWaits) -> Result<Option<CheckResult>> {
+        let Self { input: GateInput { id, content, .. }, terms, .. } = self;
+        let (submission, refuse) = (&content.submission, |cause| Ok(Some(CheckResult::Refuse(cause))));
+        let hold = |cause, condition| Ok(Some(CheckResult::Hold(cause, condition)));
+        if let Some(cause) = find_suspension(context, id.device)? {
+            let condition = Condition::for_suspension(&cause)?;
+            return hold(cause, condition);
+        }
+        // Whatever the action's class is now: the policy may have changed since the lost commit.
+        if get_lost_commit(context.transaction, id)?.is_some() {
+            let detail = "the action committed before the device's store was restored, which lost its record";
+            return refuse(Cause::new(Reason::Duplicate, detail));
+        }
+        if matches!(&self.record.decision, Decision::Held(hold) if hold.is_cancel_requested) {
+            return refuse(Cause::new(Reason::Cancelled, ""));
+        }
+        // The timer of a stored hold fires at `expires_at_ms` itself.
+        if context.now_ms + i64::from(self.is_stored) > self.expires_at_ms {
+            return refuse(build_expiry_cause());
+        }
+        let verdict =
+            if self.is_stored { StoredVerdict::load(context.transaction, id, &submission.content_hash)? } else { None };
+        if let Some(cause) = verdict.as_ref().and_then(StoredVerdict::find_denial) {
+            return refuse(cause);
+        }
+        if let Err(error) = submission.validate_total_size() {
+            return refuse(Cause::new(Reason::Policy, error.to_string()));
+        }
+        if let Some(cause) = terms.violation.clone().or_else(|| find_flagged_reads(submission)) {
+            return refuse(cause);
+        }
+        let depends_on = &submission.extension.relations.depends_on;
+        match check_dependencies(context.transaction, id.device, depends_on)? {
+            Readiness::Ready => {}
+            Readiness::Waiting => {
+                let detail = format!("waiting for these actions to succeed: {}", depends_on.join(", "));
+                return hold(Cause::new(Reason::Dependency, detail), Condition::Dependencies);
             }
-            None => {}
+            Readiness::Failed(cause) => return refuse(cause),
+        }
+        if !submission.fresh_from.is_empty() || !terms.policy.fresh_from.is_empty() {
+            let (content_hash, kind) = (submission.content_hash, submission.kind.clone());
+            let action = WaitingAction { id: id.clone(), content_hash, kind, expires_at_ms: self.expires_at_ms };
+            match waits.wait_for_devices(context, action, submission, &terms.policy.fresh_from)? {
+                Some(cause) if cause.reason == Reason::Policy => return refuse(cause),
+                Some(cause) => {
+                    return hold(cause, Condition::Devices { awaited_count: waits.count_awaited_devices(id) });
+                }
+                None => {}
+            }
+        }
+        if let Some(cause) = find_duplicate(context.transaction, submission)? {
+            return refuse(cause);
+        }
+        if let Some(cause) = find_changed_state(context.transaction, &terms.policy, submission, id.device)? {
+            return refuse(cause);
+        }
+        if let Some(rule) = terms.policy.approval.as_ref().filter(|_| terms.needs_approval(submission))
+            && !verdict.map_or(Ok(false), |verdict| verdict.satisfies(context.transaction, rule))?
+        {
+            return await_approval(context, rule, content).map(Some);
+        }
+        if submission.executor == Executor::Cloud && outbox::is_full(context.transaction)? {
+            return hold(Cause::new(Reason::QueueFull, "the outbox is full"), Condition::OutboxRoom);
+        }
+        Ok(None)
+    }
+
+    /// Makes every write of a commit except its record.
+    pub fn apply_commit(
+        &self,
+        context: &mut Context<'_>,
+        charge: Option<Charge>,
+        position: Position,
+    ) -> Result<Box<Commit>> {
+        let GateInput { id, content: Content { submission, .. }, attempt, .. } = self.input;
+        if let Some(key) = build_idempotency_key(submission)? {
+            take_idempotency_key(context.transaction, key, id)?;
+        }
+        if submission.executor == Executor::Cloud {
+            outbox::enqueue_effect(context, id, submission, self.expires_at_ms)?;
+        }
+        if id.device == DeviceId::CLOUD {
+            add_watch(context, &id.request_id, &submission.reads, position)?;
+        }
+        store_success_writes(context.transaction, id, submission)?;
+        let mut writes = resolve_listed_writes(context.transaction, submission)?;
+        Predecessors::extend_bases(context.transaction, id, &mut writes)?;
+        if let relations = &submission.extension.relations
+            && !relations.is_empty()
+        {
+            RelatedWrites::load(context.transaction, id.device, relations)?
+                .extend_bases(context.transaction, &mut writes)?;
+        }
+        Ok(Box::new(Commit {
+            class: Consistency::Gated,
+            executor: submission.executor,
+            process: attempt.process.filter(|_| submission.executor == Executor::Device),
+            writes: apply_submitted_writes(context.transaction, submission.cursor, writes)?,
+            charge,
+            contest: ContestState::for_reads(&submission.reads),
+            ..Commit::default()
+        }))
+    }
+
+    /// Stores the decision against the log through `position`, and removes what the hold kept, except its index entry.
+    pub fn decide(
+        &mut self,
+        context: &mut Context<'_>,
+        waits: &mut SyncWaits,
+        transition: Transition,
+        position: Position,
+    ) -> Result<()> {
+        let GateInput { id, content: Content { submission, .. }, .. } = self.input;
+        self.record.decide(transition, position, context.now_ms)?;
+        if self.is_stored {
+            write_record(context.transaction, id, &self.record)?;
+            hold::delete_content(context, id)?;
+        } else {
+            insert_record(context.transaction, id, &self.record)?;
+        }
+        waits.remove_action(context, id)?;
+        if !submission.writes.is_empty() {
+            Predecessors::delete(context.transaction, id)?;
+        }
+        match &submission.extension.relations {
+            relations if relations.is_empty() => Ok(()),
+            relations if self.record.get_commit().is_some_and(Commit::is_pending) => {
+                relations.store(context.transaction, id)
+            }
+            _ => Relations::delete(context.transaction, id),
         }
     }
-    if let Some(cause) = find_duplicate(context.transaction, submission)? {
-        return Ok(CheckResult::Refuse(cause));
-    }
-    if let Some(cause) = find_changed_state(context.transaction, &terms.policy, &submission.reads, &[])? {
-        return Ok(CheckResult::Refuse(cause));
-    }
-    if submission.executor == Executor::Cloud && outbox::is_full(context.transaction)? {
-        return Ok(CheckResult::Hold(Cause::new(Reason::QueueFull, "the outbox is full"), Condition::OutboxRoom));
-    }
-    let Some(spend) = &submission.spend else { return Ok(CheckResult::Commit(None)) };
-    Ok(match escrow::debit_budget(context, spend, || ChargeId::for_action(id))? {
-        Debit::Charged(funding) => CheckResult::Commit(Some(Charge::new(spend.clone(), funding))),
-        Debit::Recalling { timeout_ms } => {
-            let detail = format!("connected devices are releasing their shares of budget {:?}", spend.budget);
-            let deadline_ms = context.now_ms.saturating_add_unsigned(timeout_ms);
-            CheckResult::Hold(Cause::new(Reason::EscrowRecall, detail), Condition::Recall { deadline_ms })
-        }
-        Debit::Insufficient { available } => {
-            let detail = format!("budget {:?} has {available} available; the amount is {}", spend.budget, spend.amount);
-            CheckResult::Refuse(Cause::new(Reason::OverBudget, detail))
-        }
-        Debit::UnknownBudget => {
-            CheckResult::Refuse(Cause::new(Reason::Policy, format!("no budget is named {:?}", spend.budget)))
-        }
-    })
 }
 
-/// Makes every write of a commit except its record.
-fn apply_commit(
-    context: &mut Context<'_>,
-    GateInput { id, content: Content { submission, .. }, attempt, .. }: &GateInput,
-    charge: Option<Charge>,
-    position: Position,
-    expires_at_ms: i64,
-) -> Result<Box<Commit>> {
-    if let Some(key) = build_idempotency_key(submission)? {
-        take_idempotency_key(context.transaction, key, id)?;
+impl CheckResult {
+    pub fn for_debit(context: &Context<'_>, spend: &Spend, debit: Debit) -> Self {
+        match debit {
+            Debit::Charged(funding) => Self::Commit(Some(Charge::new(spend.clone(), funding))),
+            Debit::Recalling { timeout_ms } => {
+                let detail = format!("connected devices are releasing their shares of budget {:?}", spend.budget);
+                let deadline_ms = context.now_ms.saturating_add_unsigned(timeout_ms);
+                Self::Hold(Cause::new(Reason::EscrowRecall, detail), Condition::Recall { deadline_ms })
+            }
+            Debit::Insufficient { available, .. } => Self::for_shortfall(spend, available),
+            Debit::UnknownBudget => Self::for_unknown_budget(spend),
+        }
     }
-    if submission.executor == Executor::Cloud {
-        outbox::enqueue_effect(context, id, submission, expires_at_ms)?;
+
+    pub fn for_shortfall(spend: &Spend, available: u64) -> Self {
+        let detail = format!("budget {:?} has {available} available; the amount is {}", spend.budget, spend.amount);
+        Self::Refuse(Cause::new(Reason::OverBudget, detail))
     }
-    if id.device == DeviceId::CLOUD {
-        add_watch(context, &id.request_id, &submission.reads, position)?;
+
+    pub fn for_unknown_budget(spend: &Spend) -> Self {
+        Self::Refuse(Cause::new(Reason::Policy, format!("no budget is named {:?}", spend.budget)))
     }
-    let mut writes = resolve_listed_writes(context.transaction, submission)?;
-    Predecessors::extend_bases(context.transaction, id, &mut writes)?;
-    Ok(Box::new(Commit {
-        class: Consistency::Gated,
-        executor: submission.executor,
-        process: attempt.process.filter(|_| submission.executor == Executor::Device),
-        writes: apply_submitted_writes(context.transaction, submission.cursor, writes)?,
-        charge,
-        contest: ContestState::for_reads(&submission.reads),
-        ..Commit::default()
-    }))
 }
 
 /// Stores the held `record` with `cause`, and its index entry, if the index has room.
@@ -249,17 +362,11 @@ pub(super) fn hold_action(
     cause: Cause,
     entry: IndexEntry,
 ) -> Result<GateReply> {
-    if !HoldIndex::load(context.transaction)?.has_room_for(id) {
-        return Ok(GateReply::Full { cause, position: context.transaction.get_knowledge()?.cursor.position });
+    let index = HoldIndex::load(context.transaction)?;
+    if index.get_entry(id).is_none() && index.count_free_slots(entry.condition) == 0 {
+        return hold::build_full_reply(context, cause, entry.condition);
     }
-    record.decision.apply(Transition::Hold(cause))?;
-    if get_record_or_hold(context.transaction, id)?.as_ref() != Some(&record) {
-        write_record(context.transaction, id, &record)?;
-    }
+    hold::store_cause(context, id, &mut record, cause)?;
     hold::set_index_entry(context, id, Some(entry))?;
-    let decision_delay_ms = match entry.condition {
-        Condition::Recall { deadline_ms } => Some(deadline_ms.abs_diff(context.now_ms)),
-        _ => None,
-    };
-    Ok(GateReply::Held { record, decision_delay_ms })
+    Ok(GateReply::Held { record, decision_delay_ms: entry.condition.get_decision_delay_ms(context.now_ms) })
 }

@@ -7,9 +7,16 @@ use std::collections::{BTreeMap, btree_map::Entry};
 
 use serde::{Deserialize, Serialize};
 
-use super::{ActionId, Cause, Decision, Submission, outbox, suspension::find_suspension, sync_wait::SyncWaits};
+use super::{
+    ActionId, ActionRecord, Cause, Decision, GateReply, Reason, Relations, Submission, Transition, get_record_or_hold,
+    outbox,
+    relations::{Readiness, check_dependencies},
+    suspension::find_suspension,
+    sync_wait::SyncWaits,
+    write_record,
+};
 pub(super) use crate::model::hold_index::{Condition, IndexEntry};
-pub use crate::model::hold_index::{HoldIndex, MAX_HELD_ACTIONS};
+pub use crate::model::hold_index::{HoldIndex, MAX_HELD_ACTIONS, MAX_HELD_APPROVALS};
 use crate::{
     Principal, Result, escrow,
     model::{hold_index::INDEX_KEY, record::select_records},
@@ -47,7 +54,12 @@ impl HoldIndex {
                 Condition::Devices { awaited_count } => waits.count_awaited_devices(id) != awaited_count,
                 Condition::Recall { .. } => true,
                 Condition::OutboxRoom => !is_outbox_full,
-                Condition::Submitter => false,
+                Condition::Approval { is_due, .. } => is_due,
+                Condition::Dependencies => {
+                    let depends_on = Relations::load(context.transaction, id)?.depends_on;
+                    check_dependencies(context.transaction, id.device, &depends_on)? != Readiness::Waiting
+                }
+                Condition::Submitter | Condition::Group => false,
             };
             due.extend((is_overdue || has_ended).then(|| (id.clone(), is_overdue)));
         }
@@ -57,28 +69,85 @@ impl HoldIndex {
 
 /// Returns how many more actions the gate can hold, as `view` shows it.
 pub fn count_free_hold_slots(view: &mut dyn ItemView) -> Result<usize> {
-    Ok(MAX_HELD_ACTIONS.saturating_sub(HoldIndex::load(view)?.0.len()))
+    Ok(HoldIndex::load(view)?.count_free_slots(Condition::Submitter))
+}
+
+/// As [`count_free_hold_slots`], for the actions of `member` that need an approval.
+pub fn count_free_approval_slots(view: &mut dyn ItemView, member: &str) -> Result<usize> {
+    Ok(HoldIndex::load(view)?.count_free_slots(Condition::for_approval(member)?))
+}
+
+/// A device compares a cause with this one, because a full gate has the same reason.
+pub fn build_full_approvals_cause() -> Cause {
+    Cause::new(Reason::QueueFull, format!("a member may have {MAX_HELD_APPROVALS} actions that wait for an approval"))
+}
+
+/// The answer to an action that would wait for `condition`, for which the index has no room.
+pub(super) fn build_full_reply(context: &mut Context<'_>, cause: Cause, condition: Condition) -> Result<GateReply> {
+    let cause = match condition {
+        Condition::Approval { .. } => build_full_approvals_cause(),
+        Condition::Dependencies | Condition::Group if cause.reason == Reason::Dependency => {
+            super::build_full_gate_cause()
+        }
+        _ => cause,
+    };
+    Ok(GateReply::Full { cause, position: context.transaction.get_knowledge()?.cursor.position })
 }
 
 /// Adds, replaces or with `None` removes the index entry of `id`. Writes nothing if nothing changes. The record of
 /// `id` must be up to date, because the shares follow its held amount.
 pub(super) fn set_index_entry(context: &mut Context<'_>, id: &ActionId, entry: Option<IndexEntry>) -> Result<()> {
-    let mut index = HoldIndex::load(context.transaction)?;
-    let [held_before, holds_now] =
-        [index.get_entry(id), entry].map(|entry| entry.is_some_and(|entry| entry.condition.holds_amount()));
-    match (index.0.iter().position(|(known, _)| known == id), entry) {
-        (Some(offset), Some(entry)) if index.0[offset].1 != entry => index.0[offset].1 = entry,
-        (Some(offset), None) => drop(index.0.remove(offset)),
-        (None, Some(entry)) => index.0.push((id.clone(), entry)),
-        _ => return Ok(()),
+    set_index_entries(context, [(id, entry)])
+}
+
+/// As [`set_index_entry`] for each of `entries`, in one write.
+pub(super) fn set_index_entries<'a>(
+    context: &mut Context<'_>,
+    entries: impl IntoIterator<Item = (&'a ActionId, Option<IndexEntry>)>,
+) -> Result<()> {
+    let (mut index, mut has_changed, mut has_changed_amounts) = (HoldIndex::load(context.transaction)?, false, false);
+    for (id, entry) in entries {
+        let [held_before, holds_now] =
+            [index.get_entry(id), entry].map(|entry| entry.is_some_and(|entry| entry.condition.holds_amount()));
+        match (index.0.iter().position(|(known, _)| known == id), entry) {
+            (Some(offset), Some(entry)) if index.0[offset].1 != entry => index.0[offset].1 = entry,
+            (Some(offset), None) => drop(index.0.remove(offset)),
+            (None, Some(entry)) => index.0.push((id.clone(), entry)),
+            _ => continue,
+        }
+        (has_changed, has_changed_amounts) = (true, has_changed_amounts || held_before != holds_now);
     }
-    system::write_value(context.transaction, INDEX_KEY, &index)?;
-    if held_before == holds_now { Ok(()) } else { escrow::reconcile_ledgers(context, None) }
+    if has_changed {
+        system::write_value(context.transaction, INDEX_KEY, &index)?;
+    }
+    if has_changed_amounts { escrow::reconcile_ledgers(context, None) } else { Ok(()) }
+}
+
+/// Makes the gate evaluate the actions that wait for an approval again, because the policy or a verdict may have changed.
+pub(super) fn mark_approvals_due(context: &mut Context<'_>) -> Result<()> {
+    let (mut index, mut has_changed) = (HoldIndex::load(context.transaction)?, false);
+    index.0.iter_mut().for_each(|(_, entry)| has_changed |= entry.condition.mark_approval_due());
+    if has_changed { system::write_value(context.transaction, INDEX_KEY, &index) } else { Ok(()) }
+}
+
+/// Gives the held `record` this `cause`, and writes it unless it is stored so.
+pub(super) fn store_cause(
+    context: &mut Context<'_>,
+    id: &ActionId,
+    record: &mut ActionRecord,
+    cause: Cause,
+) -> Result<()> {
+    record.decision.apply(Transition::Hold(cause))?;
+    if get_record_or_hold(context.transaction, id)?.as_ref() != Some(record) {
+        write_record(context.transaction, id, record)?;
+    }
+    Ok(())
 }
 
 /// Gives an index entry, which is due at once, to each held record that has none or waits for its submitter. A restore and
 /// a damaged store can together lose a decision and keep its change of the entry.
 pub(super) fn index_orphaned_holds(context: &mut Context<'_>) -> Result<()> {
+    mark_approvals_due(context)?;
     let mut index = HoldIndex::load(context.transaction)?;
     let is_orphan = |id: &ActionId| index.get_entry(id).is_none_or(|entry| entry.condition == Condition::Submitter);
     let orphans = select_records(context.transaction, |id, record| record.is_held() && is_orphan(id))?;
@@ -97,10 +166,10 @@ pub(super) fn index_orphaned_holds(context: &mut Context<'_>) -> Result<()> {
 
 /// The cause of a hold whose content a restore and damage have lost.
 pub fn build_missing_content_cause() -> Cause {
-    Cause::new(super::Reason::NeedsGate, "the gate lacks the action's content; submit it again")
+    Cause::new(Reason::NeedsGate, "the gate lacks the action's content; submit it again")
 }
 
-/// Returns the submission that the gate holds. Its payload is present only for the cloud executor.
+/// Returns the submission that the gate holds. Its payload is present only for the cloud executor or an approval.
 pub fn get_held_submission(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<Submission>> {
     Ok(get_content(view, id)?.map(|content| content.submission))
 }
@@ -109,13 +178,24 @@ pub(super) fn get_content(view: &mut dyn ItemView, id: &ActionId) -> Result<Opti
     system::read_first_value(view, &id.build_key(CONTENT_PREFIX))
 }
 
-/// Stores `content` unless `id` has its content already.
-pub(super) fn store_content(context: &mut Context<'_>, id: &ActionId, content: &Content) -> Result<()> {
-    let key = id.build_key(CONTENT_PREFIX);
-    if context.transaction.get_item(&key)?.is_absent() {
+/// Stores the `content` of an action that waits for `condition`, unless `id` has it already, with any payload.
+pub(super) fn store_content(
+    context: &mut Context<'_>,
+    id: &ActionId,
+    content: &Content,
+    condition: Condition,
+) -> Result<()> {
+    let (key, extension) = (id.build_key(CONTENT_PREFIX), &content.submission.extension);
+    let is_missing = match extension.expects_approval {
+        true => {
+            get_content(context.transaction, id)?.is_none_or(|stored| !stored.submission.extension.expects_approval)
+        }
+        false => context.transaction.get_item(&key)?.is_absent(),
+    };
+    if is_missing {
         system::write_value(context.transaction, &key, content)?;
     }
-    Ok(())
+    if condition == Condition::Dependencies { extension.relations.store(context.transaction, id) } else { Ok(()) }
 }
 
 pub(super) fn delete_content(context: &mut Context<'_>, id: &ActionId) -> Result<()> {

@@ -4,6 +4,8 @@ use super::{
     ActionId, ActionRecord, Cause, Charge, Commit, Consistency, ContestState, Decision, Executor, Process, Reason,
     Submission,
     checks::{PolicyEvaluation, find_changed_state, find_flagged_reads},
+    relations::{Readiness, RelatedWrites, check_dependencies},
+    success_writes::store_success_writes,
 };
 use crate::{
     Principal, Result,
@@ -12,6 +14,9 @@ use crate::{
     model::record::{apply_writes, insert_record},
     view::{ItemView, Transaction},
 };
+
+/// The detail of a hold that the device foresees, and the gate has not confirmed.
+pub const UNSENT_DETAIL: &str = "the gate has not received the action yet";
 
 /// What a device knows about itself when it evaluates an action.
 #[derive(Clone, Copy, Debug)]
@@ -52,15 +57,25 @@ pub fn evaluate_locally(
     let hold = |cause| Ok(LocalDecision::Hold { cause, expiry_ms: terms.get_expiry_ms(submission) });
     // This copy of the policy or the grant may be outdated, so a reachable gate has the last word.
     // After a restore, the gate may already have committed the action.
-    let refuse_unless_connected = |cause: Cause| match context.is_connected || context.is_restored {
+    // Only the gate decides a group, so that all its actions get the same decision.
+    let is_grouped = submission.get_group().is_some();
+    let refuse_unless_connected = |cause: Cause| match context.is_connected || context.is_restored || is_grouped {
         true => hold(Cause { reason: Reason::NeedsGate, ..cause }),
         false => Ok(LocalDecision::Refuse(cause)),
     };
     if let Some(cause) = terms.violation.clone() {
         return refuse_unless_connected(cause);
     }
-    if let Some(cause) = find_flagged_reads(submission) {
+    if let Some(cause) = find_flagged_reads(submission).filter(|_| !is_grouped) {
         return Ok(LocalDecision::Refuse(cause));
+    }
+    let depends_on = &submission.extension.relations.depends_on;
+    let is_waiting = match check_dependencies(view, context.principal.device, depends_on)? {
+        Readiness::Failed(cause) => return refuse_unless_connected(cause),
+        readiness => readiness == Readiness::Waiting,
+    };
+    if is_waiting || terms.needs_approval(submission) {
+        return hold(Cause::new(if is_waiting { Reason::Dependency } else { Reason::NeedsApproval }, UNSENT_DETAIL));
     }
     let class = get_class(&terms, submission);
     if let Some(detail) = find_gate_requirement(&terms, submission) {
@@ -75,7 +90,7 @@ pub fn evaluate_locally(
         let detail = format!("{} local and escrow commits may not have reached the cloud", escrow::MAX_GUARDED_COMMITS);
         return hold(Cause::new(Reason::QueueFull, detail));
     }
-    match find_changed_state(view, &terms.policy, &submission.reads, &[])? {
+    match find_changed_state(view, &terms.policy, submission, context.principal.device)? {
         Some(cause) if cause.reason == Reason::NoGrant => return refuse_unless_connected(cause),
         Some(cause) => return Ok(LocalDecision::Refuse(cause)),
         None => {}
@@ -113,6 +128,10 @@ fn get_class(terms: &PolicyEvaluation, submission: &Submission) -> Consistency {
 fn find_gate_requirement(terms: &PolicyEvaluation, submission: &Submission) -> Option<&'static str> {
     if get_class(terms, submission) == Consistency::Gated {
         Some("the action is gated")
+    } else if submission.get_group().is_some() {
+        Some("a group forces the gate")
+    } else if terms.needs_approval(submission) {
+        Some("an approval forces the gate")
     } else if submission.idempotency_key.is_some() {
         Some("idempotency_key forces the gate")
     } else if !submission.fresh_from.is_empty() || !terms.policy.fresh_from.is_empty() {
@@ -142,7 +161,11 @@ pub fn commit_locally(
         let writes = submission.writes.iter().map(|write| (write.key.as_str(), write.value.as_deref()));
         delegation.declare_for_writes(transaction, writes)?;
     }
-    commit.writes = apply_writes(transaction, submission.writes.iter().cloned())?;
+    let (id, mut writes) = (ActionId::new(&submission.request_id, context.principal.device), submission.writes.clone());
+    RelatedWrites::load(transaction, id.device, &submission.extension.relations)?
+        .extend_bases(transaction, &mut writes)?;
+    commit.writes = apply_writes(transaction, writes)?;
+    store_success_writes(transaction, &id, submission)?;
     record_locally(transaction, context.principal, submission, Decision::Committed(Box::new(commit)))
 }
 

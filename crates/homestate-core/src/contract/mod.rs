@@ -3,9 +3,11 @@
 //! [`handle_request`] and [`handle_event`] are the authority's side, and [`evaluate_locally`] and
 //! [`commit_locally`] the device's. Every request is idempotent, and [`crate::request::Request::Change`] orders an owner's.
 
+mod approval;
 mod checks;
 mod copies;
 mod gate;
+mod group;
 mod hold;
 mod local;
 mod lookup;
@@ -15,9 +17,11 @@ mod outbox;
 mod outcome;
 mod permit;
 mod prepare;
+mod relations;
 pub mod repetition;
 mod restore;
 mod resume;
+mod success_writes;
 mod suspension;
 mod sync_wait;
 mod untrusted;
@@ -25,26 +29,34 @@ mod watch;
 mod write_basis;
 
 pub use self::{
+    approval::build_missing_payload_cause,
     checks::find_refusal,
     copies::{
         announce_store, answer_sync_waits, clamp_store_sync_times, has_had_copies, has_pending_store_record,
         have_stores_coexisted, record_store_sync,
     },
     gate::has_outdated_executor,
-    hold::{HoldIndex, MAX_HELD_ACTIONS, build_missing_content_cause, count_free_hold_slots, get_held_submission},
+    group::build_group_failure,
+    hold::{
+        HoldIndex, MAX_HELD_ACTIONS, MAX_HELD_APPROVALS, build_full_approvals_cause, build_missing_content_cause,
+        count_free_approval_slots, count_free_hold_slots, get_held_submission,
+    },
     local::{
-        LocalContext, LocalDecision, build_no_handler_cause, commit_locally, evaluate_locally, is_gated, record_locally,
+        LocalContext, LocalDecision, UNSENT_DETAIL, build_no_handler_cause, commit_locally, evaluate_locally, is_gated,
+        record_locally,
     },
     lost_report::{get_lost_commit_status, merge_lost_reports, report_lost_commit},
     lost_spend::GuardedSpends,
     outbox::{OUTBOX_KEY, count_free_outbox_slots, get_outbox},
     outcome::{PreparedReport, record_not_run, record_outcome, report_outcome},
     permit::stop_forgotten_effects,
+    relations::{Readiness, check_earlier_effects},
     restore::{
         abandon_forgotten_effects, apply_deferred_charges, apply_reported_writes, build_removal_cause,
         continue_settlement, has_due_reported_writes, has_due_settlement, has_reported_writes, restore_decision,
     },
     resume::{Answer, DeferredRequest, postpone_action, resume_action},
+    success_writes::apply_success_writes,
     sync_wait::{build_full_gate_cause, get_version_1_restore_hold, has_revertible_write_off, list_sync_wait_ids},
     untrusted::UntrustedResult,
     watch::{
@@ -59,15 +71,15 @@ use self::{
 pub(crate) use crate::model::find_records;
 pub use crate::model::{
     ACTION_PREFIX, Action, ActionGroup, ActionId, ActionRecord, ActionRecordV1, ActionState, ActionStatus, ActionWrite,
-    ApprovalRule, Attempt, Cause, Charge, Commit, Consistency, ContentHash, ContestState, ContestedCause, Decision,
-    Dispatch, Effect, EffectResult, EffectState, Event, Executor, Extension, Fingerprint, GRANT_PREFIX, GateReply,
-    GroupMembership, GroupStatus, Hold, JsonText, KindPolicy, MAX_GROUP_ACTIONS, MAX_OVERWRITES, MAX_RESULT_BYTES,
-    OVERWRITES_PREFIX, OnUnavailable, Outbox, OutboxEntry, Outcome, Overwrites, POLICY_KEY, PendingApproval, Permit,
-    Policy, Predecessors, Process, Reason, Relations, RepeatedTransaction, Report, Request, Response, Spend,
-    StoredPolicy, Submission, SummaryPass, Transition, Verdict, WriteId, Writers, apply_transition,
-    check_write_permission, get_kind_policy, get_lost_commit, get_policy, get_record, get_record_or_hold,
-    get_record_position, has_lost_fingerprint, is_same_content, list_actions, list_policies, list_unrefused_actions,
-    record_lost_commits, resolve_action, write_record,
+    ApprovalAnswer, ApprovalRule, Attempt, Cause, Charge, Commit, Consistency, ContentHash, ContestState,
+    ContestedCause, Decision, Dispatch, Effect, EffectResult, EffectState, Event, Executor, Extension, Fingerprint,
+    GRANT_PREFIX, GateReply, GroupMembership, GroupStatus, Hold, JsonText, KindPolicy, MAX_GROUP_ACTIONS,
+    MAX_OVERWRITES, MAX_RESULT_BYTES, OVERWRITES_PREFIX, OnUnavailable, Outbox, OutboxEntry, Outcome, Overwrites,
+    POLICY_KEY, PendingApproval, Permit, Policy, Predecessors, Process, Reason, Relations, RepeatedTransaction, Report,
+    Request, Response, Spend, StoredPolicy, Submission, SummaryPass, Transition, Verdict, WriteId, Writers,
+    apply_transition, check_write_permission, get_kind_policy, get_lost_commit, get_policy, get_record,
+    get_record_or_hold, get_record_position, has_lost_fingerprint, is_same_content, list_actions, list_policies,
+    list_unrefused_actions, record_lost_commits, resolve_action, validate_group_size, write_record,
 };
 use crate::{
     DeviceId, Error, Result, Role, Version,
@@ -96,19 +108,26 @@ pub fn handle_request(context: &mut Context<'_>, request: Request) -> Result<Res
 /// As [`handle_request`], but a submission that waits for a recall is left to the caller.
 pub fn begin_request(context: &mut Context<'_>, request: Request) -> Result<Answer> {
     check_request_permission(context, &request)?;
-    let (submission, attempt, expects_status) = match request {
-        Request::Submit { submission, attempt, .. } => (*submission, attempt, false),
+    let (input, expects_status) = match request {
+        Request::Submit { submission, followers, attempt } => {
+            (GateInput { followers, ..GateInput::new(context, *submission, attempt)? }, false)
+        }
         Request::SubmitAction(action) => {
-            (action.prepare(context.transaction, context.principal.device)?, Attempt::default(), true)
+            let (view, device) = (&mut *context.transaction, context.principal.device);
+            let submission = action.prepare(view, device)?;
+            submission.extension.relations.check_dependency_ids(view, device, |_| false)?;
+            (GateInput::new(context, submission, Attempt::default())?, true)
         }
         request => return answer_request(context, request).map(Answer::Ready),
     };
-    let input = GateInput::new(context, submission, attempt)?;
-    // An expired commit must free its money and its idempotency key first, and an inactive household has no timer.
-    for id in HoldIndex::load(context.transaction)?.list_abandoned_actions(context.now_ms) {
-        resume::resume_action(context, &id)?;
-    }
+    end_abandoned_actions(context)?;
     Answer::evaluate(context, input, expects_status)
+}
+
+/// An expired commit must free its money and its idempotency key before a decision, and an inactive household has no timer.
+fn end_abandoned_actions(context: &mut Context<'_>) -> Result<()> {
+    let ids = HoldIndex::load(context.transaction)?.list_abandoned_actions(context.now_ms);
+    ids.iter().try_for_each(|id| resume::resume_action(context, id))
 }
 
 fn answer_request(context: &mut Context<'_>, request: Request) -> Result<Response> {
@@ -152,6 +171,11 @@ fn answer_request(context: &mut Context<'_>, request: Request) -> Result<Respons
         Request::ReleaseEffect { id, dispatcher } => outbox::release_effect(context, &id, dispatcher),
         Request::RenewAttempt { id } => outbox::renew_attempt(context, &id),
         Request::DeferEffect { id, delay_ms } => outbox::defer_effect(context, &id, delay_ms),
+        Request::SubmitGroup(group) => {
+            return end_abandoned_actions(context).and_then(|()| group::submit_group(context, group));
+        }
+        Request::AnswerApproval(answer) => return approval::answer_approval(context, answer),
+        Request::ListApprovals { after } => return approval::list_approvals(context, after.as_ref()),
         Request::GetOutbox => return get_outbox(context.transaction).map(Response::Outbox),
         Request::Settle { holder, wait_ids } => settle_holder(context, holder, &wait_ids),
         Request::SetPolicy(policy) => set_policy(context, policy),
@@ -178,7 +202,10 @@ fn check_request_permission(context: &Context<'_>, request: &Request) -> Result<
         | Request::CancelSubmission { .. }
         | Request::FindSubmission { .. }
         | Request::Settle { .. } => (!is_cloud, "only a device may make this request"),
+        Request::AnswerApproval(_) => (!is_cloud, "only an approver's device may approve or deny an action"),
         Request::SubmitAction(_)
+        | Request::SubmitGroup(_)
+        | Request::ListApprovals { .. }
         | Request::GetStatus { .. }
         | Request::Cancel { .. }
         | Request::Report { .. }
@@ -284,6 +311,7 @@ pub fn get_next_deadline_ms(view: &mut dyn ItemView) -> Result<Option<i64>> {
 fn set_policy(context: &mut Context<'_>, policy: Policy) -> Result<()> {
     policy.validate()?;
     sync_wait::extend_waits(context, &policy)?;
+    hold::mark_approvals_due(context)?;
     crate::restore::RuleOrigins::record_rule(context.transaction, context.now_ms)?;
     crate::restore::LastChange::record_change(context.transaction, POLICY_KEY, context.now_ms)?;
     StoredPolicy { set_at_ms: context.now_ms, policy }.write(context.transaction)

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ActionId, Cause, Consistency, Dispatch, Effect, EffectResult, EffectState, Executor, Outbox, OutboxEntry, Outcome,
-    Submission, Transition, apply_transition,
+    Relations, Submission, Transition, apply_transition,
     checks::recheck_commit,
     get_record,
     outcome::{credit_action, record_not_run, record_outcome},
@@ -88,12 +88,30 @@ pub(super) fn enqueue_effect(
         expires_at_ms,
     };
     system::write_value(context.transaction, &id.build_key(EFFECT_PREFIX), &stored)?;
+    if submission.get_group().is_some() { Ok(()) } else { list_effect(context, id, &submission.kind) }
+}
+
+/// Hands a stored effect to the dispatcher. That of a group follows the success of the earlier ones.
+pub(super) fn list_effect(context: &mut Context<'_>, id: &ActionId, kind: &str) -> Result<()> {
     let mut outbox = get_outbox(context.transaction)?;
-    outbox.insert(
-        id.clone(),
-        OutboxEntry { kind: submission.kind.clone(), start: None, committed_at_ms: Some(context.now_ms) },
-    );
+    outbox
+        .insert(id.clone(), OutboxEntry { kind: kind.to_owned(), start: None, committed_at_ms: Some(context.now_ms) });
     system::write_value(context.transaction, OUTBOX_KEY, &outbox)
+}
+
+/// Reports whether the effect of `id` is stored, and waits for [`list_effect`].
+pub(super) fn is_waiting(view: &mut dyn ItemView, id: &ActionId) -> Result<bool> {
+    Ok(Relations::load(view, id)?.group.is_some()
+        && !view.get_versions(&id.build_key(EFFECT_PREFIX))?.is_absent()
+        && !get_outbox(view)?.contains_key(id))
+}
+
+/// Call it when an effect has ended that may never have been listed.
+pub(super) fn discard_waiting_effect(context: &mut Context<'_>, id: &ActionId) -> Result<()> {
+    if is_waiting(context.transaction, id)? {
+        system::delete_value(context.transaction, &id.build_key(EFFECT_PREFIX))?;
+    }
+    Ok(())
 }
 
 /// Rechecks an effect, and ends it if it must not be sent. Otherwise, with `attempt`, writes its start record.
@@ -125,7 +143,9 @@ pub(super) fn advance_effect(
     if remaining_window_ms == 0 {
         return abandon_effect(context, id);
     }
-    let cause = recheck_commit(context, id.device, &entry.kind, commit, &stored.reads, stored.expires_at_ms)?;
+    let relations = Relations::load(context.transaction, id)?;
+    let cause =
+        recheck_commit(context, id.device, &entry.kind, commit, (&stored.reads, &relations), stored.expires_at_ms)?;
     // A repeated start may be a delayed copy of one that was sent since, so any start record means `unknown`.
     if let Some(cause) = cause {
         return skip_effect(context, id, cause);
@@ -206,7 +226,9 @@ pub(super) fn abandon_unlisted_effect(context: &mut Context<'_>, id: &ActionId) 
     if commit.class == Consistency::Gated
         && commit.is_pending()
         && (system::is_reupload_running(context.transaction)?
-            || commit.executor == Executor::Cloud && !get_outbox(context.transaction)?.contains_key(id))
+            || commit.executor == Executor::Cloud
+                && !get_outbox(context.transaction)?.contains_key(id)
+                && !is_waiting(context.transaction, id)?)
     {
         abandon_effect(context, id)?;
     }

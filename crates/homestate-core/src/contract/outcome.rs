@@ -211,10 +211,11 @@ pub(super) fn credit_action(context: &mut Context<'_>, id: &ActionId) -> Result<
     if note_recorded_spend(context.transaction, id, &record)? {
         escrow::reconcile_ledgers(context, None)?;
     }
-    match apply_credit(context, &record)? {
-        Some(credit) => apply_transition(context.transaction, id, record, credit).map(drop),
-        None => Ok(()),
-    }
+    let record = match apply_credit(context, &record)? {
+        Some(credit) => apply_transition(context.transaction, id, record, credit)?,
+        None => record,
+    };
+    super::relations::handle_outcome(context, id, &record)
 }
 
 /// Tells the ledger of an escrow spend in `record` that its holder's counters lack. Returns whether there was one.

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ActionId, ActionRecord, Cause, Commit, GateReply, Permit, Reason, Transition, apply_transition,
+    ActionId, ActionRecord, Cause, Commit, Executor, GateReply, Permit, Reason, Submission, Transition,
+    apply_transition,
     checks::recheck_commit,
     copies::may_have_copy_after,
     gate::GateInput,
@@ -13,6 +14,7 @@ use super::{
     hold::{self, HoldIndex},
     outbox,
     outcome::credit_action,
+    relations::{Readiness, check_earlier_effects},
     suspension::find_suspension,
     write_record,
 };
@@ -69,13 +71,24 @@ pub(super) fn request_permit(
         let permit = if is_unclaimed { Permit::Postponed } else { Permit::Denied(cause) };
         return Ok(GateReply::Decided { record, permit });
     }
+    let Submission { reads, extension, .. } = &content.submission;
+    if let Some(group) = extension.relations.group.as_ref().filter(|_| is_unclaimed) {
+        match check_earlier_effects(context.transaction, id, group)? {
+            Readiness::Ready => {}
+            Readiness::Waiting => return Ok(GateReply::Decided { record, permit: Permit::Postponed }),
+            Readiness::Failed(cause) => {
+                let record = skip_unclaimed_effect(context, id, record, cause)?;
+                return Ok(GateReply::Decided { record, permit: Permit::None });
+            }
+        }
+    }
     // The first evaluation fixed the expiry. A restored store counts the age from its own repetition.
     let entry = HoldIndex::load(context.transaction)?.get_entry(id);
     let expiries = PermitExpiries::load(context.transaction)?;
     let fixed_expiry_ms = entry.map(|entry| entry.expires_at_ms).or(expiries.0.get(id).copied());
     let (computed_expiry_ms, expires_at_ms) = (expires_at_ms, fixed_expiry_ms.unwrap_or(i64::MAX).min(expires_at_ms));
     let permit =
-        match recheck_commit(context, id.device, &record.kind, commit, &content.submission.reads, expires_at_ms)? {
+        match recheck_commit(context, id.device, &record.kind, commit, (reads, &extension.relations), expires_at_ms)? {
             None if is_unclaimed => {
                 record = apply_transition(context.transaction, id, record, Transition::IssuePermit(process))?;
                 hold::set_index_entry(context, id, None)?;
@@ -94,7 +107,13 @@ pub(super) fn request_permit(
     Ok(GateReply::Decided { record, permit })
 }
 
-/// Ends a device's effect for which no permit was ever issued, as `not_run`.
+/// Reports whether the effect has no permit, or is a webhook that waits for an earlier effect of its group.
+pub(super) fn is_unstarted(view: &mut dyn ItemView, id: &ActionId, commit: &Commit) -> Result<bool> {
+    Ok(commit.is_unclaimed()
+        || (commit.executor == Executor::Cloud && commit.is_pending() && outbox::is_waiting(view, id)?))
+}
+
+/// Ends an effect that [`is_unstarted`] as `not_run`.
 pub(super) fn skip_unclaimed_effect(
     context: &mut Context<'_>,
     id: &ActionId,
@@ -120,7 +139,7 @@ pub(super) fn skip_stopped_effect(
         return Ok(record);
     }
     let cause = cause.clone();
-    if commit.is_unclaimed() {
+    if is_unstarted(context.transaction, id, commit)? {
         return skip_unclaimed_effect(context, id, record, cause);
     }
     if get_outbox(context.transaction)?.get(id).is_some_and(|entry| entry.start.is_none()) {
@@ -132,7 +151,9 @@ pub(super) fn skip_stopped_effect(
 /// Applies [`skip_stopped_effect`] to a record that a device has uploaded, if no permit was issued.
 pub(super) fn skip_uploaded_effect(context: &mut Context<'_>, id: &ActionId) -> Result<()> {
     match get_record(context.transaction, id)? {
-        Some(record) if record.get_commit().is_some_and(Commit::is_unclaimed) => {
+        Some(record)
+            if record.get_commit().map_or(Ok(false), |commit| is_unstarted(context.transaction, id, commit))? =>
+        {
             skip_stopped_effect(context, id, record).map(drop)
         }
         _ => Ok(()),

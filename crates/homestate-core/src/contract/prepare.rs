@@ -15,7 +15,12 @@ use crate::{
 impl Action {
     /// Validates the action and fixes what its writes supersede, as `device` sees them in `view`.
     pub fn prepare(&self, view: &mut dyn ItemView, device: DeviceId) -> Result<Submission> {
-        let policy = if self.executor == Executor::Default { get_kind_policy(view, &self.kind)? } else { None };
+        // The gate has the payload of an action that it prepares itself.
+        let policy = if self.executor == Executor::Default || device != DeviceId::CLOUD {
+            get_kind_policy(view, &self.kind)?
+        } else {
+            None
+        };
         let mut reads = ReadSet::from_tokens(view, &self.reads)?;
         // The point of a declaration is the start of the log, from which every check would scan.
         for (knowledge, _) in reads.groups.iter_mut().filter(|(_, reads)| reads.iter().all(Delegation::is_declaration))
@@ -42,12 +47,12 @@ impl Action {
             idempotency_key: self.idempotency_key.clone(),
             fresh_from: self.fresh_from.clone(),
             expires_in_s: self.expires_in_s,
-            executor: self.executor.resolve(policy.and_then(|policy| policy.executor)),
+            executor: self.executor.resolve(policy.as_ref().and_then(|policy| policy.executor)),
             payload: self.payload.clone(),
             extension: Extension {
                 relations: Relations { depends_on: self.depends_on.clone(), group: self.group.as_deref().cloned() },
                 writes_on_success: prepare_writes(view, device, &self.writes_on_success, &self.reads)?,
-                expects_approval: false,
+                expects_approval: policy.is_some_and(|policy| policy.needs_approval(self.spend.as_ref())),
             },
         };
         submission.validate()?;

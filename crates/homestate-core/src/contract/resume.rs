@@ -1,12 +1,15 @@
 //! What ends a hold: the end of its cause, its expiry, a cancellation, or the removal of its submitter.
 
 use super::{
-    ActionId, ActionRecord, Attempt, Cause, Commit, ContentHash, Decision, GateReply, Permit, Reason, Response,
-    Transition, apply_transition, build_removal_cause,
+    ActionId, ActionRecord, Cause, ContentHash, Decision, GateReply, Permit, Reason, Relations, Response, Transition,
+    apply_transition, build_removal_cause,
     checks::build_expiry_cause,
     gate::{GateInput, GateOutput, evaluate_action, hold_action},
+    group::{build_group_failure, list_held_members},
     hold::{self, Condition, HoldIndex, IndexEntry},
-    permit::{skip_stopped_effect, skip_unclaimed_effect},
+    outbox,
+    permit::{is_unstarted, skip_stopped_effect, skip_unclaimed_effect},
+    relations::handle_outcome,
     suspension::find_suspension,
     sync_wait::SyncWaits,
     write_record,
@@ -78,6 +81,9 @@ impl GateReply {
             Self::Decided { record, .. } | Self::Held { record, .. } => {
                 Ok(Response::Status(record.get_status(id).into()))
             }
+            Self::Full { cause, .. } if cause == hold::build_full_approvals_cause() => {
+                Err(Error::InvalidInput(cause.detail))
+            }
             Self::Full { cause, .. } => Err(Error::InvalidInput(format!(
                 "the action must wait ({}), and the household has {} held actions, the limit",
                 cause.reason,
@@ -90,11 +96,23 @@ impl GateReply {
 /// Evaluates an action of the hold index again. `context` attributes user writes to its submitter.
 pub fn resume_action(context: &mut Context<'_>, id: &ActionId) -> Result<()> {
     let Some(entry) = HoldIndex::load(context.transaction)?.get_entry(id) else { return Ok(()) };
-    let is_waiting = |record: &ActionRecord| record.is_held() || record.get_commit().is_some_and(Commit::is_unclaimed);
-    let Some(record) = get_record_or_hold(context.transaction, id)?.filter(is_waiting) else {
-        // A device has uploaded the decision or the outcome.
-        hold::delete_content(context, id)?;
-        return hold::set_index_entry(context, id, None);
+    let record = get_record_or_hold(context.transaction, id)?;
+    let is_waiting = match record.as_ref().map(|record| &record.decision) {
+        Some(Decision::Committed(commit)) => is_unstarted(context.transaction, id, commit)?,
+        decision => matches!(decision, Some(Decision::Held(_))),
+    };
+    let record = match record {
+        Some(record) if is_waiting => record,
+        // A device has uploaded the decision or the outcome, or an earlier step has left the outcome to this one.
+        record => {
+            hold::delete_content(context, id)?;
+            hold::set_index_entry(context, id, None)?;
+            outbox::discard_waiting_effect(context, id)?;
+            return match record.filter(|record| record.get_commit().is_some()) {
+                Some(record) => handle_outcome(context, id, &record),
+                None => Relations::delete(context.transaction, id),
+            };
+        }
     };
     let wait_for = |condition| IndexEntry { condition, ..entry };
     if let Some(cause) = find_suspension(context, id.device)? {
@@ -116,9 +134,7 @@ pub fn resume_action(context: &mut Context<'_>, id: &ActionId) -> Result<()> {
         (Some(cause), _) if record.is_held() => refuse_action(context, id, record, cause).map(drop),
         (Some(cause), _) => skip_unclaimed_effect(context, id, record, cause).map(drop),
         (None, Some(content)) if record.is_held() => {
-            let (attempt, expires_at_ms) = (Attempt::default(), Some(entry.expires_at_ms));
-            let input = GateInput { id: id.clone(), content, attempt, expires_at_ms, log_deadline_ms: i64::MIN };
-            evaluate_action(context, input).map(drop)
+            evaluate_action(context, GateInput::for_held_action(id.clone(), content)).map(drop)
         }
         (None, None) if record.is_held() => {
             let cause = hold::build_missing_content_cause();
@@ -181,8 +197,23 @@ pub(super) fn cancel_action(
     Ok(GateReply::Decided { record, permit: Permit::None })
 }
 
-/// Refuses the held `record`, and removes whatever the gate keeps for it.
+/// Refuses the held `record` and the rest of its group, and removes whatever the gate keeps for them.
 pub(super) fn refuse_action(
+    context: &mut Context<'_>,
+    id: &ActionId,
+    record: ActionRecord,
+    cause: Cause,
+) -> Result<ActionRecord> {
+    let (members, mut ids) = (list_held_members(context, id)?, vec![id.clone()]);
+    let record = store_refusal(context, id, record, cause)?;
+    for (member_id, member) in members {
+        store_refusal(context, &member_id, member, build_group_failure(&id.request_id))?;
+        ids.push(member_id);
+    }
+    hold::set_index_entries(context, ids.iter().map(|id| (id, None))).map(|()| record)
+}
+
+fn store_refusal(
     context: &mut Context<'_>,
     id: &ActionId,
     mut record: ActionRecord,
@@ -194,6 +225,6 @@ pub(super) fn refuse_action(
     SyncWaits::load(context.transaction)?.remove_action(context, id)?;
     hold::delete_content(context, id)?;
     super::Predecessors::delete(context.transaction, id)?;
-    hold::set_index_entry(context, id, None)?;
+    Relations::delete(context.transaction, id)?;
     Ok(record)
 }

@@ -39,6 +39,8 @@ pub(crate) enum Debit {
     },
     Insufficient {
         available: u64,
+        /// The largest amount that a debit could have charged, with a recall.
+        obtainable: u64,
     },
     UnknownBudget,
 }
@@ -147,13 +149,37 @@ pub(crate) fn debit_budget(
     spend: &Spend,
     compute_id: impl FnOnce() -> ChargeId,
 ) -> Result<Debit> {
+    request_amount::<true>(context, spend, compute_id)
+}
+
+/// As [`debit_budget`], but in place of a charge it keeps the amount free for a debit with the same id.
+pub(crate) fn reserve_amount(context: &mut Context<'_>, spend: &Spend, id: ChargeId) -> Result<Debit> {
+    request_amount::<false>(context, spend, || id)
+}
+
+/// Returns an upper bound of what a gated spend could be charged now, or `None` for an unknown budget.
+pub(crate) fn get_unspent_amount(view: &mut dyn ItemView, budget: &str, now_ms: i64) -> Result<Option<u64>> {
+    let Some(StoredLedger { mut ledger, migration }) = get_stored_ledger(view, budget)? else { return Ok(None) };
+    ledger.advance_time(now_ms)?;
+    let releasable: u64 = ledger.accounts.iter().map(|account| ledger.get_charged_write_off(account)).sum();
+    let spent = if migration.is_some() { 0 } else { ledger.get_spent().saturating_sub(releasable) };
+    Ok(Some(ledger.definition.limit.saturating_sub(spent)))
+}
+
+fn request_amount<const CHARGES: bool>(
+    context: &mut Context<'_>,
+    spend: &Spend,
+    compute_id: impl FnOnce() -> ChargeId,
+) -> Result<Debit> {
     let Some(mut stored) = get_stored_ledger(context.transaction, &spend.budget)? else {
         return Ok(Debit::UnknownBudget);
     };
     let (now_ms, connected_devices) = (context.now_ms, context.connected_devices);
     let reconnect_deadline_ms = context.reconnect_deadline_ms;
     let charge = |ledger: &mut Ledger| {
-        ledger.totals.add_amount(ledger.totals.get_day(), spend.amount.into());
+        if CHARGES {
+            ledger.totals.add_amount(ledger.totals.get_day(), spend.amount.into());
+        }
         Debit::Charged(Funding::Gate { time_ms: ledger.day_end_ms - 1 })
     };
     // Counters are absorbed as they arrive, so the common case reads and writes only the ledger.
@@ -161,7 +187,7 @@ pub(crate) fn debit_budget(
         stored.migration.is_none() && now_ms < stored.ledger.day_end_ms && stored.ledger.reservations.is_empty();
     if is_current && spend.amount <= stored.ledger.get_available() {
         let debit = charge(&mut stored.ledger);
-        return store_ledger(context, &stored.ledger).map(|()| debit);
+        return if CHARGES { store_ledger(context, &stored.ledger).map(|()| debit) } else { Ok(debit) };
     }
     let id = compute_id();
     update_ledger(context, stored, |ledger, _| {
@@ -185,7 +211,14 @@ pub(crate) fn debit_budget(
             return Ok(Debit::Recalling { timeout_ms: wait_end_ms.abs_diff(now_ms) });
         }
         ledger.reservations.retain(|reservation| reservation.charge != id);
-        Ok(if spend.amount <= available { charge(ledger) } else { Debit::Insufficient { available } })
+        if spend.amount > available {
+            let obtainable = if needs_reconnect { unspent.saturating_sub(unreachable) } else { available };
+            return Ok(Debit::Insufficient { available, obtainable });
+        }
+        if !CHARGES {
+            ledger.reservations.push(Reservation { charge: id, amount: spend.amount, deadline_ms });
+        }
+        Ok(charge(ledger))
     })
 }
 

@@ -48,7 +48,7 @@ pub use self::{
     totals::Totals,
 };
 pub(crate) use self::{
-    authority::{Debit, apply_directive, credit_budget, debit_budget},
+    authority::{Debit, apply_directive, credit_budget, debit_budget, get_unspent_amount, reserve_amount},
     configuration::{revoke_share, set_budget, split_budget},
     deferral::{Deferral, defer_if_time_lags, delete_deferral},
     holder::spend_share,

@@ -125,10 +125,10 @@ pub struct Action {
     pub payload: Option<JsonText>,
     /// Request ids of this principal's earlier actions. The action is held until each has committed and its effect, if any,
     /// has succeeded. Their writes do not make its reads stale.
-    #[serde(skip)]
+    #[serde(default)]
     pub depends_on: Vec<String>,
     /// As `writes`, applied with the outcome `succeeded`.
-    #[serde(skip)]
+    #[serde(default)]
     pub writes_on_success: Vec<ActionWrite>,
     /// Set by [`super::ActionGroup::into_actions`].
     #[doc(hidden)]
@@ -211,6 +211,7 @@ impl Submission {
         }
         self.idempotency_key.iter().try_for_each(|key| validate_name("idempotency_key", key))?;
         validate_count("reads", self.reads.iter().count(), limits::MAX_READS_PER_ACTION)?;
+        self.extension.relations.validate(&self.request_id)?;
         validate_count("fresh_from", self.fresh_from.len(), limits::MAX_DEVICES_PER_HOUSEHOLD)?;
         self.reads.iter().try_for_each(|read| limits::validate_prefix(read.get_name()))?;
         Delegation::from_reads(self.reads.iter()).iter().try_for_each(Delegation::validate)?;

@@ -44,6 +44,17 @@ pub enum Verdict {
     Denied,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ApprovalAnswer {
+    /// As for a status, `DEVICE:REQUEST_ID` names the submitter too.
+    pub request_id: String,
+    pub verdict: Verdict,
+    /// The [`PendingApproval::content_hash`] of what the approver saw.
+    pub content_hash: Option<String>,
+    /// Random, and the same in each copy of the request, so that a repetition after a failover succeeds.
+    pub nonce: u64,
+}
+
 /// An action that waits for an approver, with the content that an approval would bind.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct PendingApproval {

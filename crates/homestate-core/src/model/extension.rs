@@ -7,8 +7,10 @@ use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use super::{GroupMembership, Submission};
-use crate::item::PreparedWrite;
+use super::{GroupMembership, Submission, validate_name};
+use crate::{Error, item::PreparedWrite, limits::validate_count};
+
+const MAX_DEPENDENCIES: usize = 100;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Extension {
@@ -29,6 +31,19 @@ pub struct Relations {
 impl Relations {
     pub fn is_empty(&self) -> bool {
         self.depends_on.is_empty() && self.group.is_none()
+    }
+
+    pub(crate) fn validate(&self, request_id: &str) -> crate::Result<()> {
+        validate_count("depends_on", self.depends_on.len(), MAX_DEPENDENCIES)?;
+        self.depends_on.iter().try_for_each(|dependency| validate_name("an id in depends_on", dependency))?;
+        self.group.iter().try_for_each(GroupMembership::validate)?;
+        let is_own = |id: &str| self.group.as_ref().map_or(id == request_id, |group| group.contains(id));
+        let problem = match self.depends_on.iter().find(|dependency| is_own(dependency)) {
+            Some(dependency) => format!("cannot depend on {dependency:?}, which is itself or in its own group"),
+            None if !is_own(request_id) => "is not listed in its group".to_owned(),
+            None => return Ok(()),
+        };
+        Err(Error::InvalidInput(format!("action {request_id:?} {problem}")))
     }
 }
 

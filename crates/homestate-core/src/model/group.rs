@@ -5,8 +5,12 @@ use std::{collections::BTreeSet, sync::Arc};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{Action, ActionState, ActionStatus, Consistency, OnUnavailable, validate_name};
-use crate::{Error, Result, limits::validate_count};
+use super::{Action, ActionState, ActionStatus, Consistency, OnUnavailable, Submission, WriteId, validate_name};
+use crate::{
+    DeviceId, Error, Result,
+    limits::{self, validate_count, validate_size},
+    view::Transaction,
+};
 
 pub const MAX_GROUP_ACTIONS: usize = 100;
 
@@ -71,11 +75,35 @@ impl GroupMembership {
         Err(Error::InvalidInput(format!("group {:?} {problem}", self.group_id)))
     }
 
-    /// Returns the request ids before and after `request_id`.
-    pub fn split_around(&self, request_id: &str) -> (&[String], &[String]) {
-        let index = self.request_ids.iter().position(|known| known == request_id);
-        index.map_or((&[], &[]), |index| (&self.request_ids[..index], &self.request_ids[index + 1..]))
+    pub fn contains(&self, request_id: &str) -> bool {
+        self.request_ids.iter().any(|known| known == request_id)
     }
+
+    /// Fails if `device` has used the group's id for other actions, and otherwise records that use.
+    pub fn record_id(&self, transaction: &mut dyn Transaction, device: DeviceId) -> Result<()> {
+        match WriteId::for_group(self)?.save_once(transaction, device, |_| Ok(Vec::new())) {
+            Err(Error::InvalidInput(_)) => Err(Error::InvalidInput(format!(
+                "group_id {:?} already names a group of other actions; use a new group_id",
+                self.group_id
+            ))),
+            result => result.map(drop),
+        }
+    }
+}
+
+/// Checks that the actions of a group are together within the limits of one action.
+pub fn validate_group_size<'a>(submissions: impl Iterator<Item = &'a Submission> + Clone) -> Result<()> {
+    let writes = submissions.clone().flat_map(Submission::iter_writes);
+    limits::validate_transaction(writes.map(|write| (write.key.as_str(), write.value.as_deref())))?;
+    let read_count = submissions.clone().map(|submission| submission.reads.iter().count()).sum();
+    validate_count("the reads of a group", read_count, limits::MAX_READS_PER_ACTION)?;
+    let payloads = submissions.clone().filter_map(|submission| submission.payload.as_ref());
+    let payload_bytes = payloads.map(|payload| payload.as_str().len()).sum();
+    validate_size("the payloads of a group", payload_bytes, super::action::MAX_PAYLOAD_BYTES)?;
+    // The gate may store each action's relations a second time.
+    let stored = Vec::from_iter(submissions.map(|submission| (submission, &submission.extension.relations)));
+    let byte_count = postcard::experimental::serialized_size(&stored)?;
+    validate_size("the group with its reads, writes and payloads", byte_count, limits::MAX_ACTION_BYTES)
 }
 
 impl GroupStatus {

@@ -1,5 +1,7 @@
 //! The index of the actions that wait at the gate. It says when to evaluate each again.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use super::{ActionId, Cause, ContentHash, Decision, action::compute_hash, get_record_or_hold};
@@ -12,6 +14,8 @@ use crate::{
 pub(crate) const INDEX_KEY: &str = SystemKey::Holds.get_key();
 /// Of each household. A device keeps its further actions until there is room.
 pub const MAX_HELD_ACTIONS: usize = 256;
+/// Of each member, beside those of the household. A full group fits.
+pub const MAX_HELD_APPROVALS: usize = super::MAX_GROUP_ACTIONS;
 
 /// What a held action waits for. Stored by index: append only.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +35,17 @@ pub(crate) enum Condition {
     OutboxRoom,
     /// Only its expiry, unless a request of the submitter comes first.
     Submitter,
+    /// An approver's answer, to this action or to another of its group.
+    Approval {
+        /// Of the submitter's member, whose limit the entry counts against.
+        member_hash: ContentHash,
+        /// An answer or a new policy has arrived since the last evaluation.
+        is_due: bool,
+    },
+    /// The success of the actions in `depends_on`, or the failure of one.
+    Dependencies,
+    /// Only its expiry. The entry of another action of its group has the condition.
+    Group,
 }
 
 impl Condition {
@@ -38,9 +53,27 @@ impl Condition {
         Ok(Self::Suspension { cause_hash: compute_hash(cause)? })
     }
 
+    pub fn for_approval(member: &str) -> Result<Self> {
+        Ok(Self::Approval { member_hash: compute_hash(&member)?, is_due: false })
+    }
+
+    /// Returns whether that changed the condition.
+    pub fn mark_approval_due(&mut self) -> bool {
+        if let Self::Approval { is_due, .. } = self { !std::mem::replace(is_due, true) } else { false }
+    }
+
+    /// Returns the rest of a wait that is bounded by seconds.
+    pub fn get_decision_delay_ms(self, now_ms: i64) -> Option<u64> {
+        if let Self::Recall { deadline_ms } = self { Some(deadline_ms.abs_diff(now_ms)) } else { None }
+    }
+
+    fn get_member_hash(self) -> Option<ContentHash> {
+        if let Self::Approval { member_hash, .. } = self { Some(member_hash) } else { None }
+    }
+
     /// Reports whether the ledger keeps the action's amount free although it has no reservation.
     pub fn holds_amount(self) -> bool {
-        matches!(self, Self::Devices { .. } | Self::OutboxRoom)
+        !matches!(self, Self::Suspension { .. } | Self::Recall { .. } | Self::Submitter)
     }
 }
 
@@ -55,7 +88,7 @@ impl IndexEntry {
         match self.condition {
             Condition::Suspension { .. } => None,
             Condition::Recall { deadline_ms } => Some(deadline_ms.min(self.expires_at_ms)),
-            Condition::Devices { .. } | Condition::OutboxRoom | Condition::Submitter => Some(self.expires_at_ms),
+            _ => Some(self.expires_at_ms),
         }
     }
 }
@@ -97,7 +130,21 @@ impl HoldIndex {
     }
 
     pub(crate) fn has_room_for(&self, id: &ActionId) -> bool {
-        self.0.len() < MAX_HELD_ACTIONS || self.get_entry(id).is_some()
+        self.count_free_slots(Condition::Submitter) > 0 || self.get_entry(id).is_some()
+    }
+
+    /// Returns how many more entries may have `condition`. An entry that has become an approval beyond its member's
+    /// limit keeps its slot of the household.
+    pub(crate) fn count_free_slots(&self, condition: Condition) -> usize {
+        let mut approval_counts = BTreeMap::<ContentHash, usize>::new();
+        for member_hash in self.0.iter().filter_map(|(_, entry)| entry.condition.get_member_hash()) {
+            let count = approval_counts.entry(member_hash).or_default();
+            *count = MAX_HELD_APPROVALS.min(*count + 1);
+        }
+        match condition.get_member_hash() {
+            Some(member_hash) => MAX_HELD_APPROVALS - approval_counts.get(&member_hash).unwrap_or(&0),
+            None => MAX_HELD_ACTIONS.saturating_sub(self.0.len() - approval_counts.values().sum::<usize>()),
+        }
     }
 
     /// Returns when an entry is next due even if the log does not change.
@@ -106,7 +153,7 @@ impl HoldIndex {
     }
 }
 
-/// Returns the amounts that the actions which wait for devices or for the outbox will debit from `budget`, each with its
+/// Returns the amounts that the actions whose condition [`Condition::holds_amount`] will debit from `budget`, each with its
 /// submitter.
 pub(crate) fn list_held_amounts(view: &mut dyn ItemView, budget: &str, now_ms: i64) -> Result<Vec<(DeviceId, u64)>> {
     let mut amounts = Vec::new();

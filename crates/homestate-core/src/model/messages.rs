@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Action, ActionId, ActionRecord, ActionState, ActionStatus, Cause, ContentHash, EffectResult, EffectState, Outbox,
-    Permit, Policy, Process, Report, Submission,
+    Action, ActionGroup, ActionId, ActionRecord, ActionState, ActionStatus, ApprovalAnswer, Cause, ContentHash,
+    EffectResult, EffectState, GroupStatus, Outbox, PendingApproval, Permit, Policy, Process, Report, Submission,
 };
 use crate::{
     DeviceId, Position,
@@ -126,6 +126,15 @@ pub enum Request {
         id: ActionId,
         delay_ms: u64,
     },
+    /// As [`Self::SubmitAction`]. Answered by [`Response::Group`].
+    SubmitGroup(ActionGroup),
+    /// From an approver's device. The gate decides the action at the end of the round. Answered by [`Response::Status`]
+    /// with the status before that.
+    AnswerApproval(ApprovalAnswer),
+    /// Answered by [`Response::Approvals`].
+    ListApprovals {
+        after: Option<ActionId>,
+    },
 }
 
 impl Request {
@@ -157,6 +166,12 @@ pub enum Response {
     Status(Box<ActionStatus>),
     Effect(EffectState),
     Outbox(Outbox),
+    Group(GroupStatus),
+    Approvals {
+        /// By request id.
+        approvals: Vec<PendingApproval>,
+        has_more: bool,
+    },
 }
 
 impl Response {

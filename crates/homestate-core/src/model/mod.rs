@@ -33,12 +33,12 @@ pub(crate) use self::{
 };
 pub use self::{
     action::{Action, Consistency, ContentHash, Executor, MAX_RESULT_BYTES, OnUnavailable, Spend, Submission},
-    approval::{ApprovalRule, PendingApproval, Verdict},
+    approval::{ApprovalAnswer, ApprovalRule, PendingApproval, Verdict},
     content_hash::is_same_content,
     contest::{ContestState, ContestedCause},
     effect::{Dispatch, Effect, EffectResult, EffectState, Outbox, OutboxEntry, Permit, Report},
     extension::{Extension, Relations},
-    group::{ActionGroup, GroupMembership, GroupStatus, MAX_GROUP_ACTIONS},
+    group::{ActionGroup, GroupMembership, GroupStatus, MAX_GROUP_ACTIONS, validate_group_size},
     json::{ActionWrite, JsonText},
     lifecycle::{Charge, Commit, Decision, Hold, Transition},
     lost::{Fingerprint, get_lost_commit, has_lost_fingerprint, list_unrefused_actions, record_lost_commits},

@@ -58,7 +58,6 @@ pub struct KindPolicy {
     pub max_staleness_s: Option<u64>,
     /// The executor that the kind must have, and its default.
     pub executor: Option<Executor>,
-    #[serde(skip)]
     pub approval: Option<Box<ApprovalRule>>,
 }
 
@@ -159,6 +158,12 @@ fn deserialize_unique_keys<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
     }
 
     deserializer.deserialize_map(UniqueKeys(PhantomData))
+}
+
+impl KindPolicy {
+    pub fn needs_approval(&self, spend: Option<&super::Spend>) -> bool {
+        self.approval.as_ref().is_some_and(|rule| rule.applies_to(spend))
+    }
 }
 
 impl Policy {

@@ -54,6 +54,16 @@ impl WriteId {
         Ok((Self { request_id, content_hash }, fingerprint))
     }
 
+    /// Identifies a group among those of its submitter.
+    pub(crate) fn for_group(group: &super::GroupMembership) -> Result<Self> {
+        Ok(Self { request_id: format!("\0group/{}", group.group_id), content_hash: compute_hash(&group.request_ids)? })
+    }
+
+    /// Identifies the `writes_on_success` of the action `request_id`.
+    pub(crate) fn for_success(request_id: &str) -> Self {
+        Self { request_id: format!("{request_id}\0success"), content_hash: ContentHash::default() }
+    }
+
     /// Identifies a report among those of the action `id`. No caller's request id has a control character.
     pub(crate) fn for_report(id: &ActionId, mut report_hash: ContentHash) -> Self {
         if has_origin_tag(report_hash) {

@@ -35,7 +35,7 @@ pub fn handle_request(context: &mut Context<'_>, request: Request) -> Result<()>
 /// Fails if the household is held, and a missing report may change the answer to `request`: it may contain the removal of
 /// the requesting owner, the write or the action that the request names, or that action's outcome or refunds.
 pub fn check_request(context: &mut Context<'_>, request: &request::Request) -> Result<()> {
-    use contract::Request::{Cancel, GetStatus, Refund, Report, SetPolicy};
+    use contract::Request::{AnswerApproval, Cancel, GetStatus, Refund, Report, SetPolicy};
     use request::Request::{Contract, Membership, WriteOnce};
     let (view, device) = (&mut *context.transaction, context.principal.device);
     let Some(cause) = get_hold_cause(view)? else { return Ok(()) };
@@ -43,6 +43,7 @@ pub fn check_request(context: &mut Context<'_>, request: &request::Request) -> R
         Membership(_) | Contract(SetPolicy(_)) if device != DeviceId::CLOUD => {
             "only the operator may change membership or policy"
         }
+        Contract(AnswerApproval(_)) => "the action's decision may be missing",
         Contract(Refund { .. } | Report { .. }) => "the action's decision, outcome or refunds may be missing",
         Contract(request @ (Cancel { request_id } | GetStatus { request_id })) => {
             match contract::resolve_action(view, request_id, device) {

@@ -65,11 +65,18 @@ impl Queued {
 /// If `message` is a submission, returns the pending writes of its reads and its grant.
 fn list_writes_under_reads(replica: &mut (impl Replica + ?Sized), message: &Message) -> Result<Vec<Version>> {
     let mut versions = Vec::new();
-    if let Message::Request { request: Request::Contract(model::Request::Submit { submission, .. }), .. } = message {
+    if let Message::Request {
+        request: Request::Contract(model::Request::Submit { submission, followers, .. }), ..
+    } = message
+    {
+        let submissions = followers.iter().chain([&**submission]);
         let stored = system::read_value(replica, POLICY_KEY, StoredPolicy::merge)?;
-        let grant = stored.as_ref().and_then(|stored| stored.policy.get_kind(&submission.kind)?.grant.as_deref());
-        let (mut selectors, head) = (SelectorSet::for_reads(submission.reads.iter()), replica.get_head()?.position);
-        selectors.keys.extend(grant.map(str::as_bytes));
+        let grants = submissions
+            .clone()
+            .filter_map(|submission| stored.as_ref()?.policy.get_kind(&submission.kind)?.grant.as_deref());
+        let reads = submissions.flat_map(|submission| submission.reads.iter());
+        let (mut selectors, head) = (SelectorSet::for_reads(reads), replica.get_head()?.position);
+        selectors.keys.extend(grants.map(str::as_bytes));
         replica.scan_changes(head, &selectors, &mut |_, version, _| versions.push(version))?;
     }
     Ok(versions)

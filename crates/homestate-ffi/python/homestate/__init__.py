@@ -26,7 +26,9 @@ from ._ffi.homestate_ffi import (
     Consistency,
     ContestedCause,
     Executor,
+    GroupStatus,
     Outcome,
+    PendingApproval,
     Status,
     SyncOutcome,
     SyncReport,
@@ -40,5 +42,5 @@ __all__ = [
     "ContestedCause", "Device", "Effect", "EffectFailed", "EffectResult", "Executor", "HomestateError", "InternalError",
     "InvalidInputError", "Item", "ItemList", "ItemVersion", "JsonText", "LockedError", "NotFoundError", "Outcome",
     "PermissionDeniedError", "Plan", "QuotaExceededError", "ResetError", "Spend", "Status", "SyncOutcome", "SyncReport",
-    "Transaction", "UnavailableError", "Verification",
+    "GroupStatus", "PendingApproval", "Transaction", "UnavailableError", "Verification",
 ]  # fmt: skip

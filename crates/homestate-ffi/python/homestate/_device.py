@@ -8,7 +8,7 @@ import dataclasses
 import json
 import os
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, Literal
 
 import msgpack
@@ -29,6 +29,10 @@ Path = str | os.PathLike[str]
 _WATCH_POLL_MS = 200
 _PAGE_ITEMS = 10_000
 _PAGE_ACTIONS = 1_000
+
+
+def _identify_approval(action: ffi.PendingApproval | str) -> tuple[str, str | None]:
+    return (action, None) if isinstance(action, str) else (f"{action.device}:{action.request_id}", action.content_hash)
 
 
 def _build_write(key: str, value: Value | None, replaces: Read | None) -> ffi.Write:
@@ -260,6 +264,28 @@ class Device:
     def submit_action(self, action: Action, *, offline: bool = False, timeout_s: float = 15) -> ffi.ActionStatus:
         """Connects if the action needs the gate, unless `offline`, and waits for its effect."""
         return self._device.submit_action(convert_action(action), offline, round(timeout_s * 1000))
+
+    @translate_errors
+    def submit_group(
+        self, group_id: str, actions: Sequence[Action], *, offline: bool = False, timeout_s: float = 15
+    ) -> ffi.GroupStatus:
+        """As `submit_action`, for up to 100 actions that all commit, or none does. Their effects run in order."""
+        converted = [convert_action(action) for action in actions]
+        return self._device.submit_group(group_id, converted, offline, round(timeout_s * 1000))
+
+    @translate_errors
+    def list_approvals(self) -> builtins.list[ffi.PendingApproval]:
+        """Online, like the next two. Returns the actions that wait for an approver, with their content."""
+        return self._device.list_approvals()
+
+    @translate_errors
+    def approve_action(self, action: ffi.PendingApproval | str) -> ffi.ActionStatus:
+        """Call it only on a person's word, never for the model that submits actions. A string is a request id."""
+        return self._device.approve_action(*_identify_approval(action))
+
+    @translate_errors
+    def deny_action(self, action: ffi.PendingApproval | str) -> ffi.ActionStatus:
+        return self._device.deny_action(*_identify_approval(action))
 
     @translate_errors
     def explain_action(self, action: Action) -> ffi.ActionStatus:

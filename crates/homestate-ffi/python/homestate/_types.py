@@ -108,6 +108,12 @@ class Action:
     expires_in_s: int | None = None
     refuse_if_unavailable: bool = False
     accept_conflicts: bool = False
+    depends_on: Sequence[str] = ()
+    writes_on_success: Mapping[str, Value | None] = field(default_factory=dict)
+
+
+def _convert_writes(writes: Mapping[str, Value | None]) -> list[ffi.ActionWrite]:
+    return [ffi.ActionWrite(key=key, value=encode_value(value)) for key, value in writes.items()]
 
 
 def convert_action(action: Action) -> ffi.Action:
@@ -116,7 +122,7 @@ def convert_action(action: Action) -> ffi.Action:
         kind=action.kind,
         reads=[get_token(read) for read in action.reads],
         spend=None if action.spend is None else ffi.Spend(budget=action.spend[0], amount=action.spend[1]),
-        writes=[ffi.ActionWrite(key=key, value=encode_value(value)) for key, value in action.writes.items()],
+        writes=_convert_writes(action.writes),
         executor=action.executor,
         payload_json=encode_json(action.payload),
         consistency=action.consistency,
@@ -125,4 +131,6 @@ def convert_action(action: Action) -> ffi.Action:
         expires_in_s=action.expires_in_s,
         refuse_if_unavailable=action.refuse_if_unavailable,
         accept_conflicts=action.accept_conflicts,
+        depends_on=list(action.depends_on),
+        writes_on_success=_convert_writes(action.writes_on_success),
     )

@@ -11,6 +11,7 @@ use homestate_core::{
     escrow,
     item::PreparedWrite,
     recovery, request,
+    token::ReadToken,
     view::ItemView,
 };
 use tokio::time::{Instant, timeout_at};
@@ -68,29 +69,74 @@ impl HouseholdBackend {
         }
     }
 
-    async fn submit_contract_request(&self, request: contract::Request) -> Result<ActionStatus> {
-        if !matches!(request, contract::Request::GetStatus { .. }) {
+    async fn send_to_gate(&self, request: contract::Request) -> Result<contract::Response> {
+        if !matches!(request, contract::Request::GetStatus { .. } | contract::Request::ListApprovals { .. }) {
             self.node.check_archive_available(self.household).await?;
         }
         // It is not forwarded, because only this node's map has accepted the token.
         match self.node.submit_at_leader(self.household, get_principal(), request::Request::Contract(request)).await? {
-            request::Response::Contract(contract::Response::Status(status)) => Ok(*status),
+            request::Response::Contract(response) => Ok(response),
             other => Err(NodeError::from_unexpected(other).into()),
+        }
+    }
+
+    async fn submit_contract_request(&self, request: contract::Request) -> Result<ActionStatus> {
+        match self.send_to_gate(request).await? {
+            contract::Response::Status(status) => Ok(*status),
+            other => Err(NodeError::from_unexpected(request::Response::Contract(other)).into()),
+        }
+    }
+
+    /// Fails if a new action would supersede another writer's version that it has not read.
+    async fn check_overwrites(&self, action: &Action, session_reads: &[ReadToken]) -> Result<()> {
+        let find_refusal =
+            |view: &mut dyn ItemView| find_overwrite(view, action, session_reads, &get_principal(), &|_| false);
+        if action.iter_writes().next().is_some()
+            && let Some(refusal) = self.read_view(find_refusal).await?
+        {
+            let lookup = contract::Request::GetStatus { request_id: action.request_id.clone() };
+            if !is_saved_action(self.submit_contract_request(lookup).await, &action.request_id, DeviceId::CLOUD)? {
+                return Err(refusal);
+            }
+        }
+        Ok(())
+    }
+
+    async fn submit_group(&self, request: SubmitGroup) -> Result<GroupStatus> {
+        let deadline = Instant::now() + convert_timeout(request.timeout_s.unwrap_or(DEFAULT_ACTION_TIMEOUT_S))?;
+        for action in request.group.actions.iter().filter(|_| !request.overwrite) {
+            self.check_overwrites(action, &request.session_reads).await?;
+        }
+        let GroupStatus { group_id, actions, .. } =
+            match self.send_to_gate(contract::Request::SubmitGroup(request.group)).await? {
+                contract::Response::Group(status) if status.state != ActionState::Held => return Ok(status),
+                contract::Response::Group(status) => status,
+                other => return Err(NodeError::from_unexpected(request::Response::Contract(other)).into()),
+            };
+        // The gate has the content, so the wait needs no memory.
+        self.reservation.shrink_to(0);
+        self.wait_for_decision(&actions[0].request_id, None, deadline).await?;
+        let read_statuses = |view: &mut dyn ItemView| {
+            actions
+                .iter()
+                .map(|action| Ok(contract::get_action_status(view, &action.request_id, DeviceId::CLOUD)?))
+                .collect()
+        };
+        Ok(GroupStatus::new(group_id, self.read_view(read_statuses).await?))
+    }
+
+    async fn list_approvals(&self, request: ListApprovals) -> Result<ApprovalList> {
+        match self.send_to_gate(contract::Request::ListApprovals { after: request.parse_page()? }).await? {
+            contract::Response::Approvals { approvals, has_more } => Ok(ApprovalList::new(approvals, has_more)),
+            other => Err(NodeError::from_unexpected(request::Response::Contract(other)).into()),
         }
     }
 
     async fn submit_action(&self, request: SubmitAction) -> Result<ActionStatus> {
         let timeout = convert_timeout(request.timeout_s.unwrap_or(DEFAULT_ACTION_TIMEOUT_S))?;
         let deadline = Instant::now() + self.decision_timeout.unwrap_or(timeout);
-        if request.needs_overwrite_check()
-            && let Some(refusal) =
-                self.read_view(|view| request.find_overwrite(view, &get_principal(), &|_| false)).await?
-        {
-            let request_id = &request.action.request_id;
-            let lookup = contract::Request::GetStatus { request_id: request_id.clone() };
-            if !is_saved_action(self.submit_contract_request(lookup).await, request_id, DeviceId::CLOUD)? {
-                return Err(refusal);
-            }
+        if !request.overwrite {
+            self.check_overwrites(&request.action, &request.session_reads).await?;
         }
         let action = request.action;
         let status = self.submit_contract_request(contract::Request::SubmitAction(action.clone())).await?;
@@ -172,6 +218,8 @@ impl HouseholdBackend {
                 self.node.read_household(self.household, |log| Ok(list_changes(log, &changes))).await??,
             ),
             Request::SubmitAction(request) => Response::SubmitAction(self.submit_action(request).await?),
+            Request::SubmitGroup(request) => Response::SubmitGroup(self.submit_group(request).await?),
+            Request::ListApprovals(request) => Response::ListApprovals(self.list_approvals(request).await?),
             Request::GetActionStatus(request) => {
                 Response::GetActionStatus(self.get_action_status(request.request_id).await?)
             }
@@ -263,8 +311,14 @@ fn explain_action(view: &mut dyn ItemView, action: &Action) -> Result<ActionStat
         id.check_content(&record.content_hash, &submission.content_hash)?;
         return Ok(record.get_status(&id));
     }
+    submission.extension.relations.check_dependency_ids(view, DeviceId::CLOUD, |_| false)?;
+    let needs_approval =
+        contract::get_kind_policy(view, &action.kind)?.is_some_and(|terms| terms.needs_approval(action.spend.as_ref()));
     let (state, cause) = match contract::find_refusal(view, &get_principal(), &submission)? {
         Some(cause) => (ActionState::Refused, cause),
+        None if needs_approval => {
+            (ActionState::Held, Cause::new(Reason::NeedsApproval, "it would wait for an approver"))
+        }
         None => (ActionState::Held, Cause::new(Reason::NeedsGate, "the policy, the reads and the grant allow it now")),
     };
     Ok(ActionStatus::for_submission(&submission, DeviceId::CLOUD, state).with_cause(cause))

@@ -31,7 +31,7 @@ use super::{
     effect_queue::AcceptedEffect,
     entry::{Entry, LocalTime},
     holder::{Debit, Holder},
-    phase::Event,
+    phase::{EffectPhase, Event},
     progress::advance_entries,
     send_deadlines::SendDeadlines,
     version_2::migrate_unreleased_markers,
@@ -237,6 +237,19 @@ impl Coordinator {
     /// Reports whether the effect of an action that was submitted before `revision` has started since, and still runs.
     pub fn is_backlog_effect_running(&self, revision: u64) -> bool {
         self.iterate_backlog(revision).any(|entry| self.running.get(&entry.submission.request_id) >= Some(&revision))
+    }
+
+    /// Counts the actions from before `revision` that follow others, twice each if its effect has not started. So the count
+    /// falls with each step of a group or a sequence.
+    pub fn count_sequence_steps(&self, revision: u64) -> usize {
+        let entries = self.iterate_backlog(revision).filter(|entry| !entry.submission.extension.relations.is_empty());
+        let count_steps = |entry: &Entry| match entry.progress.phase.get_effect() {
+            Some(EffectPhase::Finished) => 0,
+            Some(EffectPhase::Started { .. }) => 1,
+            _ if self.running.contains_key(&entry.submission.request_id) => 1,
+            _ => 2,
+        };
+        entries.map(count_steps).sum()
     }
 
     /// Returns [`Entry::awaits_capacity`], or `None` for an action that has ended.
@@ -470,6 +483,11 @@ impl<'a> Step<'a, '_> {
     pub fn can_execute(&self, submission: &Submission) -> bool {
         submission.executor != Executor::Device
             || self.handler.is_some_and(|handler| handler.can_handle(&submission.request_id, &submission.kind))
+    }
+
+    /// As [`Self::can_execute`]. An action that needs an approval is sent without a handler, since it commits with no permit.
+    pub fn can_send(&self, submission: &Submission) -> bool {
+        submission.extension.expects_approval || self.can_execute(submission)
     }
 
     /// Reports whether this process may ask the gate to commit the action of `entry`, or for its permit.

@@ -129,6 +129,8 @@ pub(super) struct Entry {
     pub revision: u64,
     /// This process submitted it while connected, so it goes ahead of the backlog.
     pub is_live: bool,
+    /// The gate holds it without the payload that an approver must see, so the session sends it again.
+    pub owes_payload: bool,
     /// `Some(true)` from a wait for the handler's capacity until the gate's answer, and `Some(false)` afterwards.
     pub awaits_capacity: Option<bool>,
     /// Present if it must not be held unsent, until its release is durable.
@@ -216,6 +218,7 @@ impl Entry {
             encoded_bytes,
             revision: 0,
             is_live: false,
+            owes_payload: false,
             awaits_capacity: None,
             send_deadline: None,
             permit_request: Weak::new(),
@@ -268,6 +271,20 @@ impl Entry {
         let Some(executor) = executor.filter(|executor| *executor != self.submission.executor) else { return Ok(()) };
         self.submission.executor = executor;
         self.save_content(transaction)
+    }
+
+    /// Lets the payload leave the device, because the gate's policy needs an approval that this replica's did not.
+    pub fn expect_approval(&mut self, transaction: &StoreTransaction<'_>) -> Result<()> {
+        if std::mem::replace(&mut self.submission.extension.expects_approval, true) {
+            return Ok(());
+        }
+        self.owes_payload = true;
+        self.save_content(transaction)
+    }
+
+    /// Returns the id of its group while that is undecided.
+    pub fn get_held_group_id(&self) -> Option<&str> {
+        self.submission.get_group().filter(|_| self.is_held()).map(|group| group.group_id.as_str())
     }
 
     /// Applies `event` to the phase, and saves it if it differs.

@@ -29,6 +29,7 @@
 //! # }
 //! ```
 
+mod approvals;
 mod clock_history;
 pub(crate) mod contested;
 mod coordinator;
@@ -36,6 +37,7 @@ pub(crate) mod download_count;
 mod early_writes;
 mod effect_queue;
 pub(crate) mod entry;
+mod groups;
 pub(crate) mod guard;
 mod handler;
 mod holder;
@@ -60,8 +62,9 @@ mod watch_index;
 
 pub use homestate_core::{
     contract::{
-        Action, ActionId, ActionState, ActionStatus, ActionWrite, Consistency, ContestedCause, Effect, EffectResult,
-        Executor, JsonText, KindPolicy, OnUnavailable, Outcome, Policy, Reason, Report, Spend, Writers,
+        Action, ActionGroup, ActionId, ActionState, ActionStatus, ActionWrite, ApprovalRule, Consistency,
+        ContestedCause, Effect, EffectResult, Executor, GroupStatus, JsonText, KindPolicy, OnUnavailable, Outcome,
+        PendingApproval, Policy, Reason, Report, Spend, Verdict, Writers,
     },
     escrow::{BudgetChange, BudgetDefinition, BudgetStatus, GuardState, HolderId, PeriodLength, ShareStatus},
 };

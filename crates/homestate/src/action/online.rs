@@ -25,14 +25,14 @@ use crate::{
 };
 
 /// How long [`Device::run_action`] tries to reach the gate before it accepts a local refusal.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// With a shorter time limit, an action with [`OnUnavailable::Refuse`] still has this long to leave.
 const MIN_SEND_TIMEOUT: Duration = Duration::from_secs(1);
 /// How many queued effects share the disk syncs of their start records. A crash can leave as many `unknown` that never ran.
 const MAX_STARTS_PER_STEP: usize = 16;
 const SEND_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// How long it waits for `fresh_from` devices, which answer at once if they are connected.
-const FRESH_FROM_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const FRESH_FROM_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long it waits for the rest of the sync once the gate has answered, so that a long download does not delay it.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_millis(500);
 /// A sync usually ends before the first poll, which then costs nothing.
@@ -93,6 +93,11 @@ impl Device {
         self.has_deferred_backlog(revision).await | self.wait_while(is_unfinished).await
     }
 
+    /// See [`Coordinator::count_sequence_steps`].
+    pub(crate) async fn count_sequence_steps(&self, revision: u64) -> usize {
+        query_actions(&self.context, move |store| store.actions.lock().count_sequence_steps(revision)).await
+    }
+
     pub(crate) async fn has_deferred_backlog(&self, revision: u64) -> bool {
         query_actions(&self.context, move |store| store.actions.lock().has_deferred_backlog(revision)).await
     }
@@ -148,7 +153,7 @@ impl Device {
     }
 
     /// Returns whether an effect has ended since the last completed sync.
-    async fn wait_while(&self, is_running: impl Fn(&Coordinator) -> bool + Clone + Send + 'static) -> bool {
+    pub(super) async fn wait_while(&self, is_running: impl Fn(&Coordinator) -> bool + Clone + Send + 'static) -> bool {
         let mut changes = self.watch_actions();
         loop {
             let is_running = is_running.clone();
@@ -485,7 +490,7 @@ fn is_action_answered(store: &Store, request_id: &str, requires_writes: bool) ->
 
 /// Runs `query`, which takes the actions' lock. A step holds that lock across a disk sync, so the
 /// wait for it belongs on the blocking pool and not on a thread of the caller's runtime.
-async fn query_actions<T: Send + 'static>(
+pub(super) async fn query_actions<T: Send + 'static>(
     context: &Arc<Context>,
     query: impl FnOnce(&Store) -> T + Send + 'static,
 ) -> T {

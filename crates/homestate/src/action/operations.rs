@@ -158,7 +158,14 @@ impl Store {
                 None => report.prepare(step.transaction, step.principal.device)?,
             };
             let status = match decided {
-                Some((id, record)) => prepared.apply(step.transaction, step.principal, &id, record)?.get_status(&id),
+                Some((id, record)) => {
+                    let record = prepared.apply(step.transaction, step.principal, &id, record)?;
+                    if id.device == step.principal.device {
+                        let submission = find_entry(entries, &id.request_id).map(|index| &entries[index].submission);
+                        contract::apply_success_writes(step.transaction, &id, &record, submission)?;
+                    }
+                    record.get_status(&id)
+                }
                 None => {
                     let id = ActionId::new(request_id, step.principal.device);
                     contract::report_lost_commit(step.transaction, step.principal, &id, prepared)?
@@ -311,7 +318,7 @@ fn is_lost_commit(step: &mut Step<'_, '_>, request_id: &str) -> Result<bool> {
     Ok(!is_recorded && step.holder.find_lost_commit(step.transaction, &id)?.is_some())
 }
 
-fn read_status(step: &mut Step<'_, '_>, entries: &[Entry], request_id: &str) -> Result<ActionStatus> {
+pub(super) fn read_status(step: &mut Step<'_, '_>, entries: &[Entry], request_id: &str) -> Result<ActionStatus> {
     if let Some(index) = find_entry(entries, request_id) {
         return entries[index].get_status(step.transaction);
     }

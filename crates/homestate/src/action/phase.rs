@@ -8,7 +8,7 @@
 //!                                  Pending -- Cancel --> Cancelling -- Finish --> Finished
 //! ```
 
-use homestate_core::contract::{ActionRecord, Cause, Reason};
+use homestate_core::contract::{ActionRecord, Cause, Reason, UNSENT_DETAIL};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,7 +115,9 @@ impl Phase {
 
     /// Whether the gate has the action, and holds it for a cause that may last.
     pub fn is_held_by_gate(&self) -> bool {
-        matches!(self, Self::Sent(cause) if matches!(cause.reason, Reason::FreshFrom | Reason::CloudRestored | Reason::QueueFull))
+        use Reason::{CloudRestored, Dependency, FreshFrom, NeedsApproval, QueueFull};
+        let Self::Sent(Cause { reason, detail, .. }) = self else { return false };
+        matches!(reason, FreshFrom | CloudRestored | QueueFull | NeedsApproval | Dependency) && detail != UNSENT_DETAIL
     }
 
     pub fn is_replicated(&self) -> bool {

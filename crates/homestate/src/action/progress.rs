@@ -4,8 +4,8 @@ use std::cell::Cell;
 
 use homestate_core::{
     contract::{
-        self, ActionId, ActionRecord, Cause, Decision, EffectResult, Executor, Fingerprint, Outcome, Permit, Reason,
-        Transition,
+        self, ActionId, ActionRecord, Cause, Decision, EffectResult, Executor, Fingerprint, Outcome, Permit, Readiness,
+        Reason, Transition,
     },
     escrow,
     membership::synced_position,
@@ -150,6 +150,9 @@ fn advance_held_entry(step: &mut Step<'_, '_>, entry: &mut Entry, is_removed: bo
         // A copy of this store may have sent it.
         (_, Some(Decision::Held(hold))) => {
             entry.record_gate_hold(step.transaction)?;
+            if hold.cause == contract::build_missing_payload_cause() {
+                entry.expect_approval(step.transaction)?;
+            }
             hold.get_visible_cause()
         }
         _ if entry.is_inherited_by(step.process.holder) => Cause::new(
@@ -162,7 +165,7 @@ fn advance_held_entry(step: &mut Step<'_, '_>, entry: &mut Entry, is_removed: bo
         {
             Cause::new(Reason::NeedsGate, "the action was held, so only the gate decides it")
         }
-        (Phase::Unsent(_), _) if step.is_connected && !step.can_execute(&entry.submission) => {
+        (Phase::Unsent(_), _) if step.is_connected && !step.can_send(&entry.submission) => {
             contract::build_no_handler_cause()
         }
         _ => return Ok(false),
@@ -211,7 +214,9 @@ pub(super) fn cancel_entry(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>, in
     let entry = &mut entries[index];
     if can_refuse_locally(step, entry)? && matches!(entry.progress.phase, Phase::Unsent(_)) {
         refuse_unsent_entry(step, entry, Cause::new(Reason::Cancelled, ""))?;
-        delete_entry(step, &entries.remove(index))?;
+        let cancelled = entries.remove(index);
+        delete_entry(step, &cancelled)?;
+        refuse_unsent_members(step, entries, &cancelled)?;
         return release_predecessors(step, entries);
     }
     entry.apply(step.transaction, Event::Cancel)?;
@@ -220,6 +225,23 @@ pub(super) fn cancel_entry(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>, in
         return release_predecessors(step, entries);
     }
     step.publish_status(entry).map(drop)
+}
+
+/// Refuses the unsent actions of the group of `refused`. The gate refuses any other.
+fn refuse_unsent_members(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>, refused: &Entry) -> Result<()> {
+    let Some(group_id) = refused.get_held_group_id() else { return Ok(()) };
+    for entry in std::mem::take(entries) {
+        if entry.get_held_group_id() == Some(group_id)
+            && matches!(entry.progress.phase, Phase::Unsent(_))
+            && can_refuse_locally(step, &entry)?
+        {
+            refuse_unsent_entry(step, &entry, contract::build_group_failure(&refused.submission.request_id))?;
+            delete_entry(step, &entry)?;
+        } else {
+            entries.push(entry);
+        }
+    }
+    Ok(())
 }
 
 /// Notes a cancellation in the record of a commit, from which every replica and interface reports it.
@@ -360,10 +382,11 @@ pub(super) fn abandon_forgotten_effects(step: &mut Step<'_, '_>, entries: &[Entr
 fn finish_effect(step: &mut Step<'_, '_>, entry: &mut Entry, result: EffectResult, cause: Option<Cause>) -> Result<()> {
     let Some(record) = entry.get_record(step.transaction)? else { return Ok(()) };
     let id = entry.get_action_id(step.principal.device);
-    match result.outcome {
+    let record = match result.outcome {
         Outcome::NotRun => contract::record_not_run(step.transaction, &id, record, cause)?,
         _ => contract::record_outcome(step.transaction, &id, record, result)?,
     };
+    contract::apply_success_writes(step.transaction, &id, &record, Some(&entry.submission))?;
     entry.apply(step.transaction, Event::Finish)?;
     step.publish_status(entry).map(drop)
 }
@@ -381,7 +404,13 @@ pub(super) fn is_effect_startable(step: &mut Step<'_, '_>, entry: &Entry) -> Res
     }
     let record = entry.get_record(step.transaction)?;
     let commit = record.as_ref().and_then(ActionRecord::get_commit);
-    Ok(commit.is_some_and(|commit| commit.is_pending() && commit.process.is_none_or(|process| process == step.process)))
+    if !commit.is_some_and(|commit| commit.is_pending() && commit.process.is_none_or(|process| process == step.process))
+    {
+        return Ok(false);
+    }
+    let Some(group) = entry.submission.get_group() else { return Ok(true) };
+    let id = entry.get_action_id(step.principal.device);
+    Ok(contract::check_earlier_effects(step.transaction, &id, group)? == Readiness::Ready)
 }
 
 /// Starts the effect if the permit is granted and still valid, and the handler has capacity. Otherwise it is requested again.

@@ -55,6 +55,7 @@ enum Evaluation {
 #[derive(Clone)]
 pub(super) struct PreparedWrites {
     writes: Vec<PreparedWrite>,
+    writes_on_success: Vec<PreparedWrite>,
     /// Identifies the log to which the read positions of `writes` belong.
     cursor: Cursor,
     /// The download may deliver their writes and end their entries.
@@ -93,7 +94,7 @@ impl Store {
             Ok(match apply_availability(step, action, &submission, decision, find_restore_delay(step)) {
                 LocalDecision::Commit(class) => {
                     check_record_quota(step.transaction)?;
-                    check_quota(step.transaction, &submission.writes)?;
+                    check_quota(step.transaction, &Vec::from_iter(submission.iter_writes().cloned()))?;
                     ActionStatus { consistency: Some(class), ..build_status(ActionState::Committed) }
                 }
                 LocalDecision::Refuse(cause) => {
@@ -123,10 +124,11 @@ impl Store {
     pub(super) fn prepare_action_writes(&self, caller: Option<Arc<Caller>>, action: &Action) -> Result<PreparedWrites> {
         self.actions.lock().run_query(self, |step, entries| {
             caller.into_iter().for_each(|caller| step.transaction.set_caller(caller));
-            let Submission { writes, cursor, .. } = action.prepare(step.transaction, step.principal.device)?;
+            let Submission { writes, cursor, extension, .. } =
+                action.prepare(step.transaction, step.principal.device)?;
             step.transaction.record_action_bases(action)?;
             let (predecessors, _) = find_predecessors(step, entries, &writes)?;
-            Ok(PreparedWrites { writes, cursor, predecessors })
+            Ok(PreparedWrites { writes, writes_on_success: extension.writes_on_success, cursor, predecessors })
         })
     }
 
@@ -145,121 +147,7 @@ impl Store {
         }
         let status = coordinator.run_step(self, |step, entries| {
             caller.into_iter().for_each(|caller| step.transaction.set_caller(caller));
-            step.holder.related_guards.lock_index(self)?;
-            let evaluation = evaluate_action(step, entries, action)?;
-            step.transaction.record_action_writes(action)?;
-            let (mut submission, decision) = match evaluation {
-                Evaluation::Known(status) => return Ok(*status),
-                Evaluation::LostCommit(submission) => {
-                    let id = ActionId::new(&action.request_id, step.principal.device);
-                    step.output.needs_session |=
-                        GuardedSpends::record_resubmission(step.transaction, id.device, &submission)?;
-                    return read_lost_status(step, &id, &action.kind);
-                }
-                Evaluation::Recorded(submission, record) => {
-                    return resubmit_action(step, entries, &submission, *record);
-                }
-                Evaluation::Untracked(submission, status) => {
-                    let entry = track_submission(step, entries, *submission)?;
-                    return entry.record_submitter(step.transaction).map(|()| *status);
-                }
-                Evaluation::LostRefusal(submission, cause) => {
-                    let decision = Decision::Refused(cause);
-                    let record = contract::record_locally(step.transaction, step.principal, &submission, decision)?;
-                    return Ok(publish_record(step, action, &record));
-                }
-                Evaluation::New(submission, decision) => (*submission, decision),
-            };
-            if !matches!(decision, LocalDecision::Refuse(_)) && step.lacks_executor(action)? {
-                return Err(Error::from_invalid_input(format!(
-                    "action {:?} has an effect handler, but neither it nor the policy of kind {:?} names an executor; \
-                     add \"executor\": \"device\" to run the handler, or \"executor\": \"none\" to run nothing",
-                    action.request_id, action.kind
-                )));
-            }
-            if let Some(PreparedWrites { mut writes, cursor, predecessors }) = prepared {
-                predecessors.supersede_versions(step.transaction, step.principal.device, &mut writes)?;
-                if !step.transaction.contains_cursor(cursor)? {
-                    writes.iter_mut().for_each(|write| write.basis.read_position = 0);
-                }
-                submission.writes = writes;
-            }
-            supersede_action_deletes(step.transaction, action, &mut submission.writes)?;
-            if let (LocalDecision::Hold { cause, .. }, Some(spend)) = (&decision, &submission.spend)
-                && cause.reason == Reason::InsufficientShare
-                && !step.is_connected
-            {
-                escrow::record_demand(step.transaction, step.process.holder, spend)?;
-            }
-            let delay = match action.on_unavailable {
-                OnUnavailable::Hold => None,
-                OnUnavailable::Refuse => find_send_delay(step, entries, &submission)?,
-            };
-            let record = match apply_availability(step, action, &submission, decision, delay) {
-                LocalDecision::Hold { cause, expiry_ms } => {
-                    // Another instance of a restored store may have sent it.
-                    let phase = if step.holder.is_restored { Phase::Sent(cause) } else { Phase::Unsent(cause) };
-                    let (predecessors, follows_backlog) = find_predecessors(step, entries, &submission.writes)?;
-                    let id = ActionId::new(&action.request_id, step.principal.device);
-                    if !submission.writes.is_empty() {
-                        step.watches.acknowledger.mark_submission(step.transaction, &id)?;
-                    }
-                    predecessors.store(step.transaction, &id)?;
-                    log_submission(step, &submission, expiry_ms)?;
-                    let may_precede_backlog = !follows_backlog || action.on_unavailable == OnUnavailable::Refuse;
-                    let has_default_executor = action.executor == Executor::Default;
-                    let entry = insert_entry(
-                        step,
-                        entries,
-                        submission,
-                        has_default_executor,
-                        phase,
-                        expiry_ms,
-                        may_precede_backlog,
-                    )?;
-                    entry.record_submitter(step.transaction)?;
-                    let status = step.publish_status(entry)?;
-                    if action.on_unavailable == OnUnavailable::Refuse {
-                        self.actions.send_deadlines.add_deadline(step, entries, send_timeout)?;
-                    }
-                    return Ok(status);
-                }
-                LocalDecision::Refuse(cause) => {
-                    check_refusal(step, action, &cause)?;
-                    if !step.is_removed()? {
-                        step.holder.add_commit(Fingerprint::for_refusal(&submission, cause.reason));
-                        step.holder.record_revertible_change(step.transaction)?;
-                    }
-                    contract::record_locally(step.transaction, step.principal, &submission, Decision::Refused(cause))?
-                }
-                LocalDecision::Commit(class) => {
-                    check_record_quota(step.transaction)?;
-                    check_quota(step.transaction, &submission.writes)?;
-                    let context = step.get_local_context(&submission);
-                    let record = contract::commit_locally(step.transaction, &context, &submission, class)?;
-                    super::declare_overwrites(
-                        step.transaction,
-                        submission.writes.iter().map(|write| write.key.as_str()),
-                    )?;
-                    step.holder.add_commit(Fingerprint::new(&submission));
-                    step.holder.spends.add_spend(Fingerprint::new(&submission), &record)?;
-                    step.watches.add_action(step.transaction, &submission, &record, step.now)?;
-                    log_submission(step, &submission, 0)?;
-                    if submission.executor == Executor::Device {
-                        let phase = Phase::Decided {
-                            record: record.clone(),
-                            is_replicated: true,
-                            effect: EffectPhase::Pending,
-                        };
-                        let entry = insert_entry(step, entries, submission, false, phase, 0, false)?;
-                        step.queue_effect(entry, None)?;
-                    } else {
-                        step.holder.record_guarded_change(step.transaction)?;
-                    }
-                    record
-                }
-            };
-            Ok(publish_record(step, action, &record))
+            self.submit_in_step(step, entries, action, prepared, send_timeout)
         })?;
         drop(coordinator);
         // Maintenance may sync the disk, so an effect does not wait for it.
@@ -267,6 +155,125 @@ impl Store {
             self.run_maintenance_step();
         }
         Ok(Some(status))
+    }
+
+    pub(super) fn submit_in_step(
+        &self,
+        step: &mut Step<'_, '_>,
+        entries: &mut Vec<Entry>,
+        action: &Action,
+        prepared: Option<PreparedWrites>,
+        send_timeout: Duration,
+    ) -> Result<ActionStatus> {
+        step.holder.related_guards.lock_index(self)?;
+        let evaluation = evaluate_action(step, entries, action)?;
+        step.transaction.record_action_writes(action)?;
+        let (mut submission, decision) = match evaluation {
+            Evaluation::Known(status) => return Ok(*status),
+            Evaluation::LostCommit(submission) => {
+                let id = ActionId::new(&action.request_id, step.principal.device);
+                step.output.needs_session |=
+                    GuardedSpends::record_resubmission(step.transaction, id.device, &submission)?;
+                return read_lost_status(step, &id, &action.kind);
+            }
+            Evaluation::Recorded(submission, record) => {
+                return resubmit_action(step, entries, &submission, *record);
+            }
+            Evaluation::Untracked(submission, status) => {
+                let entry = track_submission(step, entries, *submission)?;
+                return entry.record_submitter(step.transaction).map(|()| *status);
+            }
+            Evaluation::LostRefusal(submission, cause) => {
+                let decision = Decision::Refused(cause);
+                let record = contract::record_locally(step.transaction, step.principal, &submission, decision)?;
+                return Ok(publish_record(step, action, &record));
+            }
+            Evaluation::New(submission, decision) => (*submission, decision),
+        };
+        if !matches!(decision, LocalDecision::Refuse(_)) && step.lacks_executor(action)? {
+            return Err(Error::from_invalid_input(format!(
+                "action {:?} has an effect handler, but neither it nor the policy of kind {:?} names an executor; \
+                     add \"executor\": \"device\" to run the handler, or \"executor\": \"none\" to run nothing",
+                action.request_id, action.kind
+            )));
+        }
+        if let Some(PreparedWrites { mut writes, mut writes_on_success, cursor, predecessors }) = prepared {
+            predecessors.supersede_versions(step.transaction, step.principal.device, &mut writes)?;
+            if !step.transaction.contains_cursor(cursor)? {
+                writes.iter_mut().chain(&mut writes_on_success).for_each(|write| write.basis.read_position = 0);
+            }
+            (submission.writes, submission.extension.writes_on_success) = (writes, writes_on_success);
+        }
+        supersede_action_deletes(step.transaction, action, &mut submission.writes)?;
+        if let (LocalDecision::Hold { cause, .. }, Some(spend)) = (&decision, &submission.spend)
+            && cause.reason == Reason::InsufficientShare
+            && !step.is_connected
+        {
+            escrow::record_demand(step.transaction, step.process.holder, spend)?;
+        }
+        let delay = match action.on_unavailable {
+            OnUnavailable::Hold => None,
+            OnUnavailable::Refuse => find_send_delay(step, entries, &submission)?,
+        };
+        let record = match apply_availability(step, action, &submission, decision, delay) {
+            LocalDecision::Hold { cause, expiry_ms } => {
+                // Another instance of a restored store may have sent it.
+                let phase = if step.holder.is_restored { Phase::Sent(cause) } else { Phase::Unsent(cause) };
+                let (predecessors, follows_backlog) = find_predecessors(step, entries, &submission.writes)?;
+                let id = ActionId::new(&action.request_id, step.principal.device);
+                if !submission.writes.is_empty() {
+                    step.watches.acknowledger.mark_submission(step.transaction, &id)?;
+                }
+                predecessors.store(step.transaction, &id)?;
+                log_submission(step, &submission, expiry_ms)?;
+                let may_precede_backlog = !follows_backlog || action.on_unavailable == OnUnavailable::Refuse;
+                let has_default_executor = action.executor == Executor::Default;
+                let entry = insert_entry(
+                    step,
+                    entries,
+                    submission,
+                    has_default_executor,
+                    phase,
+                    expiry_ms,
+                    may_precede_backlog,
+                )?;
+                entry.record_submitter(step.transaction)?;
+                let status = step.publish_status(entry)?;
+                if action.on_unavailable == OnUnavailable::Refuse {
+                    self.actions.send_deadlines.add_deadline(step, entries, send_timeout)?;
+                }
+                return Ok(status);
+            }
+            LocalDecision::Refuse(cause) => {
+                check_refusal(step, action, &cause)?;
+                if !step.is_removed()? {
+                    step.holder.add_commit(Fingerprint::for_refusal(&submission, cause.reason));
+                    step.holder.record_revertible_change(step.transaction)?;
+                }
+                contract::record_locally(step.transaction, step.principal, &submission, Decision::Refused(cause))?
+            }
+            LocalDecision::Commit(class) => {
+                check_record_quota(step.transaction)?;
+                check_quota(step.transaction, &Vec::from_iter(submission.iter_writes().cloned()))?;
+                let context = step.get_local_context(&submission);
+                let record = contract::commit_locally(step.transaction, &context, &submission, class)?;
+                super::declare_overwrites(step.transaction, submission.writes.iter().map(|write| write.key.as_str()))?;
+                step.holder.add_commit(Fingerprint::new(&submission));
+                step.holder.spends.add_spend(Fingerprint::new(&submission), &record)?;
+                step.watches.add_action(step.transaction, &submission, &record, step.now)?;
+                log_submission(step, &submission, 0)?;
+                if submission.executor == Executor::Device {
+                    let phase =
+                        Phase::Decided { record: record.clone(), is_replicated: true, effect: EffectPhase::Pending };
+                    let entry = insert_entry(step, entries, submission, false, phase, 0, false)?;
+                    step.queue_effect(entry, None)?;
+                } else {
+                    step.holder.record_guarded_change(step.transaction)?;
+                }
+                record
+            }
+        };
+        Ok(publish_record(step, action, &record))
     }
 }
 
@@ -358,6 +365,8 @@ fn evaluate_action(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) 
         return Ok(Evaluation::LostRefusal(submission.into(), cause));
     }
     if lost_commit.is_none() {
+        let is_unfinished = |request_id: &str| find_entry(entries, request_id).is_some();
+        submission.extension.relations.check_dependency_ids(step.transaction, id.device, is_unfinished)?;
         step.holder.related_guards.check_orphans(step.transaction, &submission)?;
     }
     let decision = if step.is_removed()? {
@@ -392,8 +401,8 @@ fn apply_availability(
     delay: Option<&str>,
 ) -> LocalDecision {
     let LocalDecision::Hold { cause, expiry_ms } = decision else { return decision };
-    let cause = if step.can_execute(submission) { cause } else { contract::build_no_handler_cause() };
-    let is_reachable = step.is_connected && step.can_execute(submission);
+    let cause = if step.can_send(submission) { cause } else { contract::build_no_handler_cause() };
+    let is_reachable = step.is_connected && step.can_send(submission);
     if action.on_unavailable == OnUnavailable::Hold || (is_reachable && delay.is_none()) {
         return LocalDecision::Hold { cause, expiry_ms };
     }

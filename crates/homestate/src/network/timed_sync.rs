@@ -133,22 +133,27 @@ impl Device {
     async fn sync_with_effects(&self, timeout: Duration) -> Result<CallProgress> {
         let (started_at, revision) = (tokio::time::Instant::now(), self.read_action_revision().await);
         let get_remaining_time = || timeout.saturating_sub(started_at.elapsed());
+        let mut step_count = self.count_sequence_steps(revision).await;
         // The call starts the connection, so that its report counts every write.
         let (progress, _connection) =
             tokio::join!(biased; demand::sync_cloud(&self.context, timeout), async { self.hold_connection() });
-        let progress = progress?;
-        if progress.incomplete_cause.is_some() {
-            return Ok(progress);
-        }
-        match tokio::time::timeout(get_remaining_time(), self.wait_for_backlog_effects(revision)).await {
-            Ok(true) => {}
-            Err(_) if self.has_deferred_backlog(revision).await => {
-                let incomplete_cause = Some("actions wait for the capacity of the effect handler".to_owned());
-                return Ok(CallProgress { incomplete_cause, ..progress });
+        let mut progress = progress?;
+        while progress.incomplete_cause.is_none() {
+            match tokio::time::timeout(get_remaining_time(), self.wait_for_backlog_effects(revision)).await {
+                Ok(true) => {}
+                Err(_) if self.has_deferred_backlog(revision).await => {
+                    let incomplete_cause = Some("actions wait for the capacity of the effect handler".to_owned());
+                    return Ok(CallProgress { incomplete_cause, ..progress });
+                }
+                _ => break,
             }
-            _ => return Ok(progress),
+            let upload = demand::sync_cloud(&self.context, get_remaining_time()).await?;
+            progress = CallProgress { report: progress.report.combine(upload.report, u64::saturating_add), ..upload };
+            // An uploaded outcome may have started the next effect of a group or a sequence.
+            if std::mem::replace(&mut step_count, self.count_sequence_steps(revision).await) <= step_count {
+                break;
+            }
         }
-        let upload = demand::sync_cloud(&self.context, get_remaining_time()).await?;
-        Ok(CallProgress { report: progress.report.combine(upload.report, u64::saturating_add), ..upload })
+        Ok(progress)
     }
 }

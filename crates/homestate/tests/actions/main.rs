@@ -1,5 +1,6 @@
 //! Contracts, effects and escrow, between real stores and a real authority.
 
+mod approvals;
 mod cancellation;
 mod cloud_restore;
 mod contested;
@@ -11,6 +12,7 @@ mod effects;
 mod escrow;
 mod expiry;
 mod full_gate;
+mod groups;
 mod guard_damage;
 mod guard_failures;
 mod held;
@@ -28,6 +30,7 @@ mod repeated_puts;
 mod reports;
 mod restore_rules;
 mod restores;
+mod sequences;
 mod slow_links;
 mod summaries;
 mod version_1_retries;

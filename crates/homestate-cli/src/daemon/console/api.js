@@ -25,20 +25,29 @@ async function sendRequest(path, options = {}) {
   return response;
 }
 
-export async function callOperation(name, parameters = {}) {
-  return (await sendRequest(name, { method: "POST", body: JSON.stringify(parameters) })).json();
+/** An approver must see the digits of a payload's number that a double would round. */
+function keepRoundedNumber(_key, value, { source } = {}) {
+  return typeof value === "number" && source !== undefined && String(value) !== source ? JSON.rawJSON(source) : value;
 }
 
-export async function listActions() {
-  const actions = [];
+export async function callOperation(name, parameters = {}) {
+  const response = await sendRequest(name, { method: "POST", body: JSON.stringify(parameters) });
+  return name === "action/approvals" ? JSON.parse(await response.text(), keepRoundedNumber) : response.json();
+}
+
+async function listPages(name, field, parameters = {}) {
+  const entries = [];
   let page;
   do {
-    const response = await callOperation("action/list", { limit: 10000, page });
-    actions.push(...response.actions);
+    const response = await callOperation(name, { ...parameters, page });
+    entries.push(...response[field]);
     page = response.next_page;
   } while (page);
-  return actions;
+  return entries;
 }
+
+export const listActions = () => listPages("action/list", "actions", { limit: 10000 });
+export const listApprovals = () => listPages("action/approvals", "approvals");
 
 /** Calls `onChange` after each commit to the store, until the stream ends. */
 export async function followCommits(onChange) {

@@ -24,6 +24,11 @@ const REASONS = {
   cloud_restored: "The cloud was restored and waits for the devices to upload what it lost.",
   awaiting_archive: "It runs once the cloud has archived it.",
   queue_full: "Too many actions are waiting.",
+  needs_approval: "It waits for an approval.",
+  denied: "An approver has denied it.",
+  dependency: "It waits for another action.",
+  dependency_failed: "An action that it depends on did not succeed.",
+  group_failed: "Another action of its group did not succeed.",
   cancelling: "It waits for the cloud to confirm its cancellation.",
 };
 

@@ -1,6 +1,6 @@
 // Fetches the state after each commit, and renders it.
 
-import { UnreachableError, callOperation, followCommits, listActions, loadToken } from "./api.js";
+import { UnreachableError, callOperation, followCommits, listActions, listApprovals, loadToken } from "./api.js";
 import { markLostCancellations } from "./cancellations.js";
 import { guardButtons } from "./click-guard.js";
 import { render } from "./preact.js";
@@ -19,12 +19,14 @@ const errors = { refresh: "", click: "" };
 /** The `data-subject` of each button whose operation is running. */
 const busySubjects = new Set();
 let state = null;
+/** Only the cloud lists them, so they are fetched beside the state. `entries` is null while that fails. */
+const approvals = { entries: [], isFetching: false };
 let requestRefresh = () => {};
 
 const sleep = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
 
 function renderState() {
-  const pageState = state && { ...state, runClick, busySubjects, isOutdated: errors.refresh !== "" };
+  const pageState = state && { ...state, approvals: approvals.entries, runClick, busySubjects, isOutdated: errors.refresh !== "" };
   render(renderPage(pageState, [errors.click, errors.refresh].filter(Boolean).join("\n")), document.body);
   guardButtons(document.body);
 }
@@ -57,11 +59,20 @@ async function refreshState() {
 }
 
 async function fetchState() {
-  const [status, { devices }, { items: conflicts }, unsynced, { budgets }, actions] = await Promise.all([
-    ...["status", "device/list", "conflicts", "unsynced", "budget/list"].map((name) => callOperation(name)),
+  const [status, { devices }, { items: conflicts }, unsynced, { budgets }, policy, actions] = await Promise.all([
+    ...["status", "device/list", "conflicts", "unsynced", "budget/list", "policy/show"].map((name) => callOperation(name)),
     listActions(),
   ]);
-  state = { status, devices, conflicts, unsynced, budgets, actions: markLostCancellations(actions) };
+  const hasApprovalRule = Object.values(policy.kinds).some((kind) => kind.approval);
+  state = { status, devices, conflicts, unsynced, budgets, hasApprovalRule, actions: markLostCancellations(actions) };
+  if (hasApprovalRule && !approvals.isFetching) refreshApprovals(status.connected);
+}
+
+async function refreshApprovals(isConnected) {
+  approvals.isFetching = true;
+  approvals.entries = isConnected ? await listApprovals().catch(() => null) : null;
+  approvals.isFetching = false;
+  renderState();
 }
 
 async function runRefreshLoop() {

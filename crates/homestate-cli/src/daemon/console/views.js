@@ -110,6 +110,36 @@ function renderActions(state) {
   return renderRows(rows, ({ action }) => `${action.device}/${action.request_id}`, renderRow, "Nothing is held, refused, contested or unknown.");
 }
 
+function renderApprovals(state) {
+  if (state.approvals === null) return [createElement("p", "muted", "Approvals need a connection to the cloud.")];
+  const renderWrite = (prefix) => ({ key, value, value_base64 }) =>
+    createElement(
+      "div",
+      "",
+      createElement("p", "", prefix, value === null ? " deletes " : " sets ", createElement("code", "", key)),
+      value !== null && createElement("pre", "", formatValue({ value, value_base64 }, Infinity)),
+    );
+  const renderApproval = (approval) => {
+    const { request_id, device, content_hash, spend } = approval;
+    const facts = [request_id, `from ${approval.member} on ${getDeviceName(state, device)}`, `expires ${formatAge(approval.expires_at_ms)}`];
+    const createAnswer = (label, name) =>
+      createButton(state, label, [device, content_hash], () => callOperation(name, { request_id: `${device}:${request_id}`, content_hash }));
+    return createElement(
+      "article",
+      "",
+      createElement("div", "row", createElement("h3", "", approval.kind), spend && createElement("b", "", formatAmount(spend.amount, approval.currency))),
+      createElement("p", "muted", [...facts, approval.group_id && `in group ${approval.group_id}`].filter(Boolean).join(" · ")),
+      approval.payload !== null && createElement("pre", "", JSON.stringify(approval.payload, null, 2)),
+      ...approval.writes.map(renderWrite("It")),
+      ...approval.writes_on_success.map(renderWrite("If it succeeds, it")),
+      approval.is_approver
+        ? createElement("div", "buttons", createAnswer("Approve", "action/approve"), createAnswer("Deny", "action/deny"))
+        : createElement("p", "muted", "It waits for another member."),
+    );
+  };
+  return renderRows(state.approvals, ({ device, request_id }) => `${device}/${request_id}`, renderApproval, "Nothing waits for an approval.");
+}
+
 function renderBudgets({ budgets }) {
   const renderBudget = (budget) => {
     const format = (amount) => formatAmount(amount, budget.currency);
@@ -176,6 +206,7 @@ export function renderPage(state, error) {
         h(
           "div",
           null,
+          state.hasApprovalRule && renderSection("Approvals", "approvals", renderApprovals),
           renderSection("Conflicts", "conflicts", renderConflicts),
           renderSection("Actions that need attention", "actions", renderActions),
         ),

@@ -13,6 +13,7 @@ use crate::{
     view::{ItemView, Transaction},
 };
 
+const VERDICT_PREFIX: &str = system::SystemKey::Verdict.get_prefix();
 /// The items that one step reads.
 const STEP_ITEM_COUNT: usize = 256;
 
@@ -20,10 +21,11 @@ const STEP_ITEM_COUNT: usize = 256;
 type Summarize = fn(&mut dyn ItemView, &Item) -> Result<Option<Vec<Entry>>>;
 
 /// An idempotency key follows the actions that it names.
-const PHASES: [(&str, Summarize); 3] = [
+const PHASES: [(&str, Summarize); 4] = [
     (ACTION_PREFIX, summarize_action),
     (IDEMPOTENCY_PREFIX, summarize_idempotency_key),
     (RECEIPT_PREFIX, summarize_receipt),
+    (VERDICT_PREFIX, summarize_verdict),
 ];
 
 #[derive(Debug)]
@@ -95,4 +97,10 @@ fn summarize_receipt(_view: &mut dyn ItemView, item: &Item) -> Result<Option<Vec
         entries.extend(receipt.map(|receipt| Some((hash, Summary::for_receipt(&receipt, kind)?))));
     }
     Ok(entries.into_iter().collect())
+}
+
+/// Nothing remains of an approval once its action has a summary.
+fn summarize_verdict(view: &mut dyn ItemView, item: &Item) -> Result<Option<Vec<Entry>>> {
+    let Some(id) = ActionId::parse_prefixed_key(VERDICT_PREFIX, &item.key) else { return Ok(None) };
+    Ok(get_summarized_record(view, ActionHash::new(&id))?.map(|_| Vec::new()))
 }

@@ -3,6 +3,7 @@
 //! [`crate::Exchange`] polls it before the session's first message, so that held actions are
 //! answered ahead of the download, and then in each step, outside any store transaction.
 
+mod groups;
 mod late_permits;
 mod requests;
 
@@ -53,7 +54,7 @@ struct SentRequest {
     is_lookup: bool,
     is_settlement: bool,
     is_live: bool,
-    /// The process could not run the effect, so the request asks for no permit.
+    /// The process could not run the effect, or the action's group was undecided, so the request asks for no permit.
     lacks_handler: bool,
     /// For a submission that expires soon: the holder whose [`contract::Request::Settle`] reads the authority's clock.
     clock_reader: Option<HolderId>,
@@ -101,13 +102,15 @@ enum Wait {
     Decision { deadline_ms: Option<u64> },
     /// The gate could not hold the action. It is sent again when the replica shows room.
     Room,
+    /// As `Room`, among the approvals of this device's member.
+    ApprovalRoom,
     /// As `Room`, or room in the outbox.
     OutboxRoom,
     /// As `Room`, or the end of the restore hold.
     RestoreEnd,
     /// The permit is requested again once the replica's cursor has left this position.
     Permit { cursor_position: Position },
-    /// The action's record is too large for a reply, and the log through this position has it.
+    /// The action's record is too large for a reply or one of a group, and the log through this position has it.
     Record { position: Position },
     /// The action's executor contradicts a policy that the log through this position has.
     Policy { position: Position },
@@ -437,6 +440,13 @@ impl ActionSession {
             }
         };
         let wait = match reply {
+            // Only the log has all the decisions of a group. A store that knew some could report half a commit.
+            GateReply::Decided { record, .. }
+                if entry.get_held_group_id().is_some()
+                    && !(request.is_cancellation && record.get_commit().is_none()) =>
+            {
+                Wait::Record { position: record.position + 1 }
+            }
             GateReply::Decided { record, permit } => {
                 adopt_decision(step, entry, &record)?;
                 entry.apply(step.transaction, phase::Event::Decide(record))?;
@@ -471,6 +481,7 @@ impl ActionSession {
                     // The replica does not show the end of a recall.
                     Reason::EscrowRecall => self.schedule_retry(&request_id, previous_delay_ms, step.now.boot_time),
                     Reason::CloudRestored => Wait::RestoreEnd,
+                    Reason::QueueFull if cause == contract::build_full_approvals_cause() => Wait::ApprovalRoom,
                     Reason::QueueFull if cause != contract::build_full_gate_cause() => Wait::OutboxRoom,
                     _ => Wait::Room,
                 };

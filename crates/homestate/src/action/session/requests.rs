@@ -10,7 +10,7 @@ use homestate_core::{
     view::ItemView,
 };
 
-use super::{ActionSession, SentRequest, Wait};
+use super::{ActionSession, SentRequest, Wait, groups::SendableGroups};
 use crate::{
     Result,
     action::{
@@ -143,7 +143,8 @@ impl ActionSession {
         }
         let settlement_count = requests.len() - settlement_index;
         self.end_waits(step, entries, cursor_position)?;
-        let mut take_slot = self.get_unreserved_capacity(step, entries);
+        let (mut take_slot, groups) =
+            (self.get_unreserved_capacity(step, entries), SendableGroups::collect(step, entries));
         for is_live in [true, false] {
             let in_flight = self.in_flight.values().filter(|request| request.is_live == is_live);
             let mut byte_count: usize = in_flight.clone().map(|request| request.byte_count).sum();
@@ -170,7 +171,7 @@ impl ActionSession {
                 if busy_ids.contains(request_id) || (had_late_permit && is_renewing) {
                     continue;
                 }
-                if self.waiting.contains_key(request_id) || !needs_request(step, entry)? {
+                if self.waiting.contains_key(request_id) || !needs_request(step, entry, &groups)? {
                     // This notifies the calls that wait for the action.
                     step.output.needs_session |= entry.awaits_capacity.as_mut().is_some_and(std::mem::take);
                     continue;
@@ -190,12 +191,17 @@ impl ActionSession {
                 let is_lookup = entry.encoded_bytes >= MIN_LOOKUP_BYTES
                     && self.large_action_ids.insert(request_id.to_owned())
                     && matches!(entry.progress.phase, Phase::Sent(_))
-                    && !must_send;
-                let request_bytes = if is_lookup { 0 } else { entry.encoded_bytes };
+                    && !must_send
+                    && entry.get_held_group_id().is_none();
+                let request_bytes =
+                    if is_lookup { 0 } else { groups.get_request_bytes(request_id).unwrap_or(entry.encoded_bytes) };
                 let (request_id, is_cancellation) = (Some(request_id.to_owned()), entry.progress.phase.is_cancelling());
-                let lacks_handler = !is_cancellation && !step.can_submit(entry);
+                let lacks_handler =
+                    !is_cancellation && (!step.can_submit(entry) || entry.get_held_group_id().is_some());
+                let may_commit = is_cancellation || is_submittable(step, entry);
                 if let (Phase::Unsent(_), Some(spend)) = (&entry.progress.phase, &entry.submission.spend)
-                    && !(lacks_handler || is_held)
+                    && may_commit
+                    && !is_held
                 {
                     // A recall of this share would wait behind the download.
                     has_released |= step.request_release(spend)?;
@@ -218,7 +224,7 @@ impl ActionSession {
                     is_settlement: false,
                     is_live,
                     lacks_handler,
-                    clock_reader: (!lacks_handler && (has_rebooted || remaining_ms <= SHORT_EXPIRY_MS))
+                    clock_reader: (may_commit && (has_rebooted || remaining_ms <= SHORT_EXPIRY_MS))
                         .then_some(step.process.holder),
                     time_bound: step
                         .holder
@@ -236,6 +242,9 @@ impl ActionSession {
                 requests.push((request::Request::Contract(build_request(step, entry, is_lookup)), sent));
                 (free_count, byte_count) = (free_count - 1, byte_count + request_bytes);
             }
+        }
+        for (request, _) in &mut requests {
+            has_released |= self.add_followers(step, entries, &groups, request)?;
         }
         if has_released {
             // A settlement ahead of the spend would grant the released money again.
@@ -261,21 +270,38 @@ impl ActionSession {
         if self.waiting.is_empty() {
             return Ok(());
         }
-        let (mut hold_room, mut outbox_room, mut is_restore_over) = (0, 0, false);
-        let needs_room = |(wait, _): &(Wait, bool)| matches!(wait, Wait::Room | Wait::OutboxRoom | Wait::RestoreEnd);
+        let (mut hold_room, mut approval_room, mut outbox_room, mut is_restore_over) = (0, 0, 0, false);
+        let needs_room = |(wait, _): &(Wait, bool)| {
+            matches!(wait, Wait::Room | Wait::ApprovalRoom | Wait::OutboxRoom | Wait::RestoreEnd)
+        };
         if cursor_position >= self.full_position && self.waiting.values().any(needs_room) {
             hold_room = contract::count_free_hold_slots(step.transaction)?.saturating_sub(self.in_flight.len());
+            approval_room = contract::count_free_approval_slots(step.transaction, &step.principal.member)?
+                .saturating_sub(self.in_flight.len());
             outbox_room = contract::count_free_outbox_slots(step.transaction)?.saturating_sub(self.in_flight.len());
             is_restore_over = restore::get_awaited_devices(step.transaction)?.is_none();
         }
-        let take_slot = |room: &mut usize| room.checked_sub(1).map(|rest| *room = rest).is_some();
+        // The gate has asked for the payloads of these actions, and of these groups.
+        let (mut owed_ids, mut owed_group_ids) = (BTreeSet::new(), BTreeSet::new());
+        for entry in entries.iter_mut().filter(|entry| entry.owes_payload) {
+            entry.owes_payload = false;
+            owed_ids.insert(entry.id);
+            owed_group_ids.extend(entry.get_held_group_id().map(str::to_owned));
+        }
         let mut previous = std::mem::take(&mut self.waiting);
         for entry in entries {
             let Some((request_id, (mut wait, is_cancellation))) = previous.remove_entry(&entry.submission.request_id)
             else {
                 continue;
             };
+            let slot_count = entry.submission.get_group().map_or(1, |group| group.request_ids.len());
+            let take_slot = |room: &mut usize| room.checked_sub(slot_count).map(|rest| *room = rest).is_some();
             let is_over = match &mut wait {
+                _ if owed_ids.contains(&entry.id)
+                    || entry.get_held_group_id().is_some_and(|id| owed_group_ids.contains(id)) =>
+                {
+                    true
+                }
                 _ if is_cancellation != entry.progress.phase.is_cancelling() => true,
                 Wait::Decision { .. } if lacks_content_at_gate(entry) && self.resent_ids.insert(request_id.clone()) => {
                     true
@@ -288,6 +314,7 @@ impl ActionSession {
                             && restore::get_awaited_devices(step.transaction)?.is_none())
                 }
                 Wait::Room => take_slot(&mut hold_room),
+                Wait::ApprovalRoom => take_slot(&mut approval_room),
                 Wait::OutboxRoom => take_slot(&mut hold_room) || take_slot(&mut outbox_room),
                 Wait::RestoreEnd => is_restore_over || take_slot(&mut hold_room),
                 Wait::Permit { cursor_position: position } => *position != cursor_position,
@@ -322,10 +349,19 @@ fn lacks_content_at_gate(entry: &Entry) -> bool {
 }
 
 fn claims_permit(step: &Step<'_, '_>, entry: &Entry) -> bool {
-    entry.submission.executor == Executor::Device && !entry.progress.phase.is_cancelling() && step.can_submit(entry)
+    entry.submission.executor == Executor::Device
+        && !entry.progress.phase.is_cancelling()
+        && step.can_submit(entry)
+        && entry.get_held_group_id().is_none()
 }
 
-fn needs_request(step: &mut Step<'_, '_>, entry: &Entry) -> Result<bool> {
+/// Reports whether the request for `entry` may commit it, or claim its permit. [`SendableGroups`] decides that for a group.
+fn is_submittable(step: &Step<'_, '_>, entry: &Entry) -> bool {
+    entry.get_held_group_id().is_some()
+        || (step.can_send(&entry.submission) && !entry.is_inherited_by(step.process.holder))
+}
+
+fn needs_request(step: &mut Step<'_, '_>, entry: &Entry, groups: &SendableGroups) -> Result<bool> {
     let (submission, progress) = (&entry.submission, &entry.progress);
     if progress.phase.is_cancelling() {
         return Ok(entry.is_held() || submission.executor != Executor::None);
@@ -333,8 +369,11 @@ fn needs_request(step: &mut Step<'_, '_>, entry: &Entry) -> Result<bool> {
     if !entry.is_held() {
         return Ok(step.can_submit(entry) && awaits_permit(step, entry)?);
     }
+    if submission.get_group().is_some() {
+        return Ok(groups.get_request_bytes(&submission.request_id).is_some());
+    }
     // Without a handler, or by a copy that has inherited it, an action is sent only to be refused.
-    Ok(step.can_submit(entry) || step.now.get_minimum_age_ms(progress.submitted_at) > progress.expiry_ms)
+    Ok(is_submittable(step, entry) || step.now.get_minimum_age_ms(progress.submitted_at) > progress.expiry_ms)
 }
 
 fn build_request(step: &Step<'_, '_>, entry: &Entry, is_lookup: bool) -> Request {
@@ -349,20 +388,21 @@ fn build_request(step: &Step<'_, '_>, entry: &Entry, is_lookup: bool) -> Request
             content_hash: submission.content_hash,
         };
     }
-    let payload = submission.payload.clone().filter(|_| submission.executor == Executor::Cloud);
-    let attempt = if step.can_submit(entry) {
+    let attempt = if is_submittable(step, entry) {
         Attempt {
             age_ms: step.now.estimate_age_ms(progress.submitted_at),
             not_before_ms: progress.not_before_ms,
-            process: (submission.executor == Executor::Device).then_some(step.process),
+            process: claims_permit(step, entry).then_some(step.process),
         }
     } else {
         // It has expired by the policy of its submission. With this age the gate agrees, whatever its policy allows.
         Attempt { age_ms: i64::MAX, ..Attempt::default() }
     };
-    Request::Submit {
-        submission: Box::new(Submission { payload, ..submission.clone() }),
-        followers: Vec::new(),
-        attempt,
-    }
+    Request::Submit { submission: build_sent_submission(submission).into(), followers: Vec::new(), attempt }
+}
+
+/// A payload leaves its device only for the cloud executor, and for an approval.
+pub(super) fn build_sent_submission(submission: &Submission) -> Submission {
+    let is_needed = submission.executor == Executor::Cloud || submission.extension.expects_approval;
+    Submission { payload: submission.payload.clone().filter(|_| is_needed), ..submission.clone() }
 }

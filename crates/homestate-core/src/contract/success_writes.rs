@@ -1,0 +1,132 @@
+//! An action's `writes_on_success`. The commit stores them, so that any report of `succeeded` applies them.
+//!
+//! A submitter that records the success applies them in the same transaction, offline too. Otherwise the authority does when
+//! it sees the outcome. A receipt tells each that the other has.
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    ActionId, ActionRecord, Executor, MAX_OVERWRITES, Outcome, Overwrites, Relations, Submission, WriteId,
+    relations::RelatedWrites,
+};
+use crate::{
+    Cursor, Result,
+    delegation::Delegation,
+    item::PreparedWrite,
+    model::record::apply_submitted_writes,
+    request::Context,
+    system::{self, SystemKey},
+    view::{ItemView, Transaction},
+};
+
+const SUCCESS_WRITES_PREFIX: &str = SystemKey::SuccessWrites.get_prefix();
+
+#[derive(Serialize, Deserialize)]
+struct SuccessWrites {
+    cursor: Cursor,
+    writes: Vec<PreparedWrite>,
+    /// The index in the action's `writes` of each key that `writes` has too.
+    shared_keys: Vec<(usize, String)>,
+    relations: Relations,
+    /// Those of the action's [`Delegation`], if it has one.
+    allowed_prefixes: Option<Vec<String>>,
+}
+
+impl system::SystemValue for SuccessWrites {}
+
+impl SuccessWrites {
+    fn from_submission(submission: &Submission) -> Option<Self> {
+        let writes = &submission.extension.writes_on_success;
+        writes.first()?;
+        let keys = rustc_hash::FxHashSet::from_iter(writes.iter().map(|write| &write.key));
+        let own_keys = submission.writes.iter().map(|write| &write.key).enumerate();
+        Some(Self {
+            cursor: submission.cursor,
+            writes: writes.clone(),
+            shared_keys: own_keys
+                .filter(|(_, key)| keys.contains(key))
+                .map(|(index, key)| (index, key.clone()))
+                .collect(),
+            relations: submission.extension.relations.clone(),
+            allowed_prefixes: Delegation::from_reads(submission.reads.iter())
+                .map(|rights| rights.allowed_prefixes.to_vec()),
+        })
+    }
+
+    fn load(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<Self>> {
+        if !view.may_have_items(SUCCESS_WRITES_PREFIX)? {
+            return Ok(None);
+        }
+        system::read_first_value(view, &id.build_key(SUCCESS_WRITES_PREFIX))
+    }
+
+    /// Does nothing if the writes are applied already, or `record` lacks the outcome.
+    fn apply(mut self, transaction: &mut dyn Transaction, id: &ActionId, record: &ActionRecord) -> Result<()> {
+        let Some(commit) = record.get_commit().filter(|commit| commit.outcome == Some(Outcome::Succeeded)) else {
+            return Ok(());
+        };
+        let save = |transaction: &mut (dyn Transaction + '_)| {
+            let (own_versions, mut overwrites) = (commit.get_write_versions(), Overwrites::default());
+            // The gate's reply precedes the download of the commit's writes.
+            for (index, key) in self.shared_keys {
+                if let Some(&version) = own_versions.get(index).filter(|_| overwrites.0.len() < MAX_OVERWRITES)
+                    && version.sequence > transaction.get_highest_sequence(version.actor)?
+                {
+                    overwrites.0.push((key, version));
+                }
+            }
+            let mut related = RelatedWrites::load(transaction, id.device, &self.relations)?;
+            related.own.extend(own_versions);
+            related.extend_bases(transaction, &mut self.writes)?;
+            if let Some(allowed_prefixes) = self.allowed_prefixes.filter(|_| transaction.is_device()) {
+                let writes = self.writes.iter().map(|write| (write.key.as_str(), write.value.as_deref()));
+                Delegation::new(allowed_prefixes).declare_for_writes(transaction, writes)?;
+            }
+            let versions = apply_submitted_writes(transaction, self.cursor, self.writes)?;
+            overwrites
+                .store(transaction)
+                .map(|()| versions.map_or(Vec::new(), |(last, count)| last.list_through(count)))
+        };
+        WriteId::for_success(&id.request_id).save_once(transaction, id.device, save).map(drop)
+    }
+}
+
+/// Call it with the commit of `submission`.
+pub(super) fn store_success_writes(
+    transaction: &mut dyn Transaction,
+    id: &ActionId,
+    submission: &Submission,
+) -> Result<()> {
+    let Some(writes) = SuccessWrites::from_submission(submission) else { return Ok(()) };
+    system::write_value(transaction, &id.build_key(SUCCESS_WRITES_PREFIX), &writes)
+}
+
+pub(super) fn has_success_writes(view: &mut dyn ItemView, id: &ActionId) -> Result<bool> {
+    Ok(view.may_have_items(SUCCESS_WRITES_PREFIX)?
+        && !view.get_versions(&id.build_key(SUCCESS_WRITES_PREFIX))?.is_absent())
+}
+
+/// Call it on the submitter, in the transaction that has recorded the outcome in `record`. Without `submission` the writes
+/// are those that the replica shows. Those of a webhook are left to the authority, which may be applying them.
+pub fn apply_success_writes(
+    transaction: &mut dyn Transaction,
+    id: &ActionId,
+    record: &ActionRecord,
+    submission: Option<&Submission>,
+) -> Result<()> {
+    let writes = match submission {
+        _ if record.get_commit().is_none_or(|commit| commit.executor == Executor::Cloud) => None,
+        Some(submission) => SuccessWrites::from_submission(submission),
+        None => SuccessWrites::load(transaction, id)?,
+    };
+    writes.map_or(Ok(()), |writes| writes.apply(transaction, id, record))
+}
+
+/// Applies or discards the writes of an action whose outcome is known.
+pub(super) fn settle_success_writes(context: &mut Context<'_>, id: &ActionId, record: &ActionRecord) -> Result<()> {
+    let Some(writes) = SuccessWrites::load(context.transaction, id)? else { return Ok(()) };
+    context.transaction.set_author(id.device);
+    writes.apply(context.transaction, id, record)?;
+    context.transaction.set_author(context.principal.device);
+    system::delete_value(context.transaction, &id.build_key(SUCCESS_WRITES_PREFIX))
+}

@@ -1,0 +1,150 @@
+//! `depends_on` and `writes_on_success`.
+
+use homestate::action::{Action, ActionWrite, Consistency, Executor, Outcome, Reason};
+use homestate_core::contract::Request;
+
+use crate::{approvals::get_logged_status, groups::assert_gate_is_empty, world::*};
+
+pub fn build_writes(key: &str, value: &str) -> Vec<ActionWrite> {
+    vec![ActionWrite { key: key.into(), value: Some(value.to_owned().into()) }]
+}
+
+pub fn get_values(world: &World, index: usize, key: &str) -> Vec<String> {
+    let versions = world.get_store(index).get(key).unwrap().item.versions.into_iter();
+    versions.filter_map(|live| Some(String::from_utf8(live.value?.to_vec()).unwrap())).collect()
+}
+
+/// Reads `trip`, and writes it with the commit and again with the success.
+fn plan_step(world: &World, kind: &str, request_id: &str, depends_on: &[&str]) -> Action {
+    Action {
+        kind: kind.into(),
+        executor: Executor::Device,
+        reads: vec![world.get_store(LAPTOP).get("trip").unwrap().token],
+        depends_on: depends_on.iter().map(|request_id| request_id.to_string()).collect(),
+        writes: build_writes("trip", &format!("{request_id} pending")),
+        writes_on_success: build_writes("trip", &format!("{request_id} booked")),
+        ..build_booking(request_id, 100)
+    }
+}
+
+#[test]
+fn success_writes_apply_only_with_that_outcome() {
+    for (kind, outcome) in
+        ["book", "buy"].into_iter().flat_map(|kind| [(kind, Outcome::Succeeded), (kind, Outcome::Failed)])
+    {
+        let mut world = World::create_with_shares([300, 0, 0]);
+        world.effect_outcome = Some(outcome);
+        let expected = [if outcome == Outcome::Succeeded { "flight booked" } else { "flight pending" }];
+        world.submit(LAPTOP, plan_step(&world, kind, "flight", &[]));
+        if kind == "buy" {
+            assert_eq!(get_values(&world, LAPTOP, "trip"), expected, "an escrow action needs no connection");
+        }
+        (0..2).for_each(|_| world.sync_all());
+        assert_eq!([LAPTOP, PHONE].map(|index| get_values(&world, index, "trip")), [expected; 2], "{kind}");
+        assert_gate_is_empty(&mut world);
+    }
+}
+
+#[test]
+fn success_ahead_of_the_download_replaces_the_commits_write() {
+    let mut world = World::create_with_shares([0; 3]);
+    world.connect(LAPTOP);
+    world.get_store(LAPTOP).submit_action(plan_step(&world, "book", "flight", &[])).unwrap();
+    world.step_device(LAPTOP, Vec::new());
+    let mut messages = world.take_cloud_messages(LAPTOP);
+    messages.retain(|message| matches!(message, homestate_core::wire::Message::Response { .. }));
+    world.step_device(LAPTOP, messages);
+    assert!(world.run_effects(LAPTOP));
+    assert_eq!(get_values(&world, LAPTOP, "trip"), ["flight booked"]);
+    (0..2).for_each(|_| world.sync_all());
+    assert_eq!([LAPTOP, PHONE].map(|index| get_values(&world, index, "trip")), [["flight booked"]; 2]);
+}
+
+#[test]
+fn any_report_of_success_applies_the_writes_once_and_keeps_a_concurrent_value() {
+    for (reporter, has_restore) in [(LAPTOP, false), (PHONE, false), (LAPTOP, true), (PHONE, true)] {
+        let mut world = World::create_with_shares([0; 3]);
+        world.effect_outcome = Some(Outcome::Unknown);
+        world.submit_and_sync(LAPTOP, plan_step(&world, "book", "flight", &[]));
+        world.get_store(WATCH).put("trip", "postponed").unwrap();
+        (0..2).for_each(|_| world.sync_all());
+        let backup = world.log.clone();
+        world.get_store(reporter).report_outcome("flight", Outcome::Succeeded.into()).unwrap();
+        if has_restore {
+            world.restore_snapshot(backup);
+        }
+        (0..3).for_each(|_| world.sync_all());
+        world.get_store(LAPTOP).report_outcome("flight", Outcome::Succeeded.into()).unwrap();
+        world.sync_all();
+        let mut values = get_values(&world, WATCH, "trip");
+        values.sort();
+        assert_eq!(values, ["flight booked", "postponed"], "{reporter} {has_restore}");
+        assert_gate_is_empty(&mut world);
+    }
+}
+
+#[test]
+fn success_writes_obey_the_policys_writers() {
+    let mut world = World::create();
+    let action = Action { writes_on_success: build_writes("grant/travel", "yes"), ..Action::new("grant", "timer") };
+    assert_refused(&world.submit(WATCH, action), Reason::Policy);
+}
+
+#[test]
+fn dependent_action_follows_the_outcome_and_ignores_its_writes() {
+    for outcome in [Outcome::Succeeded, Outcome::Failed] {
+        let mut world = World::create_with_shares([0; 3]);
+        let steps = [("flight", &[][..]), ("hotel", &["flight"]), ("taxi", &["flight", "hotel"])];
+        for action in steps.map(|(request_id, depends_on)| plan_step(&world, "book", request_id, depends_on)) {
+            world.submit(LAPTOP, action);
+        }
+        assert_held(&world.get_status(LAPTOP, "hotel"), Reason::Dependency);
+        world.effect_outcome = Some(Outcome::Unknown);
+        (0..2).for_each(|_| world.sync(LAPTOP));
+        assert_held(&get_logged_status(&mut world, "hotel"), Reason::Dependency);
+        world.change_leader();
+        world.effect_outcome = Some(Outcome::Succeeded);
+        world.get_store(LAPTOP).report_outcome("flight", outcome.into()).unwrap();
+        world.connect(LAPTOP);
+        if outcome == Outcome::Succeeded {
+            assert_eq!((get_values(&world, LAPTOP, "trip"), world.effects.len()), (vec!["taxi booked".to_owned()], 3));
+        } else {
+            assert_refused(&world.get_status(LAPTOP, "hotel"), Reason::DependencyFailed);
+            assert_refused(&world.get_status(LAPTOP, "taxi"), Reason::DependencyFailed);
+        }
+        assert_gate_is_empty(&mut world);
+    }
+}
+
+#[test]
+fn another_write_still_makes_a_dependent_action_stale() {
+    let mut world = World::create_with_shares([0; 3]);
+    let hotel = plan_step(&world, "book", "hotel", &["flight"]);
+    world.submit_and_sync(LAPTOP, plan_step(&world, "book", "flight", &[]));
+    world.put_from_cloud("trip", "cancelled");
+    assert_refused(&world.submit_and_sync(LAPTOP, hotel), Reason::StaleRead);
+}
+
+#[test]
+fn settled_dependency_needs_no_gate() {
+    let mut world = World::create_with_shares([300, 0, 0]);
+    let second = plan_step(&world, "buy", "second", &["first"]);
+    world.submit(LAPTOP, plan_step(&world, "buy", "first", &[]));
+    assert_eq!(world.submit(LAPTOP, second).consistency, Some(Consistency::Escrow));
+    assert_eq!(get_values(&world, LAPTOP, "trip"), ["second booked"]);
+    world.effect_outcome = Some(Outcome::Failed);
+    world.submit(LAPTOP, plan_step(&world, "buy", "third", &[]));
+    assert_refused(&world.submit(LAPTOP, plan_step(&world, "buy", "fourth", &["third"])), Reason::DependencyFailed);
+}
+
+#[test]
+fn dependency_must_be_an_earlier_action_of_the_submitter() {
+    let mut world = World::create_with_shares([0; 3]);
+    world.submit_and_sync(PHONE, build_booking("foreign", 1));
+    world.sync(LAPTOP);
+    for request_id in ["foreign", "absent", "hotel"] {
+        let action = Action { depends_on: vec![request_id.into()], ..build_booking("hotel", 1) };
+        assert!(world.get_store(LAPTOP).submit_action(action.clone()).is_err(), "{request_id}");
+        assert!(world.send_request(Request::SubmitAction(action)).is_err(), "{request_id}");
+    }
+}

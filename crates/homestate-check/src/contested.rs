@@ -3,7 +3,7 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::connectivity::NEVER;
-use crate::history::{ContestedCause, Operation};
+use crate::history::{ContestedCause, Operation, Replica, SyncDirection};
 use crate::household::{ActionRecord, GATE, Status};
 use crate::registers::Registers;
 use crate::report::{Category, Report};
@@ -62,6 +62,7 @@ fn find_concurrent_write(
                 && transaction.end_ns < commit_ns
                 && !household.is_same_device(transaction.client, submitter)
                 && read.find_item(key).is_none_or(|item| !item.writes.contains(&write))
+                && !may_follow_end_of_watch(registers, write, commit_ns)
                 // Such a value may return after the read has seen it replaced.
                 && !household.may_have_copy(key, NEVER)
                 && !household.losses.is_key_affected(key, GATE, NEVER)
@@ -69,6 +70,26 @@ fn find_concurrent_write(
             })
             .min()
     })
+}
+
+/// A watch ends after a week, once any store of each device has synchronized. Returns true if the device of `write` has
+/// another store, and its own had not uploaded it by the start of a later period, for which the simulator skips a week.
+fn may_follow_end_of_watch(registers: &Registers, write: usize, commit_ns: u64) -> bool {
+    let (household, transaction) = (registers.household, registers.household.get_transaction(write));
+    let is_uploaded_before = |time_ns: u64| {
+        household.events.iter().any(|event| {
+            matches!(event.operation, Operation::Sync { device, peer: Replica::Cloud, direction }
+                if Replica::Device(device) == transaction.client && direction != SyncDirection::Download)
+                && transaction.end_ns < event.start_ns
+                && event.end_ns < time_ns
+        })
+    };
+    household.has_copy(transaction.client)
+        && household.events.iter().any(|event| {
+            matches!(event.operation, Operation::PeriodBoundary)
+                && commit_ns < event.start_ns
+                && !is_uploaded_before(event.start_ns)
+        })
 }
 
 fn may_have_unseen_write(registers: &Registers, record: &ActionRecord) -> bool {

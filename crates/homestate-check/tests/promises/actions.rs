@@ -62,6 +62,31 @@ fn commit_is_contested_exactly_when_a_concurrent_write_falls_under_its_reads() {
 }
 
 #[test]
+fn write_of_a_copied_device_may_set_no_flag_only_if_it_is_unsent_a_week_after_the_commit() {
+    let run = |has_copy: bool, is_uploaded: bool, has_later_period: bool| {
+        let mut scenario = Scenario::new();
+        if has_copy {
+            scenario.record(Operation::DeviceCopied { device: PHONE, copy: 9 });
+        }
+        scenario.record(Operation::PeriodBoundary);
+        scenario.set_online(PHONE, false);
+        let write = scenario.put(PHONE, "rule/no-red-eye", None);
+        let read = scenario.list(LAPTOP, "rule/", &[]);
+        let action = scenario.run_action(build_action(LAPTOP, &[read]), Committed);
+        scenario.set_online(PHONE, true);
+        scenario.sync(&[PHONE][..usize::from(is_uploaded)]);
+        if has_later_period {
+            scenario.record(Operation::PeriodBoundary);
+        }
+        scenario.record(Operation::FinalContest { action, cause: None });
+        scenario.record_final_states(&[LAPTOP, PHONE], &[&write]);
+        scenario.check()
+    };
+    assert_eq!(run(true, false, true), []);
+    assert_eq!([run(false, false, true), run(true, true, true), run(true, false, false)], [[P3]; 3]);
+}
+
+#[test]
 fn held_action_is_decided_after_the_whole_backlog() {
     let run = |decision| {
         let mut scenario = Scenario::new();

@@ -17,6 +17,7 @@ mod operations;
 mod placement;
 mod procedures;
 mod rate_limits;
+mod rebuild;
 mod revocation;
 mod service_reads;
 mod sessions;

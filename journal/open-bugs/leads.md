@@ -31,11 +31,9 @@ known issues, and `../bugs/` the limits of each fix.
 
 ## Seen in the simulator
 A change can shift a seed's schedule. The [journal](../simulator.md#the-first-seeds-of-040) has the runs.
-- An action that was cancelled offline is later refused as `expired` (seed 53, `--kinds device-restore,device-copy,refund,enrollment,directive`). Nothing runs. The store was copied while it held the action, and only the original cancelled it. The refusal follows the copy's upload in the log and precedes the original's, and the gate tests a cancellation before the expiry, so the copy sent it. `contracts.md` documents that limit of copies, and the checker does not model it.
-- A local action's put conflicts with the delete of its store's earlier escrow action (seed 2000020953). It declared a read of the absent key from before that delete, which is still current. `prepare_writes` takes the basis from that read, and `find_predecessors` skips the earlier action because the replica shows it. `contracts.md` and the checker expect the put to supersede the delete. Nothing is lost.
 - `contested` missed a write of a copied device in seed 2000020173, which no longer reproduces it. The fix for seed 45 may cover it.
-- 17 of 40,000 seeds fail on 5ab0b62f and are not traced. The journal lists them.
-- Seeds 2000030465 and 82 (with the kinds of seed 45) have the symptom of seed 53.
+- Seed 2100000776 stalled while only a witness had the entries that a full voter needed to repair the other. A full voter now retains them, but still truncates them if its disk is full or one of them is damaged. No witness then takes over to replicate them.
+- The checker may report a copy that sends an offline action, if a peer had repaired its original without a loss. A history has no event for that repair.
 
 ## Missing tests
 - `commands_fail_while_the_daemon_is_stopped` got "Connection refused" in 1 of 29 runs, so its stopped daemon had ended during that command, which had still found its lock. The cause is unknown, and 1,500 further runs passed, 60 at a time. A model tester's daemon once ended by a SIGHUP from an unknown sender.

@@ -277,6 +277,16 @@ as it did before: its repair named a version of an action's write that no status
 |---|---|---|
 | `export_takes_less_memory_than_its_keys` | It also [measured a backlog of indexing](bugs/export-keeps-keys-in-memory.md). It now has one node, waits for the index while it writes, and restarts with SIGTERM | The keys, the limit and the check of the output are unchanged. It no longer measures two followers. **Weaker in scope:** the workload changed after a failure, and no longer has replication, a kill or a backlog. Accepted for the export, whose node is measured. The memory of a backlog is not fixed, and is [a lead](open-bugs/leads.md) |
 
+## The actions of a copied store
+
+No second model has checked these. The [causes](copied-store-seeds.md) have their own page.
+
+| Test or check | Change |
+|---|---|
+| `action_expires_on_the_copy` | It asserted the bug, and became `only_the_original_sends_an_expired_action` |
+| An effect runs once | A waived commit may run once on each copy that has its action |
+| A gated commit needs its store's link and follows its writes | The link of a copy counts, with the writes before the copy, if the store counted as restored at the submission |
+
 ## An undone fix
 
 `take_over_without_a_later_write_outdates_an_abandoned_location` was removed with [its fix](archive-register.md),

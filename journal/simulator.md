@@ -341,23 +341,10 @@ about half the time, so it does not show that those failures are gone.
 | 45, with `--kinds device-restore,device-copy,refund,enrollment,directive,ledger` | Product | A copy acknowledged a local commit before any record showed the copy, and that exempted its original's concurrent write | The store records that it assumed one store, and the copy's record makes the commit `unverifiable`. Comparing the writes again lost: the acknowledgements may be purged by then |
 | 2000020173 | Product, probably | A local commit missed the write of a copied device, like seed 45 | **Open.** It passes on a later build, with no fix for it |
 | 2000022071 | Product | A repair lost the index entry of an intact watch, so a concurrent write set no flag | A repair rebuilds the index from the watches |
-| 2000020953 | Product, probably | A put with an older read did not supersede the delete of its device's earlier action | **Open**, see the [lead](open-bugs/leads.md#seen-in-the-simulator) |
+| 2000020953 | Product | A put with an older read did not supersede the delete of its device's earlier action | See [its cause](copied-store-seeds.md) |
 
 Seed 4453725 failed once on a branch, with the kinds and the symptom of the first row. That schedule was not reproduced.
 
-On 5ab0b62f, before the fixes for seeds 45, 2000022071 and 2000002073, 17 of 40,000 seeds from 2100000000 failed. None is traced, so
-each may be the fault of the product or of the checker.
-
-| Seed | First violation |
-|---|---|
-| 2100000776 | the store is damaged: it shows nothing until it has downloaded the household again; a sync repairs it |
-| 2100007020 | P5: action 36 committed without a link to the gate |
-| 2100008515 | P2: read of Prefix("") on Device(1) at 5636000001 ns shows the superseded delete of "note/0" |
-| 2100011165 | P1: final state of Device(1) shows two versions of the put of "rule/2" |
-| 2100015232 | P2: read of Prefix("") on Device(2) at 6196000002 ns returned "note/5": put of "note/5" had not started |
-| 2100017150 | the final status is wrong |
-| 2100020731 | the final status is wrong |
-| 2100021682 | P3: action 9 took effect 2 times |
-| 2100026911 | P1: final state of Device(7) neither shows nor supersedes the put of "note/0" |
-
+On 5ab0b62f, before the fixes for seeds 45, 2000022071 and 2000002073, 17 of 40,000 seeds from 2100000000 failed.
 The causes of the `contested` seeds and of the stalled repair are in [their own page](late-commits.md).
+The others are [those of copied, restored and repaired stores](copied-store-seeds.md).

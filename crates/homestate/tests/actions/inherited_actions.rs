@@ -1,7 +1,7 @@
 //! The actions that the original of a copied store had not sent when the copy was made.
 
 use homestate::action::{Action, Executor, Outcome, Reason};
-use homestate_core::wire::Message;
+use homestate_core::{contract::ActionGroup, wire::Message};
 
 use crate::world::*;
 
@@ -52,12 +52,37 @@ fn copy_cancels_the_action_through_the_gate() {
 }
 
 #[test]
-fn action_expires_on_the_copy() {
+fn only_the_original_sends_an_expired_action() {
+    for reason in [Reason::Cancelled, Reason::Expired] {
+        let mut world = World::create_with_shares([0; 3]);
+        let copy_index = copy_with_unsent_action(&mut world);
+        if reason == Reason::Cancelled {
+            assert_refused(&world.get_store(WATCH).cancel_action("trip").unwrap(), reason);
+        }
+        world.advance_time(3_600_001);
+        world.sync(copy_index);
+        assert_held(&world.get_status(copy_index, "trip"), Reason::StoreRestored);
+        for index in [WATCH, copy_index] {
+            world.sync(index);
+            assert_refused(&world.get_status(index, "trip"), reason);
+        }
+    }
+}
+
+#[test]
+fn only_the_original_sends_an_expired_group() {
     let mut world = World::create_with_shares([0; 3]);
-    let copy_index = copy_with_unsent_action(&mut world);
+    let actions = vec![build_trip(), Action { request_id: "hotel".into(), ..build_trip() }];
+    world.get_store(WATCH).submit_group(ActionGroup { group_id: "holiday".into(), actions }).unwrap();
+    let copy_index = world.copy_device(WATCH);
+    world.sync(copy_index);
     world.advance_time(3_600_001);
     world.sync(copy_index);
-    assert_refused(&world.get_status(copy_index, "trip"), Reason::Expired);
+    assert_held(&world.get_status(copy_index, "trip"), Reason::StoreRestored);
+    for index in [WATCH, copy_index] {
+        world.sync(index);
+        assert_refused(&world.get_status(index, "trip"), Reason::Expired);
+    }
 }
 
 #[test]

@@ -33,14 +33,14 @@ impl SendableGroups {
         }
         let build_group = |indexes: Vec<usize>| {
             let members = || indexes.iter().map(|&index| &entries[index]);
-            let can_send = members().all(|entry| !entry.is_inherited_by(step.process.holder))
-                && (members().all(|entry| step.can_execute(&entry.submission))
-                    || members().any(|entry| entry.submission.extension.expects_approval));
+            let can_send = members().all(|entry| step.can_execute(&entry.submission))
+                || members().any(|entry| entry.submission.extension.expects_approval);
             let has_expired =
                 |entry: &Entry| step.now.get_minimum_age_ms(entry.progress.submitted_at) > entry.progress.expiry_ms;
             // The cancellation refuses the group, unless it has committed.
             let is_due = (can_send || members().any(has_expired))
-                && !members().any(|entry| entry.progress.phase.is_cancelling());
+                && !members().any(|entry| entry.progress.phase.is_cancelling())
+                && !members().any(|entry| entry.is_inherited_by(step.process.holder));
             let byte_count = members().map(|entry| entry.encoded_bytes).sum();
             let group = SendableGroup { followers: indexes[1..].to_vec(), byte_count, is_expired: !can_send };
             is_due.then(|| (entries[indexes[0]].submission.request_id.clone(), group))

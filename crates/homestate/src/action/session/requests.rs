@@ -372,8 +372,9 @@ fn needs_request(step: &mut Step<'_, '_>, entry: &Entry, groups: &SendableGroups
     if submission.get_group().is_some() {
         return Ok(groups.get_request_bytes(&submission.request_id).is_some());
     }
-    // Without a handler, or by a copy that has inherited it, an action is sent only to be refused.
-    Ok(is_submittable(step, entry) || step.now.get_minimum_age_ms(progress.submitted_at) > progress.expiry_ms)
+    // Without a handler an action is sent only to be refused. The original of a copy may have refused it for another reason.
+    let is_expired = step.now.get_minimum_age_ms(progress.submitted_at) > progress.expiry_ms;
+    Ok(is_submittable(step, entry) || (is_expired && !entry.is_inherited_by(step.process.holder)))
 }
 
 fn build_request(step: &Step<'_, '_>, entry: &Entry, is_lookup: bool) -> Request {

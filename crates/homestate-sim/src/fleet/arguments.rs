@@ -89,6 +89,9 @@ pub struct WorkerArguments {
     /// Runs reconnecting devices at normal priority. Use it if other programs keep the cores busy.
     #[arg(long)]
     pub equal_priority: bool,
+    /// A local address from which light devices connect. Each adds a range of ephemeral ports.
+    #[arg(long = "source-address", value_name = "IP")]
+    pub source_addresses: Vec<std::net::IpAddr>,
 }
 
 #[derive(Args, Debug)]

@@ -24,7 +24,7 @@ use super::{
     archive::Archive,
     arguments::RunArguments,
     os,
-    plan::{DAY_S, count_workers, plan_households},
+    plan::{DAY_S, HouseholdPlan, count_workers, plan_households},
     report::{Report, write_reports},
     results::is_result_file,
     schedule::{Barrier, Timeline, get_history_clock_s, read_unix_time_s},
@@ -32,11 +32,11 @@ use super::{
     workload::Workload,
 };
 
-/// The store's files and lock, the rollback guard and the connection, with some reserve.
-const DESCRIPTORS_PER_DEVICE: usize = 8;
 const CORES_PER_WORKER: usize = 2;
 /// The time that one core is given to connect one online device before the start.
 const CONNECT_CORE_S: f64 = 0.008;
+const LIGHT_CONNECT_CORE_S: f64 = 0.003;
+const SOURCE_ADDRESSES_PER_WORKER: usize = 4;
 /// Lets the workers report their own timeout, which names the unfinished households.
 const TIMEOUT_GRACE_S: f64 = 10.0;
 const MAX_UNREPORTED_STOLEN_CORES: f64 = 0.25;
@@ -57,10 +57,13 @@ struct CoreAssignment {
 
 fn assign_cores(workload: &Workload, cores: &[usize]) -> CoreAssignment {
     let cores_each = workload.servers.cores_each;
-    let server_core_count = workload.servers.count * cores_each;
+    let shared_core_count = workload.servers.shared_core_count;
+    let server_core_count = shared_core_count.unwrap_or(workload.servers.count * cores_each);
     let is_shared = server_core_count >= cores.len();
-    let list_cores =
-        |index: usize| (0..cores_each).map(|offset| cores[(index * cores_each + offset) % cores.len()]).collect();
+    let list_cores = |index: usize| match shared_core_count {
+        Some(count) => cores.iter().copied().take(count).collect(),
+        None => (0..cores_each).map(|offset| cores[(index * cores_each + offset) % cores.len()]).collect(),
+    };
     let servers = (0..workload.servers.count).map(|index| (index, list_cores(index))).collect();
     CoreAssignment { servers, devices: cores[if is_shared { 0 } else { server_core_count }..].to_vec(), is_shared }
 }
@@ -76,6 +79,8 @@ pub async fn run_workload(arguments: &RunArguments) -> Result<Report> {
     let device_directory = arguments.devices.create_directory(&workload, output_directory)?;
     let cluster_options = ClusterOptions {
         enable_test_controls: true,
+        admission: workload.servers.admission.clone(),
+        worker_thread_count: workload.servers.shared_core_count.map(|_| workload.servers.cores_each),
         store_idle_timeout_s: arguments.store_idle_timeout_s,
         public_addresses: workload.load_balancer.iter().flat_map(|balancer| balancer.list_public_addresses()).collect(),
         replication_factor: Some(workload.servers.replication_factor.try_into().context("replication_factor")?),
@@ -158,8 +163,8 @@ fn start_workers(
     assignment: &CoreAssignment,
 ) -> Result<Vec<Worker>> {
     let cores = &assignment.devices;
-    let max_device_count = homestate_server::raise_descriptor_limit()? as usize / DESCRIPTORS_PER_DEVICE;
-    let default_count = count_workers(&plan_households(workload), cores.len() / CORES_PER_WORKER, max_device_count);
+    let descriptor_limit = homestate_server::raise_descriptor_limit()? as usize;
+    let default_count = count_workers(&plan_households(workload), cores.len() / CORES_PER_WORKER, descriptor_limit);
     let worker_count = arguments.worker_count.unwrap_or(default_count).min(workload.count_households()).max(1);
     // Workers are unevenly loaded, so each can use more than its share of the cores.
     let thread_count = (3 * cores.len()).div_ceil(worker_count);
@@ -172,6 +177,9 @@ fn start_workers(
             format!("--worker-count={worker_count}"),
             format!("--thread-count={thread_count}"),
         ]);
+        let source_indexes =
+            (0..SOURCE_ADDRESSES_PER_WORKER).map(|offset| worker_index * SOURCE_ADDRESSES_PER_WORKER + offset);
+        command.args(source_indexes.map(|index| format!("--source-address=127.1.{}.{}", index / 250, 1 + index % 250)));
         // Memory that the allocator returned would soon be faulted in again, a huge page at a time.
         command.env("MIMALLOC_PURGE_DELAY", "-1");
         command.args(assignment.is_shared.then_some("--equal-priority"));
@@ -230,9 +238,12 @@ async fn run_phases(
         .await
         .with_context(|| format!("setup exceeded setup_timeout_s = {}", run.setup_timeout_s))??;
 
-    let plans = plan_households(workload);
-    let online_count = plans.iter().flat_map(|plan| &plan.devices).filter(|device| !device.is_offline_at(0.0)).count();
-    let start_unix_s = read_unix_time_s() + 2.0 + online_count as f64 * CONNECT_CORE_S / device_core_count as f64;
+    let estimate_connect_s = |plan: &HouseholdPlan| {
+        let online_count = plan.devices.iter().filter(|device| !device.is_offline_at(0.0)).count();
+        online_count as f64 * if plan.is_light { LIGHT_CONNECT_CORE_S } else { CONNECT_CORE_S }
+    };
+    let connect_core_s: f64 = plan_households(workload).iter().map(estimate_connect_s).sum();
+    let start_unix_s = read_unix_time_s() + 2.0 + connect_core_s / device_core_count as f64;
     let timeline = Timeline::start_at(start_unix_s);
     servers.set_clocks(timeline.get_time_s()).await?;
     release_barrier(workers, start_unix_s).await?;

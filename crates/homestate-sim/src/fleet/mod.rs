@@ -6,6 +6,7 @@ mod arguments;
 mod coordinator;
 mod host;
 pub(crate) mod household;
+mod light;
 mod link;
 mod measure;
 pub mod os;

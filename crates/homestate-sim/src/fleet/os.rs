@@ -2,11 +2,13 @@
 
 use std::{
     fs, io,
+    net::{IpAddr, SocketAddr},
     os::{fd::AsRawFd, unix::fs::MetadataExt},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
+use tokio::net::{TcpSocket, TcpStream};
 
 fn check_status(status: libc::c_int) -> io::Result<()> {
     if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
@@ -64,6 +66,20 @@ pub fn set_idle_priority() -> io::Result<()> {
     check_status(unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) })
 }
 
+/// Opens a TCP connection from the local address `source`, which has its own ephemeral ports for each destination.
+pub async fn connect_from(source: IpAddr, destination: SocketAddr) -> io::Result<TcpStream> {
+    let (socket, value) = (if source.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?, 1 as libc::c_int);
+    let (pointer, length) = (std::ptr::from_ref(&value).cast(), size_of_val(&value) as libc::socklen_t);
+    // Without this option, `bind` would reserve a port against every other connection of the machine.
+    // SAFETY: the descriptor is open, and `pointer` refers to a live local variable of `length` bytes.
+    check_status(unsafe {
+        libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT, pointer, length)
+    })?;
+    socket.set_nodelay(true)?;
+    socket.bind(SocketAddr::new(source, 0))?;
+    socket.connect(destination).await
+}
+
 pub fn send_signal(pid: u32, signal: libc::c_int) -> io::Result<()> {
     // SAFETY: kill has no memory preconditions.
     check_status(unsafe { libc::kill(pid as libc::pid_t, signal) })
@@ -116,13 +132,13 @@ pub fn is_memory_backed(path: &Path) -> io::Result<bool> {
     }
 }
 
-/// Skips files that disappear during the traversal.
+/// Skips files that disappear during the traversal, and the undo logs with which the runner emulates a power loss.
 fn visit_files(directory: &Path, visit: &mut impl FnMut(&fs::DirEntry)) {
     for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
-        if entry.file_type().is_ok_and(|file_type| file_type.is_dir()) {
-            visit_files(&entry.path(), visit);
-        } else {
+        if !entry.file_type().is_ok_and(|file_type| file_type.is_dir()) {
             visit(&entry);
+        } else if entry.path().extension().is_none_or(|extension| extension != "undo") {
+            visit_files(&entry.path(), visit);
         }
     }
 }
@@ -204,6 +220,19 @@ mod tests {
         let error = MemoryCgroup::create(parent.path(), "server", 1 << 30).err().unwrap();
         assert!(error.to_string().contains("no memory controller"));
         assert_eq!(fs::read_dir(parent.path()).unwrap().count(), 0);
+    }
+
+    #[test]
+    fn stored_bytes_exclude_the_undo_log_of_a_tracked_directory() {
+        let parent = tempfile::tempdir().unwrap();
+        let store = parent.path().join("store");
+        fs::create_dir(&store).unwrap();
+        fs::write(store.join("data"), [1; 8192]).unwrap();
+        let _tracked = homestate_powerloss::TrackedDirectory::start(&store).unwrap();
+        let mut entries = fs::read_dir(parent.path()).unwrap().map(|entry| entry.unwrap().path());
+        fs::write(entries.find(|path| *path != store).unwrap().join("log"), [1; 65536]).unwrap();
+        assert_eq!(measure_directory_bytes(parent.path()), measure_directory_bytes(&store));
+        assert!(measure_directory_bytes(&store) >= 8192);
     }
 
     #[test]

@@ -10,12 +10,17 @@ use super::{
 
 pub const DAY_S: f64 = 86_400.0;
 const MAX_RATE_MULTIPLIER: f64 = 30.0;
+/// The store's files and lock, the rollback guard and the connection, with some reserve.
+const DESCRIPTORS_PER_DEVICE: f64 = 8.0;
+/// The connection, and a reserve for hedged dials.
+const DESCRIPTORS_PER_LIGHT_DEVICE: f64 = 1.25;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct HouseholdPlan {
     pub index: usize,
     pub cohort_index: usize,
     pub rate_multiplier: f64,
+    pub is_light: bool,
     pub devices: Vec<DevicePlan>,
     /// In time order.
     pub events: Vec<PlannedEvent>,
@@ -57,6 +62,10 @@ impl DevicePlan {
 }
 
 impl HouseholdPlan {
+    fn estimate_descriptor_count(&self) -> f64 {
+        self.devices.len() as f64 * if self.is_light { DESCRIPTORS_PER_LIGHT_DEVICE } else { DESCRIPTORS_PER_DEVICE }
+    }
+
     pub fn has_outage(&self) -> bool {
         self.devices.iter().any(|device| !device.outages.is_empty())
     }
@@ -64,10 +73,10 @@ impl HouseholdPlan {
 
 /// Returns one worker's households. Those with outages and those without get separate workers where
 /// possible, so that the devices of a storm do not delay online devices in the same process.
-pub fn assign_households(plans: Vec<HouseholdPlan>, worker_index: usize, worker_count: usize) -> Vec<HouseholdPlan> {
+pub fn assign_households(plans: &[HouseholdPlan], worker_index: usize, worker_count: usize) -> Vec<&HouseholdPlan> {
     let online_count = plans.iter().filter(|plan| !plan.has_outage()).count();
     if worker_count < 2 || online_count == 0 || online_count == plans.len() {
-        return plans.into_iter().skip(worker_index).step_by(worker_count).collect();
+        return plans.iter().skip(worker_index).step_by(worker_count).collect();
     }
     let online_worker_count =
         ((worker_count * online_count + plans.len() / 2) / plans.len()).clamp(1, worker_count - 1);
@@ -80,17 +89,19 @@ pub fn assign_households(plans: Vec<HouseholdPlan>, worker_index: usize, worker_
     } else {
         (worker_index - online_rank, worker_count - online_worker_count)
     };
-    plans.into_iter().filter(|plan| plan.has_outage() != is_online).skip(rank).step_by(count).collect()
+    plans.iter().filter(|plan| plan.has_outage() != is_online).skip(rank).step_by(count).collect()
 }
 
 /// Returns the lowest worker count from `min_count` on at which no worker has more than
-/// `max_device_count` devices, or one worker for each household.
-pub fn count_workers(plans: &[HouseholdPlan], min_count: usize, max_device_count: usize) -> usize {
-    let count_devices = |plans: &[HouseholdPlan]| plans.iter().map(|plan| plan.devices.len()).sum::<usize>();
-    let is_enough = |&count: &usize| {
-        (0..count).all(|index| count_devices(&assign_households(plans.to_vec(), index, count)) <= max_device_count)
+/// `descriptor_limit` descriptors, or one worker for each household.
+pub fn count_workers(plans: &[HouseholdPlan], min_count: usize, descriptor_limit: usize) -> usize {
+    let count_descriptors = |plans: Vec<&HouseholdPlan>| {
+        plans.into_iter().map(HouseholdPlan::estimate_descriptor_count).sum::<f64>() as usize
     };
-    let first_count = count_devices(plans).div_ceil(max_device_count.max(1)).max(min_count);
+    let is_enough = |&count: &usize| {
+        (0..count).all(|index| count_descriptors(assign_households(plans, index, count)) <= descriptor_limit)
+    };
+    let first_count = count_descriptors(plans.iter().collect()).div_ceil(descriptor_limit.max(1)).max(min_count);
     (first_count..plans.len()).find(is_enough).unwrap_or(plans.len())
 }
 
@@ -105,9 +116,15 @@ pub fn plan_households(workload: &Workload) -> Vec<HouseholdPlan> {
                 index: plans.len(),
                 cohort_index,
                 rate_multiplier,
+                is_light: workload.light_devices.is_some(),
                 devices,
                 events: Vec::new(),
             });
+        }
+        if let Some(light) = &workload.light_devices {
+            let cohorts = Some(vec![cohort.name.clone()]);
+            let indexes = select_households(workload, &plans, &cohorts, light.production_share, "production");
+            indexes.into_iter().for_each(|index| plans[index].is_light = false);
         }
     }
     for (offline_index, offline) in workload.offline.iter().enumerate() {
@@ -226,12 +243,12 @@ mod tests {
         let plans = plan_households(&Workload::parse(STORM).unwrap());
         for worker_count in [1, 2, 7, 10] {
             let shares: Vec<_> =
-                (0..worker_count).map(|index| assign_households(plans.clone(), index, worker_count)).collect();
+                (0..worker_count).map(|index| assign_households(&plans, index, worker_count)).collect();
             let mut indexes: Vec<usize> = shares.iter().flatten().map(|plan| plan.index).collect();
             indexes.sort();
             assert!(indexes.into_iter().eq(0..4000));
             let is_uniform =
-                |share: &Vec<HouseholdPlan>| share.iter().all(|plan| plan.has_outage() == share[0].has_outage());
+                |share: &Vec<&HouseholdPlan>| share.iter().all(|plan| plan.has_outage() == share[0].has_outage());
             assert!(worker_count == 1 || shares.iter().all(is_uniform));
         }
     }
@@ -240,8 +257,8 @@ mod tests {
     fn worker_count_covers_the_fuller_kind_of_worker() {
         // Two workers would get the 12,000 offline devices and the 8,000 online ones.
         let plans = plan_households(&Workload::parse(STORM).unwrap());
-        assert_eq!(count_workers(&plans, 1, 10_000), 3);
-        assert_eq!(count_workers(&plans, 7, 10_000), 7);
+        assert_eq!(count_workers(&plans, 1, 80_000), 3);
+        assert_eq!(count_workers(&plans, 7, 80_000), 7);
     }
 
     #[test]

@@ -28,6 +28,8 @@ pub struct RunResult {
     pub offline_device_count: usize,
     /// From 0 s to the end of the drain.
     pub device_cpu_s: f64,
+    /// The sum of the workers' peaks until the end of the drain.
+    pub device_resident_bytes: u64,
     pub servers: Vec<ServerResult>,
     pub faults: Vec<FaultRecord>,
     /// The denominators of the servers' storage amplification, which only workers know.
@@ -92,6 +94,7 @@ impl RunResult {
         self.verified_household_count += other.verified_household_count;
         self.offline_device_count += other.offline_device_count;
         self.device_cpu_s += other.device_cpu_s;
+        self.device_resident_bytes += other.device_resident_bytes;
         self.servers.extend(other.servers);
         self.faults.extend(other.faults);
         self.server_logical_bytes.extend(other.server_logical_bytes);

@@ -11,12 +11,13 @@ use std::{
 use anyhow::{Context as _, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use homestate_check::history::read_clock_ns;
-use homestate_server::launcher::ClusterDirectory;
+use homestate_server::{config::NodeAddresses, launcher::ClusterDirectory};
 use tokio_util::sync::CancellationToken;
 
 use super::{
     arguments::WorkerArguments,
     household::{Context, Household},
+    light::{LightHousehold, Topology},
     os,
     plan::{DAY_S, HouseholdPlan, assign_households, plan_households, plan_sync_times},
     results::RunResult,
@@ -27,6 +28,8 @@ use super::{
 
 /// The households that connect at once before the start.
 const CONNECT_CONCURRENCY: usize = 96;
+/// The light households that are set up at once, for each thread. They mostly wait for the servers.
+const LIGHT_CONCURRENCY_PER_THREAD: usize = 16;
 /// For stores on a disk. In memory they never wait, and more threads would only take turns with cold caches.
 const BLOCKING_THREADS_PER_THREAD: usize = 8;
 /// A thread starts only if all others are planning.
@@ -42,6 +45,7 @@ struct Worker<'a> {
     arguments: &'a WorkerArguments,
     context: Arc<Context>,
     households: Vec<Arc<Household>>,
+    light_households: Vec<Arc<LightHousehold>>,
     thread_count: usize,
     result: RunResult,
 }
@@ -61,15 +65,20 @@ pub fn run_worker(arguments: &WorkerArguments) -> Result<()> {
         "load_balancer is supported only by `run`"
     );
     let thread_count = arguments.thread_count.unwrap_or(os::list_allowed_cores()?.len()).max(1);
-    let plans = assign_households(plan_households(&workload), worker_index, worker_count);
+    let plans: Vec<_> =
+        assign_households(&plan_households(&workload), worker_index, worker_count).into_iter().cloned().collect();
     let blocking_factor = if os::is_memory_backed(device_directory.path())? { 1 } else { BLOCKING_THREADS_PER_THREAD };
     let is_background = !arguments.equal_priority && plans.iter().all(HouseholdPlan::has_outage);
     // One more blocking thread waits for the barriers.
     let runtime = build_runtime(thread_count, blocking_factor * thread_count + 1, is_background)?;
     let planning_runtime = build_runtime(1, MAX_PLANNING_THREADS, is_background)?;
+    let admin = cluster.build_admin_client()?.with_retry_timeout(Duration::from_secs(60));
+    let build_node_admin = |node: &NodeAddresses| admin.with_nodes(vec![(node.id, node.http_address.clone())]);
     let context = Arc::new(Context {
         generators: workload.item_classes.iter().map(ValueGenerator::calibrate).collect(),
-        admin: cluster.build_admin_client()?.with_retry_timeout(Duration::from_secs(60)),
+        node_admins: cluster.get_nodes().iter().map(build_node_admin).collect(),
+        admin,
+        source_addresses: arguments.source_addresses.clone(),
         server_addresses: cluster.get_nodes().iter().map(|node| node.device_address.clone()).collect(),
         node_ids: cluster.get_nodes().iter().map(|node| node.id).collect(),
         device_directory: device_directory.path().to_owned(),
@@ -79,7 +88,14 @@ pub fn run_worker(arguments: &WorkerArguments) -> Result<()> {
         drain: CancellationToken::new(),
         workload,
     });
-    let mut worker = Worker { arguments, context, households: Vec::new(), thread_count, result: RunResult::default() };
+    let mut worker = Worker {
+        arguments,
+        context,
+        households: Vec::new(),
+        light_households: Vec::new(),
+        thread_count,
+        result: RunResult::default(),
+    };
     let outcome = runtime.block_on(worker.run_phases(plans));
     worker.result.errors.extend(outcome.as_ref().err().map(|error| format!("worker {worker_index}: {error:#}")));
     worker.result.save(output_directory, &format!("worker-{worker_index}"))?;
@@ -163,11 +179,15 @@ impl Worker<'_> {
 
         let connects =
             run_jobs(households.clone(), CONNECT_CONCURRENCY, |household| household.connect_online_devices());
-        connects.await.context("connecting the online devices")?;
+        let light_households = self.light_households.clone();
+        let light_connects =
+            run_jobs(light_households.clone(), 4 * CONNECT_CONCURRENCY, LightHousehold::connect_online_devices);
+        tokio::try_join!(connects, light_connects).context("connecting the online devices")?;
         if timeline.get_time_s() > 0.0 {
             self.result.notes.push("some online devices connected after 0 s".to_owned());
         }
         let scripts = run_jobs(households.clone(), usize::MAX, |household| household.run_measured_phase());
+        let light_scripts = run_jobs(light_households, usize::MAX, LightHousehold::run_measured_phase);
         let start_cpu_s = async {
             timeline.sleep_until(0.0).await;
             let cpu_s = os::read_cpu_time_s(std::process::id());
@@ -175,10 +195,12 @@ impl Worker<'_> {
             context.drain.cancel();
             Ok(cpu_s)
         };
-        let (undrained, start_cpu_s) = tokio::try_join!(scripts, start_cpu_s).context("measured phase")?;
+        let (undrained, light_undrained, start_cpu_s) =
+            tokio::try_join!(scripts, light_scripts, start_cpu_s).context("measured phase")?;
         self.result.device_cpu_s =
             os::read_cpu_time_s(std::process::id()).zip(start_cpu_s).map_or(0.0, |(end_s, start_s)| end_s - start_s);
-        let timeouts = undrained.into_iter().flatten().take(3);
+        self.result.device_resident_bytes = os::read_peak_resident_bytes(std::process::id()).unwrap_or(0);
+        let timeouts = undrained.into_iter().chain(light_undrained).flatten().take(3);
         self.result.errors.extend(
             timeouts.map(|state| format!("the drain exceeded drain_timeout_s = {}: {state}", run.drain_timeout_s)),
         );
@@ -190,6 +212,12 @@ impl Worker<'_> {
         let results =
             run_jobs(households, self.thread_count, |household| household.verify()).await.context("verification")?;
         results.into_iter().for_each(|result| self.result.merge(result));
+        if !self.light_households.is_empty() {
+            let topology = Arc::new(Topology::fetch(&context).await?);
+            let (households, concurrency) = (std::mem::take(&mut self.light_households), 4 * self.thread_count);
+            let results = run_jobs(households, concurrency, |household| household.verify(topology.clone())).await;
+            results.context("verification")?.into_iter().for_each(|result| self.result.merge(result));
+        }
         self.record_phase("6_verify", verify_start);
         Ok(())
     }
@@ -206,6 +234,14 @@ impl Worker<'_> {
     async fn run_setup(&mut self, plans: Vec<HouseholdPlan>) -> Result<()> {
         let (context, concurrency) = (self.context.clone(), 2 * self.thread_count);
         let workload = &context.workload;
+        // They enroll before the servers' clocks advance, which would expire their invites.
+        let (light_plans, plans): (Vec<_>, Vec<_>) = plans.into_iter().partition(|plan| plan.is_light);
+        if !light_plans.is_empty() {
+            let topology = Arc::new(Topology::fetch(&context).await?);
+            let create = |plan| LightHousehold::create(context.clone(), topology.clone(), plan);
+            self.light_households =
+                run_jobs(light_plans, LIGHT_CONCURRENCY_PER_THREAD * self.thread_count, create).await?;
+        }
         self.households = run_jobs(plans, concurrency, |plan| Household::create(context.clone(), plan)).await?;
         // The busiest households start first, so that none finishes a step long after the others.
         self.households.sort_by(|left, right| right.plan.rate_multiplier.total_cmp(&left.plan.rate_multiplier));

@@ -18,10 +18,10 @@ use crate::fleet::{
     measure::{ActionLog, READ_BYTES},
     plan::DAY_S,
     random::{Rng, draw_uniform, draw_weighted_index},
-    workload::{ActionClass, Authority, KEY_BYTES},
+    workload::{ActionClass, Authority, Cohort, KEY_BYTES, Workload},
 };
 
-const RULE_PREFIX: &str = "rule/";
+pub const RULE_PREFIX: &str = "rule/";
 /// Bounds the draws for each declared read when a few keys are far more popular than the rest.
 const DRAWS_PER_READ: usize = 50;
 
@@ -39,6 +39,12 @@ pub struct PlannedAction {
 /// An identifier that the runner did not issue maps to an action that the checker does not know.
 pub fn parse_action_id(request_id: &str) -> ActionId {
     request_id.parse().unwrap_or(ActionId::MAX)
+}
+
+/// Returns the class of one action of the cohort's mix.
+pub fn draw_action_class(workload: &Workload, cohort: &Cohort, rng: &mut Rng) -> Option<usize> {
+    let shares = workload.action_classes.iter().map(|class| cohort.action_mix.get(&class.name).copied().unwrap_or(0.0));
+    draw_weighted_index(rng, shares)
 }
 
 pub fn convert_state(status: &ActionStatus) -> history::ActionState {
@@ -103,9 +109,7 @@ impl Session<'_> {
 impl Household {
     /// Returns the class and the device of one action of the cohort's mix.
     fn draw_action(&self, rng: &mut Rng) -> Option<(usize, Arc<FleetDevice>)> {
-        let (classes, mix) = (&self.get_workload().action_classes, &self.get_cohort().action_mix);
-        let shares = classes.iter().map(|class| mix.get(&class.name).copied().unwrap_or(0.0));
-        draw_weighted_index(rng, shares).zip(self.draw_device(rng))
+        draw_action_class(self.get_workload(), self.get_cohort(), rng).zip(self.draw_device(rng))
     }
 
     /// Plans and submits one action of the history.

@@ -7,7 +7,7 @@ use homestate::ConnectionPhase;
 use homestate_check::history::read_clock_ns;
 use rand::Rng as _;
 
-use super::{Household, Step, device::FleetDevice};
+use super::{Household, Step, device::FleetDevice, plan_steps};
 use crate::fleet::{
     link::LinkState,
     measure::contains_all,
@@ -115,8 +115,8 @@ impl Household {
 
     async fn generate_load(self: &Arc<Self>) {
         let (cohort, window) = (self.get_cohort(), [0.0, self.get_workload().run.measured_duration_s]);
-        for (time_s, step) in self.plan_steps(window, cohort.writes_per_minute / 60.0, cohort.actions_per_minute / 60.0)
-        {
+        let rates_per_s = [cohort.writes_per_minute / 60.0, cohort.actions_per_minute / 60.0];
+        for (time_s, step) in plan_steps(&self.plan, &mut self.fork_rng(), window, rates_per_s) {
             let (household, mut rng) = (self.clone(), self.fork_rng());
             self.get_timeline().sleep_until(time_s).await;
             self.spawn_task(async move {

@@ -15,11 +15,14 @@ mod setup;
 mod verify;
 
 pub(crate) use self::{
-    actions::{convert_state, parse_action_id},
+    actions::{RULE_PREFIX, convert_state, draw_action_class, parse_action_id},
     items::{convert_item, convert_version, hash_value},
+    setup::build_request,
+    verify::{build_samples, fetch_replicas},
 };
 
 use std::{
+    net::IpAddr,
     path::PathBuf,
     sync::{Arc, OnceLock},
 };
@@ -31,7 +34,7 @@ use homestate::HouseholdId;
 use homestate_check::history::{HistoryWriter, Operation, read_clock_ns};
 use homestate_server::{NodeId, admin::AdminClient};
 use parking_lot::{Mutex, RwLock};
-use rand::{Rng as _, SeedableRng};
+use rand::{Rng as _, SeedableRng, seq::IndexedRandom};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use super::{
@@ -54,6 +57,10 @@ pub struct Context {
     pub node_ids: Vec<NodeId>,
     /// The same for the addresses to which devices connect.
     pub server_addresses: Vec<String>,
+    /// The same for clients that ask only that server.
+    pub node_admins: Vec<AdminClient>,
+    /// The local addresses from which light devices connect.
+    pub source_addresses: Vec<IpAddr>,
     pub device_directory: PathBuf,
     pub history_directory: PathBuf,
     /// Its blocking pool plans the applications' actions.
@@ -62,6 +69,12 @@ pub struct Context {
     pub timeline: OnceLock<Timeline>,
     /// Cancelled when the drain begins.
     pub drain: CancellationToken,
+}
+
+impl Context {
+    pub fn draw_source_address(&self) -> Option<IpAddr> {
+        self.source_addresses.choose(&mut rand::rng()).copied()
+    }
 }
 
 pub struct Household {
@@ -88,7 +101,7 @@ struct State {
 }
 
 #[derive(Clone, Copy, Debug)]
-enum Step {
+pub enum Step {
     Write,
     Action,
     /// The index is into `Workload::events`.
@@ -153,32 +166,31 @@ impl Household {
 
     /// Chooses the device that originates an operation, by the weight of its kind.
     fn draw_device(&self, rng: &mut Rng) -> Option<Arc<FleetDevice>> {
-        let (devices, weights) = (self.devices.read(), &self.get_cohort().device_weights);
+        let devices = self.devices.read();
         let get_weight = |device: &Arc<FleetDevice>| match device.accepts_work() {
-            true => weights.get(&device.plan.kind).copied().unwrap_or(f64::from(weights.is_empty())),
+            true => self.get_cohort().get_weight(device.plan.kind),
             false => 0.0,
         };
         draw_weighted_index(rng, devices.iter().map(get_weight)).map(|index| devices[index].clone())
     }
+}
 
-    /// Draws the writes and actions in `[start_s, end_s)`, and merges them with the events.
-    fn plan_steps(&self, window: [f64; 2], writes_per_s: f64, actions_per_s: f64) -> Vec<(f64, Step)> {
-        let rng = &mut self.fork_rng();
-        let events = self.plan.events.iter().filter(|event| (window[0]..window[1]).contains(&event.time_s));
-        let mut steps: Vec<_> = events.map(|event| (event.time_s, Step::Event(event.event_index))).collect();
-        for (rate_per_s, step) in [(writes_per_s, Step::Write), (actions_per_s, Step::Action)] {
-            let times = draw_arrivals(rng, rate_per_s * self.plan.rate_multiplier, window);
-            steps.extend(times.into_iter().map(|time_s| (time_s, step)));
-        }
-        steps.sort_by(|left, right| left.0.total_cmp(&right.0));
-        steps
+/// Draws the writes and the actions in `window`, at their `rates_per_s`, and merges them with the events.
+pub fn plan_steps(plan: &HouseholdPlan, rng: &mut Rng, window: [f64; 2], rates_per_s: [f64; 2]) -> Vec<(f64, Step)> {
+    let events = plan.events.iter().filter(|event| (window[0]..window[1]).contains(&event.time_s));
+    let mut steps: Vec<_> = events.map(|event| (event.time_s, Step::Event(event.event_index))).collect();
+    for (rate_per_s, step) in rates_per_s.into_iter().zip([Step::Write, Step::Action]) {
+        let times = draw_arrivals(rng, rate_per_s * plan.rate_multiplier, window);
+        steps.extend(times.into_iter().map(|time_s| (time_s, step)));
     }
+    steps.sort_by(|left, right| left.0.total_cmp(&right.0));
+    steps
 }
 
 fn format_household_name(index: usize) -> String {
     format!("household-{index}")
 }
 
-fn format_budget_name(index: usize) -> String {
+pub fn format_budget_name(index: usize) -> String {
     format!("weekly-{index}")
 }

@@ -14,7 +14,7 @@ use serde_json::json;
 
 use super::{
     Context, Household, State, Step, clock::VirtualClock, device::FleetDevice, format_budget_name,
-    format_household_name,
+    format_household_name, plan_steps,
 };
 use crate::fleet::{
     link::LinkState,
@@ -34,7 +34,7 @@ impl Budget {
     }
 }
 
-fn build_request(workload: &Workload, index: usize) -> CreateHousehold {
+pub fn build_request(workload: &Workload, index: usize) -> CreateHousehold {
     let describe_kind =
         |authority| json!({ "consistency": if authority == Authority::Escrow { "escrow" } else { "gated" } });
     let kinds: serde_json::Map<_, _> =
@@ -117,10 +117,8 @@ impl Household {
     /// Generates the history in `[start_s, end_s)` and synchronizes the reachable replicas at `end_s`.
     pub async fn run_history(self: Arc<Self>, window: [f64; 2]) -> Result<()> {
         let cohort = self.get_cohort();
-        let mut steps = self
-            .plan_steps(window, cohort.history_writes_per_day / DAY_S, cohort.history_actions_per_day / DAY_S)
-            .into_iter()
-            .peekable();
+        let rates_per_s = [cohort.history_writes_per_day / DAY_S, cohort.history_actions_per_day / DAY_S];
+        let mut steps = plan_steps(&self.plan, &mut self.fork_rng(), window, rates_per_s).into_iter().peekable();
         // A device is also up to date at the moment that its outage begins.
         let outage_starts = self.plan.devices.iter().filter_map(|device| Some(device.outages.first()?.start_s));
         let mut sync_times: Vec<f64> =

@@ -5,16 +5,19 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context as _, Result};
 use futures::future::{join_all, try_join_all};
+use homestate::HouseholdId;
 use homestate_check::history::{self, Replica, read_clock_ns};
 use homestate_server::admin::{ItemDigest, ReplicaDigest};
 
 use super::{
-    Household,
+    Context, Household,
     device::FleetDevice,
     items::{combine_value_digest, convert_item, convert_version},
 };
 use crate::fleet::{
-    measure::{AFTER_VERIFICATION_S, Sample},
+    link::Link,
+    measure::{AFTER_VERIFICATION_S, HouseholdLog, Sample},
+    plan::HouseholdPlan,
     results::{RunResult, ServerBytes},
     schedule::list_gauge_times,
     workload::{Metric, format_name},
@@ -59,19 +62,8 @@ impl Household {
 
     /// Returns the indexes of the servers that have a replica.
     async fn record_server_states(&self) -> Result<Vec<usize>> {
-        let (context, expected_count) = (&self.context, self.get_workload().servers.replication_factor);
-        let mut replicas = Vec::<(usize, ReplicaDigest)>::new();
-        for attempt in 0..REPLICA_ATTEMPT_COUNT {
-            tokio::time::sleep(REPLICA_RETRY_DELAY * ((1 << attempt) - 1)).await;
-            let digests =
-                try_join_all(context.node_ids.iter().map(|&node| context.admin.get_replica_digest(node, self.id)))
-                    .await?;
-            replicas = digests.into_iter().enumerate().filter_map(|(index, digest)| Some((index, digest?))).collect();
-            if replicas.len() >= expected_count && replicas.iter().all(|(_, digest)| digest.head == replicas[0].1.head)
-            {
-                break;
-            }
-        }
+        let expected_count = self.get_workload().servers.replication_factor;
+        let replicas = fetch_replicas(&self.context, self.id, &Vec::from_iter(0..self.context.node_ids.len())).await?;
         if replicas.len() < expected_count {
             let result = &mut self.state.lock().result;
             result.pass.divergent_replica_count += (expected_count - replicas.len()) as u64;
@@ -105,9 +97,9 @@ impl Household {
         self.history.flush()?;
         let path = self.context.history_directory.join(self.get_name()).with_extension("history");
         let report = homestate_check::check_file(&path)?;
-        let (workload, devices) = (self.get_workload(), self.devices.read().clone());
+        let devices = self.devices.read().clone();
         let state = &mut *self.state.lock();
-        let (log, mut result) = (&mut state.log, std::mem::take(&mut state.result));
+        let (log, mut result) = (std::mem::take(&mut state.log), std::mem::take(&mut state.result));
         result.pass.promise_violation_count += report.promise_violation_count;
         result.pass.unjustified_refusal_count += report.unjustified_refusal_count;
         result.pass.undecided_action_count += report.undecided_action_count;
@@ -122,32 +114,61 @@ impl Household {
             result.add_count(&format!("checked.{name}"), count.as_u64().unwrap_or(0));
         }
 
-        let timeline = self.context.timeline.get().context("the measured phase did not run")?;
-        for (device, device_log) in devices.iter().zip(&mut log.devices) {
-            result.add_count("connections", device.link.take_connection_count());
-            device_log.loss_stalls = device
-                .link
-                .get_loss_stalls()
-                .iter()
-                .map(|stall| stall.map(|instant| timeline.convert_instant(instant)))
-                .collect();
-        }
-        let label_sample = |sample| Sample {
-            cohort_index: Some(self.plan.cohort_index),
-            household_index: Some(self.plan.index),
-            ..sample
-        };
-        result.samples = log.compute_samples(workload).into_iter().map(label_sample).collect();
-        for time_s in list_gauge_times(workload, Metric::StorageAmplification).into_iter().chain([AFTER_VERIFICATION_S])
-        {
-            let byte_count = log.compute_cloud_logical_bytes(time_s);
-            result.server_logical_bytes.extend(server_indexes.iter().map(|&server_index| ServerBytes {
-                server_index,
-                time_s,
-                byte_count,
-            }));
-        }
-        result.verified_household_count = 1;
+        let links = devices.iter().map(|device| &*device.link);
+        build_samples(&self.context, &self.plan, log, links, server_indexes, &mut result)?;
         Ok(result)
     }
+}
+
+/// Returns the replicas that the servers of `server_indexes` have, each with its server's index.
+pub async fn fetch_replicas(
+    context: &Context,
+    id: HouseholdId,
+    server_indexes: &[usize],
+) -> Result<Vec<(usize, ReplicaDigest)>> {
+    let mut replicas = Vec::<(usize, ReplicaDigest)>::new();
+    for attempt in 0..REPLICA_ATTEMPT_COUNT {
+        tokio::time::sleep(REPLICA_RETRY_DELAY * ((1 << attempt) - 1)).await;
+        let requests =
+            server_indexes.iter().map(|&index| context.admin.get_replica_digest(context.node_ids[index], id));
+        let digests = try_join_all(requests).await?;
+        replicas = server_indexes.iter().zip(digests).filter_map(|(&index, digest)| Some((index, digest?))).collect();
+        if replicas.len() >= context.workload.servers.replication_factor
+            && replicas.iter().all(|(_, digest)| digest.head == replicas[0].1.head)
+        {
+            break;
+        }
+    }
+    Ok(replicas)
+}
+
+/// Completes the `result` of a verified household. `links` are by device index, and `server_indexes` have a replica.
+pub fn build_samples<'a>(
+    context: &Context,
+    plan: &HouseholdPlan,
+    mut log: HouseholdLog,
+    links: impl Iterator<Item = &'a Link>,
+    server_indexes: &[usize],
+    result: &mut RunResult,
+) -> Result<()> {
+    let (workload, timeline) = (&context.workload, context.timeline.get().context("the measured phase did not run")?);
+    for (link, device_log) in links.zip(&mut log.devices) {
+        result.add_count("connections", link.take_connection_count());
+        let stalls = link.get_loss_stalls().into_iter();
+        device_log.loss_stalls = stalls.map(|stall| stall.map(|instant| timeline.convert_instant(instant))).collect();
+    }
+    let label_sample = |sample| Sample {
+        cohort_index: Some(plan.cohort_index),
+        household_index: Some(plan.index),
+        is_light: plan.is_light,
+        ..sample
+    };
+    result.samples = log.compute_samples(workload).into_iter().map(label_sample).collect();
+    for time_s in list_gauge_times(workload, Metric::StorageAmplification).into_iter().chain([AFTER_VERIFICATION_S]) {
+        let byte_count = log.compute_cloud_logical_bytes(time_s);
+        let entries = server_indexes.iter().map(|&server_index| ServerBytes { server_index, time_s, byte_count });
+        result.server_logical_bytes.extend(entries);
+    }
+    result.verified_household_count = 1;
+    Ok(())
 }

@@ -54,15 +54,7 @@ impl LinkDialer {
     }
 
     async fn connect_any(&self, addresses: &[String]) -> io::Result<BoxedStream> {
-        let Context { workload, timeline, server_addresses, .. } = &*self.context;
-        let find_path = |address: &str| {
-            let index = server_addresses.iter().position(|known| known == address);
-            timeline
-                .get()
-                .zip(index)
-                .map(|(timeline, index)| ServerPath::new(workload, timeline, index))
-                .unwrap_or_default()
-        };
+        let find_path = |address: &str| ServerPath::for_address(&self.context, address);
         Ok(Box::new(self.link.connect(addresses, find_path).await?))
     }
 }

@@ -12,7 +12,7 @@ use super::{Direction, Link, LinkState, PACKET_BYTES, STREAM_BUFFER_BYTES, Serve
 use crate::fleet::timer::sleep_until;
 
 /// Packets that take less than this to serialize are delivered together, to bound the timer load.
-const SEGMENT_DURATION_S: f64 = 0.001;
+pub const SEGMENT_DURATION_S: f64 = 0.001;
 /// The bottleneck's queue, in addition to one round trip of bytes.
 const QUEUE_DURATION_S: f64 = 0.01;
 const MAX_QUEUE_BYTES: usize = 4 << 20;

@@ -8,19 +8,22 @@ pub mod dialer;
 mod forward;
 mod records;
 mod server_path;
+mod stream;
 
 use std::{
     io,
+    net::SocketAddr,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
 use rand::Rng as _;
-use tokio::{io::DuplexStream, sync::watch};
+use tokio::{io::DuplexStream, net::TcpStream, sync::watch};
 
 use self::server_path::ServerPath;
-use super::{random::Rng, timer::sleep_until, workload::LinkProfile};
+pub use self::stream::LinkStream;
+use super::{household::Context, os, random::Rng, timer::sleep_until, workload::LinkProfile};
 
 const PACKET_BYTES: usize = 1460;
 /// Models the device's socket buffer.
@@ -125,8 +128,7 @@ impl Link {
         if state.wait_for(|state| *state != LinkState::Silent).await.is_ok_and(|state| *state == LinkState::Down) {
             return Err(io::Error::new(io::ErrorKind::NetworkUnreachable, "the emulated link is down"));
         }
-        let syn_arrival = self.schedule_segment(Direction::Upload, 1, Instant::now());
-        sleep_until(self.schedule_segment(Direction::Download, 1, syn_arrival)).await;
+        self.wait_for_round_trip().await;
         let mut socket = Err(io::ErrorKind::AddrNotAvailable.into());
         for address in addresses {
             if socket.is_err() {
@@ -134,19 +136,41 @@ impl Link {
             }
         }
         let (socket, address) = socket?;
-        // Setup opens more connections than there are ephemeral ports; a reset leaves no TIME_WAIT.
-        socket.set_zero_linger()?;
-        let (path, now) = (find_path(address), Instant::now());
-        let established = [Direction::Upload, Direction::Download]
-            .into_iter()
-            .fold(now, |arrival, direction| path.delay_arrival(direction, 1, arrival, &mut self.channel.lock().rng));
-        if established > now {
-            sleep_until(established).await;
-        }
-        self.channel.lock().connection_count += 1;
+        let path = find_path(address);
+        self.establish_connection(&socket, &path).await?;
         let (device_end, link_end) = tokio::io::duplex(STREAM_BUFFER_BYTES);
         tokio::spawn(forward::run_connection(self.clone(), state, path, link_end, socket));
         Ok(device_end)
+    }
+
+    /// As [`Self::connect`], from one of the worker's source addresses. The link's state has no effect on the stream.
+    pub async fn connect_light(self: &Arc<Self>, address: &str, context: &Context) -> io::Result<LinkStream> {
+        self.wait_for_round_trip().await;
+        let socket = match (context.draw_source_address(), address.parse::<SocketAddr>()) {
+            (Some(source), Ok(destination)) => os::connect_from(source, destination).await?,
+            _ => homestate_net::connect_tcp(address).await?,
+        };
+        let path = ServerPath::for_address(context, address);
+        self.establish_connection(&socket, &path).await?;
+        Ok(LinkStream::new(self.clone(), path, socket))
+    }
+
+    async fn wait_for_round_trip(&self) {
+        let syn_arrival = self.schedule_segment(Direction::Upload, 1, Instant::now());
+        sleep_until(self.schedule_segment(Direction::Download, 1, syn_arrival)).await;
+    }
+
+    /// Waits for what the faults of `path` add to the TCP handshake.
+    async fn establish_connection(&self, socket: &TcpStream, path: &ServerPath) -> io::Result<()> {
+        // Setup opens more connections than there are ephemeral ports; a reset leaves no TIME_WAIT.
+        socket.set_zero_linger()?;
+        let established =
+            [Direction::Upload, Direction::Download].into_iter().fold(Instant::now(), |arrival, direction| {
+                path.delay_arrival(direction, 1, arrival, &mut self.channel.lock().rng)
+            });
+        sleep_until(established).await;
+        self.channel.lock().connection_count += 1;
+        Ok(())
     }
 
     /// Returns the two ends of a connection between two devices of this process.

@@ -6,6 +6,7 @@ use rand::Rng as _;
 
 use super::{Direction, PACKET_BYTES};
 use crate::fleet::{
+    household::Context,
     random::Rng,
     schedule::Timeline,
     workload::{CutDirection, Fault, FaultKind, FaultLinks, ServerSelection, Workload},
@@ -22,6 +23,14 @@ pub struct ServerPath {
 }
 
 impl ServerPath {
+    /// There is no fault during setup.
+    pub fn for_address(context: &Context, address: &str) -> Self {
+        let index = context.server_addresses.iter().position(|known| known == address);
+        let path =
+            context.timeline.get().zip(index).map(|(timeline, index)| Self::new(&context.workload, timeline, index));
+        path.unwrap_or_default()
+    }
+
     pub fn new(workload: &Workload, timeline: &Timeline, server_index: usize) -> Self {
         let is_selected = |fault: &&Fault| {
             let is_excluded =

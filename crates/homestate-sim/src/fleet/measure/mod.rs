@@ -35,6 +35,8 @@ pub struct Sample {
     pub cohort_index: Option<usize>,
     pub household_index: Option<usize>,
     pub device_kind: Option<DeviceKind>,
+    /// The sample is of light devices.
+    pub is_light: bool,
     pub start_s: f64,
     pub numerator: f64,
     /// 1 unless the metric is a ratio.
@@ -50,6 +52,7 @@ impl Sample {
             cohort_index: None,
             household_index: None,
             device_kind: None,
+            is_light: false,
             start_s,
             numerator,
             denominator,

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, fmt::Write as _, fs, path::Path};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
-use statistics::{CriterionResult, MetricSummary};
+use statistics::{CriterionResult, MetricSummary, Wave};
 
 use super::{
     measure::Sample,
@@ -38,7 +38,12 @@ pub struct Report {
     server_cpu_s: f64,
     server_peak_resident_bytes: u64,
     device_cpu_s: f64,
+    /// The workers' peak resident memory, without the stores, divided by the device count.
+    resident_bytes_per_device: u64,
     metrics: Vec<MetricSummary>,
+    /// The latencies of the production devices alone, if there are light ones too.
+    production_metrics: Vec<MetricSummary>,
+    waves: Vec<Wave>,
     counts: BTreeMap<String, u64>,
     faults: Vec<FaultRecord>,
     phase_durations_s: BTreeMap<String, f64>,
@@ -130,6 +135,8 @@ fn build_report(workload: &Workload, result: &RunResult) -> Report {
         .all(|(measured, limit)| measured.1 <= limit.1);
     let evaluate =
         |criterion| statistics::evaluate_criterion(workload, criterion, &result.samples, latency_results_valid);
+    let is_production_latency =
+        |sample: &&Sample| workload.light_devices.is_some() && !sample.is_light && sample.metric.is_latency();
     Report {
         format_version: FORMAT_VERSION,
         workload: workload.name.clone(),
@@ -145,7 +152,10 @@ fn build_report(workload: &Workload, result: &RunResult) -> Report {
         server_cpu_s: result.servers.iter().map(|server| server.cpu_s).sum(),
         server_peak_resident_bytes: result.servers.iter().map(|server| server.peak_resident_bytes).max().unwrap_or(0),
         device_cpu_s: result.device_cpu_s,
+        resident_bytes_per_device: result.device_resident_bytes / workload.count_devices().max(1) as u64,
         metrics: statistics::summarize_metrics(&result.samples),
+        production_metrics: statistics::summarize_metrics(result.samples.iter().filter(is_production_latency)),
+        waves: statistics::summarize_waves(workload, &result.samples),
         counts: result.counts.clone(),
         faults: result.faults.clone(),
         phase_durations_s: find_longest_phases(result),
@@ -156,11 +166,11 @@ fn build_report(workload: &Workload, result: &RunResult) -> Report {
 }
 
 fn format_samples(workload: &Workload, samples: &[Sample]) -> String {
-    let mut csv = "metric,cohort,household,device_kind,start_s,value,denominator,raw_ms\n".to_owned();
+    let mut csv = "metric,cohort,household,device_kind,start_s,value,denominator,raw_ms,is_light\n".to_owned();
     for sample in samples {
         let _ = writeln!(
             csv,
-            "{},{},{},{},{:.4},{:.4},{:.0},{}",
+            "{},{},{},{},{:.4},{:.4},{:.0},{},{}",
             format_name(&sample.metric),
             sample.cohort_index.map_or("", |index| &workload.cohorts[index].name),
             sample.household_index.map(|index| index.to_string()).unwrap_or_default(),
@@ -169,6 +179,7 @@ fn format_samples(workload: &Workload, samples: &[Sample]) -> String {
             sample.get_value(),
             sample.denominator,
             sample.raw_ms.map(|raw_ms| format!("{raw_ms:.3}")).unwrap_or_default(),
+            sample.is_light,
         );
     }
     csv

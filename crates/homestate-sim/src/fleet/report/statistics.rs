@@ -4,7 +4,7 @@ use serde::Serialize;
 
 use crate::fleet::{
     measure::{AFTER_VERIFICATION_S, Sample},
-    workload::{Criterion, Metric, Statistic, Workload},
+    workload::{Cohort, Criterion, Metric, Statistic, Workload},
 };
 
 /// JSON has no infinity, so an infinite `value` is written as `null`, like a missing one.
@@ -40,6 +40,37 @@ pub struct MetricSummary {
     pub raw_ms: Option<Distribution>,
 }
 
+/// The reconnects of one cohort.
+#[derive(Debug, Serialize)]
+pub struct Wave {
+    pub cohort: String,
+    pub reconnect_count: usize,
+    /// The rates are those of the reconnects from the 10th to the 90th percentile of their starts, and of their ends.
+    pub offered_per_s: f64,
+    pub completed_per_s: f64,
+    pub excess_ms: Distribution,
+}
+
+pub fn summarize_waves(workload: &Workload, samples: &[Sample]) -> Vec<Wave> {
+    let summarize = |(index, cohort): (usize, &Cohort)| {
+        let is_selected =
+            |sample: &&Sample| sample.metric == Metric::ReconnectExcessMs && sample.cohort_index == Some(index);
+        let reconnects: Vec<&Sample> = samples.iter().filter(is_selected).collect();
+        let compute_rate = |get_time_s: fn(&Sample) -> f64| {
+            let times = sort_values(reconnects.iter().map(|sample| get_time_s(sample)));
+            Some(0.8 * times.len() as f64 / (get_percentile(&times, 90.0)? - get_percentile(&times, 10.0)?))
+        };
+        Some(Wave {
+            cohort: cohort.name.clone(),
+            reconnect_count: reconnects.len(),
+            offered_per_s: compute_rate(|sample| sample.start_s)?,
+            completed_per_s: compute_rate(|sample| sample.start_s + sample.raw_ms.unwrap_or(0.0) / 1e3)?,
+            excess_ms: compute_distribution(reconnects.iter().map(|sample| sample.get_value()))?,
+        })
+    };
+    workload.cohorts.iter().enumerate().filter_map(summarize).collect()
+}
+
 pub fn sort_values(values: impl IntoIterator<Item = f64>) -> Vec<f64> {
     let mut values: Vec<f64> = values.into_iter().collect();
     values.sort_unstable_by(f64::total_cmp);
@@ -72,8 +103,8 @@ fn compute_statistic(samples: &[&Sample], statistic: Statistic) -> Option<f64> {
     get_percentile(&sort_values(samples.iter().map(|sample| sample.get_value())), percent)
 }
 
-pub fn summarize_metrics(samples: &[Sample]) -> Vec<MetricSummary> {
-    let mut sorted: Vec<&Sample> = samples.iter().collect();
+pub fn summarize_metrics<'a>(samples: impl IntoIterator<Item = &'a Sample>) -> Vec<MetricSummary> {
+    let mut sorted: Vec<&Sample> = samples.into_iter().collect();
     sorted.sort_by_key(|sample| sample.metric);
     let summarize = |samples: &[&Sample]| {
         Some(MetricSummary {

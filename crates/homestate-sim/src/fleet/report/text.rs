@@ -2,7 +2,10 @@
 
 use std::fmt;
 
-use super::{Report, list_pass_fields, statistics::CriterionResult};
+use super::{
+    Report, list_pass_fields,
+    statistics::{CriterionResult, Wave},
+};
 use crate::fleet::workload::{Metric, format_name};
 
 const PRINTED_MESSAGE_COUNT: usize = 8;
@@ -38,10 +41,11 @@ impl Report {
 
     pub(super) fn build_metrics_table(&self) -> Table {
         let mut table = vec![["metric", "samples", "p50", "p90", "p99", "max", "total"].map(String::from).to_vec()];
-        for summary in &self.metrics {
+        let production_metrics = self.production_metrics.iter().map(|summary| (summary, " (production)"));
+        for (summary, suffix) in self.metrics.iter().map(|summary| (summary, "")).chain(production_metrics) {
             let values = &summary.values;
             let numbers = [summary.sample_count as f64, values.p50, values.p90, values.p99, values.max, summary.total];
-            table.push([format_name(&summary.metric)].into_iter().chain(numbers.map(format_number)).collect());
+            table.push([format_name(&summary.metric) + suffix].into_iter().chain(numbers.map(format_number)).collect());
         }
         table
     }
@@ -86,6 +90,13 @@ impl fmt::Display for Report {
         let counts = self.counts.iter().filter(|(name, _)| !name.starts_with("checked."));
         writeln!(formatter, "counts: {}", join_pairs(counts.map(|(name, &count)| (name, count as f64))))?;
         write_table(formatter, &self.build_metrics_table())?;
+        for Wave { cohort, reconnect_count, offered_per_s, completed_per_s, excess_ms } in &self.waves {
+            writeln!(
+                formatter,
+                "{cohort}: {reconnect_count} reconnects, {offered_per_s:.0}/s offered, {completed_per_s:.0}/s completed, p99 {:.0} ms",
+                excess_ms.p99
+            )?;
+        }
         for (label, messages) in self.list_messages() {
             messages
                 .iter()
@@ -101,8 +112,10 @@ impl fmt::Display for Report {
         )?;
         writeln!(
             formatter,
-            "load generator lag p99: {:.2} ms; device CPU: {:.1} s",
-            self.load_generator_lag_p99_ms, self.device_cpu_s
+            "load generator lag p99: {:.2} ms; device CPU: {:.1} s; memory per device: {} KB",
+            self.load_generator_lag_p99_ms,
+            self.device_cpu_s,
+            self.resident_bytes_per_device / 1000
         )?;
         write!(
             formatter,

@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, path::Path};
 
 use anyhow::{Context, Result};
 pub use criterion::{Criterion, Metric, Statistic};
+use homestate_server::config::AdmissionConfig;
 pub use script::*;
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +31,7 @@ pub struct Workload {
     pub multi_machine: Option<MultiMachine>,
     pub links: Option<Links>,
     pub load_balancer: Option<LoadBalancer>,
+    pub light_devices: Option<LightDevices>,
     #[serde(default)]
     pub clocks: Clocks,
     pub budget: Option<Budget>,
@@ -88,6 +90,22 @@ pub struct Servers {
     pub replication_factor: usize,
     #[serde(default)]
     pub round_trip_ms: f64,
+    /// On one machine, all servers run on the same this many cores, each with `cores_each` threads.
+    pub shared_core_count: Option<usize>,
+    /// The `admission` table of each server's configuration.
+    #[serde(default)]
+    pub admission: AdmissionConfig,
+}
+
+/// Most households get devices that have a model instead of a store.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LightDevices {
+    /// The share of each cohort's households that keep production devices, rounded up.
+    pub production_share: f64,
+    /// The share of light devices that are in the foreground, and so get heartbeats.
+    #[serde(default)]
+    pub foreground_share: f64,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -244,6 +262,13 @@ pub struct Cohort {
     pub actions_per_minute: f64,
 }
 
+impl Cohort {
+    /// Returns how much of the household's work one device of `kind` originates.
+    pub fn get_weight(&self, kind: DeviceKind) -> f64 {
+        self.device_weights.get(&kind).copied().unwrap_or(f64::from(self.device_weights.is_empty()))
+    }
+}
+
 /// The maximum of each field in a workload, and its measured value in a report.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -290,6 +315,7 @@ impl Workload {
         let sizes = self.multi_machine.clone().context("the workload has no multi_machine table")?;
         self.scale_households(sizes.scale_factor);
         self.servers.count = sizes.server_count;
+        self.servers.shared_core_count = None;
         self.servers.cores_each = sizes.cores_each;
         self.servers.memory_gib_each = sizes.memory_gib_each;
         self.pass.peak_storage_gb = f64::INFINITY;
@@ -324,7 +350,8 @@ impl Workload {
             let store_bytes = 500e3 + 600.0 * cohort.item_counts.values().sum::<usize>() as f64;
             store_bytes * (cohort.household_count * cohort.devices.values().sum::<usize>()) as f64
         };
-        self.cohorts.iter().map(estimate_cohort).sum()
+        let production_share = self.light_devices.as_ref().map_or(1.0, |light| light.production_share);
+        self.cohorts.iter().map(estimate_cohort).sum::<f64>() * production_share
     }
 
     pub fn measures_escrow(&self) -> bool {

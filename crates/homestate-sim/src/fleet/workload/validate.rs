@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, ensure};
 
 use super::*;
+use crate::fleet::schedule::list_period_boundaries;
 
 /// Leaves room in a key for the slash and the 8 digits that identify the item.
 const MAX_CLASS_NAME_BYTES: usize = KEY_BYTES - 9;
@@ -22,6 +23,9 @@ pub fn validate_workload(workload: &Workload) -> Result<()> {
             balancer.moved_at_s.is_none_or(has_restart),
             "load_balancer.moved_at_s needs an earlier fault that restarts a server"
         );
+    }
+    if let Some(light) = &workload.light_devices {
+        validate_light_devices(light, workload).context("light_devices")?;
     }
     for class in &workload.item_classes {
         validate_item_class(class).with_context(|| format!("item class `{}`", class.name))?;
@@ -112,6 +116,7 @@ fn validate_settings(workload: &Workload) -> Result<()> {
         ("server_offset_ms", clocks.server_offset_ms),
     ])?;
     ensure!(servers.memory_gib_each > 0.0, "memory_gib_each is 0, expected more than 0");
+    ensure!(servers.shared_core_count != Some(0), "shared_core_count is 0, expected at least 1");
     ensure!(servers.cores_each > 0, "cores_each is 0, expected at least 1");
     ensure!(
         (1..=servers.count).contains(&servers.replication_factor),
@@ -136,6 +141,35 @@ fn validate_settings(workload: &Workload) -> Result<()> {
         ])?;
     }
     Ok(())
+}
+
+/// Rejects the fields that light devices cannot follow.
+fn validate_light_devices(light: &LightDevices, workload: &Workload) -> Result<()> {
+    check_shares(&[("production_share", light.production_share), ("foreground_share", light.foreground_share)])?;
+    ensure!(light.production_share >= 0.01, "production_share is {}, expected at least 0.01", light.production_share);
+    let (run, offline) = (&workload.run, &workload.offline);
+    let has_uneven_peers = |offline: &Offline| {
+        offline.peer_sync != PeerSync::None
+            && (offline.device_kinds.is_some() || offline.offline_days[0] != offline.offline_days[1])
+    };
+    let features = [
+        ("events", !workload.events.is_empty()),
+        ("load_balancer", workload.load_balancer.is_some()),
+        ("power_loss_device", workload.has_fault(FaultKind::PowerLossDevice)),
+        ("writes_read_item", workload.action_classes.iter().any(|class| class.writes_read_item)),
+        ("rewritten_byte_share", workload.item_classes.iter().any(|class| class.rewritten_byte_share.is_some())),
+        ("silent_disconnect_share", offline.iter().any(|offline| offline.silent_disconnect_share > 0.0)),
+        ("peer_sync between devices whose outages begin at different times", offline.iter().any(has_uneven_peers)),
+        (
+            "a rollover_at_s within the run",
+            !list_period_boundaries(workload, -run.setup_timeout_s, run.measured_duration_s + run.drain_timeout_s)
+                .is_empty(),
+        ),
+    ];
+    features.into_iter().try_for_each(|(name, is_used)| {
+        ensure!(!is_used, "light devices do not support {name}");
+        Ok(())
+    })
 }
 
 fn validate_item_class(class: &ItemClass) -> Result<()> {

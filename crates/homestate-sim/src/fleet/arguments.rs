@@ -9,7 +9,10 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 
-use super::workload::Workload;
+use super::{
+    setup_cache::{SetupEntry, SetupMode},
+    workload::Workload,
+};
 
 #[derive(Args, Clone, Debug)]
 pub struct WorkloadArguments {
@@ -57,6 +60,9 @@ pub struct RunArguments {
     /// Keeps the servers' data in DIR/cluster after the run.
     #[arg(long)]
     pub keep_data: bool,
+    /// Saves the workload's setup in DIR, or copies it from there if an earlier run has saved it.
+    #[arg(long, value_name = "DIR", conflicts_with = "archive")]
+    pub setup_cache: Option<PathBuf>,
     /// Starts the cluster's archive before setup.
     #[arg(long, value_name = "KIND")]
     pub archive: Option<super::archive::ArchiveKind>,
@@ -92,6 +98,22 @@ pub struct WorkerArguments {
     /// A local address from which light devices connect. Each adds a range of ephemeral ports.
     #[arg(long = "source-address", value_name = "IP")]
     pub source_addresses: Vec<std::net::IpAddr>,
+    /// Saves the households in DIR after setup, and exits.
+    #[arg(long, value_name = "DIR", hide = true, conflicts_with = "restore_setup")]
+    pub save_setup: Option<PathBuf>,
+    /// Takes the households from a DIR of `--save-setup`.
+    #[arg(long, value_name = "DIR", hide = true)]
+    pub restore_setup: Option<PathBuf>,
+}
+
+impl WorkerArguments {
+    pub fn get_setup_mode(&self) -> SetupMode {
+        match (self.save_setup.clone(), self.restore_setup.clone()) {
+            (Some(path), _) => SetupMode::Save(SetupEntry(path)),
+            (_, Some(path)) => SetupMode::Restore(SetupEntry(path)),
+            (None, None) => SetupMode::Generate,
+        }
+    }
 }
 
 #[derive(Args, Debug)]

@@ -29,6 +29,7 @@ use super::{
     results::is_result_file,
     schedule::{Barrier, Timeline, get_history_clock_s, read_unix_time_s},
     servers::{ServerOptions, Servers},
+    setup_cache::{SetupEntry, SetupMode, copy_cluster},
     workload::Workload,
 };
 
@@ -70,13 +71,39 @@ fn assign_cores(workload: &Workload, cores: &[usize]) -> CoreAssignment {
 
 pub async fn run_workload(arguments: &RunArguments) -> Result<Report> {
     let workload = arguments.common.load_workload()?;
+    let allowed_cores = os::list_allowed_cores()?;
+    let mut mode = SetupMode::Generate;
+    if let Some(cache_directory) = &arguments.setup_cache {
+        let entry = SetupEntry::locate(cache_directory, &arguments.common)?;
+        if !entry.0.exists() {
+            fs::create_dir_all(cache_directory)?;
+            let partial = tempfile::Builder::new().prefix("partial-").tempdir_in(cache_directory)?;
+            let mode = SetupMode::Save(SetupEntry(partial.path().to_owned()));
+            let errors = run_processes(arguments, &workload, &allowed_cores, &mode).await?;
+            ensure!(errors.is_empty(), "the setup was not saved: {}", errors.join("; "));
+            fs::rename(partial.path(), &entry.0).with_context(|| format!("cannot create {}", entry.0.display()))?;
+        }
+        mode = SetupMode::Restore(entry);
+    }
+    run_processes(arguments, &workload, &allowed_cores, &mode).await?;
+    write_reports(&workload, &arguments.common.output_directory)
+}
+
+/// Starts the servers and the workers, and saves the servers' results. Returns the errors among them.
+async fn run_processes(
+    arguments: &RunArguments,
+    workload: &Workload,
+    allowed_cores: &[usize],
+    mode: &SetupMode,
+) -> Result<Vec<String>> {
+    let setup_start = Instant::now();
     let output_directory = &arguments.common.output_directory;
     let program = arguments.servers.find_program()?;
     let cluster_path = output_directory.join("cluster");
     remove_earlier_run(arguments, &cluster_path)?;
-    let cores = assign_cores(&workload, &os::list_allowed_cores()?);
+    let cores = assign_cores(workload, allowed_cores);
     os::restrict_cores(&cores.devices)?;
-    let device_directory = arguments.devices.create_directory(&workload, output_directory)?;
+    let device_directory = arguments.devices.create_directory(workload, output_directory)?;
     let cluster_options = ClusterOptions {
         enable_test_controls: true,
         admission: workload.servers.admission.clone(),
@@ -86,7 +113,13 @@ pub async fn run_workload(arguments: &RunArguments) -> Result<Report> {
         replication_factor: Some(workload.servers.replication_factor.try_into().context("replication_factor")?),
         ..ClusterOptions::for_loopback(workload.servers.count, None)?
     };
-    let cluster = ClusterDirectory::create(&cluster_path, cluster_options)?;
+    let (cluster, clock_s) = if let SetupMode::Restore(entry) = mode {
+        copy_cluster(&entry.get_path("cluster"), &cluster_path)?;
+        (ClusterDirectory::open(&cluster_path)?, entry.read_state("clock")?)
+    } else {
+        let history_start_s = get_history_clock_s(workload, -workload.run.history_days * DAY_S);
+        (ClusterDirectory::create(&cluster_path, cluster_options)?, history_start_s)
+    };
     let (admin, archive) = (
         cluster.build_admin_client()?,
         arguments.archive.map(|kind| Archive::create(kind, &cluster_path)).transpose()?,
@@ -98,8 +131,7 @@ pub async fn run_workload(arguments: &RunArguments) -> Result<Report> {
         cgroup_parent: arguments.servers.cgroup_parent.as_deref(),
         environment: archive.as_ref().map(|archive| archive.environment.clone()).unwrap_or_default(),
     };
-    let history_start_s = get_history_clock_s(&workload, -workload.run.history_days * DAY_S);
-    let servers = Servers::start(&workload, cluster, server_options, history_start_s)?;
+    let servers = Servers::start(workload, cluster, server_options, clock_s)?;
     if cores.is_shared {
         let note =
             format!("servers and devices shared {} cores, so latency results are not comparable", cores.devices.len());
@@ -109,14 +141,22 @@ pub async fn run_workload(arguments: &RunArguments) -> Result<Report> {
 
     let mut workers = Vec::new();
     let phases = async {
-        let setup_start = Instant::now();
         servers.wait_until_healthy().await?;
         if let Some(archive) = &archive {
             archive.start(&admin).await?;
         }
-        workers = start_workers(arguments, &workload, &cluster_path, device_directory.path(), &cores)?;
-        run_phases(arguments, &workload, &servers, archive.as_ref(), &mut workers, setup_start, cores.devices.len())
+        workers = start_workers(arguments, workload, &cluster_path, device_directory.path(), &cores, mode)?;
+        let timeout_s = workload.run.setup_timeout_s;
+        let setup = run_setup(workload, &servers, &mut workers, mode, setup_start);
+        timeout(get_timeout(arguments, timeout_s).saturating_sub(setup_start.elapsed()), setup)
             .await
+            .with_context(|| format!("setup exceeded setup_timeout_s = {timeout_s}"))??;
+        if let SetupMode::Save(entry) = mode {
+            servers.stop(libc::SIGTERM).await?;
+            entry.write_state("clock", &servers.get_clock_s())?;
+            return copy_cluster(&cluster_path, &entry.get_path("cluster"));
+        }
+        run_phases(arguments, workload, &servers, archive.as_ref(), &mut workers, cores.devices.len()).await
     };
     let mut terminate = signal(SignalKind::terminate())?;
     let outcome = tokio::select! {
@@ -134,7 +174,7 @@ pub async fn run_workload(arguments: &RunArguments) -> Result<Report> {
     if !arguments.keep_data {
         fs::remove_dir_all(&cluster_path)?;
     }
-    write_reports(&workload, output_directory)
+    Ok(result.errors)
 }
 
 /// Removes only what an earlier run of this command left in the output directory.
@@ -161,6 +201,7 @@ fn start_workers(
     cluster_path: &Path,
     device_directory: &Path,
     assignment: &CoreAssignment,
+    mode: &SetupMode,
 ) -> Result<Vec<Worker>> {
     let cores = &assignment.devices;
     let descriptor_limit = homestate_server::raise_descriptor_limit()? as usize;
@@ -177,6 +218,11 @@ fn start_workers(
             format!("--worker-count={worker_count}"),
             format!("--thread-count={thread_count}"),
         ]);
+        match mode {
+            SetupMode::Generate => &mut command,
+            SetupMode::Save(entry) => command.arg("--save-setup").arg(&entry.0),
+            SetupMode::Restore(entry) => command.arg("--restore-setup").arg(&entry.0),
+        };
         let source_indexes =
             (0..SOURCE_ADDRESSES_PER_WORKER).map(|offset| worker_index * SOURCE_ADDRESSES_PER_WORKER + offset);
         command.args(source_indexes.map(|index| format!("--source-address=127.1.{}.{}", index / 250, 1 + index % 250)));
@@ -191,53 +237,57 @@ fn start_workers(
     (0..worker_count).map(start_worker).collect()
 }
 
+/// The timeouts of setup and verification are for the single-machine size.
+fn get_timeout(arguments: &RunArguments, timeout_s: f64) -> Duration {
+    if arguments.common.multi_machine { Duration::MAX } else { Duration::from_secs_f64(timeout_s) }
+}
+
+fn record_phase(workload: &Workload, servers: &Servers<'_>, name: &str, duration_s: f64) {
+    eprintln!("{}: {} took {duration_s:.1} s", workload.name, &name[2..]);
+    servers.result.lock().phase_durations_s.push((name.to_owned(), duration_s));
+}
+
+async fn run_setup(
+    workload: &Workload,
+    servers: &Servers<'_>,
+    workers: &mut [Worker],
+    mode: &SetupMode,
+    setup_start: Instant,
+) -> Result<()> {
+    let mut last_progress = setup_start;
+    while let Barrier::History { time_s } = wait_for_barrier(servers, workers).await? {
+        if last_progress.elapsed() > PROGRESS_INTERVAL {
+            eprintln!("{}: generating day {:.1} after {:.0?}", workload.name, time_s / DAY_S, setup_start.elapsed());
+            last_progress = Instant::now();
+        }
+        if workload.run.settles_history {
+            servers.wait_until_idle().await;
+        }
+        servers.set_clocks(get_history_clock_s(workload, time_s)).await?;
+        release_barrier(workers, 0.0).await?;
+    }
+    let name = if matches!(mode, SetupMode::Restore(_)) { "1_cached_history" } else { "1_history" };
+    record_phase(workload, servers, name, setup_start.elapsed().as_secs_f64());
+    if matches!(mode, SetupMode::Save(_)) {
+        servers.wait_until_idle().await;
+        return Ok(());
+    }
+    let restart_start = Instant::now();
+    servers.prepare_measurement().await?;
+    record_phase(workload, servers, "2_cold_start", restart_start.elapsed().as_secs_f64());
+    Ok(())
+}
+
 async fn run_phases(
     arguments: &RunArguments,
     workload: &Workload,
     servers: &Servers<'_>,
     archive: Option<&Archive>,
     workers: &mut [Worker],
-    setup_start: Instant,
     device_core_count: usize,
 ) -> Result<()> {
     let run = &workload.run;
-    let record_phase = |name: &str, duration_s: f64| {
-        eprintln!("{}: {} took {duration_s:.1} s", workload.name, &name[2..]);
-        servers.result.lock().phase_durations_s.push((name.to_owned(), duration_s));
-    };
-    // The timeouts of setup and verification are for the single-machine size.
-    let get_timeout = |timeout_s: f64| {
-        if arguments.common.multi_machine { Duration::MAX } else { Duration::from_secs_f64(timeout_s) }
-    };
-    let setup = async {
-        let mut last_progress = setup_start;
-        while let Barrier::History { time_s } = wait_for_barrier(servers, workers).await? {
-            if last_progress.elapsed() > PROGRESS_INTERVAL {
-                eprintln!(
-                    "{}: generating day {:.1} after {:.0?}",
-                    workload.name,
-                    time_s / DAY_S,
-                    setup_start.elapsed()
-                );
-                last_progress = Instant::now();
-            }
-            if run.settles_history {
-                servers.wait_until_idle().await;
-            }
-            servers.set_clocks(get_history_clock_s(workload, time_s)).await?;
-            release_barrier(workers, 0.0).await?;
-        }
-        record_phase("1_history", setup_start.elapsed().as_secs_f64());
-        let restart_start = Instant::now();
-        servers.prepare_measurement().await?;
-        record_phase("2_cold_start", restart_start.elapsed().as_secs_f64());
-        anyhow::Ok(())
-    };
-    let setup_timeout = get_timeout(run.setup_timeout_s).saturating_sub(setup_start.elapsed());
-    timeout(setup_timeout, setup)
-        .await
-        .with_context(|| format!("setup exceeded setup_timeout_s = {}", run.setup_timeout_s))??;
-
+    let record_phase = |name, duration_s| record_phase(workload, servers, name, duration_s);
     let estimate_connect_s = |plan: &HouseholdPlan| {
         let online_count = plan.devices.iter().filter(|device| !device.is_offline_at(0.0)).count();
         online_count as f64 * if plan.is_light { LIGHT_CONNECT_CORE_S } else { CONNECT_CORE_S }
@@ -269,8 +319,10 @@ async fn run_phases(
 
     let verify_start = Instant::now();
     release_barrier(workers, start_unix_s).await?;
-    let exits =
-        timeout(get_timeout(run.verify_timeout_s), try_join_all(workers.iter_mut().map(|worker| worker.child.wait())));
+    let exits = timeout(
+        get_timeout(arguments, run.verify_timeout_s),
+        try_join_all(workers.iter_mut().map(|worker| worker.child.wait())),
+    );
     let statuses =
         exits.await.with_context(|| format!("verification exceeded verify_timeout_s = {}", run.verify_timeout_s))??;
     ensure!(statuses.iter().all(|status| status.success()), "a worker failed in verification: {statuses:?}");

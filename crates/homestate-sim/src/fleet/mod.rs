@@ -16,6 +16,7 @@ mod report;
 mod results;
 mod schedule;
 mod servers;
+mod setup_cache;
 mod timer;
 pub mod values;
 mod worker;

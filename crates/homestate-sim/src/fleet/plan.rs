@@ -2,6 +2,7 @@
 //! household's index, so every worker derives its share without communication.
 
 use rand::{Rng as _, seq::SliceRandom};
+use serde::{Deserialize, Serialize};
 
 use super::{
     random::{Rng, derive_rng, draw_normal, draw_truncated_exponential, draw_uniform},
@@ -26,7 +27,7 @@ pub struct HouseholdPlan {
     pub events: Vec<PlannedEvent>,
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DevicePlan {
     pub kind: DeviceKind,
     /// In time order, and disjoint.
@@ -36,7 +37,7 @@ pub struct DevicePlan {
 }
 
 /// A time in which a device cannot reach the cloud.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Outage {
     pub start_s: f64,
     /// Infinite if the link returns in the drain.

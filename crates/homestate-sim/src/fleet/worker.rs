@@ -22,6 +22,7 @@ use super::{
     plan::{DAY_S, HouseholdPlan, assign_households, plan_households, plan_sync_times},
     results::RunResult,
     schedule::{Barrier, COLD_START_LEAD_S, CONNECT_LEAD_S, Timeline, get_history_clock_s, list_period_boundaries},
+    setup_cache::{SetupEntry, SetupMode},
     values::ValueGenerator,
     workload::FaultKind,
 };
@@ -32,8 +33,8 @@ const CONNECT_CONCURRENCY: usize = 96;
 const LIGHT_CONCURRENCY_PER_THREAD: usize = 16;
 /// For stores on a disk. In memory they never wait, and more threads would only take turns with cold caches.
 const BLOCKING_THREADS_PER_THREAD: usize = 8;
-/// A thread starts only if all others are planning.
-const MAX_PLANNING_THREADS: usize = 256;
+/// A thread starts only if all others are busy.
+const MAX_APPLICATION_THREADS: usize = 256;
 /// One block size for each of mimalloc's page sizes, which share no memory, and about the bytes by
 /// which one device grows them in a measured phase.
 const HEAP_RESERVES: [(usize, usize); 4] =
@@ -71,7 +72,7 @@ pub fn run_worker(arguments: &WorkerArguments) -> Result<()> {
     let is_background = !arguments.equal_priority && plans.iter().all(HouseholdPlan::has_outage);
     // One more blocking thread waits for the barriers.
     let runtime = build_runtime(thread_count, blocking_factor * thread_count + 1, is_background)?;
-    let planning_runtime = build_runtime(1, MAX_PLANNING_THREADS, is_background)?;
+    let application_runtime = build_runtime(1, MAX_APPLICATION_THREADS, is_background)?;
     let admin = cluster.build_admin_client()?.with_retry_timeout(Duration::from_secs(60));
     let build_node_admin = |node: &NodeAddresses| admin.with_nodes(vec![(node.id, node.http_address.clone())]);
     let context = Arc::new(Context {
@@ -83,7 +84,7 @@ pub fn run_worker(arguments: &WorkerArguments) -> Result<()> {
         node_ids: cluster.get_nodes().iter().map(|node| node.id).collect(),
         device_directory: device_directory.path().to_owned(),
         history_directory: arguments.common.get_history_directory(),
-        planning_runtime: planning_runtime.handle().clone(),
+        application_runtime: application_runtime.handle().clone(),
         timeline: OnceLock::new(),
         drain: CancellationToken::new(),
         workload,
@@ -100,7 +101,7 @@ pub fn run_worker(arguments: &WorkerArguments) -> Result<()> {
     worker.result.errors.extend(outcome.as_ref().err().map(|error| format!("worker {worker_index}: {error:#}")));
     worker.result.save(output_directory, &format!("worker-{worker_index}"))?;
     runtime.shutdown_background();
-    planning_runtime.shutdown_background();
+    application_runtime.shutdown_background();
     outcome
 }
 
@@ -168,7 +169,16 @@ where
 impl Worker<'_> {
     async fn run_phases(&mut self, plans: Vec<HouseholdPlan>) -> Result<()> {
         let setup_start = Instant::now();
-        self.run_setup(plans).await.context("setup")?;
+        match self.arguments.get_setup_mode() {
+            SetupMode::Generate => self.run_setup(plans).await.context("setup")?,
+            SetupMode::Save(entry) => {
+                self.run_setup(plans).await.context("setup")?;
+                self.save_households(&entry).await.context("saving the setup")?;
+                return self.pass_barrier(Barrier::SetupDone).await.map(drop);
+            }
+            SetupMode::Restore(entry) => self.restore_households(plans, &entry).await.context("restoring the setup")?,
+        }
+        self.sample_storage();
         let device_count: usize = self.households.iter().map(|household| household.plan.devices.len()).sum();
         prefault_heap(device_count + self.thread_count * DEVICE_RESERVES_PER_THREAD);
         self.record_phase("1_history", setup_start);
@@ -268,7 +278,23 @@ impl Worker<'_> {
             }
             start_s = end_s;
         }
-        self.sample_storage();
+        Ok(())
+    }
+
+    async fn save_households(&mut self, entry: &SetupEntry) -> Result<()> {
+        run_jobs(self.households.drain(..), self.thread_count, |household| household.save(entry.clone())).await?;
+        self.light_households.drain(..).try_for_each(|household| household.save(entry))
+    }
+
+    async fn restore_households(&mut self, plans: Vec<HouseholdPlan>, entry: &SetupEntry) -> Result<()> {
+        let (light_plans, plans): (Vec<_>, Vec<_>) = plans.into_iter().partition(|plan| plan.is_light);
+        let restore_light = |plan| LightHousehold::restore(self.context.clone(), plan, entry);
+        self.light_households = light_plans.into_iter().map(restore_light).collect::<Result<_>>()?;
+        let restore = |plan| {
+            let (context, entry) = (self.context.clone(), entry.clone());
+            async move { tokio::task::spawn_blocking(move || Household::restore(context, plan, &entry)).await? }
+        };
+        self.households = run_jobs(plans, self.thread_count, restore).await?;
         Ok(())
     }
 

@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use anyhow::{Context as _, Result, bail};
 use homestate_check::history::{self, ActionId, Operation, RefusalReason, read_clock_ns};
 use homestate_core::contract::{Action, ActionState, ActionStatus, ActionWrite, Consistency, Executor, Reason, Spend};
-use rand::Rng as _;
+use rand::{Rng as _, SeedableRng};
+use serde::{Deserialize, Serialize};
 
 use super::{
     Household,
@@ -26,11 +27,13 @@ pub const RULE_PREFIX: &str = "rule/";
 const DRAWS_PER_READ: usize = 50;
 
 /// An action from its planning until its decision.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct PlannedAction {
-    device: Arc<FleetDevice>,
+    device_index: usize,
     class_index: usize,
     remaining_retry_count: u32,
-    rng: Rng,
+    /// Of the draws that follow the planning.
+    seed: u64,
     action: Action,
     description: history::Action,
     write: Option<PlannedWrite>,
@@ -127,8 +130,6 @@ impl Household {
         self.spawn_attempt(device, class_index, retry_count, rng, Some(scheduled_s)).await
     }
 
-    /// Plans outside the pool of the stores, because in a real fleet one device's application takes no thread from
-    /// another device.
     async fn spawn_attempt(
         self: Arc<Self>,
         device: Arc<FleetDevice>,
@@ -137,12 +138,10 @@ impl Household {
         rng: Rng,
         scheduled_s: Option<f64>,
     ) -> Result<()> {
-        let (runtime, planning_runtime) = (tokio::runtime::Handle::current(), self.context.planning_runtime.clone());
-        let plan = move || {
-            let _context = runtime.enter();
-            self.start_attempt(device, class_index, retry_count, rng, scheduled_s);
-        };
-        Ok(planning_runtime.spawn_blocking(plan).await?)
+        self.run_application(move |household| {
+            household.start_attempt(device, class_index, retry_count, rng, scheduled_s)
+        })
+        .await
     }
 
     fn start_attempt(
@@ -150,24 +149,25 @@ impl Household {
         device: Arc<FleetDevice>,
         class_index: usize,
         retry_count: u32,
-        rng: Rng,
+        mut rng: Rng,
         scheduled_s: Option<f64>,
     ) {
-        let Some(mut planned) = self.plan_action(device, class_index, retry_count, rng) else { return };
+        let Some(planned) = self.plan_action(&device, class_index, retry_count, &mut rng) else { return };
         let household = self.clone();
         let Some(scheduled_s) = scheduled_s else {
             let log_index = self.log_submission(&planned, f64::NEG_INFINITY);
+            self.state.lock().held_actions.insert(log_index, planned.clone());
             let status = self.submit_action(&planned);
             return self.spawn_task(async move { household.finish_action(planned, log_index, status?).await });
         };
-        let planning_ms = draw_uniform(&mut planned.rng, self.get_workload().action_classes[class_index].planning_ms);
+        let planning_ms = draw_uniform(&mut rng, self.get_workload().action_classes[class_index].planning_ms);
         let submitted_s = scheduled_s + planning_ms / 1e3;
         self.spawn_task(async move {
             if submitted_s >= household.get_workload().run.measured_duration_s {
                 return Ok(());
             }
             household.wait_for_schedule(submitted_s).await;
-            if !planned.device.accepts_work() {
+            if !device.accepts_work() {
                 return Ok(());
             }
             let log_index = household.log_submission(&planned, submitted_s);
@@ -180,12 +180,12 @@ impl Household {
 
     fn plan_action(
         &self,
-        device: Arc<FleetDevice>,
+        device: &FleetDevice,
         class_index: usize,
         remaining_retry_count: u32,
-        mut rng: Rng,
+        rng: &mut Rng,
     ) -> Option<PlannedAction> {
-        let (workload, session) = (self.get_workload(), self.open_session(&device)?);
+        let (workload, session) = (self.get_workload(), self.open_session(device)?);
         let class = &workload.action_classes[class_index];
         let id = {
             let mut state = self.state.lock();
@@ -200,8 +200,7 @@ impl Household {
         if let (Some(amount), Some(budget)) =
             (class.amount_cents, workload.budget.as_ref().filter(|budget| budget.budget_count > 0))
         {
-            let (budget_index, amount) =
-                (rng.random_range(0..budget.budget_count), amount.draw(&mut rng).max(1) as u64);
+            let (budget_index, amount) = (rng.random_range(0..budget.budget_count), amount.draw(rng).max(1) as u64);
             action.spend = Some(Spend { budget: format_budget_name(budget_index), amount });
             description.spend = Some(history::Spend { budget: budget_index as u32, amount });
         }
@@ -209,7 +208,7 @@ impl Household {
         if class.authority == Authority::Escrow {
             description.consistency = history::Consistency::Escrow;
         } else {
-            let reads = session.draw_reads(&mut rng, class);
+            let reads = session.draw_reads(rng, class);
             let prefix_read =
                 if rng.random_bool(class.prefix_read_share) { session.read_prefix(RULE_PREFIX) } else { None };
             (action.reads, description.reads) =
@@ -218,7 +217,7 @@ impl Household {
                 .into_iter()
                 .next()
                 .filter(|_| class.writes_read_item)
-                .map(|read| session.plan_overwrite(&mut rng, read));
+                .map(|read| session.plan_overwrite(rng, read));
         }
         if let Some(PlannedWrite { item_id, value, .. }) = &write {
             let key = self.format_key(*item_id);
@@ -230,7 +229,8 @@ impl Household {
             });
             action.writes.push(ActionWrite { key, value: value.clone() });
         }
-        Some(PlannedAction { device, class_index, remaining_retry_count, rng, action, description, write })
+        let (device_index, seed) = (device.index, rng.random());
+        Some(PlannedAction { device_index, class_index, remaining_retry_count, seed, action, description, write })
     }
 
     fn log_submission(&self, planned: &PlannedAction, submitted_s: f64) -> usize {
@@ -241,7 +241,7 @@ impl Household {
         });
         let actions = &mut self.state.lock().log.actions;
         actions.push(ActionLog {
-            device_index: planned.device.index,
+            device_index: planned.device_index,
             is_gate_sample: workload.action_classes[planned.class_index].authority == Authority::Fresh,
             submitted_s,
             decided_s: f64::INFINITY,
@@ -251,8 +251,8 @@ impl Household {
     }
 
     /// Returns `None` if the device has no power, or lost it during the call.
-    fn submit_action(&self, planned: &PlannedAction) -> Result<Option<ActionStatus>> {
-        let PlannedAction { device, action, description, .. } = planned;
+    pub(super) fn submit_action(&self, planned: &PlannedAction) -> Result<Option<ActionStatus>> {
+        let (PlannedAction { action, description, .. }, device) = (planned, &*self.get_device(planned.device_index));
         let Some(session) = self.open_session(device) else { return Ok(None) };
         // Another submission between the two calls would spend the share that is recorded here.
         let mut escrow_spends = description
@@ -288,11 +288,11 @@ impl Household {
 
     /// Waits for the decision. After a power loss the application submits the action again.
     async fn wait_for_decision(
-        &self,
+        self: &Arc<Self>,
         planned: &PlannedAction,
         mut status: Option<ActionStatus>,
     ) -> Result<ActionStatus> {
-        let (device, request_id) = (&planned.device, &planned.action.request_id);
+        let (device, request_id) = (self.get_device(planned.device_index), &planned.action.request_id);
         loop {
             match status {
                 Some(status) if status.state != ActionState::Held => return Ok(status),
@@ -315,21 +315,27 @@ impl Household {
             if device.run_while_powered(|_| async {}).await.is_none() && device.is_retired() {
                 bail!("device {} was retired before action {request_id} was decided", device.index);
             }
-            status = self.submit_action(planned)?;
+            status = self.repeat_submission(planned).await?;
         }
     }
 
-    async fn finish_action(
+    async fn repeat_submission(self: &Arc<Self>, planned: &PlannedAction) -> Result<Option<ActionStatus>> {
+        let planned = planned.clone();
+        self.run_application(move |household| household.submit_action(&planned)).await?
+    }
+
+    pub(super) async fn finish_action(
         self: Arc<Self>,
-        mut planned: PlannedAction,
+        planned: PlannedAction,
         log_index: usize,
         status: Option<ActionStatus>,
     ) -> Result<()> {
         let class = &self.get_workload().action_classes[planned.class_index];
         // Half of the duplicates race the first submission, and half follow its decision.
-        let duplicate_draw = planned.rng.random::<f64>();
+        let mut rng = Rng::seed_from_u64(planned.seed);
+        let duplicate_draw = rng.random::<f64>();
         if duplicate_draw < class.duplicate_share / 2.0 {
-            self.submit_action(&planned)?;
+            self.repeat_submission(&planned).await?;
         }
         let was_held = status.as_ref().is_none_or(|status| status.state == ActionState::Held);
         let status = self.wait_for_decision(&planned, status).await?;
@@ -341,7 +347,7 @@ impl Household {
             log.is_gate_sample &= was_held;
         }
         if (class.duplicate_share / 2.0..class.duplicate_share).contains(&duplicate_draw) {
-            self.submit_action(&planned)?;
+            self.repeat_submission(&planned).await?;
         }
         let reason = status.reason.filter(|_| status.state == ActionState::Refused);
         let phase = if decided_s < 0.0 { "setup_actions" } else { "actions" };
@@ -349,9 +355,11 @@ impl Household {
         if let (Some(write), Some(&version)) = (&planned.write, status.write_versions.first()) {
             self.record_in_ledger(write, version);
         }
+        self.state.lock().held_actions.remove(&log_index);
         if reason == Some(Reason::StaleRead) && planned.remaining_retry_count > 0 && !self.context.drain.is_cancelled()
         {
-            let PlannedAction { device, class_index, remaining_retry_count, rng, .. } = planned;
+            let PlannedAction { device_index, class_index, remaining_retry_count, .. } = planned;
+            let device = self.get_device(device_index);
             let scheduled_s = Some(decided_s).filter(|time_s| time_s.is_finite());
             let _turn = device.retry_lock.lock().await;
             self.spawn_attempt(device.clone(), class_index, remaining_retry_count - 1, rng, scheduled_s).await?;

@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Instant};
 use homestate::{BootTime, Clock};
 use parking_lot::Mutex;
 use rand::Rng as _;
+use serde::{Deserialize, Serialize};
 
 use crate::fleet::{
     random::{Rng, draw_normal, draw_uniform},
@@ -41,7 +42,7 @@ pub struct DeviceClock {
     state: Mutex<ClockState>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct ClockState {
     /// The wall clock at virtual time 0.
     wall_origin_s: f64,
@@ -49,7 +50,19 @@ struct ClockState {
     booted_at_s: f64,
 }
 
+/// A clock's rate and state.
+#[derive(Serialize, Deserialize)]
+pub struct SavedClock(f64, ClockState);
+
 impl DeviceClock {
+    pub fn save(&self) -> SavedClock {
+        SavedClock(self.rate, *self.state.lock())
+    }
+
+    pub fn restore(household: Arc<VirtualClock>, SavedClock(rate, state): SavedClock) -> Self {
+        Self { household, rate, state: Mutex::new(state) }
+    }
+
     pub fn new(workload: &Workload, household: Arc<VirtualClock>, rng: &mut Rng) -> Self {
         let clocks = &workload.clocks;
         let offset_s = match rng.random_bool(clocks.outlier_share) {

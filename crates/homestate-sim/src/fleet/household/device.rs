@@ -39,6 +39,7 @@ pub struct FleetDevice {
     pub link: Arc<Link>,
     pub peer_link: Arc<Link>,
     pub clock: Arc<DeviceClock>,
+    pub guard: Arc<MemoryGuard>,
     pub directory: PathBuf,
     pub live_keys: Mutex<LiveKeys>,
     /// Held while its application plans a refused action again. Hundreds may be refused at once.
@@ -59,17 +60,29 @@ pub struct FleetDevice {
     tracked_directory: Mutex<Option<TrackedDirectory>>,
 }
 
+/// What a device has before its store is created or opened.
+pub struct Equipment {
+    pub index: usize,
+    pub directory: PathBuf,
+    pub options: Options,
+    link: Arc<Link>,
+    clock: Arc<DeviceClock>,
+    guard: Arc<MemoryGuard>,
+}
+
 impl Household {
-    /// Enrolls a device with an empty replica, over a link that is not emulated. Its link is then
-    /// down. Calls must not overlap.
-    pub(super) async fn enroll_device(&self, plan: DevicePlan) -> Result<Arc<FleetDevice>> {
-        let (index, workload) = (self.devices.read().len(), self.get_workload());
-        let (link, peer_link) = (Link::new(self.fork_rng()), Link::new(self.fork_rng()));
-        let clock = Arc::new(DeviceClock::new(workload, self.clock.clone(), &mut self.fork_rng()));
+    pub(super) fn format_store_name(&self, device_index: usize) -> String {
+        format!("{}-{device_index}", self.plan.index)
+    }
+
+    /// Returns the equipment of the next device.
+    pub(super) fn build_equipment(&self, plan: &DevicePlan, clock: DeviceClock, guard: MemoryGuard) -> Equipment {
+        let (index, link) = (self.devices.read().len(), Link::new(self.fork_rng()));
+        let (clock, guard) = (Arc::new(clock), Arc::new(guard));
         let options = Options {
             clock: clock.clone(),
             dialer: Arc::new(LinkDialer { link: link.clone(), context: self.context.clone() }),
-            guard: Arc::new(MemoryGuard::default()),
+            guard: guard.clone(),
             request_timeout: REQUEST_TIMEOUT,
             // Each recorded write names its read by its token.
             max_remembered_reads: 0,
@@ -77,20 +90,42 @@ impl Household {
             resume_tls_sessions: plan.kind == DeviceKind::Hub,
             ..Options::default()
         };
-        let directory = self.context.device_directory.join(format!("{}-{index}", self.plan.index));
+        let directory = self.context.device_directory.join(self.format_store_name(index));
+        Equipment { index, directory, options, link, clock, guard }
+    }
+
+    /// Enrolls a device with an empty replica, over a link that is not emulated. Its link is then
+    /// down. Calls must not overlap.
+    pub(super) async fn enroll_device(&self, plan: DevicePlan) -> Result<Arc<FleetDevice>> {
+        let clock = DeviceClock::new(self.get_workload(), self.clock.clone(), &mut self.fork_rng());
+        let equipment = self.build_equipment(&plan, clock, MemoryGuard::default());
         let invite = self.context.admin.create_invite(self.id, "owner", Role::Owner).await?;
-        link.set_state(LinkState::Up);
-        peer_link.set_state(LinkState::Up);
+        equipment.link.set_state(LinkState::Up);
+        let name = format!("device-{}", equipment.index);
         let handle =
-            Device::join(&directory, &format!("device-{index}"), &invite, options.clone()).await.context("join")?;
+            Device::join(&equipment.directory, &name, &invite, equipment.options.clone()).await.context("join")?;
+        Ok(self.add_fleet_device(handle.get_device_id(), plan, equipment, Some(handle)))
+    }
+
+    /// A device without a `handle` is retired.
+    pub(super) fn add_fleet_device(
+        &self,
+        id: DeviceId,
+        plan: DevicePlan,
+        Equipment { index, directory, options, link, clock, guard }: Equipment,
+        handle: Option<Device>,
+    ) -> Arc<FleetDevice> {
+        let (workload, peer_link) = (self.get_workload(), Link::new(self.fork_rng()));
+        peer_link.set_state(LinkState::Up);
         let budget_count = workload.budget.as_ref().map_or(0, |budget| budget.budget_count);
         let device = Arc::new(FleetDevice {
             index,
-            id: handle.get_device_id(),
+            id,
             plan,
             link,
             peer_link,
             clock,
+            guard,
             directory,
             retry_lock: Default::default(),
             live_keys: Mutex::default(),
@@ -98,19 +133,21 @@ impl Household {
             is_retiring: AtomicBool::new(false),
             has_synchronized: AtomicBool::new(false),
             returned_budgets: Mutex::default(),
-            is_retired: AtomicBool::new(false),
+            is_retired: AtomicBool::new(handle.is_none()),
             handle: watch::Sender::new(None),
             options,
             history: self.history.clone(),
             tracked_directory: Mutex::default(),
         });
-        device.install_handle(handle);
-        device.set_links(LinkState::Down, false);
+        if let Some(handle) = handle {
+            device.install_handle(handle);
+            device.set_links(LinkState::Down, false);
+        }
         let mut log = DeviceLog::new(device.plan.kind, workload.get_cloud_link(device.plan.kind));
         log.outages.push([f64::NEG_INFINITY, f64::INFINITY]);
         self.state.lock().log.devices.push(log);
         self.devices.write().push(device.clone());
-        Ok(device)
+        device
     }
 
     /// Applies the link profiles, and starts to record unsynced writes if power will be cut.
@@ -212,6 +249,10 @@ impl FleetDevice {
         Ok(())
     }
 
+    pub async fn close(&self) {
+        self.close_store(self.handle.send_replace(None)).await;
+    }
+
     async fn close_store(&self, handle: Option<Device>) {
         if let Some(handle) = handle {
             handle.close().await;
@@ -239,7 +280,7 @@ impl FleetDevice {
     pub async fn destroy(&self) -> Result<()> {
         self.is_retired.store(true, Ordering::SeqCst);
         self.link.set_state(LinkState::Down);
-        self.close_store(self.handle.send_replace(None)).await;
+        self.close().await;
         self.tracked_directory.lock().take();
         Ok(std::fs::remove_dir_all(&self.directory)?)
     }

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use homestate::{Device, Item, ReadToken, Version, Write};
 use homestate_check::history::{self, Operation, ReadId, Selector, WriteOutcome, read_clock_ns};
 use rand::{Rng as _, seq::IndexedRandom};
+use serde::{Deserialize, Serialize};
 
 use super::{Household, device::FleetDevice, keys::ItemId};
 use crate::fleet::{
@@ -33,12 +34,26 @@ pub struct RecordedRead {
     pub read_id: ReadId,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 pub struct PlannedWrite {
     pub item_id: ItemId,
     /// `None` for a delete.
     pub value: Option<Bytes>,
     /// `None` for an insertion.
-    pub replaces: Option<RecordedRead>,
+    pub replaces: Option<ReplacedRead>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReplacedRead {
+    versions: Vec<Version>,
+    token: ReadToken,
+    read_id: ReadId,
+}
+
+impl From<RecordedRead> for ReplacedRead {
+    fn from(RecordedRead { item, token, read_id, .. }: RecordedRead) -> Self {
+        Self { versions: item.get_version_ids(), token, read_id }
+    }
 }
 
 /// The servers' replica digests give a value's length and CRC-32, so the history uses the same.
@@ -95,10 +110,7 @@ impl Household {
             compression_ratio: self.get_workload().item_classes[item_id.class_index].compression_ratio as f32,
         };
         let mut state = self.state.lock();
-        state
-            .log
-            .ledger
-            .record_write(entry, &replaces.as_ref().map(|read| read.item.get_version_ids()).unwrap_or_default());
+        state.log.ledger.record_write(entry, replaces.as_ref().map_or(&[], |read| &read.versions));
         if replaces.is_none() {
             state.insertions.record_insertion(version, *item_id);
         }
@@ -127,7 +139,9 @@ impl Session<'_> {
 
     fn record_read(&self, start_ns: u64, selector: Selector, items: &[Item]) -> ReadId {
         let items = items.iter().filter(|item| !item.is_absent()).map(convert_item).collect();
-        self.household.history.record_read(start_ns, read_clock_ns(), self.device.get_replica(), selector, items)
+        let id = self.household.read_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+        self.household.record(start_ns, Operation::Read { replica: self.device.get_replica(), id, selector, items });
+        id
     }
 
     pub fn read_item(&self, item_id: ItemId) -> Option<RecordedRead> {
@@ -174,7 +188,7 @@ impl Session<'_> {
                 (Some(share), Some(previous)) => context.generators[class_index].rewrite_value(rng, previous, share),
                 _ => context.generators[class_index].generate_value(rng),
             };
-        PlannedWrite { item_id: read.item_id, value: Some(value), replaces: Some(read) }
+        PlannedWrite { item_id: read.item_id, value: Some(value), replaces: Some(read.into()) }
     }
 
     /// Returns `None` if the item is flagged and this write does not resolve it.
@@ -268,5 +282,5 @@ impl Session<'_> {
 }
 
 fn plan_deletion(read: RecordedRead) -> PlannedWrite {
-    PlannedWrite { item_id: read.item_id, value: None, replaces: Some(read) }
+    PlannedWrite { item_id: read.item_id, value: None, replaces: Some(read.into()) }
 }

@@ -2,17 +2,18 @@
 
 use homestate_core::{ActorId, Version, knowledge::VersionVector};
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
 use crate::fleet::random::{Rng, draw_zipf_rank};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ItemId {
     pub class_index: usize,
     pub key_index: u32,
 }
 
 /// Every insertion of a household.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Insertions {
     next_key_index: u32,
     /// Each actor's insertions with their sequences, in the order of recording.
@@ -40,7 +41,7 @@ impl Insertions {
 
 /// The keys that one device has received and not yet found absent. The oldest is the most popular,
 /// so the devices of a household agree on the hot keys.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct LiveKeys {
     by_class: FxHashMap<usize, Vec<u32>>,
     /// How many of each actor's insertions are in `by_class`.

@@ -134,10 +134,10 @@ impl Household {
         }
     }
 
-    async fn sample_storage(&self) {
+    async fn sample_storage(self: &Arc<Self>) {
         for time_s in list_gauge_times(self.get_workload(), Metric::StorageAmplification) {
             self.get_timeline().sleep_until(time_s).await;
-            self.log_storage(time_s);
+            self.record_outcome(self.run_application(move |household| household.log_storage(time_s)).await);
         }
     }
 
@@ -173,7 +173,7 @@ impl Household {
     }
 
     /// Follows the device's outages and power losses, and connects it for the drain.
-    async fn run_connectivity(&self, device: &FleetDevice, rng: &mut Rng) -> Result<()> {
+    async fn run_connectivity(self: &Arc<Self>, device: &Arc<FleetDevice>, rng: &mut Rng) -> Result<()> {
         let (workload, now_s) = (self.get_workload(), self.get_time_s().max(0.0));
         let end_s = workload.run.measured_duration_s;
         let outage_times = device.plan.outages.iter().flat_map(|outage| [outage.start_s, outage.end_s]);
@@ -217,7 +217,9 @@ impl Household {
                 .iter()
                 .find(|outage| (outage.start_s..outage.end_s).contains(&time_s) && time_s < end_s);
             if !device.is_powered() {
-                self.add_count("power_loss.device_discarded_bytes", device.restore_power()?);
+                let restarted = device.clone();
+                let discarded_bytes = self.run_application(move |_| restarted.restore_power()).await??;
+                self.add_count("power_loss.device_discarded_bytes", discarded_bytes);
                 device.set_links(LinkState::Down, self.has_peers());
                 device.require_handle()?.start_background_sync();
             }
@@ -225,7 +227,8 @@ impl Household {
                 self.log_outage_start(device, time_s);
                 device.set_links(if outage.is_silent { LinkState::Silent } else { LinkState::Down }, self.has_peers());
             } else if device.link.get_state() != LinkState::Up {
-                self.log_restoration(device, time_s, false);
+                let returning = device.clone();
+                self.run_application(move |household| household.log_restoration(&returning, time_s, false)).await?;
                 device.set_links(LinkState::Up, self.has_peers());
                 device.require_handle()?.notify_network_available();
             }

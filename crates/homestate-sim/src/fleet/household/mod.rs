@@ -11,6 +11,7 @@ mod items;
 mod keys;
 mod measured;
 mod observe;
+mod saved;
 mod setup;
 mod verify;
 
@@ -22,9 +23,10 @@ pub(crate) use self::{
 };
 
 use std::{
+    collections::BTreeMap,
     net::IpAddr,
     path::PathBuf,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::AtomicU64},
 };
 
 use anyhow::Result;
@@ -63,8 +65,8 @@ pub struct Context {
     pub source_addresses: Vec<IpAddr>,
     pub device_directory: PathBuf,
     pub history_directory: PathBuf,
-    /// Its blocking pool plans the applications' actions.
-    pub planning_runtime: tokio::runtime::Handle,
+    /// Its blocking pool makes the applications' store calls.
+    pub application_runtime: tokio::runtime::Handle,
     /// Set when setup has ended.
     pub timeline: OnceLock<Timeline>,
     /// Cancelled when the drain begins.
@@ -82,6 +84,8 @@ pub struct Household {
     pub plan: HouseholdPlan,
     id: HouseholdId,
     history: Arc<HistoryWriter>,
+    /// The id of the next read in the history.
+    read_count: AtomicU64,
     clock: Arc<VirtualClock>,
     /// By device index. Retired devices stay in the list.
     devices: RwLock<Vec<Arc<FleetDevice>>>,
@@ -97,6 +101,8 @@ struct State {
     log: HouseholdLog,
     insertions: keys::Insertions,
     action_count: u64,
+    /// The undecided actions of the history, by their index in `log`.
+    held_actions: BTreeMap<usize, actions::PlannedAction>,
     result: RunResult,
 }
 
@@ -119,6 +125,24 @@ impl Household {
 
     fn get_name(&self) -> String {
         format_household_name(self.plan.index)
+    }
+
+    fn get_history_path(&self) -> PathBuf {
+        self.context.history_directory.join(self.get_name()).with_extension("history")
+    }
+
+    /// Runs `work` as a device's application would, on a thread of its own. A store call waits for the store's lock, and
+    /// on a thread of the runtime it would delay the links and the load of every other device.
+    async fn run_application<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Arc<Self>) -> T + Send + 'static,
+    ) -> Result<T> {
+        let (household, runtime) = (self.clone(), tokio::runtime::Handle::current());
+        let work = move || {
+            let _context = runtime.enter();
+            work(&household)
+        };
+        Ok(self.context.application_runtime.spawn_blocking(work).await?)
     }
 
     /// Returns negative infinity during setup.
@@ -160,6 +184,10 @@ impl Household {
         self.tasks.spawn(async move { household.record_outcome(task.await) });
     }
 
+    fn get_device(&self, index: usize) -> Arc<FleetDevice> {
+        self.devices.read()[index].clone()
+    }
+
     fn list_devices(&self) -> Vec<Arc<FleetDevice>> {
         self.devices.read().iter().filter(|device| !device.is_retired()).cloned().collect()
     }
@@ -187,7 +215,7 @@ pub fn plan_steps(plan: &HouseholdPlan, rng: &mut Rng, window: [f64; 2], rates_p
     steps
 }
 
-fn format_household_name(index: usize) -> String {
+pub fn format_household_name(index: usize) -> String {
     format!("household-{index}")
 }
 

@@ -29,17 +29,14 @@ impl Household {
         });
     }
 
-    async fn observe_changes(&self, device: &FleetDevice, handle: Device) {
+    async fn observe_changes(self: &Arc<Self>, device: &Arc<FleetDevice>, handle: Device) {
         let (mut commits, mut sync_states) = (handle.watch_commits(), handle.watch_sync_state());
-        let session = Session { household: self, device, handle };
         loop {
             commits.mark_unchanged();
             sync_states.mark_unchanged();
-            if session.record_snapshot().is_some_and(|snapshot| snapshot.is_connected && !snapshot.is_caught_up) {
-                // Reads during a catch-up let the checker see a write shown ahead of its dependencies.
-                let latest_items = self.state.lock().insertions.list_latest();
-                latest_items.into_iter().rev().take(2).for_each(|item_id| drop(session.read_item(item_id)));
-            }
+            let (device, handle) = (device.clone(), handle.clone());
+            let observe = move |household: &Arc<Self>| Session { household, device: &device, handle }.observe_state();
+            self.record_outcome(self.run_application(observe).await);
             tokio::select! {
                 _ = commits.changed() => {}
                 _ = sync_states.changed() => {}
@@ -77,6 +74,14 @@ impl Household {
 }
 
 impl Session<'_> {
+    fn observe_state(&self) {
+        if self.record_snapshot().is_some_and(|snapshot| snapshot.is_connected && !snapshot.is_caught_up) {
+            // Reads during a catch-up let the checker see a write shown ahead of its dependencies.
+            let latest_items = self.household.state.lock().insertions.list_latest();
+            latest_items.into_iter().rev().take(2).for_each(|item_id| drop(self.read_item(item_id)));
+        }
+    }
+
     fn take_snapshot(&self) -> Option<Snapshot> {
         let phase = self.handle.get_sync_state().phase;
         self.device.has_synchronized.fetch_or(phase == ConnectionPhase::Synced, Ordering::SeqCst);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context as _, Result};
 use futures::future::try_join_all;
 use homestate_check::history::{HistoryWriter, Operation, Replica, SyncDirection, read_clock_ns};
-use homestate_core::knowledge::VersionVector;
+use homestate_core::{HouseholdId, knowledge::VersionVector};
 use homestate_server::admin::{CreateHousehold, InitialBudget};
 use parking_lot::{Mutex, RwLock};
 use serde_json::json;
@@ -20,7 +20,7 @@ use crate::fleet::{
     link::LinkState,
     measure::contains_all,
     plan::{DAY_S, HouseholdPlan},
-    random::derive_rng,
+    random::{Rng, derive_rng},
     schedule::get_history_margin_s,
     workload::{Authority, Budget, Workload},
 };
@@ -59,28 +59,44 @@ pub fn build_request(workload: &Workload, index: usize) -> CreateHousehold {
 }
 
 impl Household {
+    /// Returns a household without devices, whose virtual clock shows `time_s`.
+    pub(super) fn new(
+        context: Arc<Context>,
+        plan: HouseholdPlan,
+        id: HouseholdId,
+        rng: Rng,
+        time_s: f64,
+    ) -> Result<Arc<Self>> {
+        let state = State {
+            rng,
+            log: Default::default(),
+            insertions: Default::default(),
+            action_count: 0,
+            held_actions: Default::default(),
+            result: Default::default(),
+        };
+        Ok(Arc::new(Self {
+            id,
+            history: Arc::new(HistoryWriter::create(&context.history_directory, &format_household_name(plan.index))?),
+            read_count: Default::default(),
+            clock: Arc::new(VirtualClock::new(time_s)),
+            devices: RwLock::default(),
+            state: Mutex::new(state),
+            tasks: Default::default(),
+            administration: Default::default(),
+            context,
+            plan,
+        }))
+    }
+
     /// Creates the household in the cloud, enrolls its devices and preloads every replica.
     pub async fn create(context: Arc<Context>, plan: HouseholdPlan) -> Result<Arc<Self>> {
         let (workload, name) = (&context.workload, format_household_name(plan.index));
         let (request, start_ns) = (build_request(workload, plan.index), read_clock_ns());
         let rng = derive_rng(workload.seed, "household", plan.index as u64);
-        let household = Arc::new(Self {
-            id: context.admin.create_household(&request).await.with_context(|| format!("cannot create {name}"))?,
-            history: Arc::new(HistoryWriter::create(&context.history_directory, &name)?),
-            clock: Arc::new(VirtualClock::new(-workload.run.history_days * DAY_S - get_history_margin_s(workload))),
-            devices: RwLock::default(),
-            state: Mutex::new(State {
-                rng,
-                log: Default::default(),
-                insertions: Default::default(),
-                action_count: 0,
-                result: Default::default(),
-            }),
-            tasks: Default::default(),
-            administration: Default::default(),
-            context,
-            plan,
-        });
+        let id = context.admin.create_household(&request).await.with_context(|| format!("cannot create {name}"))?;
+        let time_s = -workload.run.history_days * DAY_S - get_history_margin_s(workload);
+        let household = Self::new(context, plan, id, rng, time_s)?;
         for (index, budget) in request.budgets.iter().enumerate() {
             household.record(
                 start_ns,

@@ -95,8 +95,7 @@ impl Household {
 
     fn build_result(&self, server_indexes: &[usize]) -> Result<RunResult> {
         self.history.flush()?;
-        let path = self.context.history_directory.join(self.get_name()).with_extension("history");
-        let report = homestate_check::check_file(&path)?;
+        let report = homestate_check::check_file(&self.get_history_path())?;
         let devices = self.devices.read().clone();
         let state = &mut *self.state.lock();
         let (log, mut result) = (std::mem::take(&mut state.log), std::mem::take(&mut state.result));

@@ -325,10 +325,14 @@ impl<'a> SessionDriver<'a> {
     fn send_submission(&mut self, replica: &mut LightReplica<'_>, action_index: usize) {
         let longest_log = replica.model.devices.iter().map(|device| device.head.position).max();
         let action = &mut replica.model.actions[action_index];
-        let Some(submission) = action.submission.as_deref().cloned() else { return };
+        let Some(submission) = action.submission.clone() else { return };
         action.min_position = action.min_position.or(longest_log);
         let attempt = Attempt { age_ms: ((replica.time_s - action.submitted_s) * 1e3) as i64, ..Attempt::default() };
-        let id = self.session.send_request(Request::Contract(contract::Request::Submit { submission, attempt }));
+        let id = self.session.send_request(Request::Contract(contract::Request::Submit {
+            submission,
+            attempt,
+            followers: Vec::new(),
+        }));
         self.submissions.push((id, action_index));
     }
 

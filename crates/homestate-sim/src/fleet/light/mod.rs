@@ -24,7 +24,7 @@ use rand::{Rng as _, SeedableRng};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
-pub use self::setup::{SavedLightHousehold, Topology};
+pub use self::setup::Topology;
 use self::{
     actions::ActionPlan,
     connection::Goal,

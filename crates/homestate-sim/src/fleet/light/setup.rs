@@ -22,11 +22,12 @@ use serde::{Deserialize, Serialize};
 
 use super::{LightDevice, LightHousehold, POLL_INTERVAL, State, connection::Goal, model::Model};
 use crate::fleet::{
-    household::{Context, Step, build_request, draw_action_class, plan_steps},
+    household::{Context, Step, build_request, draw_action_class, format_household_name, plan_steps},
     link::Link,
     measure::DeviceLog,
     plan::{DAY_S, HouseholdPlan, plan_sync_times},
     random::{Rng, derive_rng},
+    setup_cache::SetupEntry,
 };
 
 const MAX_ENROLLMENT_ATTEMPT_COUNT: usize = 100;
@@ -39,7 +40,7 @@ pub struct Topology {
 
 /// A household at the end of its setup.
 #[derive(Serialize, Deserialize)]
-pub struct SavedLightHousehold {
+struct SavedLightHousehold {
     model: Model,
     enrollments: Vec<Enrollment>,
 }
@@ -124,24 +125,27 @@ impl LightHousehold {
             .map(|(device, enrollment)| ((device, ActorId(rng.random())), enrollment))
             .unzip();
         let saved = SavedLightHousehold { model: Model::new(workload, id, &actors), enrollments };
-        let household = Self::restore(context, plan, saved);
+        let household = Self::new(context, plan, saved);
         household.generate_history(&mut rng).await.with_context(|| format!("light household {id}"))?;
         Ok(household)
     }
 
-    pub fn save(&self) -> SavedLightHousehold {
+    pub fn save(&self, entry: &SetupEntry) -> Result<()> {
         let save_device = |device: &LightDevice| {
             let book = &device.route.lock().book;
             let (addresses, leader_address) = (book.list_addresses(0), book.preferred.clone());
             Enrollment { credentials: device.credentials.clone(), addresses, leader_address }
         };
-        SavedLightHousehold {
-            model: self.state.lock().model.clone(),
-            enrollments: self.devices.iter().map(save_device).collect(),
-        }
+        let (model, enrollments) = (self.state.lock().model.clone(), self.devices.iter().map(save_device).collect());
+        entry.write_state(&format_household_name(self.plan.index), &SavedLightHousehold { model, enrollments })
     }
 
-    pub fn restore(context: Arc<Context>, plan: HouseholdPlan, saved: SavedLightHousehold) -> Arc<Self> {
+    pub fn restore(context: Arc<Context>, plan: HouseholdPlan, entry: &SetupEntry) -> Result<Arc<Self>> {
+        let saved = entry.read_state(&format_household_name(plan.index))?;
+        Ok(Self::new(context, plan, saved))
+    }
+
+    fn new(context: Arc<Context>, plan: HouseholdPlan, saved: SavedLightHousehold) -> Arc<Self> {
         let workload = &context.workload;
         let mut rng = derive_rng(workload.seed, "light devices", plan.index as u64);
         let foreground_share = workload.light_devices.as_ref().map_or(0.0, |light| light.foreground_share);

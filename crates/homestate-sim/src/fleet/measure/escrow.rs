@@ -1,5 +1,7 @@
 //! Escrow coverage, and the time that an update of the target shares takes to reach the devices.
 
+use serde::{Deserialize, Serialize};
+
 use super::{HouseholdLog, Sample};
 use crate::fleet::workload::Metric;
 
@@ -22,7 +24,7 @@ pub struct BudgetSample {
 }
 
 /// A re-split, a revocation or a rollover.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EscrowUpdate {
     /// Negative infinity for an update during setup.
     pub time_s: f64,

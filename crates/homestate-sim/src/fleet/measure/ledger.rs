@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 
 use homestate_core::{ActorId, Version, knowledge::VersionVector};
 use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::fleet::workload::KEY_BYTES;
 
 const DELETION_BYTES: f64 = 32.0;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LedgerWrite {
     pub version: Version,
     pub key_index: u32,
@@ -19,13 +20,13 @@ pub struct LedgerWrite {
     pub compression_ratio: f32,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 struct Entry {
     write: LedgerWrite,
     superseded_by: SmallVec<[Version; 1]>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Ledger {
     /// Each actor's writes, in sequence order.
     entries: BTreeMap<ActorId, Vec<Entry>>,

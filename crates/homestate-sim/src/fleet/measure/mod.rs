@@ -109,7 +109,7 @@ pub struct DeviceLog {
     pub budgets: Vec<BudgetSample>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ActionLog {
     pub device_index: usize,
     /// The action is `fresh` and was not refused by the device itself.

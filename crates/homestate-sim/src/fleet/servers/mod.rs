@@ -158,6 +158,11 @@ impl<'a> Servers<'a> {
         }
     }
 
+    /// Returns the virtual time that the servers' clocks show.
+    pub fn get_clock_s(&self) -> f64 {
+        *self.clock_offset_s.lock() + read_unix_time_s() - get_virtual_origin_s(self.workload)
+    }
+
     /// Makes the servers' clocks show the virtual time `clock_s` now.
     pub async fn set_clocks(&self, clock_s: f64) -> Result<()> {
         *self.clock_offset_s.lock() = get_virtual_origin_s(self.workload) + clock_s - read_unix_time_s();
@@ -191,7 +196,7 @@ impl<'a> Servers<'a> {
         Ok(())
     }
 
-    async fn stop(&self, signal: libc::c_int) -> Result<()> {
+    pub async fn stop(&self, signal: libc::c_int) -> Result<()> {
         try_join_all(self.servers.iter().map(|server| server.process.stop(signal))).await.map(drop)
     }
 

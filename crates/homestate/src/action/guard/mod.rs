@@ -110,6 +110,21 @@ pub struct MemoryGuard {
     submission_logs: Mutex<BTreeMap<HolderId, Vec<u8>>>,
 }
 
+impl MemoryGuard {
+    /// Returns the guard's content, with which a simulation continues in another process.
+    #[doc(hidden)]
+    pub fn encode_states(&self) -> crate::Result<Vec<u8>> {
+        Ok(postcard::to_stdvec(&(&*self.states.lock(), &*self.submission_logs.lock()))?)
+    }
+
+    /// Takes a result of [`Self::encode_states`].
+    #[doc(hidden)]
+    pub fn decode_states(bytes: &[u8]) -> crate::Result<Self> {
+        let (states, submission_logs) = postcard::from_bytes(bytes)?;
+        Ok(Self { states: Mutex::new(states), submission_logs: Mutex::new(submission_logs) })
+    }
+}
+
 impl Clone for MemoryGuard {
     fn clone(&self) -> Self {
         Self { states: self.states.lock().clone().into(), submission_logs: self.submission_logs.lock().clone().into() }

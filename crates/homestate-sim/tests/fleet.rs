@@ -10,6 +10,7 @@ use serde_json::Value;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_homestate-sim");
 const POWER_LOSS: &str = include_str!("fixtures/power-loss.toml");
+const LIGHT_STORM: &str = include_str!("fixtures/light-storm.toml");
 
 /// Cargo builds the server binary for a test of the whole workspace, but not for one of this package.
 fn build_server_program() {
@@ -104,5 +105,35 @@ fn memory_limit_that_is_not_enforced_is_named_and_still_fails_a_larger_server() 
     let report = run_for_report(&workload.replace("measured_duration_s = 12", "measured_duration_s = 1"), &[]);
     assert!(report["unenforced_fields"].as_array().unwrap().contains(&"memory_gib_each".into()), "{report:#}");
     assert!(report["errors"][0].as_str().unwrap().contains("above memory_gib_each"), "{report:#}");
+    assert_eq!(report["passed"], false);
+}
+
+#[test]
+fn light_devices_pass_their_checks_after_a_generated_and_a_cached_setup() {
+    build_server_program();
+    let (cache, directory) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    for is_cached in [false, true] {
+        let mut command = build_command(LIGHT_STORM, directory.path(), "1");
+        let output = command.arg("--setup-cache").arg(cache.path()).output().unwrap();
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
+        assert!(output.status.success(), "{report:#}");
+        assert_eq!(String::from_utf8_lossy(&output.stderr).contains(": history took"), !is_cached);
+        let counts = &report["counts"];
+        assert_eq!((&counts["light.devices"], &counts["light.checked_replicas"]), (&(19 * 3).into(), &(19 * 6).into()));
+        for name in
+            ["actions.committed", "actions.refused.stale_read", "actions.refused.over_budget", "checked.effect_count"]
+        {
+            assert!(counts[name].as_u64() > Some(0), "{name} is missing from {counts}");
+        }
+    }
+}
+
+#[test]
+fn light_devices_find_the_writes_that_servers_without_syncs_have_lost() {
+    // The production household may never finish, and only the findings matter here.
+    let workload = LIGHT_STORM.replace("drain_timeout_s = 120", "drain_timeout_s = 30");
+    let report = run_for_report(&workload, &[(IGNORE_SYNCS_VARIABLE, "/cluster/")]);
+    let mut findings = report["findings"].as_array().unwrap().iter().filter_map(Value::as_str);
+    assert!(findings.any(|finding| finding.starts_with("light household")), "{report:#}");
     assert_eq!(report["passed"], false);
 }

@@ -69,7 +69,8 @@ pub fn run_worker(arguments: &WorkerArguments) -> Result<()> {
     let plans: Vec<_> =
         assign_households(&plan_households(&workload), worker_index, worker_count).into_iter().cloned().collect();
     let blocking_factor = if os::is_memory_backed(device_directory.path())? { 1 } else { BLOCKING_THREADS_PER_THREAD };
-    let is_background = !arguments.equal_priority && plans.iter().all(HouseholdPlan::has_outage);
+    // Beside light devices, the few stores would starve at idle priority.
+    let is_background = !arguments.equal_priority && plans.iter().all(|plan| plan.has_outage() && !plan.is_light);
     // One more blocking thread waits for the barriers.
     let runtime = build_runtime(thread_count, blocking_factor * thread_count + 1, is_background)?;
     let application_runtime = build_runtime(1, MAX_APPLICATION_THREADS, is_background)?;
@@ -180,7 +181,8 @@ impl Worker<'_> {
         }
         self.sample_storage();
         let device_count: usize = self.households.iter().map(|household| household.plan.devices.len()).sum();
-        prefault_heap(device_count + self.thread_count * DEVICE_RESERVES_PER_THREAD);
+        let thread_count = if self.light_households.is_empty() { self.thread_count } else { 0 };
+        prefault_heap(device_count + thread_count * DEVICE_RESERVES_PER_THREAD);
         self.record_phase("1_history", setup_start);
         let timeline = Timeline::start_at(self.pass_barrier(Barrier::SetupDone).await?);
         let (context, households) = (self.context.clone(), self.households.clone());

@@ -130,7 +130,11 @@ impl Model {
             Decision::Committed(_) => None,
             Decision::Refused(cause) => Some(cause.reason),
         };
-        let (verdict, action) = (Verdict { reason, position: record.position }, &mut self.actions[action_index]);
+        self.record_verdict(action_index, Verdict { reason, position: record.position }, device_index, time_s);
+    }
+
+    pub fn record_verdict(&mut self, action_index: usize, verdict: Verdict, device_index: usize, time_s: f64) {
+        let action = &mut self.actions[action_index];
         if action.plan.device_index == device_index {
             action.decided_s.get_or_insert(time_s);
         }

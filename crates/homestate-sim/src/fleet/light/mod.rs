@@ -93,11 +93,8 @@ impl LightHousehold {
         LightReplica { model, content: self.get_content(), device_index, time_s }
     }
 
-    /// Counts only from the end of setup.
     fn add_count(&self, name: &str) {
-        if self.context.timeline.get().is_some() {
-            self.state.lock().model.result.add_count(name, 1);
-        }
+        self.state.lock().model.result.add_count(name, 1);
     }
 
     async fn open_stream(&self, link: &Arc<Link>, address: &str) -> io::Result<LinkStream> {
@@ -152,6 +149,7 @@ impl LightHousehold {
 
     /// Starts the devices, and waits until those that are online have caught up.
     pub async fn connect_online_devices(self: Arc<Self>) -> Result<()> {
+        self.state.lock().model.result.counts.clear();
         for (device, plan) in self.devices.iter().zip(&self.plan.devices) {
             device.link.set_profile(self.context.workload.get_cloud_link(plan.kind));
             device.link.take_connection_count();

@@ -24,7 +24,8 @@ class TravelAssistant:
             request_id=str(uuid.uuid4()),
             kind="book_flight",
             spend=Spend("weekly", flight.price),
-            writes={f"trip/{trip}": flight.number},
+            # A declined booking leaves no trip behind.
+            writes_on_success={f"trip/{trip}": flight.number},
             # However many plans and devices try, the trip is booked at most once.
             idempotency_key=f"trip/{trip}",
             executor=Executor.DEVICE,

@@ -388,3 +388,27 @@ fn console_says_that_a_contested_action_ran_only_if_it_succeeded() {
         assert!(text.as_str().unwrap().starts_with(expected), "{outcome:?}: {text}");
     }
 }
+
+#[test]
+#[ignore = "needs Chromium and chromedriver"]
+fn console_shows_an_approvals_content_and_answers_it() {
+    let fixture = Fixture::start();
+    let [parent, teenager] = crate::approvals::join_family(&fixture);
+    let _daemon = parent.start_daemon(&[]);
+    let browser = Browser::open_console(&parent);
+    for (request_id, label, exit_code) in [("first", "Approve", 0), ("second", "Deny", 4)] {
+        browser.wait_for_text("approvals", "Nothing waits");
+        let order = crate::approvals::build_order(request_id)
+            .to_string()
+            .replace("\"item\"", "\"ean\":18446744073709551617,\"item\"");
+        teenager.run_with_input(&["action", "submit", "-"], order).expect_json(3);
+        for text in ["headphones", "18446744073709551617", "90.00", "jonas on teenager"] {
+            browser.wait_for_text("approvals", text);
+        }
+        browser.check_layout("approval", 360);
+        browser.click_element(&format!("//button[.='{label}']"));
+        browser.wait_for_text("approvals", "Nothing waits");
+        teenager.call(&["sync"]);
+        teenager.run(&["action", "status", request_id]).expect_json(exit_code);
+    }
+}

@@ -1,6 +1,7 @@
 //! Drives the real binary against real clusters on loopback.
 
 mod actions;
+mod approvals;
 mod backup_locations;
 mod bad_input;
 mod callers;
@@ -16,6 +17,7 @@ mod escrow;
 mod failures;
 mod formats;
 mod full_disk;
+mod groups;
 mod guard;
 mod handlers;
 mod http;

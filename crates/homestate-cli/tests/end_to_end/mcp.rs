@@ -33,6 +33,11 @@ impl Agent {
         Self { client: Some(client), runtime }
     }
 
+    pub fn list_tool_names(&self) -> Vec<String> {
+        let tools = self.runtime.block_on(self.client.as_ref().unwrap().list_all_tools()).unwrap();
+        tools.into_iter().map(|tool| tool.name.into_owned()).collect()
+    }
+
     pub fn call_tool(&self, name: &'static str, arguments: Value) -> Value {
         let request = CallToolRequestParams::new(name).with_arguments(arguments.as_object().unwrap().clone());
         let result = self.runtime.block_on(self.client.as_ref().unwrap().call_tool(request)).unwrap();

@@ -1,0 +1,91 @@
+//! Approvals through each interface. The assistant's credentials never approve.
+
+use serde_json::{Value, json};
+
+use crate::{http::HttpClient, mcp::Agent, service_api::build_client, support::*};
+
+/// Returns an owner's device and a member's. An order above 5,000 needs an owner's approval.
+pub fn join_family(fixture: &Fixture) -> [Device; 2] {
+    let [parent] = fixture.join_owners(["parent"]);
+    let policy = json!({ "kinds": { "*": {}, "order": {
+        "consistency": "escrow", "budget": "weekly", "approval": { "above": 5000, "roles": ["owner"] },
+    }}});
+    parent.run_with_input(&["policy", "set", "-"], policy.to_string()).expect_json(0);
+    parent.call(&["budget", "set", "weekly", "--limit=100000", "--currency=EUR", "--period=week", "--escrow=20000"]);
+    let teenager = fixture.join_household(&fixture.household, "teenager", "member");
+    sync_devices(&[&teenager, &parent]);
+    [parent, teenager]
+}
+
+pub fn build_order(request_id: &str) -> Value {
+    json!({
+        "request_id": request_id, "kind": "order", "spend": { "budget": "weekly", "amount": 9000 },
+        "executor": "device", "payload": { "item": "headphones" },
+    })
+}
+
+#[test]
+fn parent_approves_or_denies_and_the_next_sync_runs_the_effect() {
+    let fixture = Fixture::start();
+    let [parent, teenager] = join_family(&fixture);
+    let exec = format!("--exec={RECORDING_HANDLER}");
+    for request_id in ["first", "second"] {
+        assert_eq!(
+            teenager.submit_action(&build_order(request_id), &[&exec]).expect_json(3)["reason"],
+            "needs_approval"
+        );
+    }
+    teenager.run(&["action", "approve", "first"]).expect_error("not an approver");
+    parent.submit_action(&build_order("first"), &[]).expect_json(3);
+    assert_eq!(parent.call(&["action", "approvals"])["approvals"].as_array().unwrap().len(), 3);
+    parent.run(&["action", "approve", "first"]).expect_error("several devices");
+
+    let approved = parent.run(&["action", "approve", "first", "--device=teenager"]).expect_json(0);
+    assert_eq!(
+        (&approved["state"], &approved["approval"]["payload"]["item"]),
+        (&json!("committed"), &json!("headphones"))
+    );
+    assert_eq!(parent.run(&["action", "deny", "second"]).expect_json(4)["reason"], "denied");
+    parent.run(&["action", "approve", "second"]).expect_error("already refused");
+    assert!(fixture.read_effects().is_empty());
+    teenager.call(&["sync", &exec]);
+    assert_eq!(fixture.read_effects(), ["first"]);
+    parent.call(&["sync"]);
+    assert_eq!(parent.call(&["action", "status", "first", "--device=teenager"])["outcome"], "succeeded");
+    assert_eq!(parent.call(&["budget", "show", "weekly"])["spent"], 9000);
+}
+
+#[test]
+fn only_the_approval_token_approves_or_drops_the_rule() {
+    let fixture = Fixture::start();
+    let [parent, _] = join_family(&fixture);
+    let daemon = parent.start_daemon(&[&format!("--exec={RECORDING_HANDLER}")]);
+    let (assistant, service) = (HttpClient::for_daemon(&daemon), build_client(&fixture, 1, &fixture.household));
+    assert_eq!(assistant.post("action/submit", json!({ "action": build_order("http") }))["reason"], "needs_approval");
+    let agent = Agent::connect(&parent);
+    let held = agent.call_tool("submit_action", build_order("mcp"));
+    assert!(held["next_step"].as_str().unwrap().contains("Only a person"), "{held}");
+    assert!(agent.list_tool_names().iter().all(|name| !name.contains("approve") && !name.contains("deny")));
+    let mut order = build_order("service");
+    order["executor"] = "none".into();
+    assert_eq!(service.post("action/submit", json!({ "action": order, "timeout_s": 0 }))["reason"], "needs_approval");
+
+    for (client, expected) in [(&assistant, 403), (&service, 404)] {
+        for operation in ["action/approve", "action/deny"] {
+            assert_eq!(client.fetch("POST", operation, json!({ "request_id": "http" })).0, expected);
+        }
+        assert_eq!(client.fetch("POST", "policy/set", json!({ "policy": { "kinds": { "*": {} } } })).0, expected);
+        assert_eq!(client.post("action/approvals", json!({}))["approvals"].as_array().unwrap().len(), 3);
+    }
+    let link = parent.call(&["console"]);
+    let token = link["url"].as_str().unwrap().split_once("#token=").unwrap().1;
+    assert!(!std::fs::read_to_string(parent.directory.join("daemon.json")).unwrap().contains(token));
+    let approver = HttpClient::new(assistant.base_url.clone(), token);
+    assert_eq!(approver.post("action/approve", json!({ "request_id": "http" }))["state"], "committed");
+    wait_until("the daemon has run the effect", || fixture.read_effects() == ["http"]);
+    parent.run(&["action", "deny", "mcp"]).expect_json(4);
+    parent.run(&["action", "approve", "service", "--device=cloud"]).expect_json(0);
+    assert_eq!(service.post("action/status", json!({ "request_id": "service" }))["state"], "committed");
+    parent.run_with_input(&["policy", "set", "-"], "{}").expect_json(0);
+    assistant.post("policy/set", json!({ "policy": {} }));
+}

@@ -1,0 +1,34 @@
+"""Approvals, groups and sequences."""
+
+import pytest
+
+import homestate
+from homestate import Action, ActionState, Effect, EffectFailed, Executor, Outcome
+
+
+def test_owner_approves_the_content_that_it_has_listed(laptop: homestate.Device, phone: homestate.Device) -> None:
+    laptop.set_policy({"kinds": {"order": {"approval": {"roles": ["owner"]}}}})
+    for request_id in ("first", "second"):
+        assert phone.submit_action(Action(request_id, "order", payload={"item": 7})).reason == "needs_approval"
+    with pytest.raises(homestate.PermissionDeniedError):
+        phone.approve_action("first")
+    first, _ = laptop.list_approvals()
+    assert (first.member, first.payload_json, first.is_approver) == ("member", '{"item": 7}', True)
+    assert laptop.approve_action(first).state == ActionState.COMMITTED
+    assert laptop.deny_action("second").reason == "denied"
+
+
+def test_failed_effect_ends_its_group_and_its_dependent(laptop: homestate.Device) -> None:
+    def run_effect(effect: Effect) -> None:
+        if effect.request_id == "hotel":
+            raise EffectFailed("the card was declined")
+
+    laptop.set_effect_handler(run_effect)
+    actions = [
+        Action(part, "book", executor=Executor.DEVICE, writes_on_success={f"trip/{part}": "booked"})
+        for part in ("flight", "hotel", "taxi")
+    ]
+    status = laptop.submit_group("trip", actions)
+    assert [action.outcome for action in status.actions] == [Outcome.SUCCEEDED, Outcome.FAILED, Outcome.NOT_RUN]
+    assert [item.key for item in laptop.list("trip/")] == ["trip/flight"]
+    assert laptop.submit_action(Action("dinner", "book", depends_on=["hotel"])).reason == "dependency_failed"

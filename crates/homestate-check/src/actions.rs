@@ -149,6 +149,8 @@ fn is_refusal_justified(
     };
     match reason {
         RefusalReason::StaleRead | RefusalReason::Conflict => may_have_invalid_read(),
+        // `relations` checks these.
+        RefusalReason::Denied | RefusalReason::DependencyFailed | RefusalReason::GroupFailed => true,
         RefusalReason::OverBudget => action.spend.is_some(),
         RefusalReason::Duplicate => same_key.iter().any(|other| {
             let transaction = &household.transactions[other.transaction];

@@ -291,10 +291,13 @@ impl BudgetCheck<'_> {
         let limit = in_force.map(|definition| definition.limit).min().unwrap_or(0);
         let escrow_cap = self.find_highest(decided_ns, |definition| definition.escrow_cap);
         let (first, last) = self.find_periods(spend.transaction);
+        let earlier_members = crate::relations::list_earlier_members(self.household, action.id);
         let may_be_insufficient = (first..=last).any(|period| {
             let mut required = spend.amount + escrow_cap;
             self.budget.spends.iter().rev().any(|other| {
-                if other.transaction.start_ns <= decided_ns && self.may_be_charged(other, period) {
+                if other.transaction.start_ns <= decided_ns && self.may_be_charged(other, period)
+                    || earlier_members.contains(&other.record.action.id)
+                {
                     required += other.amount;
                 }
                 required > limit

@@ -21,6 +21,7 @@ mod knowledge;
 mod linearizability;
 mod reads;
 mod registers;
+mod relations;
 mod removals;
 mod report;
 
@@ -42,6 +43,7 @@ pub fn check_events(name: &str, events: &[Event]) -> Report {
     reads::check_reads(&registers, &mut report);
     reads::check_final_states(&registers, &mut report);
     actions::check_actions(&registers, &mut report);
+    relations::check_relations(&household, &mut report);
     contested::check_contested(&registers, &mut report);
     budgets::check_budgets(&household, &mut report);
     linearizability::check_gate_commits(&registers, &mut report);

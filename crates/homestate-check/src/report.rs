@@ -53,6 +53,9 @@ pub struct Coverage {
     /// The commits that a write certainly contests.
     #[serde(default)]
     pub contested_commit_count: u64,
+    /// The commits that needed an approval or a dependency, and the decided groups.
+    #[serde(default)]
+    pub relation_count: u64,
 }
 
 impl Coverage {
@@ -68,6 +71,7 @@ impl Coverage {
         self.offline_spend_count += other.offline_spend_count;
         self.linearized_commit_count += other.linearized_commit_count;
         self.contested_commit_count += other.contested_commit_count;
+        self.relation_count += other.relation_count;
     }
 }
 

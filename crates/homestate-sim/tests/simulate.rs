@@ -131,6 +131,28 @@ fn policies_that_restores_lose_flag_the_writes_that_they_forbid() {
 }
 
 #[test]
+fn approvals_groups_and_sequences_hold_through_failovers_and_restores() {
+    use Kind::{CloudRestore, Family, FreshFrom, OldCluster, Refund, RestoreCycle, ShardRestore, Summaries};
+    for kinds in [
+        vec![Family, FreshFrom, Refund, Summaries],
+        vec![Family, CloudRestore, ShardRestore, OldCluster],
+        vec![Family, RestoreCycle],
+    ] {
+        let summary = run_seeds(0, 20, 2, &Options { kinds: Some(kinds), ..Options::default() });
+        assert_eq!((summary.seed_count, summary.violation_count), (20, 0), "{:#?}", summary.failures);
+        for name in [
+            "gate.denied",
+            "gate.group_failed",
+            "gate.dependency_failed",
+            "checked.relation_count",
+            "checked.success_write",
+        ] {
+            assert!(summary.counts.get(name) > Some(&0), "no seed reached {name}: {:#?}", summary.counts);
+        }
+    }
+}
+
+#[test]
 fn devices_converge_within_the_bounds_of_their_links() {
     let summary = run_seeds(0, 24, 2, &Options { links: true, ..Options::default() });
     assert_eq!((summary.seed_count, summary.violation_count), (24, 0), "{:#?}", summary.failures);

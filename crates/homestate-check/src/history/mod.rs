@@ -148,6 +148,14 @@ pub enum Operation {
     WritesReturned { versions: Vec<Version> },
     /// The `contested_cause` of the committed `action` after the drain.
     FinalContest { action: ActionId, cause: Option<ContestedCause> },
+    /// The policy lets `action` commit only after an approval.
+    NeedsApproval { action: ActionId },
+    /// An approver sent an answer at `start_ns`, which may have arrived.
+    Verdict { action: ActionId, is_approved: bool },
+    /// These actions were submitted as a group, in this order. Only the last may write a key that the history reads.
+    Group { actions: Vec<ActionId> },
+    /// `action` has `dependency` in its `depends_on`. That must not write a key that `action` reads in the history.
+    DependsOn { action: ActionId, dependency: ActionId },
 }
 
 /// Why a commit is contested.
@@ -275,4 +283,7 @@ pub enum RefusalReason {
     Other(String),
     /// Justified like `Other`. It has the detail, which the summary of an old action lacks.
     Policy(Option<String>),
+    Denied,
+    DependencyFailed,
+    GroupFailed,
 }

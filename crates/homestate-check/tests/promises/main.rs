@@ -5,6 +5,7 @@ mod budgets;
 mod files;
 mod membership;
 mod model_store;
+mod relations;
 mod repairs;
 mod restores;
 mod scenario;

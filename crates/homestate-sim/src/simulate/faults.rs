@@ -36,7 +36,17 @@ impl Household {
         let index = self.random.random_range(0..self.devices.len());
         if self.random.random_bool(0.25) && !self.devices[index].store.is_repairing() {
             let fresh_device = self.choose_fresh_device(index)?;
-            self.build_client(cloud, index, fresh_device).run_operation()?;
+            if self.kinds.contains(Kind::Family)
+                && self.devices[index].has_synchronized
+                && self.random.random_bool(0.25)
+            {
+                self.submit_related_actions(cloud, index, fresh_device)?;
+            } else {
+                self.build_client(cloud, index, fresh_device).run_operation()?;
+            }
+            // A later action must not declare a read of the keys that the history omits.
+            let has_omitted_keys = self.kinds.contains(Kind::Family);
+            self.devices[index].reads.retain(|read| !(has_omitted_keys && read.token.read.get_name().is_empty()));
         }
         if self.kinds.contains(Kind::Service) && self.random.random_bool(0.05) {
             self.service.start_operation(self.id, cloud, &self.workload, &mut self.random, &mut self.history)?;

@@ -30,7 +30,7 @@ pub struct History {
 }
 
 fn convert_items(items: &[Item]) -> Vec<homestate_check::history::Item> {
-    items.iter().filter(|item| !item.is_absent()).map(convert_item).collect()
+    items.iter().filter(|item| !item.is_absent() && !item.key.starts_with(PROTECTED_PREFIX)).map(convert_item).collect()
 }
 
 fn find_original(version: Version, originals: &BTreeMap<Version, Version>) -> Version {
@@ -133,7 +133,6 @@ impl History {
 
     pub fn record_final_state(&mut self, replica: Replica, items: &[Item]) {
         let time_ns = self.read_clock_ns();
-        let items = &Vec::from_iter(items.iter().filter(|item| !item.key.starts_with(PROTECTED_PREFIX)).cloned());
         self.log(format_args!("FinalState {replica:?} {:?}", convert_items(items)));
         self.writer.record_final_state(time_ns, replica, convert_items(items));
     }

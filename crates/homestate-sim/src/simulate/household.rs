@@ -23,6 +23,7 @@ use super::{
     cloud::{Cloud, ORIGIN_MS},
     damaged_writes::DamagedWrites,
     device::SimulatedDevice,
+    family::Family,
     history::History,
     holds::Holds,
     kinds::Kinds,
@@ -65,6 +66,7 @@ pub struct Household {
     /// Since when a repair has awaited a device that has lost a guard.
     pub lost_guard_wait_start_ms: Option<u64>,
     pub policies: Policies,
+    pub family: Family,
     /// The log's head at the end of the previous pass of a full sync, and whether the pass before ended there too.
     synchronized_head: Option<(Cursor, bool)>,
 }
@@ -95,6 +97,7 @@ impl Household {
             damaged_writes: DamagedWrites::default(),
             lost_guard_wait_start_ms: None,
             policies: Policies::default(),
+            family: Family::default(),
             synchronized_head: None,
             random,
         }
@@ -114,6 +117,7 @@ impl Household {
         self.advance_hold(cloud)?;
         self.dispatchers.run_step(self.id, cloud, &mut self.random, &mut self.history)?;
         self.service.run_step(self.id, cloud, &mut self.workload, &mut self.random, &mut self.history)?;
+        self.advance_related_actions(cloud)?;
         self.advance_requests(cloud)?;
         for index in 0..self.devices.len() {
             self.run_effects(index)?;
@@ -206,6 +210,7 @@ impl Household {
             // A session whose closure the cloud has not noticed may still have input.
             && !cloud.cluster.has_busy_host(self.id)
             && !self.has_requests()
+            && self.are_related_actions_settled()?
             && self.devices.iter().all(|device| device.held.is_empty());
         if is_idle && self.synchronized_head.is_some_and(|(known, is_stable)| is_stable && Some(known) == head) {
             return Ok(true);
@@ -285,6 +290,7 @@ impl Household {
         self.check_surviving_writes(cloud)?;
         self.record_copies(cloud)?;
         self.check_protected_writes(cloud)?;
+        self.check_success_writes()?;
         let outcomes = self.check_outcomes();
         let result = self.history.check()?;
         outcomes.map(|()| result)

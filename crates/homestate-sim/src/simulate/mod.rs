@@ -11,6 +11,7 @@ mod damage;
 mod damaged_writes;
 mod destroyed_actions;
 mod device;
+mod family;
 mod faults;
 mod feed;
 mod guard;

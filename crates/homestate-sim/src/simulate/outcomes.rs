@@ -191,6 +191,10 @@ impl OutcomeChecker {
         self.actions.entry(id).and_modify(|action| action.has_effect = true);
     }
 
+    pub fn has_effect(&self, id: ActionId) -> bool {
+        self.actions[&id].has_effect
+    }
+
     /// Returns false if the action has had a refund.
     pub fn request_refund(&mut self, id: ActionId, amount: u64) -> bool {
         let action = self.actions.get_mut(&id).filter(|action| action.refund.is_none());
@@ -274,7 +278,11 @@ impl OutcomeChecker {
             (_, Some(Reason::Cancelled)) => action.is_cancelled || self.removed_devices.contains(&action.device),
             (_, Some(Reason::Policy)) => action.fresh_from.iter().any(|device| self.removed_devices.contains(device)),
             (_, reason) => {
-                matches!(reason, Some(Reason::StaleRead | Reason::Conflict | Reason::OverBudget | Reason::Duplicate))
+                use Reason::{Conflict, Denied, DependencyFailed, Duplicate, GroupFailed, OverBudget, StaleRead};
+                matches!(
+                    reason,
+                    Some(StaleRead | Conflict | OverBudget | Duplicate | Denied | DependencyFailed | GroupFailed)
+                )
             }
         };
         ensure!(

@@ -31,7 +31,7 @@ const INVITE_LIFETIME_MS: i64 = 30 * 86_400_000;
 const MEMBER: &str = "member";
 
 #[derive(Clone, Copy, Debug)]
-enum Purpose {
+pub(super) enum Purpose {
     Creation,
     Split,
     Period,
@@ -40,6 +40,7 @@ enum Purpose {
     Enrollment(DeviceId),
     Removal(DeviceId),
     Refund { action: ActionId, amount: u64 },
+    Verdict(ActionId),
 }
 
 enum Sender {
@@ -68,7 +69,13 @@ fn build_budget_request(period: PeriodLength) -> contract::Request {
 
 impl Household {
     /// The operator sends it unless `device` names the index of a store.
-    fn send_request(&mut self, cloud: &mut Cloud, purpose: Purpose, device: Option<usize>, request: Request) {
+    pub(super) fn send_request(
+        &mut self,
+        cloud: &mut Cloud,
+        purpose: Purpose,
+        device: Option<usize>,
+        request: Request,
+    ) {
         self.history.log(format_args!("{purpose:?} is requested by store {device:?}"));
         let sender = match device {
             Some(index) => Sender::Device(index, request),
@@ -78,8 +85,11 @@ impl Household {
     }
 
     pub fn request_creation(&mut self, cloud: &mut Cloud) -> Result<()> {
-        let setup =
-            vec![contract::Request::SetPolicy(serde_json::from_str(POLICY)?), build_budget_request(PeriodLength::Week)];
+        let mut policy = serde_json::from_str(POLICY)?;
+        if self.kinds.contains(Kind::Family) {
+            super::family::add_approval_rule(&mut policy);
+        }
+        let setup = vec![contract::Request::SetPolicy(policy), build_budget_request(PeriodLength::Week)];
         let request = membership::Request::CreateHousehold {
             name: "home".into(),
             external_id: None,
@@ -167,6 +177,10 @@ impl Household {
         if is_by_operator { self.waive_reports(cloud, Some(device)) } else { Ok(()) }
     }
 
+    pub(super) fn has_verdict_request(&self, action: ActionId) -> bool {
+        self.requests.iter().any(|request| matches!(request.purpose, Purpose::Verdict(known) if known == action))
+    }
+
     /// Returns the device whose removal the operator keeps requesting.
     pub(super) fn find_operator_removal(&self) -> Option<DeviceId> {
         self.requests.iter().find_map(|request| match (request.purpose, &request.sender) {
@@ -236,6 +250,10 @@ impl Household {
         }
         match (request.purpose, result) {
             (Purpose::Creation | Purpose::Split, Ok(_)) => {}
+            (Purpose::Verdict(_), Ok(_)) => self.history.count_event("gate.verdict"),
+            // The action may be decided or wait for something else by now. One that still needs an answer gets another.
+            (Purpose::Verdict(_), Err(Error::InvalidInput(_))) => {}
+            (Purpose::Verdict(_), Err(Error::NotFound(_) | Error::PermissionDenied(_))) if cloud.was_restored() => {}
             (Purpose::Period, Ok(_)) => self.history.count_event("ledger.period_change"),
             (Purpose::WriteOff, Ok(_)) => self.history.count_event("ledger.write_off"),
             (Purpose::WriteOff, Err(Error::InvalidInput(text)))

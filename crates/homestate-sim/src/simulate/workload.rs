@@ -116,7 +116,7 @@ impl Client<'_> {
         Ok(self.remember_read(RecordedRead { key: None, token: page.token, id, precedes_loss: false }))
     }
 
-    fn read_random(&mut self) -> Result<RecordedRead> {
+    pub(super) fn read_random(&mut self) -> Result<RecordedRead> {
         let key = self.choose_key();
         if self.random.random_bool(0.25) { self.read_prefix(PREFIXES[0]) } else { self.read_key(key) }
     }
@@ -253,7 +253,7 @@ impl Client<'_> {
         }
     }
 
-    fn submit_action(&mut self, action: Action, description: history::Action) -> Result<()> {
+    pub(super) fn submit_action(&mut self, action: Action, description: history::Action) -> Result<()> {
         let (id, start_ns) = (description.id, self.history.read_clock_ns());
         let status = self.device.store.submit_action(action)?;
         if self.device.has_seen_deletion && status.detail.as_deref() == Some("the household was deleted") {

@@ -8,6 +8,8 @@ use tokio::time::{Instant, timeout};
 use super::{
     coordinator::Coordinator,
     online::{CONNECT_TIMEOUT, FRESH_FROM_TIMEOUT, query_actions},
+    operations::{find_entry, read_status},
+    progress::advance_entries,
     submission::SEND_TIMEOUT,
 };
 use crate::{Caller, Device, Result, Store, network::run_blocking};
@@ -27,6 +29,10 @@ impl Store {
     fn save_group(&self, caller: Option<Arc<Caller>>, actions: &[Action]) -> Result<GroupStatus> {
         let statuses = self.actions.lock().run_step(self, |step, entries| {
             caller.into_iter().for_each(|caller| step.transaction.set_caller(caller));
+            // A retry may have brought the handler that an earlier submission lacked.
+            if find_entry(entries, &actions[0].request_id).is_some() {
+                advance_entries(step, entries)?;
+            }
             let device = step.principal.device;
             let submissions = actions.iter().map(|action| action.prepare(step.transaction, device));
             let submissions = submissions.collect::<Result<Vec<_>, _>>()?;
@@ -39,7 +45,7 @@ impl Store {
 
     fn read_group_status(&self, actions: &[Action]) -> Result<GroupStatus> {
         let statuses = self.actions.lock().run_query(self, |step, entries| {
-            actions.iter().map(|action| super::operations::read_status(step, entries, &action.request_id)).collect()
+            actions.iter().map(|action| read_status(step, entries, &action.request_id)).collect()
         })?;
         Ok(GroupStatus::new(get_group_id(actions), statuses))
     }

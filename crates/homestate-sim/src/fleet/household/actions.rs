@@ -60,6 +60,9 @@ pub fn convert_state(status: &ActionStatus) -> history::ActionState {
             Some(Reason::OverBudget) => RefusalReason::OverBudget,
             Some(Reason::Duplicate) => RefusalReason::Duplicate,
             Some(Reason::Policy) => RefusalReason::Policy(status.detail.clone()),
+            Some(Reason::Denied) => RefusalReason::Denied,
+            Some(Reason::DependencyFailed) => RefusalReason::DependencyFailed,
+            Some(Reason::GroupFailed) => RefusalReason::GroupFailed,
             // A restored store knows of its cancellation, but not why.
             Some(Reason::Cancelled) => RefusalReason::Other(format!("{reason:?}")),
             _ => RefusalReason::Other(format!("{reason:?}: {}", status.detail.as_deref().unwrap_or_default())),

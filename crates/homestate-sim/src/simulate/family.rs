@@ -1,0 +1,216 @@
+//! The workload of the kind `family`: groups, sequences and approvals, beside the ordinary operations.
+//!
+//! The actions of one group or sequence all read and write one key that the history omits. So the checker reports a
+//! refusal for each other's writes as unjustified.
+
+use anyhow::{Result, ensure};
+use homestate::{
+    DeviceId,
+    action::{
+        Action, ActionGroup, ActionId, ActionState, ActionWrite, Executor, KindPolicy, Outcome, Policy, Reason, Spend,
+        Verdict,
+    },
+};
+use homestate_check::history::{self, DeviceIndex, Operation};
+use homestate_core::{
+    contract::{self, ApprovalAnswer},
+    request::Request,
+};
+use rand::{Rng as _, seq::IndexedRandom};
+
+use super::{
+    choose,
+    cloud::Cloud,
+    household::Household,
+    policies::PROTECTED_PREFIX,
+    requests::Purpose,
+    workload::{ACTION_EXPIRY_S, BUDGET, Client},
+};
+
+const APPROVAL_KIND: &str = "order";
+
+#[derive(Default)]
+pub struct Family {
+    actions: Vec<(history::ActionId, DeviceId)>,
+}
+
+pub fn add_approval_rule(policy: &mut Policy) {
+    policy
+        .kinds
+        .insert(APPROVAL_KIND.to_owned(), KindPolicy { approval: Some(Box::default()), ..KindPolicy::default() });
+}
+
+fn build_success_key(id: history::ActionId) -> String {
+    format!("{PROTECTED_PREFIX}success/{id}")
+}
+
+impl Client<'_> {
+    fn plan_related_action(&mut self, shared_key: &str) -> Result<(Action, history::Action)> {
+        let (id, expects_refusal) = (self.workload.generate_id(), self.random.random_bool(0.08));
+        let kind = choose(self.random, &["book", "book", APPROVAL_KIND]);
+        let build_write = |key| vec![ActionWrite { key, value: Some(id.to_string().into()) }];
+        let mut action = Action {
+            reads: vec![self.device.store.get(shared_key)?.token],
+            writes: build_write(shared_key.to_owned()),
+            writes_on_success: build_write(build_success_key(id)),
+            executor: choose(self.random, &[Executor::Device, Executor::Device, Executor::Cloud, Executor::None]),
+            expires_in_s: Some(if expects_refusal && self.random.random() { 2 } else { ACTION_EXPIRY_S }),
+            ..Action::new(id.to_string(), kind)
+        };
+        let (device, has_executor) = (self.device.history_index, action.executor != Executor::None);
+        let mut description = history::Action { id, device, expects_refusal, has_executor, ..Default::default() };
+        if self.random.random_bool(0.2) {
+            let read = self.read_random()?;
+            action.reads.push(read.token);
+            description.reads.push(read.id);
+        }
+        if self.random.random() {
+            let amount = self.random.random_range(1..100);
+            action.spend = Some(Spend { budget: BUDGET.into(), amount });
+            description.spend = Some(history::Spend { budget: 0, amount });
+        }
+        if let Some((fresh_device, device)) = self.fresh_device.filter(|_| self.random.random()) {
+            action.fresh_from.push(fresh_device);
+            self.history.record(Operation::FreshFrom { action: id, device });
+        }
+        if kind == APPROVAL_KIND {
+            self.history.record(Operation::NeedsApproval { action: id });
+        }
+        self.history.outcomes.add_action(&action, self.device.get_id(), self.device.has_cloud_link);
+        Ok((action, description))
+    }
+
+    /// Submits a group or a sequence, and returns the ids of its actions.
+    fn submit_related_actions(&mut self) -> Result<Vec<history::ActionId>> {
+        self.device.revision += 1;
+        let group_id = self.workload.generate_id().to_string();
+        let shared_key = format!("{PROTECTED_PREFIX}trip/{group_id}");
+        let plans = (0..self.random.random_range(1..5)).map(|_| self.plan_related_action(&shared_key));
+        let (mut actions, descriptions): (Vec<_>, Vec<_>) = plans.collect::<Result<_>>()?;
+        let ids = Vec::from_iter(descriptions.iter().map(|description| description.id));
+        if self.random.random() {
+            self.history.record(Operation::Group { actions: ids.clone() });
+            let group = ActionGroup { group_id, actions };
+            self.device.store.submit_group(group.clone())?;
+            actions = group.into_actions()?;
+        } else {
+            for (index, action) in actions.iter_mut().enumerate() {
+                for &dependency in &ids[..index] {
+                    self.history.record(Operation::DependsOn { action: ids[index], dependency });
+                    action.depends_on.push(dependency.to_string());
+                }
+            }
+        }
+        // For the actions of a group this is a retry, which records them.
+        for (action, description) in actions.into_iter().zip(descriptions) {
+            self.device.submitted.push((action.clone(), description.clone()));
+            self.submit_action(action, description)?;
+        }
+        Ok(ids)
+    }
+}
+
+impl Household {
+    pub(super) fn submit_related_actions(
+        &mut self,
+        cloud: &Cloud,
+        index: usize,
+        fresh_device: Option<(DeviceId, Option<DeviceIndex>)>,
+    ) -> Result<()> {
+        let (device, ids) =
+            (self.devices[index].get_id(), self.build_client(cloud, index, fresh_device).submit_related_actions()?);
+        self.family.actions.extend(ids.into_iter().map(|id| (id, device)));
+        Ok(())
+    }
+
+    /// A person answers the approvals that one device shows, and reports what became of its `unknown` effects.
+    pub(super) fn advance_related_actions(&mut self, cloud: &mut Cloud) -> Result<()> {
+        let has_faults = cloud.settings.has_faults;
+        if self.family.actions.is_empty() || has_faults && self.random.random_bool(0.7) {
+            return Ok(());
+        }
+        let is_usable = |index: &usize| {
+            let device = &self.devices[*index];
+            !device.store.is_repairing() && !self.history.outcomes.removed_devices.contains(&device.get_id())
+        };
+        let Some(&index) = Vec::from_iter((0..self.devices.len()).filter(is_usable)).choose(&mut self.random) else {
+            return Ok(());
+        };
+        // Until then an effect that is `unknown` here may still happen.
+        let is_settled =
+            !has_faults && self.dispatchers.is_idle() && self.devices[index].store.get_restore_hold()?.is_none();
+        for (id, device) in self.family.actions.clone() {
+            let (action_id, store) = (ActionId::new(&id.to_string(), device), &self.devices[index].store);
+            let Some(record) = store.read(|view| Ok(contract::get_record_or_hold(view, &action_id)?))? else {
+                continue;
+            };
+            let (status, has_effect) = (record.get_status(&action_id), self.history.outcomes.has_effect(id));
+            if status.outcome == Some(Outcome::Unknown)
+                && (has_effect || is_settled && device == self.devices[index].get_id())
+            {
+                let outcome = if has_effect { Outcome::Succeeded } else { Outcome::Failed };
+                self.history.count_event(&format!("device.report.{outcome}"));
+                store.report_outcome(&action_id.request_id, outcome.into())?;
+                self.devices[index].revision += 1;
+            } else if (status.state, status.reason) == (ActionState::Held, Some(Reason::NeedsApproval))
+                && !self.has_verdict_request(id)
+            {
+                let is_approved = id % 5 != 0;
+                self.history.record(Operation::Verdict { action: id, is_approved });
+                let verdict = if is_approved { Verdict::Approved } else { Verdict::Denied };
+                let answer = ApprovalAnswer {
+                    request_id: action_id.request_id,
+                    verdict,
+                    content_hash: None,
+                    nonce: self.random.random(),
+                };
+                self.send_request(
+                    cloud,
+                    Purpose::Verdict(id),
+                    Some(index),
+                    Request::Contract(contract::Request::AnswerApproval(answer)),
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Reports whether no related action waits for an outcome or a report, as the first device shows them.
+    pub(super) fn are_related_actions_settled(&self) -> Result<bool> {
+        for (id, device) in &self.family.actions {
+            let id = ActionId::new(&id.to_string(), *device);
+            let record = self.devices[0].store.read(|view| Ok(contract::get_record(view, &id)?))?;
+            if !self.history.outcomes.removed_devices.contains(device)
+                && record.is_some_and(|record| record.get_status(&id).outcome == Some(Outcome::Unknown))
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// The writes of an action exist if it has succeeded, and only if its effect has happened.
+    pub(super) fn check_success_writes(&mut self) -> Result<()> {
+        let store = &self.devices[0].store;
+        for &(id, device) in &self.family.actions {
+            let action_id = ActionId::new(&id.to_string(), device);
+            let outcome = store
+                .read(|view| Ok(contract::get_record(view, &action_id)?))?
+                .and_then(|record| record.get_commit()?.outcome);
+            let item = store.get(&build_success_key(id))?.item;
+            let is_valid = match item.iter_values().next() {
+                Some(_) => self.history.outcomes.has_effect(id),
+                None => outcome != Some(Outcome::Succeeded),
+            };
+            ensure!(is_valid, "action {id} has the outcome {outcome:?}, and its writes_on_success left {item:?}");
+            if outcome == Some(Outcome::Succeeded) {
+                self.history.count_event(if item.iter_values().count() > 1 {
+                    "checked.repeated_success_write"
+                } else {
+                    "checked.success_write"
+                });
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,7 +1,7 @@
 //! The background threads, and the state through which other threads wake and wait for them.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeSet, VecDeque},
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -257,11 +257,18 @@ pub struct Threads {
 }
 
 impl Threads {
-    pub fn start(node: &Arc<Node>) -> Result<Self> {
+    /// It also deletes `unnamed_directories`, of which a crash during a snapshot can leave thousands.
+    pub fn start(node: &Arc<Node>, unnamed_directories: BTreeSet<Location>) -> Result<Self> {
         let mut threads = Self { node: node.clone(), handles: Vec::new() };
         let manifests = node.list_manifests();
         let delete_leftover_files = move |node: &Node| {
-            let manifests = manifests.into_iter().take_while(|_| !node.signals.state.lock().is_stopping);
+            let is_running = || !node.signals.state.lock().is_stopping;
+            for directory in unnamed_directories.iter().take_while(|_| is_running()) {
+                if let Err(error) = directory.remove_directory().with_path(directory) {
+                    tracing::warn!(%error, "cannot delete a directory that the last process left");
+                }
+            }
+            let manifests = manifests.into_iter().take_while(|_| is_running());
             manifests.for_each(|(household, manifest)| node.delete_leftover_files(&household, manifest));
         };
         if let Some(interval) = node.options.checkpoint_interval {

@@ -108,7 +108,10 @@ impl Node {
         let (update, households) = self.flush_shard(writer, shard, |state, changed_households| {
             let has_record = std::mem::take(&mut state.is_record_changed) || is_whole;
             let (applied_index, record) = (state.applied_index, has_record.then(|| state.record.clone()));
-            let mut update = ShardUpdate { shard: number, applied_index, record, ..ShardUpdate::default() };
+            let has_outbox_index = std::mem::take(&mut state.is_outbox_index_changed) || is_whole;
+            let outbox_index = has_outbox_index.then(|| state.outbox_index.clone());
+            let mut update =
+                ShardUpdate { shard: number, applied_index, record, outbox_index, ..ShardUpdate::default() };
             if is_whole {
                 return (update, Vec::from_iter(state.households.values().cloned()));
             }

@@ -21,6 +21,7 @@ use crate::{
         frame::{Frame, Metadata},
         manifest::Manifest,
     },
+    outbox_index::may_write_outbox,
     writeback::UnsyncedPaths,
 };
 
@@ -118,14 +119,15 @@ impl HouseholdState {
         self.pending[start..].iter().map(Frame::get_memory_bytes).sum()
     }
 
-    /// Calls `push` for the Raft entry at `index`, and records its frames if a repair is running.
-    pub fn apply_entry(&mut self, index: u64, push: impl FnOnce(&mut Self) -> Option<usize>) -> Option<usize> {
+    /// Calls `push` for the Raft entry at `index`, and records its frames if a repair is running. Returns the result of
+    /// `push`, and whether the frames may write the outbox.
+    pub fn apply_entry(&mut self, index: u64, push: impl FnOnce(&mut Self) -> Option<usize>) -> Option<(usize, bool)> {
         let start = self.pending.len();
         let byte_count = push(self);
         if let Some(frames) = &mut self.repair_frames {
             frames.extend(self.pending[start..].iter().map(|frame| (index, frame.clone())));
         }
-        byte_count
+        Some((byte_count?, self.pending[start..].iter().any(may_write_outbox)))
     }
 
     /// Returns every unwritten frame, those of a failed write included. The caller holds the writer lock.

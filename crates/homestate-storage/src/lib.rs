@@ -30,6 +30,7 @@ mod idle_checks;
 mod index;
 mod maintenance;
 mod options;
+mod outbox_index;
 mod reader;
 mod repair;
 mod restore;
@@ -47,6 +48,7 @@ pub use self::{
     format::{FORMAT_VERSION, decode_document, decode_versioned_document, encode_document, encode_versioned_document},
     idle_checks::IdleCheck,
     options::StorageOptions,
+    outbox_index::OutboxCandidates,
     reader::{HouseholdHandle, HouseholdReader, OmittedValue},
     repair::HouseholdRepair,
     restore::{RestoreEntry, RestoreStep},

@@ -84,6 +84,8 @@ pub enum ShardChange {
     /// One household is about to be restored in this generation.
     ReserveGeneration(Generation),
     RecordIdleChecks(Vec<IdleCheck>),
+    /// These households' outboxes were found empty after the shard had applied the entry at this index.
+    ClearOutboxes(u64, Vec<HouseholdId>),
 }
 
 impl ShardChange {
@@ -190,7 +192,7 @@ impl Storage {
     pub fn apply_shard_change(&self, shard: u32, index: u64, change: ShardChange) {
         let mut removed = Vec::new();
         self.node.apply_entry(shard, index, |state| {
-            state.is_record_changed = true;
+            state.is_record_changed |= !matches!(change, ShardChange::ClearOutboxes(..));
             let deleted_ids = state.record.unarchived_deletions.keys().copied().collect();
             let is_discard_forced = change == ShardChange::DISCARD_DELETED_LOGS && !state.record.has_archive();
             let status = &mut state.record.status;
@@ -230,6 +232,7 @@ impl Storage {
                 ShardChange::RecordIdleChecks(checks) => {
                     checks.into_iter().for_each(|check| state.record.record_idle_check(check));
                 }
+                ShardChange::ClearOutboxes(index, households) => state.clear_outboxes(index, &households),
                 ShardChange::StopArchive(session) => status.session = status.session.filter(|other| *other != session),
                 ShardChange::BeginRestore(_) | ShardChange::FinishRestore | ShardChange::StartArchive(..) => {}
             }

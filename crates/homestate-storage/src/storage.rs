@@ -28,6 +28,7 @@ use crate::{
     },
     household::{Household, HouseholdState},
     maintenance::Job,
+    outbox_index::OutboxIndex,
     shard_record::ShardRecord,
 };
 
@@ -80,6 +81,9 @@ pub(crate) struct ShardState {
     pub changed_households: BTreeSet<HouseholdId>,
     /// The catalog has an older `record`.
     pub is_record_changed: bool,
+    pub outbox_index: OutboxIndex,
+    /// The catalog has an older `outbox_index`.
+    pub is_outbox_index_changed: bool,
     /// While the shard has an archive, it includes every household whose head is above its archived position.
     pub unarchived_candidates: BTreeSet<HouseholdId>,
 }
@@ -111,10 +115,18 @@ impl Shard {
         durable_index: u64,
         households: impl Iterator<Item = Arc<Household>>,
         record: ShardRecord,
+        outbox_index: OutboxIndex,
     ) -> Arc<Self> {
         let households: FxHashMap<_, _> = households.map(|household| (household.id, household)).collect();
         let unarchived_candidates = households.keys().copied().filter(|_| record.has_archive()).collect();
-        let state = ShardState { applied_index, households, record, unarchived_candidates, ..ShardState::default() };
+        let state = ShardState {
+            applied_index,
+            households,
+            record,
+            outbox_index,
+            unarchived_candidates,
+            ..ShardState::default()
+        };
         let stored_bytes = state.count_stored_bytes().into();
         Arc::new(Self { state: Mutex::new(state), durable_index: durable_index.into(), stored_bytes })
     }
@@ -130,7 +142,7 @@ impl Storage {
         let catalog = read_or_create_catalog(directory, &households_directory)?;
         let shards = catalog.into_iter().map(|(number, entry)| {
             let households = entry.households.into_values().map(Household::new);
-            (number, Shard::new(entry.applied_index, entry.applied_index, households, entry.record))
+            (number, Shard::new(entry.applied_index, entry.applied_index, households, entry.record, entry.outbox_index))
         });
         let node = Arc::new(Node {
             directory: directory.to_owned(),
@@ -148,10 +160,10 @@ impl Storage {
             options,
             _lock_file: lock_file,
         });
-        node.reconcile_directories()?;
+        let unnamed_directories = node.reconcile_directories()?;
         node.list_shards().iter().for_each(|(_, shard)| node.discard_archived_logs(shard));
         node.queue_due_jobs();
-        Ok(Self { _threads: Arc::new(Threads::start(&node)?), node })
+        Ok(Self { _threads: Arc::new(Threads::start(&node, unnamed_directories)?), node })
     }
 
     /// Applies the Raft entry at `index` of `shard`, and makes it visible to readers.
@@ -392,16 +404,19 @@ impl Node {
         id: HouseholdId,
         push: impl FnOnce(&mut HouseholdState) -> Option<usize>,
     ) -> bool {
-        let byte_count = match state.households.get(&id) {
+        let result = match state.households.get(&id) {
             Some(household) => household.state.lock().apply_entry(index, push),
             None => {
                 let household = Household::generate(&self.directory, id, LogState::default());
-                let byte_count = push(&mut household.state.lock());
-                state.households.extend(byte_count.map(|_| (id, household)));
-                byte_count
+                let result = household.state.lock().apply_entry(index, push);
+                state.households.extend(result.map(|_| (id, household)));
+                result
             }
         };
-        let Some(byte_count) = byte_count else { return false };
+        let Some((byte_count, may_write_outbox)) = result else { return false };
+        if may_write_outbox {
+            state.record_outbox_write(id, index);
+        }
         state.changed_households.insert(id);
         self.signals.charge_buffer(byte_count, &self.options);
         state.unarchived_candidates.extend(state.record.has_archive().then_some(id));
@@ -440,8 +455,8 @@ impl Node {
         self.checkpoint()
     }
 
-    /// Deletes the directories that the catalog does not name, and reports those that are missing.
-    fn reconcile_directories(&self) -> Result<()> {
+    /// Reports the directories that are missing, and returns those that the catalog does not name.
+    fn reconcile_directories(&self) -> Result<BTreeSet<Location>> {
         let root = &self.households_directory;
         let mut unnamed_paths: BTreeSet<_> = root.list_directory().with_path(root)?.into_iter().collect();
         for household in self.list_all_households() {
@@ -450,7 +465,7 @@ impl Node {
                 self.report_error(household.id, StorageError::build_corrupt(&directory, "the directory is missing"));
             }
         }
-        unnamed_paths.iter().try_for_each(|path| path.remove_directory().with_path(path))
+        Ok(unnamed_paths)
     }
 }
 

@@ -414,3 +414,29 @@ fn memory_and_descriptors_stay_bounded_after_touching_every_household() {
         }
     }
 }
+
+#[test]
+fn pages_are_equal_with_and_without_disk_space_for_their_read_ahead() {
+    let disk = homestate_fs::MemoryFileSystem::default();
+    let options = StorageOptions { file_system: std::sync::Arc::new(disk.clone()), ..build_tiny_options() };
+    let (storage, mut expected) = (Storage::open("/storage", options).unwrap(), MemoryLog::default());
+    // The items fill several steps of a pass, and several windows.
+    let build_write = |number: u64| Write::put(format!("{:04}", number * 37 % 3_000), generate_bytes(number, 4_000));
+    let batches = Vec::from_iter((0..30).map(|batch| (100 * batch..100 * (batch + 1)).map(build_write).collect()));
+    let append = build_append(&mut expected, 1, &batches);
+    expected.apply(&append).unwrap();
+    storage.apply(SHARD, 1, HOUSEHOLD, append).unwrap();
+    storage.run_maintenance().unwrap();
+    let (household, paths) = (storage.get_household(HOUSEHOLD).unwrap(), disk.list_files("/storage".as_ref()));
+    for is_full in [false, true] {
+        disk.set_full(is_full);
+        let mut last_key = None;
+        loop {
+            let mut items = household.lock_for_query().unwrap().list_items("", last_key.as_deref(), 20).unwrap();
+            assert!(items == expected.list_items("", last_key.as_deref(), 20).unwrap(), "after {last_key:?}");
+            assert_eq!(disk.list_files("/storage".as_ref()), paths);
+            let Some(item) = items.pop() else { break };
+            last_key = Some(item.key);
+        }
+    }
+}

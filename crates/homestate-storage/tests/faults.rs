@@ -216,9 +216,9 @@ fn a_damaged_or_newer_catalog_is_refused_and_no_data_is_deleted() {
     catalog[12] ^= 1;
     fs::write(&path, &catalog).unwrap();
     assert!(matches!(open(), Some(StorageError::Corrupt { .. })));
-    catalog[4] = 3;
+    catalog[4] = 4;
     fs::write(&path, &catalog).unwrap();
-    assert!(matches!(open(), Some(StorageError::UnsupportedVersion { version: 3, .. })));
+    assert!(matches!(open(), Some(StorageError::UnsupportedVersion { version: 4, .. })));
     fs::remove_file(&path).unwrap();
     assert!(matches!(open(), Some(StorageError::Corrupt { .. })));
     assert_eq!(get_household_file_bytes(directory.path()), file_bytes);

@@ -36,7 +36,16 @@ fn build_history() -> (MemoryLog, Vec<Append>) {
 
 #[test]
 fn version_1_is_readable() {
-    let (source, directory) = (get_fixture_directory(1), TempDir::new().unwrap());
+    check_fixture(get_fixture_directory(1));
+}
+
+#[test]
+fn catalog_version_2_is_readable() {
+    check_fixture(get_fixture_directory(1).with_file_name("catalog-v2"));
+}
+
+fn check_fixture(source: PathBuf) {
+    let directory = TempDir::new().unwrap();
     for path in list_files(&source) {
         let copy = directory.path().join(path.strip_prefix(&source).unwrap());
         fs::create_dir_all(copy.parent().unwrap()).unwrap();
@@ -44,6 +53,7 @@ fn version_1_is_readable() {
     }
     let storage = Storage::open(directory.path(), build_manual_options()).unwrap();
     assert_eq!(storage.get_durable_index(SHARD), 3);
+    assert_eq!(storage.list_outbox_candidates(SHARD).households, [(HOUSEHOLD, true)]);
     let mut expected = build_history().0;
     let keys: Vec<_> = expected.iter_items().map(|item| item.key).collect();
     assert_logs_match(&mut storage.get_household(HOUSEHOLD).unwrap().lock().unwrap(), &mut expected, &keys);

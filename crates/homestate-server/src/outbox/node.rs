@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use futures::future::BoxFuture;
+use homestate_consensus::{Priority, ShardId};
 use homestate_core::{
     HouseholdId, Principal, Role,
     batch::find_entries,
@@ -11,12 +12,17 @@ use homestate_core::{
     record::Append,
     request::{Request, Response},
 };
+use homestate_storage::{OutboxCandidates, ShardChange};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{OutboxAuthority, Target};
-use crate::{Node, archive::LeaseExpiry};
+use crate::{Node, archive::LeaseExpiry, state_machine::Entry};
 
-/// A sweep loads cold households, so it reads at most one in this time.
-const SWEEP_INTERVAL: Duration = Duration::from_millis(5);
+/// A new leader reads the outboxes that were written within about this time, apart from those with pending effects.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
+/// The first sweep after an upgrade loads every household, so it reads one of a shard in this time.
+const UNINDEXED_READ_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_CLEARED_PER_ENTRY: usize = 4096;
 const LEASE_RETRY_DELAY_MS: u64 = 100;
 
 struct NodeAuthority(Arc<Node>);
@@ -113,34 +119,71 @@ fn dispatch_stored_effects(node: &Arc<Node>, household: HouseholdId) {
     node.outbox.dispatch_stored_effects(Arc::new(NodeAuthority(node.clone())), household, stored.map_err(Into::into));
 }
 
-/// Called when a household becomes active. A node with no target has nothing to send and does not
-/// sweep, so this is where it ends the effects that an earlier leader left.
+/// Called when a household becomes active. A node with no target has nothing to send and its sweep
+/// dispatches nothing, so this is where it ends the effects that an earlier leader left.
 pub(crate) fn observe_activation(node: &Arc<Node>, household: HouseholdId) {
     if !node.outbox.has_targets() {
         dispatch_stored_effects(node, household);
     }
 }
 
-/// Finds the effects that an earlier leader left. A pause does not stop it: their tasks wait, so a resume finds them ready.
+/// Sweeps each shard for as long as this node leads it.
 pub(crate) async fn sweep_shards(node: Arc<Node>) {
     let (mut led_shards, mut maps) = (node.consensus.watch_led_shards(), node.consensus.watch_cluster_map());
-    let mut swept_terms = BTreeMap::new();
-    while node.outbox.has_targets() {
+    let mut sweeps = BTreeMap::new();
+    loop {
         if is_outbox_paused(&node) {
             node.outbox.targets.values().for_each(Target::end_suspension);
         }
-        let is_unswept = |(shard, term): &(u32, u64)| swept_terms.get(shard) != Some(term);
-        let unswept = led_shards.borrow_and_update().iter().map(|(&shard, &term)| (shard, term)).find(is_unswept);
-        let Some((shard, term)) = unswept else {
-            let change = tokio::select! { change = led_shards.changed() => change, change = maps.changed() => change };
-            if change.is_err() { return } else { continue }
-        };
-        swept_terms.insert(shard, term);
-        for household in node.storage.list_households(shard) {
-            dispatch_stored_effects(&node, household);
-            tokio::time::sleep(SWEEP_INTERVAL).await;
+        let terms = led_shards.borrow_and_update().clone();
+        sweeps.retain(|(shard, term), _| terms.get(shard) == Some(term));
+        for (shard, term) in terms {
+            let start_sweep = || AbortOnDropHandle::new(tokio::spawn(sweep_shard(node.clone(), shard, term)));
+            sweeps.entry((shard, term)).or_insert_with(start_sweep);
+        }
+        if tokio::select! { change = led_shards.changed() => change, change = maps.changed() => change }.is_err() {
+            return;
         }
     }
+}
+
+/// Finds the effects that an earlier leader left, and from then on removes the empty outboxes from the shard's index. A
+/// pause does not stop it: the effects' tasks wait, so a resume finds them ready.
+async fn sweep_shard(node: Arc<Node>, shard: ShardId, term: u64) {
+    let mut is_dispatching = node.outbox.has_targets();
+    loop {
+        let (OutboxCandidates { index, households }, mut cleared) =
+            (node.storage.list_outbox_candidates(shard), Vec::new());
+        for (household, is_unindexed) in households {
+            let stored = read_outbox(&node, household);
+            if stored.as_ref().is_ok_and(|stored| stored.as_ref().is_some_and(contract::Outbox::is_empty)) {
+                cleared.push(household);
+            } else if is_dispatching && let Some(stored) = stored.transpose() {
+                node.outbox.dispatch_stored_effects(Arc::new(NodeAuthority(node.clone())), household, stored);
+            }
+            match is_unindexed {
+                true => tokio::time::sleep(UNINDEXED_READ_INTERVAL).await,
+                false => tokio::task::yield_now().await,
+            }
+        }
+        for households in cleared.chunks(MAX_CLEARED_PER_ENTRY) {
+            let entry = Entry::ChangeShard(ShardChange::ClearOutboxes(index, households.to_vec())).encode();
+            if let Err(error) = node.consensus.propose(shard, term, entry, Priority::Bulk).await {
+                tracing::debug!(shard, %error, "the next sweep clears the empty outboxes");
+            }
+        }
+        is_dispatching = false;
+        tokio::time::sleep(SWEEP_INTERVAL).await;
+    }
+}
+
+/// Returns `None` while a restore hides the household. A household that does not exist has an empty outbox.
+fn read_outbox(node: &Node, household: HouseholdId) -> Result<Option<contract::Outbox>> {
+    if node.storage.has_partial_restore(household) {
+        return Ok(None);
+    }
+    let Some(handle) = node.storage.get_household(household) else { return Ok(Some(contract::Outbox::new())) };
+    Ok(Some(contract::get_outbox(&mut handle.lock()?)?))
 }
 
 /// Also true while this node's webhook targets are not the cluster's, so that it neither sends nor ends an effect.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::file::{FileExtent, FileId, FileKind};
-use crate::shard_record::ShardRecord;
+use crate::{outbox_index::OutboxIndex, shard_record::ShardRecord};
 
 pub type Catalog = BTreeMap<u32, ShardEntry>;
 
@@ -18,20 +18,23 @@ pub struct ShardEntry {
     pub applied_index: u64,
     pub households: BTreeMap<HouseholdId, HouseholdEntry>,
     pub record: ShardRecord,
+    pub outbox_index: OutboxIndex,
 }
 
-/// What a checkpoint changes in a [`ShardEntry`].
+/// What a checkpoint changes in a [`ShardEntry`]. In version 2 of the catalog, `Index` is `()`.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct ShardUpdate {
+pub struct ShardUpdate<Index = Option<OutboxIndex>> {
     pub shard: u32,
     pub applied_index: u64,
     pub households: Vec<HouseholdEntry>,
     pub removed_households: Vec<HouseholdId>,
     pub record: Option<ShardRecord>,
+    pub outbox_index: Index,
 }
 
-impl ShardUpdate {
-    pub fn apply_to(self, catalog: &mut Catalog) {
+impl<Index> ShardUpdate<Index> {
+    /// Returns the shard's entry and `outbox_index`, which it has not applied.
+    pub fn apply_to(self, catalog: &mut Catalog) -> (&mut ShardEntry, Index) {
         let entry = catalog.entry(self.shard).or_default();
         entry.applied_index = self.applied_index;
         self.removed_households.iter().for_each(|id| _ = entry.households.remove(id));
@@ -39,6 +42,7 @@ impl ShardUpdate {
         if let Some(record) = self.record {
             entry.record = record;
         }
+        (entry, self.outbox_index)
     }
 }
 

@@ -11,6 +11,7 @@
 use std::{io::ErrorKind, path::Path};
 
 use homestate_fs::{Location, OpenMode};
+use serde::de::DeserializeOwned;
 
 use super::{
     append_serialized,
@@ -20,7 +21,7 @@ use super::{
 use crate::{Result, StorageError, error::PathContext};
 
 pub const CATALOG_FILE_NAME: &str = "catalog";
-const CATALOG_VERSION: u32 = 2;
+const CATALOG_VERSION: u32 = 3;
 const HEADER_BYTES: usize = 20;
 const FRAME_PREFIX_BYTES: usize = 8;
 /// The file is rewritten once it has grown by its first length and this much.
@@ -38,7 +39,7 @@ impl CatalogFile {
         let (path, frame) = (directory.join(CATALOG_FILE_NAME), encode_frame(updates));
         let (temporary_path, length) = (directory.join("catalog.new"), (HEADER_BYTES + frame.len()) as u64);
         let replace = || {
-            temporary_path.write_file(&[encode_header(length), frame].concat())?.sync_data()?;
+            temporary_path.write_file(&[encode_header(CATALOG_VERSION, length), frame].concat())?.sync_data()?;
             temporary_path.rename_file(&path)?;
             directory.sync_directory()
         };
@@ -60,16 +61,16 @@ impl CatalogFile {
             let file = path.open_file(OpenMode::Write)?;
             file.write_all_at(&frame, self.length)?;
             file.sync_data()?;
-            file.write_all_at(&encode_header(length), 0)?;
+            file.write_all_at(&encode_header(CATALOG_VERSION, length), 0)?;
             file.sync_data()
         };
         append().with_path(&path).map(|()| Self { length, ..self })
     }
 }
 
-fn encode_header(length: u64) -> Vec<u8> {
+fn encode_header(version: u32, length: u64) -> Vec<u8> {
     let length = length.to_le_bytes();
-    [&encode_versioned_header(CATALOG_VERSION)[..], &length, &crc32fast::hash(&length).to_le_bytes()].concat()
+    [&encode_versioned_header(version)[..], &length, &crc32fast::hash(&length).to_le_bytes()].concat()
 }
 
 fn encode_frame(updates: &[ShardUpdate]) -> Vec<u8> {
@@ -81,11 +82,12 @@ fn encode_frame(updates: &[ShardUpdate]) -> Vec<u8> {
 }
 
 /// Returns the verified bodies of the committed frames.
-fn split_frames<'a>(path: &Path, bytes: &'a [u8]) -> Result<Vec<&'a [u8]>> {
-    let after_version = strip_versioned_header(CATALOG_VERSION, path, bytes)?;
+fn split_frames<'a>(version: u32, path: &Path, bytes: &'a [u8]) -> Result<Vec<&'a [u8]>> {
+    let after_version = strip_versioned_header(version, path, bytes)?;
     let split = || {
         let length = u64::from_le_bytes(*after_version.first_chunk()?);
-        let mut remaining = bytes.get(..usize::try_from(length).ok()?)?.strip_prefix(&encode_header(length)[..])?;
+        let mut remaining =
+            bytes.get(..usize::try_from(length).ok()?)?.strip_prefix(&encode_header(version, length)[..])?;
         let mut bodies = Vec::new();
         while !remaining.is_empty() {
             let prefix = remaining.split_off(..FRAME_PREFIX_BYTES)?.as_chunks().0;
@@ -100,7 +102,7 @@ fn split_frames<'a>(path: &Path, bytes: &'a [u8]) -> Result<Vec<&'a [u8]>> {
 /// Fails unless the file is intact and has the current version. No checkpoint may run meanwhile.
 pub fn verify_catalog(directory: &Location) -> Result<()> {
     let path = directory.join(CATALOG_FILE_NAME);
-    split_frames(&path, &path.read_file_uncached().with_path(&path)?).map(drop)
+    split_frames(CATALOG_VERSION, &path, &path.read_file_uncached().with_path(&path)?).map(drop)
 }
 
 /// Reads the catalog and makes it durable, because the Raft log is truncated to it.
@@ -111,23 +113,45 @@ pub fn recover_catalog(directory: &Location) -> Result<Option<Catalog>> {
         bytes => bytes.with_path(&path)?,
     };
     let mut catalog = Catalog::new();
-    match split_frames(&path, &bytes) {
+    let version = match split_frames(CATALOG_VERSION, &path, &bytes) {
         Err(StorageError::UnsupportedVersion { version: 1, .. }) => {
             for (shard, applied_index, households) in
                 decode_document::<Vec<(_, _, Vec<HouseholdEntry>)>>(&path, &bytes)?
             {
-                ShardUpdate { shard, applied_index, households, ..ShardUpdate::default() }.apply_to(&mut catalog);
+                ShardUpdate::<()> { shard, applied_index, households, ..ShardUpdate::default() }.apply_to(&mut catalog);
             }
+            1
+        }
+        Err(StorageError::UnsupportedVersion { version: 2, .. }) => {
+            for body in split_frames(2, &path, &bytes)? {
+                decode_updates::<()>(&path, body)?.into_iter().for_each(|update| _ = update.apply_to(&mut catalog));
+            }
+            2
         }
         bodies => {
             for body in bodies? {
-                let updates = postcard::from_bytes(body).map_err(|error| StorageError::build_corrupt(&path, error));
-                Vec::into_iter(updates?).for_each(|update: ShardUpdate| update.apply_to(&mut catalog));
+                for update in decode_updates(&path, body)? {
+                    if let (entry, Some(outbox_index)) = update.apply_to(&mut catalog) {
+                        entry.outbox_index = outbox_index;
+                    }
+                }
             }
-            // The last process may have ended before the header's sync, or that sync may have dropped the page.
-            let file = path.open_file(OpenMode::Write).with_path(&path)?;
-            file.write_all_at(&bytes[..HEADER_BYTES], 0).and_then(|()| file.sync_data()).with_path(&path)?;
+            CATALOG_VERSION
         }
+    };
+    if version < 3 {
+        catalog
+            .values_mut()
+            .for_each(|entry| entry.outbox_index = entry.households.keys().map(|id| (*id, 0)).collect());
+    }
+    if version > 1 {
+        // The last process may have ended before the header's sync, or that sync may have dropped the page.
+        let file = path.open_file(OpenMode::Write).with_path(&path)?;
+        file.write_all_at(&bytes[..HEADER_BYTES], 0).and_then(|()| file.sync_data()).with_path(&path)?;
     }
     directory.sync_directory().with_path(directory).map(|()| Some(catalog))
+}
+
+fn decode_updates<Index: DeserializeOwned>(path: &Path, body: &[u8]) -> Result<Vec<ShardUpdate<Index>>> {
+    postcard::from_bytes(body).map_err(|error| StorageError::build_corrupt(path, error))
 }

@@ -13,11 +13,10 @@ use super::{
     LogCache, OmittedValue,
     log_cache::Columns,
     overlay::KeyRange,
-    read_ahead::{MAX_HOUSEHOLD_BYTES, ReadAhead, get_item_bytes},
+    read_ahead::{count_page_bytes, get_item_bytes},
 };
 use crate::{
     Result, StorageError,
-    blocking::call_blocking,
     format::table::BlockCaching,
     index::versions::{Payload, StoredVersion, Versions, is_absent},
 };
@@ -86,8 +85,7 @@ impl LogCache {
     ) -> Result<(Vec<Item>, bool)> {
         let mut items = self.list_versions(prefix, after_key, limit, max_bytes)?;
         items.iter_mut().try_for_each(|(key, versions)| self.check_item_size(key, versions))?;
-        let byte_count: usize = items.iter().map(|(key, versions)| get_item_bytes(key, versions)).sum();
-        let is_exhausted = items.len() < limit && byte_count < max_bytes;
+        let is_exhausted = items.len() < limit && count_page_bytes(&items) < max_bytes;
         // The read-ahead must not keep the empty value of an omitted one.
         if is_system_key(prefix) || self.reader_state.omitted_values.is_some() {
             self.load_payloads(items.iter_mut().flat_map(|(_, versions)| versions))?;
@@ -97,40 +95,8 @@ impl LogCache {
         Ok((items.into_iter().map(|(key, versions)| build_item(key, versions)).collect(), is_exhausted))
     }
 
-    /// Loads the payloads of a page of user items, and of the following items if it is not the first of a sequence.
-    fn load_page_payloads(
-        &mut self,
-        prefix: &str,
-        after_key: Option<&str>,
-        items: &mut Vec<(String, Versions)>,
-        is_exhausted: bool,
-    ) -> Result<()> {
-        self.read_ahead.copy_payloads(items);
-        let is_sequential = after_key.is_some_and(|key| self.read_ahead.contains_key(key));
-        let Some((last_key, _)) = items.last().filter(|_| !is_exhausted) else {
-            self.read_ahead = ReadAhead::default();
-            return self.load_payloads(items.iter_mut().flat_map(|(_, versions)| versions));
-        };
-        if self.read_ahead.contains_key(last_key) {
-            return self.load_payloads(items.iter_mut().flat_map(|(_, versions)| versions));
-        }
-        let page_length = items.len();
-        let window_bytes = std::mem::take(&mut self.read_ahead).get_next_window_bytes();
-        let household_bytes: u64 = self.manifest.segments.iter().map(|segment| segment.raw_bytes).sum();
-        if is_sequential && household_bytes <= MAX_HOUSEHOLD_BYTES {
-            let following_items = self.list_versions(prefix, Some(last_key), usize::MAX, window_bytes)?;
-            let fits_window = |(key, versions): &(String, Versions)| get_item_bytes(key, versions) <= window_bytes;
-            items.extend(following_items.into_iter().take_while(fits_window));
-        }
-        let missing = items.iter_mut().flat_map(|(_, versions)| versions).filter(|stored| stored.payload.is_none());
-        call_blocking(self.files.run_blocking, || self.read_payloads(missing.collect(), !is_sequential))?;
-        self.read_ahead = ReadAhead::new(items);
-        items.truncate(page_length);
-        Ok(())
-    }
-
     /// Lists items without loading payloads, until there are `limit` or they would take `max_bytes` with them.
-    fn list_versions(
+    pub(super) fn list_versions(
         &mut self,
         prefix: &str,
         after_key: Option<&str>,

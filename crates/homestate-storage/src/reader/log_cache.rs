@@ -162,15 +162,16 @@ impl LogCache {
 
     /// Returns the approximate memory in bytes, and the number of open descriptors.
     pub fn get_usage(&self) -> (usize, usize) {
+        let (read_ahead_bytes, read_ahead_descriptor_count) = self.read_ahead.get_usage();
         let bytes = size_of::<Self>()
             + self.manifest.get_memory_bytes()
             + self.tail_bytes
             + self.system_overlay.get_memory_bytes()
             + self.user_overlay.get_memory_bytes()
             + self.files.get_read_bytes()
-            + self.read_ahead.memory_bytes
+            + read_ahead_bytes
             + self.decoded_bytes;
-        (bytes, self.files.get_descriptor_count())
+        (bytes, self.files.get_descriptor_count() + read_ahead_descriptor_count)
     }
 
     /// Bounds the memory of a reader that passes over a whole household.

@@ -59,8 +59,11 @@ impl Storage {
     ) -> Result<ShardExport> {
         let (node, state) = (&self.node, self.node.find_shard(shard).unwrap_or_default());
         let mut writer = node.writer.lock();
-        let (applied_index, record, mut households) = node.flush_shard(&mut writer, &state, |state, _| {
-            (state.applied_index, state.record.clone(), Vec::from_iter(state.households.values().cloned()))
+        let (mut header, mut households) = node.flush_shard(&mut writer, &state, |state, _| {
+            let (record, outbox_index) = (state.record.clone(), state.outbox_index.clone());
+            let header =
+                Header { shard, applied_index: state.applied_index, households: Vec::new(), record, outbox_index };
+            (header, Vec::from_iter(state.households.values().cloned()))
         })?;
         households.retain(|household| is_included(household.id));
         damaged_ids.retain(|id| node.is_damaged(*id));
@@ -70,11 +73,15 @@ impl Storage {
         }
         let households = households.into_iter().map(PinnedFiles::new).collect();
         drop(writer);
-        let (header, files, verified_count) = Default::default();
-        let mut export =
-            ShardExport { node: node.clone(), applied_index, households, damaged_ids, header, files, verified_count };
-
-        let mut header = Header { shard, applied_index, households: Vec::new(), record };
+        let mut export = ShardExport {
+            node: node.clone(),
+            applied_index: header.applied_index,
+            households,
+            damaged_ids,
+            header: Bytes::new(),
+            files: Vec::new(),
+            verified_count: Cell::new(0),
+        };
         for PinnedFiles { household, log } in &export.households {
             let files =
                 export.tolerate_damage(household.id, list_files(&node.get_household_directory(household), log))?;

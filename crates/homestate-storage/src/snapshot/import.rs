@@ -18,6 +18,7 @@ use crate::{
     error::PathContext,
     format::{decode_document, file::FileExtent},
     household::Household,
+    outbox_index::OutboxIndex,
     scrub::verify_files,
     shard_record::ShardRecord,
     storage::{Node, Shard},
@@ -67,6 +68,7 @@ pub struct ShardImport {
 pub(crate) struct Contents {
     pub applied_index: u64,
     record: ShardRecord,
+    outbox_index: OutboxIndex,
     pub households: Vec<Arc<Household>>,
     /// The households that the sender has declared damaged, each with the error of its verification.
     declared_damage: BTreeMap<HouseholdId, Option<StorageError>>,
@@ -127,7 +129,8 @@ impl ShardImport {
     pub fn finish(mut self) -> Result<u64> {
         let contents = self.verify_contents()?;
         let (applied_index, households) = (contents.applied_index, std::mem::take(&mut contents.households));
-        let shard = Shard::new(applied_index, 0, households.into_iter(), std::mem::take(&mut contents.record));
+        let (record, outbox_index) = (std::mem::take(&mut contents.record), std::mem::take(&mut contents.outbox_index));
+        let shard = Shard::new(applied_index, 0, households.into_iter(), record, outbox_index);
         let declared_damage = std::mem::take(&mut contents.declared_damage);
         let result = self.node.replace_shard(self.shard, Some(shard));
         for (id, error) in declared_damage.into_iter().filter_map(|(id, error)| Some((id, error?))) {
@@ -204,7 +207,7 @@ impl ShardImport {
     }
 
     fn begin_contents(&mut self, header: Header) -> Result<()> {
-        let Header { shard, applied_index, households, record } = header;
+        let Header { shard, applied_index, households, record, outbox_index } = header;
         if shard != self.shard {
             return Err(StorageError::InvalidSnapshot(format!("it holds shard {shard}, expected {}", self.shard)));
         }
@@ -217,6 +220,7 @@ impl ShardImport {
         let contents = self.contents.insert(Contents {
             applied_index,
             record,
+            outbox_index,
             households,
             declared_damage: self.damaged_ids.iter().map(|id| (*id, None)).collect(),
             remaining_files,

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 pub use self::{export::ShardExport, import::ShardImport};
 use crate::{
     format::{catalog::LogState, file::FileExtent},
+    outbox_index::OutboxIndex,
     shard_record::ShardRecord,
 };
 
@@ -22,4 +23,5 @@ struct Header {
     applied_index: u64,
     households: Vec<(HouseholdId, LogState, Vec<FileExtent>)>,
     record: ShardRecord,
+    outbox_index: OutboxIndex,
 }

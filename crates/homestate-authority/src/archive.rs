@@ -22,7 +22,9 @@ use super::{
 /// One session's standing with the archive.
 #[derive(Debug, Default)]
 pub(super) struct ArchiveWait {
-    /// From `Hello`, as soon as that is queued.
+    /// A leaf is never active. It gets every reply and every part of the log only once that is archived.
+    pub is_leaf: bool,
+    /// From `Hello`, as soon as that is queued. `None` for a leaf.
     identity: Option<(StoreId, Generation)>,
     /// `None` until a round with an archive has looked the store up.
     activation: Option<Activation>,
@@ -35,7 +37,10 @@ pub(super) struct ArchiveWait {
 
 impl ArchiveWait {
     pub fn record_hello(&mut self, device: DeviceId, hello: &Hello) {
-        self.identity.get_or_insert((StoreId { device, holder: hello.holder }, hello.restore_id.generation));
+        self.is_leaf |= hello.leaf.is_some();
+        if !self.is_leaf {
+            self.identity.get_or_insert((StoreId { device, holder: hello.holder }, hello.restore_id.generation));
+        }
     }
 
     pub fn defer_reply(&mut self, position: Position, reply: Message) {
@@ -53,6 +58,23 @@ impl Session {
         progress != ArchiveProgress::Disabled
             && self.get_store().is_some()
             && self.archive_wait.activation != Some(Activation::Archived)
+    }
+
+    /// Defers a leaf's replies of the round that ended at `head` until that is archived.
+    pub fn defer_leaf_replies(&mut self, head: Position, progress: ArchiveProgress) {
+        if !self.archive_wait.is_leaf {
+            return;
+        }
+        // A probe states nothing about the log, and measures the link.
+        let states_log = |reply: &Message| !matches!(reply, Message::Ping { .. }) && !reply.is_keepalive();
+        if let Some(download) = self.download.as_mut().filter(|_| self.unconfirmed_replies.iter().any(states_log)) {
+            download.log_sender.require_position(head);
+        }
+        let deferred = &mut self.archive_wait.deferred_replies;
+        if head > progress.get_position() || !deferred.is_empty() {
+            deferred
+                .extend(self.unconfirmed_replies.extract_if(.., |reply| states_log(reply)).map(|reply| (head, reply)));
+        }
     }
 
     /// Reports whether a round would change the activation of the session's store.
@@ -74,7 +96,12 @@ impl Session {
 
     fn get_awaited_position(&self, progress: ArchiveProgress) -> Option<Position> {
         let reply_position = self.archive_wait.deferred_replies.first().map(|(position, _)| *position);
-        self.get_activation_position().filter(|_| self.is_withheld(progress)).into_iter().chain(reply_position).min()
+        let positions = self.get_activation_position().filter(|_| self.is_withheld(progress)).into_iter();
+        positions.chain(reply_position).chain(self.get_download_wait().filter(|_| self.archive_wait.is_leaf)).min()
+    }
+
+    fn get_download_wait(&self) -> Option<Position> {
+        self.download.as_ref()?.awaited_position
     }
 
     /// Returns when a device that waits for the archive is next told so.
@@ -87,6 +114,7 @@ impl Session {
     /// Reports whether [`Self::release_archive_output`] has anything to do.
     pub fn has_archive_output(&self, progress: ArchiveProgress, now_ms: i64) -> bool {
         self.archive_wait.deferred_replies.first().is_some_and(|(position, _)| *position <= progress.get_position())
+            || self.get_download_wait().is_some_and(|position| position <= progress.get_position())
             || self.get_keepalive_deadline_ms(progress).is_some_and(|deadline_ms| deadline_ms <= now_ms)
     }
 
@@ -95,6 +123,9 @@ impl Session {
         let deferred = &mut self.archive_wait.deferred_replies;
         let archived = deferred.extract_if(.., |(position, _)| *position <= progress.get_position());
         self.outbox.extend(archived.map(|(_, reply)| reply));
+        if let Some(download) = &mut self.download {
+            download.awaited_position.take_if(|position| *position <= progress.get_position());
+        }
         if self.get_keepalive_deadline_ms(progress).is_some_and(|deadline_ms| deadline_ms <= now_ms) {
             self.archive_wait.keepalive_at_ms = now_ms.saturating_add_unsigned(KEEPALIVE_INTERVAL_MS);
             if self.outbox.front() != Some(&Message::AwaitingArchive) {
@@ -123,7 +154,8 @@ impl Authority {
     /// Returns the lowest position for whose archiving a session, a reply or a grant waits.
     pub fn get_awaited_archive_position(&self) -> Option<Position> {
         let sessions = self.sessions.values().filter_map(|session| session.get_awaited_position(self.archive_progress));
-        sessions.chain(self.get_pending_grant_position()).min()
+        let downloads = self.sessions.values().filter_map(|session| session.get_download_wait());
+        sessions.chain(downloads).chain(self.get_pending_grant_position()).min()
     }
 
     fn get_pending_grant_position(&self) -> Option<Position> {

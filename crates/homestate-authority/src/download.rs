@@ -5,6 +5,7 @@ use homestate_core::{
     escrow::BUDGET_PREFIX,
     item::LiveVersion,
     log::HouseholdLog,
+    restore::ArchiveProgress,
     sync::{
         LogSender,
         fragments::{FragmentSender, MIN_FRAGMENTED_BYTES, has_low_bandwidth},
@@ -63,6 +64,17 @@ pub(super) struct Download {
     is_final: bool,
     /// The reason, until it is sent.
     close_reason: Option<Box<CloseReason>>,
+    archive_role: ArchiveRole,
+    /// The download has a message to send once the archive reaches this position.
+    pub awaited_position: Option<Position>,
+}
+
+#[derive(Debug)]
+enum ArchiveRole {
+    /// In a household with a leaf, the store is told how much of its log is archived, so that it can serve the leaf.
+    Full { reported_position: Position },
+    /// The next message waits until the archive has the position on which it depends.
+    Leaf { deferred: Option<Box<(Position, Message)>> },
 }
 
 impl Download {
@@ -76,6 +88,11 @@ impl Download {
             fragment_sender: hello.is_paced.then(|| Box::new(FragmentSender::new(hello.round_trip_ms.into(), true))),
             is_final: false,
             close_reason: None,
+            archive_role: match hello.leaf {
+                Some(_) => ArchiveRole::Leaf { deferred: None },
+                None => ArchiveRole::Full { reported_position: 0 },
+            },
+            awaited_position: None,
         }
     }
 
@@ -83,7 +100,19 @@ impl Download {
         self.is_final
     }
 
-    pub fn poll_message(&mut self, log: &mut dyn HouseholdLog, now_ms: i64) -> Result<Option<Message>> {
+    /// Returns the message that tells a full replica that `position` is archived.
+    pub fn report_archived(&mut self, log: &mut dyn HouseholdLog, position: Position) -> Result<Message> {
+        self.archive_role = ArchiveRole::Full { reported_position: position };
+        Ok(Message::Archived(log.get_epochs()?.get_cursor(position)))
+    }
+
+    pub fn poll_message(
+        &mut self,
+        log: &mut dyn HouseholdLog,
+        now_ms: i64,
+        progress: ArchiveProgress,
+        has_leaf: bool,
+    ) -> Result<Option<Message>> {
         let is_slow = is_link_slow(self.round_trip_ms) || self.fragment_sender.is_some();
         if is_slow
             && self.fragment_sender.is_none()
@@ -91,15 +120,45 @@ impl Download {
         {
             self.fragment_sender = Some(Box::new(FragmentSender::new(self.round_trip_ms, false)));
         }
-        let mut poll_log = || match self.log_sender.poll_message(log, self.remote_partial.get_resumable())? {
-            Some(message) => self.remote_partial.prepare_message(message, is_slow).map(Some),
-            None => Ok(self.remote_partial.poll_discard()),
+        let mut poll_log = || {
+            let deferred = match &mut self.archive_role {
+                ArchiveRole::Leaf { deferred } => deferred.take(),
+                ArchiveRole::Full { .. } => None,
+            };
+            let (position, message) = match deferred {
+                Some(deferred) => *deferred,
+                None => match self.log_sender.poll_message(log, self.remote_partial.get_resumable())? {
+                    Some(message) => {
+                        (get_basis_position(&message), self.remote_partial.prepare_message(message, is_slow)?)
+                    }
+                    None => return Ok(self.remote_partial.poll_discard()),
+                },
+            };
+            match &mut self.archive_role {
+                ArchiveRole::Leaf { deferred } if position > progress.get_position() => {
+                    (*deferred, self.awaited_position) = (Some(Box::new((position, message))), Some(position));
+                    Ok(None)
+                }
+                _ => Ok(Some(message)),
+            }
         };
         let message = match &mut self.fragment_sender {
             Some(fragment_sender) => fragment_sender.poll_message(now_ms, poll_log)?,
             None => poll_log()?,
         };
         let is_complete = message.is_none() && self.fragment_sender.as_ref().is_none_or(|sender| sender.is_idle());
+        let is_complete = is_complete && !matches!(self.archive_role, ArchiveRole::Leaf { deferred: Some(_) });
+        if let ArchiveRole::Full { reported_position } = self.archive_role
+            && is_complete
+            && has_leaf
+        {
+            let sent_position = self.log_sender.get_sent_position();
+            let position = sent_position.min(progress.get_position());
+            self.awaited_position = (position < sent_position).then_some(sent_position);
+            if position > reported_position {
+                return self.report_archived(log, position).map(Some);
+            }
+        }
         Ok(message.or(self.close_reason.take_if(|_| is_complete).map(|reason| Message::Close(*reason))))
     }
 
@@ -111,6 +170,15 @@ impl Download {
     fn is_round_delayed(&self, committed_head: Position, upload_bytes: usize) -> bool {
         let has_backlog = self.log_sender.get_sent_position() < committed_head || upload_bytes >= MIN_FRAGMENTED_BYTES;
         self.fragment_sender.as_ref().is_some_and(|sender| has_backlog || !sender.is_idle())
+    }
+}
+
+/// Returns the end of the log on which a part of a download depends.
+fn get_basis_position(message: &Message) -> Position {
+    match message {
+        Message::Log(chunk) => chunk.required_head.unwrap_or(chunk.through).position,
+        Message::CatchUpEnd(end) => end.head.position,
+        _ => 0,
     }
 }
 

@@ -68,6 +68,7 @@ impl Evaluator<'_> {
             session.close(reason);
             return Ok(());
         }
+        self.check_replica_kind(device, &hello)?;
         let has_diverged = !self.overlay.log.contains_cursor(hello.knowledge.cursor)?;
         self.detect_rollback(hello.restore_id, has_diverged)?;
         let generation = self.household.recovery.state.id.generation;
@@ -77,6 +78,7 @@ impl Evaluator<'_> {
             session.unconfirmed_replies.push(Message::Diverged { generation, head, epochs });
             return Ok(());
         }
+        self.check_leaf_reload(&hello)?;
         // A repeated reupload would change the log, so the end of the catch-up could never be resumed.
         let manifest_hash = manifest.map(|manifest| manifest.hash).filter(|_| hello.reupload.is_some());
         if manifest_hash.map_or(Ok(false), |hash| is_upload_finished(&mut self.overlay, device, hash))? {
@@ -111,6 +113,10 @@ impl Evaluator<'_> {
             queue_reply(Message::Staged(std::mem::take(&mut welcome.seen)));
         }
         queue_reply(Message::Welcome(welcome));
+        if hello.leaf.is_none() && self.household.has_leaf() {
+            let position = hello.knowledge.cursor.position.min(self.archive_progress.get_position());
+            queue_reply(download.report_archived(self.overlay.log, position)?);
+        }
         session.phase = if session.reupload.is_some() { Phase::Reporting } else { Phase::ReceivingBacklog };
         session.download = Some(download);
         (session.awaited_request_count, session.hello_time_ms) = (hello.request_count, self.overlay.now_ms);

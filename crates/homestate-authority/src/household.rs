@@ -1,6 +1,13 @@
 //! What the authority keeps of a household's system items between rounds.
 
-use homestate_core::{Position, Result, contract, escrow, membership, restore::Activations, system, view::ItemView};
+use homestate_core::{
+    Position, Result, contract, escrow,
+    leaf::{Leaves, read_leaves},
+    membership,
+    restore::Activations,
+    system,
+    view::ItemView,
+};
 
 use super::{
     continuation, download::RecentWrites, held::HeldActions, ingest::MarkerRules, overlay::Overlay,
@@ -19,6 +26,7 @@ pub(crate) struct Household {
     pub partial_uploads: PartialUploads,
     pub recent_writes: RecentWrites,
     pub recovery: Recovery,
+    pub leaves: Leaves,
     /// Loaded by the first round with an archive.
     pub activations: Option<Activations>,
     /// Log position of a pending grant, which a timer event makes spendable once the archive reaches it.
@@ -35,6 +43,7 @@ impl Household {
     pub fn load(view: &mut Overlay<'_>) -> Result<Self> {
         Ok(Self {
             recovery: Recovery::load(view)?,
+            leaves: read_leaves(view)?,
             activations: None,
             pending_grant_position: escrow::find_pending_grant(view, 0)?,
             marker_rules: MarkerRules {
@@ -63,6 +72,10 @@ impl Household {
         self.is_clock_unconfirmed = previous.is_clock_unconfirmed;
         self.held.adopt_requests(previous.held);
         Ok(())
+    }
+
+    pub fn has_leaf(&self) -> bool {
+        self.leaves.0.iter().any(|device| !self.marker_rules.removed_devices.contains(device))
     }
 
     pub fn get_deadline_ms(&self) -> Option<i64> {

@@ -24,6 +24,7 @@ mod hello;
 mod household;
 mod ingest;
 mod item_cache;
+mod leaves;
 mod maintenance;
 mod markers;
 mod overlay;
@@ -324,7 +325,7 @@ impl Authority {
             && takes_input
             && self.sessions.values().all(|session| session.has_at_most_welcome())
         {
-            self.sessions.values_mut().for_each(|session| session.confirm_replies());
+            self.sessions.values_mut().for_each(|session| session.confirm_replies(expected_head.position, progress));
             return Ok(None);
         }
         self.expected_head = Some(expected_head);
@@ -341,7 +342,7 @@ impl Authority {
             )));
         }
         self.last_head = head;
-        self.sessions.values_mut().for_each(|session| session.confirm_replies());
+        self.sessions.values_mut().for_each(|session| session.confirm_replies(head.position, self.archive_progress));
         Ok(())
     }
 
@@ -378,7 +379,7 @@ impl Authority {
         if download.log_sender.get_sent_position() < recovery.repair_horizon {
             download.log_sender.start_staging();
         }
-        let message = download.poll_message(log, self.now_ms)?;
+        let message = download.poll_message(log, self.now_ms, self.archive_progress, household.has_leaf())?;
         session.probe.record_download(message.as_ref().map_or(0, Message::get_bulk_bytes), self.now_ms);
         Ok(message)
     }

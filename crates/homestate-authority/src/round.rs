@@ -257,8 +257,14 @@ impl<'a> Evaluator<'a> {
                     }
                     _ => Restriction::None,
                 };
+                let enrolled_device = match request {
+                    membership::Request::Enroll { device, .. } => Some(device),
+                    _ => None,
+                };
                 let handle = |context: &mut Context<'_>| enrollment::handle_request(context, request);
                 let response = self.run_restricted_step(principal, restriction, handle)?;
+                // A repeated join need not make a leaf again.
+                enrolled_device.map_or(Ok(()), |device| self.set_leaf(device, false))?;
                 let removed_devices = membership::list_removed_devices(&mut self.overlay)?;
                 discard_uploads(&mut self.overlay, &removed_devices)?;
                 self.household.marker_rules.removed_devices = removed_devices;
@@ -282,6 +288,10 @@ impl<'a> Evaluator<'a> {
             Request::Write(writes) => self.save_writes(principal, None, writes),
             Request::WriteOnce(id, writes) => self.save_writes(principal, Some(id), writes),
             Request::Compare(page) => page.compare(&mut self.overlay).map(Response::Compared),
+            Request::DeclareLeaf(device) if principal.device == DeviceId::CLOUD => {
+                self.set_leaf(device, true).map(|()| Response::Done)
+            }
+            Request::DeclareLeaf(_) => Err(Error::PermissionDenied("only the server may declare a leaf".to_owned())),
             Request::SetQuota { quota_bytes } => {
                 self.quota_enforcer.forget_usage();
                 self.run_step(principal, |context| {

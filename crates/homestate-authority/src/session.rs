@@ -3,11 +3,12 @@
 use std::collections::VecDeque;
 
 use homestate_core::{
-    Principal, Result,
+    Position, Principal, Result,
     batch::Batch,
     contract,
     knowledge::VersionVector,
     request::Request,
+    restore::ArchiveProgress,
     sync::{get_seen, manifest::ManifestReceiver},
     view::ItemView,
     wire::{CloseReason, FragmentKind, Message},
@@ -133,8 +134,8 @@ impl Session {
     pub fn close(&mut self, reason: CloseReason) {
         (self.phase, self.download) = (Phase::Closed, None);
         self.inbox.clear();
-        // An owner that removes its own device gets the reply first.
-        match self.archive_wait.get_last_deferred_position() {
+        // An owner that removes its own device gets the reply first. A leaf's replies are deferred at the round's end.
+        match self.archive_wait.get_last_deferred_position().filter(|_| !self.archive_wait.is_leaf) {
             Some(position) => self.archive_wait.defer_reply(position, Message::Close(reason)),
             None => self.unconfirmed_replies.push(Message::Close(reason)),
         }
@@ -157,7 +158,7 @@ impl Session {
     }
 
     pub fn has_at_most_welcome(&self) -> bool {
-        self.unconfirmed_replies.iter().all(|message| matches!(message, Message::Welcome(_)))
+        self.unconfirmed_replies.iter().all(|message| matches!(message, Message::Welcome(_) | Message::Archived(_)))
     }
 
     /// Keeps a waiting device from timing out. A rewound one would start its reupload again.
@@ -194,8 +195,9 @@ impl Session {
         Ok(())
     }
 
-    /// Releases the replies of the round that has committed.
-    pub fn confirm_replies(&mut self) {
+    /// Releases the replies of the round that has committed, and has ended at `head`.
+    pub fn confirm_replies(&mut self, head: Position, progress: ArchiveProgress) {
+        self.defer_leaf_replies(head, progress);
         let replies = std::mem::take(&mut self.unconfirmed_replies);
         if self.outbox.is_empty() {
             self.outbox = replies.into()

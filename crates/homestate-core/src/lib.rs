@@ -29,6 +29,7 @@ pub mod events;
 pub mod id;
 pub mod item;
 pub mod knowledge;
+pub mod leaf;
 pub mod limits;
 pub mod log;
 pub mod membership;

@@ -14,6 +14,7 @@ use crate::{
     ActorId, Cursor, DeviceId, Error, Knowledge, Position, Result, Version,
     batch::{Batch, Entry, Operation},
     knowledge::{EpochHistory, VersionVector},
+    leaf::{LeafMode, LeafRequest},
     record::Record,
     restore::RESTORE_KEY,
     retention::list_retained_writes,
@@ -259,6 +260,40 @@ pub trait Replica: LogSource {
     /// Returns the whole actor table with the live sequences if [`Self::rewind`] was called, even
     /// before a restart, and [`Self::finish_catch_up`] has not been since. Cheap otherwise.
     fn get_reupload_actors(&mut self) -> Result<Option<Vec<ReuploadActor>>>;
+
+    /// Returns `None` unless the replica is a leaf. In a leaf, [`Self::rewind`] only begins [`LeafMode::Diverged`]. In any
+    /// mode but [`LeafMode::Following`], what is staged starts at position 0, and its end replaces the log.
+    fn get_leaf_request(&mut self) -> Result<Option<LeafRequest>> {
+        Ok(None)
+    }
+
+    /// Returns the cursor that the next download continues.
+    fn get_download_start(&mut self) -> Result<Cursor> {
+        match self.get_leaf_request()? {
+            Some(request) if request.mode != LeafMode::Following => Ok(Cursor::default()),
+            _ => self.get_head(),
+        }
+    }
+
+    /// Returns the position before which a leaf may lack changes to the actor table.
+    fn find_actor_horizon(&mut self) -> Result<Position> {
+        Ok(crate::leaf::find_actor_horizon(self.get_actor_changes(0)?.iter().map(|entry| entry.position)))
+    }
+
+    /// Returns how many of the first writes of `batch`, in whole transactions, a leaf has room for.
+    fn count_relayable_writes(&mut self, batch: &Batch) -> Result<usize> {
+        Ok(batch.get_write_count())
+    }
+
+    /// Returns the last cursor of this log that is known to be archived.
+    fn read_archived_cursor(&mut self) -> Result<Option<Cursor>> {
+        Ok(None)
+    }
+
+    /// `cursor` is in this log.
+    fn write_archived_cursor(&mut self, _cursor: Cursor) -> Result<()> {
+        Ok(())
+    }
 }
 
 /// Returns the live positions and, during a hold, those of [`list_retained_writes`].

@@ -24,6 +24,8 @@ pub enum Request {
     /// know.
     Change(ChangeId, Box<model::Request>),
     Compare(PageDigest),
+    /// Operator only. Records that a device which has just enrolled is a leaf.
+    DeclareLeaf(DeviceId),
 }
 
 /// Fixed by the sender of a [`Request::Change`], and the same in each copy of it.

@@ -89,6 +89,16 @@ pub trait ItemView {
         false
     }
 
+    /// Fails if this view is a leaf's, and lacks the key `name` or a key that starts with it.
+    fn check_subscribed(&mut self, _name: &str) -> Result<()> {
+        Ok(())
+    }
+
+    /// Reports whether this view is a leaf's that once had a record of its own action `request_id`. It gets no summaries.
+    fn has_seen_request(&mut self, _request_id: &str) -> Result<bool> {
+        Ok(false)
+    }
+
     /// Returns what the token of a read of this view holds. Its size is bounded.
     fn get_read_point(&mut self) -> Result<ReadPoint> {
         Ok(ReadPoint::new(self.get_household(), self.get_knowledge()?))

@@ -33,6 +33,7 @@ use crate::{
     batch::Batch,
     id::HolderId,
     knowledge::{Epoch, EpochHistory, VersionVector},
+    leaf::{LeafMode, LeafRequest},
     log::ActorEntry,
     record::{Assignment, Record},
     request::{Request, Response},
@@ -126,6 +127,8 @@ pub enum Message {
     },
     /// The household's leader is running. No quorum has confirmed that, and it has no answer.
     Heartbeat,
+    /// In a household with a leaf: every restore from the archive brings back the log through this cursor.
+    Archived(Cursor),
 }
 
 /// Writes without a position that become visible with the end of a staged catch-up.
@@ -204,6 +207,16 @@ pub struct Hello {
     pub holder: Option<HolderId>,
     /// The last restore that the store has seen.
     pub restore_id: RestoreId,
+    /// Present if the store is a leaf.
+    pub leaf: Option<Box<LeafRequest>>,
+}
+
+impl Hello {
+    /// Returns the cursor after which the download starts.
+    pub fn get_download_start(&self) -> Cursor {
+        let is_reload = self.leaf.as_ref().is_some_and(|leaf| leaf.mode != LeafMode::Following);
+        if is_reload { Cursor::default() } else { self.knowledge.cursor }
+    }
 }
 
 /// One actor's writes as a device holds them after a rewind.
@@ -277,6 +290,8 @@ pub struct LogChunk {
     pub required_head: Option<Cursor>,
     /// Writes without a position that supersede omitted ones. The catch-up must not become visible without them.
     pub required_writes: VersionVector,
+    /// In a leaf's chunk that is not staged: the changes to the actor table, which its filtered records do not show.
+    pub actors: Vec<ActorEntry>,
 }
 
 impl LogChunk {

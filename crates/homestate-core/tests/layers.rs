@@ -36,6 +36,7 @@ const LAYERS: &[(&str, u8, &[&str])] = &[
             "damage",
             "delegation",
             "events",
+            "leaf",
             "membership",
             "model",
             "quota",

@@ -19,7 +19,13 @@ pub const MAX_RESPONSE_BYTES: usize = 128 << 10;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     /// A retry with the same key is idempotent: see [`derive_device_id`].
-    Enroll { household: HouseholdId, secret: InviteSecret, device_name: String, signing_request: Vec<u8> },
+    Enroll {
+        household: HouseholdId,
+        secret: InviteSecret,
+        device_name: String,
+        signing_request: Vec<u8>,
+        is_leaf: bool,
+    },
     /// Reissues the client certificate of the connection.
     Renew,
 }

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use homestate_core::{
-    Error, HouseholdId,
+    Error, HouseholdId, Principal, Role,
     membership::{self, DeviceRecord},
 };
 use homestate_net::{
@@ -40,12 +40,16 @@ async fn issue_certificate(
     let trust = node.trust.get_device_trust();
     let mut policy = None;
     let (household, certificate) = match (request, client) {
-        (Request::Enroll { household, secret, device_name, signing_request }, _) => {
+        (Request::Enroll { household, secret, device_name, signing_request, is_leaf }, _) => {
             let device = enrollment::derive_device_id(&signing_request).map_err(NodeError::from_invalid_input)?;
             let key_hash = enrollment::compute_key_hash(&signing_request).map_err(NodeError::from_invalid_input)?;
             let request =
                 membership::Request::Enroll { secret_hash: secret.compute_hash(), device, name: device_name, key_hash };
             let record = submit_device_request(node, household, request).await?;
+            if is_leaf {
+                let declaration = homestate_core::request::Request::DeclareLeaf(device);
+                node.submit_request(household, Principal::for_cloud(Role::Owner), declaration).await?;
+            }
             policy = match node.submit_membership_request(household, membership::Request::GetPolicy).await? {
                 membership::Response::Policy(policy) => policy,
                 other => return Err(NodeError::from_unexpected(other)),

@@ -37,6 +37,9 @@ use crate::{
     },
 };
 
+/// In a household with a leaf, a sync waits this long for the archive to have the store's log.
+const ARCHIVE_TIMEOUT_MS: u64 = 5_000;
+
 /// What a step reports to its driver.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
@@ -132,6 +135,8 @@ pub struct Exchange {
     caller_request_ids: BTreeSet<u64>,
     /// The store's download count, if this step has raised it.
     download_count: Option<u64>,
+    /// The uptime until which a sync that is otherwise complete waits for the archive.
+    archive_deadline_ms: Option<u64>,
 }
 
 impl Exchange {
@@ -167,6 +172,7 @@ impl Exchange {
             pings: Pings::default(),
             caller_request_ids: BTreeSet::new(),
             download_count: None,
+            archive_deadline_ms: None,
         }
     }
 
@@ -242,7 +248,8 @@ impl Exchange {
 
     /// Returns the uptime at which a step is due even without input.
     pub fn get_deadline_ms(&self) -> Option<u64> {
-        self.counterpart.get_actions()?.get_deadline_ms()
+        let action_deadline_ms = self.counterpart.get_actions().and_then(ActionSession::get_deadline_ms);
+        action_deadline_ms.into_iter().chain(self.archive_deadline_ms).min()
     }
 
     /// Applies `incoming` durably, and returns what to send, up to about `max_output_bytes`.
@@ -526,10 +533,16 @@ impl Exchange {
     fn advance_sync(&mut self, store: &Store, now: BootTime, step: &mut Step) {
         let (revision, started_at) = (store.get_action_revision(), self.started_at.unwrap_or(now));
         let actions = self.counterpart.get_actions();
-        if self.pings.send_due_ping(&mut self.session, actions, revision, started_at, now)
+        let is_complete = self.pings.send_due_ping(&mut self.session, actions, revision, started_at, now)
             && self.state == ConnectionState::Synchronized
-            && self.comparison.get_request_id().is_none()
-        {
+            && self.comparison.get_request_id().is_none();
+        // A leaf gets this store's log only if that is known to be archived.
+        let is_unarchived =
+            self.is_cloud() && self.session.get_archived_position().is_some_and(|position| position < step.position);
+        let deadline_ms = self.archive_deadline_ms.take().unwrap_or(now.uptime_ms + ARCHIVE_TIMEOUT_MS);
+        if is_complete && is_unarchived && now.uptime_ms < deadline_ms {
+            self.archive_deadline_ms = Some(deadline_ms);
+        } else if is_complete {
             self.pings.finish_sync();
             if self.is_cloud() {
                 store.record_synced_revision(revision);

@@ -14,7 +14,7 @@ use homestate_core as core;
 use homestate_net::{DeviceKey, Invite};
 
 use crate::{
-    Device, Error, Options, Result, Store,
+    Device, Error, LeafSubscription, Options, Result, Store,
     network::{self, Enrollment, build_credentials_error},
 };
 
@@ -29,6 +29,7 @@ type PendingKeys = Vec<([u8; 32], DeviceKey)>;
 
 pub(crate) async fn join_household(directory: &Path, name: &str, invite: &Invite, options: Options) -> Result<Device> {
     let (path, invite_hash) = (directory.join(PENDING_KEYS_FILE), invite.secret.compute_hash());
+    options.leaf.iter().try_for_each(LeafSubscription::validate)?;
     // An invite works once, so a directory that cannot take the store must fail first.
     let device = match Store::prepare_directory(directory) {
         Err(error @ Error::AlreadyJoined { .. }) => {

@@ -53,8 +53,8 @@ pub use self::{
     },
     options::Options,
     store::{
-        Caller, Change, ChangePage, FORMAT_VERSION, ImportSummary, ItemPage, ItemRead, PageRequest, Status, Store,
-        StoreTransaction, VersionSummary, Write,
+        Caller, Change, ChangePage, FORMAT_VERSION, ImportSummary, ItemPage, ItemRead, LeafSubscription, PageRequest,
+        Status, Store, StoreTransaction, VersionSummary, Write,
     },
     subscription::Subscription,
 };

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use crate::{
-    Clock, Dialer, RandomSource, SystemClock, SystemRandom, TcpDialer,
+    Clock, Dialer, LeafSubscription, RandomSource, SystemClock, SystemRandom, TcpDialer,
     action::{FileGuard, RollbackGuard},
 };
 
@@ -37,6 +37,8 @@ pub struct Options {
     /// open or the sync fails with [`Error::LossNotAccepted`](crate::Error::LossNotAccepted), and discards nothing.
     /// It also lets a sync send an interrupted escrow spend while the rollback guard is missing.
     pub accept_loss: bool,
+    /// Makes a store that is being created a leaf with this subscription. Opening a store ignores it.
+    pub leaf: Option<LeafSubscription>,
 }
 
 impl Default for Options {
@@ -54,6 +56,7 @@ impl Default for Options {
             max_backoff: Duration::from_secs(15),
             resume_tls_sessions: true,
             accept_loss: false,
+            leaf: None,
         }
     }
 }

@@ -108,11 +108,13 @@ impl ExecuteOnDevice for ListConflicts {
 
 pub fn get_item(view: &mut dyn ItemView, request: &Get) -> Result<Item> {
     limits::validate_key(&request.key)?;
+    view.check_subscribed(&request.key)?;
     Ok(Item::new(view.get_item(&request.key)?, view.get_read_point()?))
 }
 
 pub fn list_items(view: &mut dyn ItemView, request: &List) -> Result<ItemPage> {
     limits::validate_prefix(&request.prefix)?;
+    view.check_subscribed(&request.prefix)?;
     let mut page = PageBuilder::new(request.limit)?;
     let point = view.get_read_point()?;
     let (mut token, mut after_key) = match &request.page {

@@ -96,6 +96,7 @@ fn failed_disk_write_saves_nothing_and_keeps_earlier_writes() {
 async fn enroll_client(invite: Invite) -> Credentials {
     let private_key = DeviceKey::generate().unwrap();
     let request = enrollment::Request::Enroll {
+        is_leaf: false,
         household: invite.household,
         secret: invite.secret,
         device_name: "client".to_owned(),

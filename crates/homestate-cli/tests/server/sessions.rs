@@ -190,6 +190,7 @@ async fn send_enrollment(address: &str, connector: Connector, request: enrollmen
 
 async fn enroll(address: &str, invite: &Invite, key: &DeviceKey) -> enrollment::Response {
     let request = enrollment::Request::Enroll {
+        is_leaf: false,
         household: invite.household,
         secret: invite.secret,
         device_name: "phone".to_owned(),

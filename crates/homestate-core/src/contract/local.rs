@@ -8,10 +8,11 @@ use super::{
     success_writes::store_success_writes,
 };
 use crate::{
-    Principal, Result,
+    Error, Principal, Result,
     delegation::Delegation,
     escrow,
     model::record::{apply_writes, insert_record},
+    token::Read,
     view::{ItemView, Transaction},
 };
 
@@ -77,6 +78,9 @@ pub fn evaluate_locally(
     if is_waiting || terms.needs_approval(submission) {
         return hold(Cause::new(if is_waiting { Reason::Dependency } else { Reason::NeedsApproval }, UNSENT_DETAIL));
     }
+    if let Some(detail) = find_leaf_gap(view, &terms, submission)? {
+        return hold(Cause::new(Reason::NeedsGate, detail));
+    }
     let class = get_class(&terms, submission);
     if let Some(detail) = find_gate_requirement(&terms, submission) {
         // The keys only warn the caller: the gate decides against its own state.
@@ -119,6 +123,18 @@ pub fn build_no_handler_cause() -> Cause {
 /// Reports whether only the gate may decide the action, whatever the state of this copy.
 pub fn is_gated(view: &mut dyn ItemView, principal: &Principal, submission: &Submission) -> Result<bool> {
     Ok(find_gate_requirement(&PolicyEvaluation::evaluate(view, principal, submission)?, submission).is_some())
+}
+
+/// Describes what a leaf lacks to check the action.
+fn find_leaf_gap(view: &mut dyn ItemView, terms: &PolicyEvaluation, submission: &Submission) -> Result<Option<String>> {
+    for name in submission.reads.iter().map(Read::get_name).chain(terms.policy.grant.as_deref()) {
+        match view.check_subscribed(name) {
+            Err(Error::InvalidInput(_)) => return Ok(Some(format!("this leaf does not hold {name:?}"))),
+            result => result?,
+        }
+    }
+    let is_repeated = view.has_seen_request(&submission.request_id)?;
+    Ok(is_repeated.then(|| "this leaf no longer has the record of an earlier action with this request_id".to_owned()))
 }
 
 fn get_class(terms: &PolicyEvaluation, submission: &Submission) -> Consistency {

@@ -130,6 +130,12 @@ impl RestoreState {
         self
     }
 
+    /// Stops awaiting `leaves`, which never report.
+    pub fn exempt_leaves(mut self, leaves: &BTreeSet<DeviceId>) -> Self {
+        self.missing_reports.retain(|store, _| !leaves.contains(&store.device));
+        self
+    }
+
     /// Converts the restore hold of format version 1, which awaited devices and had no generation.
     pub fn from_version_1(
         awaited: &BTreeSet<DeviceId>,

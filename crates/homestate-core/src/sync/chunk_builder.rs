@@ -35,6 +35,13 @@ pub(super) struct LiveFilter {
     pub is_strict: bool,
 }
 
+impl LiveFilter {
+    /// Reports whether the write at `position` was live at `head`, or follows it.
+    pub fn contains(&self, position: Position) -> bool {
+        position > self.head || self.positions.contains(position)
+    }
+}
+
 /// Which writes a receiver needs.
 pub(super) struct Selection<'a> {
     pub after: Position,
@@ -50,7 +57,7 @@ impl Selection<'_> {
     fn needs_position(&self, position: Position) -> bool {
         position > self.after
             && position <= self.through
-            && self.live_filter.is_none_or(|filter| position > filter.head || filter.positions.contains(position))
+            && self.live_filter.is_none_or(|filter| filter.contains(position))
     }
 
     fn needs_content(&self, position: Position, (version, device): (Version, DeviceId)) -> bool {

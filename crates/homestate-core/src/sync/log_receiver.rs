@@ -6,7 +6,9 @@ use super::{SessionKind, required_parts::PartReceiver};
 use crate::{
     Cursor, Error, Position, Result, Version,
     encoding::decode_positions,
-    log::Replica,
+    knowledge::VersionVector,
+    leaf::MAX_ACTOR_CHANGES,
+    log::{ActorEntry, Replica},
     wire::{CatchUpEnd, LogChunk, StagedCatchUp},
 };
 
@@ -25,6 +27,8 @@ pub(super) struct LogReceiver {
     /// on the other side of a cloud restore.
     pub shared_position: Position,
     pub parts: PartReceiver,
+    /// The pending writes in the `Hello` of a leaf that gets only a part of the actor table.
+    pub announced_writes: Option<VersionVector>,
 }
 
 impl LogReceiver {
@@ -35,6 +39,7 @@ impl LogReceiver {
             verified_head: offered_staged.map(|staged| staged.required_head),
             shared_position: 0,
             parts: PartReceiver::default(),
+            announced_writes: None,
         }
     }
 
@@ -44,12 +49,13 @@ impl LogReceiver {
         if offered_staged.is_some_and(|staged| staged.through != chunk.after) {
             self.take_over_catch_up(replica)?;
         }
-        let head = replica.get_head()?;
+        let head = replica.get_download_start()?;
         if chunk.through.position <= head.position {
             return check_repetition(replica, chunk.through).map(|()| self.record_shared(chunk.through));
         }
         let Some(sender_head) = chunk.required_head else {
             check_continuation(chunk, head)?;
+            self.check_actors(replica, &chunk.actors)?;
             return replica.apply_chunk(chunk).map(|()| self.record_shared(chunk.through));
         };
         let staged = replica.get_staged()?.unwrap_or(StagedCatchUp { through: head, required_head: sender_head });
@@ -93,7 +99,7 @@ impl LogReceiver {
         end: &CatchUpEnd,
         has_parts: bool,
     ) -> Result<()> {
-        if end.head.position <= replica.get_head()?.position {
+        if end.head.position <= replica.get_download_start()?.position {
             check_repetition(replica, end.head)?;
             self.record_shared(end.head);
             return end.writes.as_ref().map_or(Ok(()), |batch| replica.apply_unpositioned(batch));
@@ -106,9 +112,24 @@ impl LogReceiver {
         if !replica.get_staged()?.is_some_and(is_complete) || !has_required_writes(replica, end)? {
             return Err(build_takeover_error(end.head));
         }
+        self.check_actors(replica, &end.actors)?;
         replica
             .finish_catch_up(end, &decode_positions(&end.live_positions)?, has_parts)
             .map(|()| self.record_shared(end.head))
+    }
+
+    /// Fails if a leaf has a pending write that the sender did not know of, and may have omitted from `actors`.
+    fn check_actors(&self, replica: &mut (impl Replica + ?Sized), actors: &[ActorEntry]) -> Result<()> {
+        let Some(announced) = self.announced_writes.as_ref().filter(|_| actors.len() >= MAX_ACTOR_CHANGES) else {
+            return Ok(());
+        };
+        let is_listed = |Version { actor, .. }| {
+            announced.get_sequence(actor) > 0 || actors.iter().any(|entry| entry.actor == actor)
+        };
+        match replica.get_knowledge()?.unpositioned.iter().all(is_listed) {
+            true => Ok(()),
+            false => Err(Error::Protocol("the leaf has new pending writes, so its download starts again".to_owned())),
+        }
     }
 
     pub fn record_shared(&mut self, cursor: Cursor) {

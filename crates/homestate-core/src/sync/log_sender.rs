@@ -7,6 +7,7 @@
 use super::{
     chunk_builder::{LiveFilter, Selection, build_content, count_chunk_records, is_small},
     fragments::has_low_bandwidth,
+    leaf_sender::LeafSender,
     required_parts::{MAX_END_BATCH_COUNT, PartSender},
     uploader::MAX_BATCH_RAW_BYTES,
 };
@@ -14,6 +15,7 @@ use crate::{
     Cursor, DeviceId, Position, Result, Version,
     encoding::encode_positions,
     knowledge::VersionVector,
+    leaf::LeafMode,
     log::{CatchUpEndCache, LogSource, RequiredBatch},
     record::Record,
     wire::{
@@ -57,23 +59,29 @@ pub struct LogSender {
     has_low_bandwidth: bool,
     has_slow_upload: bool,
     pub(super) max_batch_raw_bytes: usize,
+    /// Present if the receiver is a leaf.
+    leaf: Option<Box<LeafSender>>,
 }
 
 impl LogSender {
     /// Starts at the cursor of `hello`, or resumes its staged catch-up if `log` can finish it.
     /// If that cursor `precedes_enrollment`, the receiver is new although another sender has begun its log.
     pub fn new(log: &mut (impl LogSource + ?Sized), hello: &Hello, precedes_enrollment: bool) -> Result<Self> {
-        let sent_position = hello.knowledge.cursor.position;
+        let (sent_position, head) = (hello.get_download_start().position, log.get_head()?.position);
         let mut sender = Self {
             sent_position,
             held: hello.knowledge.unpositioned.clone(),
             staging: None,
-            initial_head: log.get_head()?.position,
+            initial_head: head,
             was_interrupted: hello.partial.is_some(),
             has_low_bandwidth: has_low_bandwidth(hello),
             has_slow_upload: false,
             max_batch_raw_bytes: MAX_BATCH_RAW_BYTES,
+            leaf: hello.leaf.clone().map(|request| Box::new(LeafSender::new(*request, sent_position, head))),
         };
+        if hello.leaf.as_ref().is_some_and(|leaf| leaf.mode != LeafMode::Following) {
+            sender.start_staging();
+        }
         if let Some(staged) = hello.staged
             && log.contains_cursor(staged.required_head)?
             && log.contains_cursor(staged.through)?
@@ -81,6 +89,7 @@ impl LogSender {
         {
             sender.get_or_start_staging().required_writes = hello.staged_required_writes.clone();
             sender.sent_position = staged.through.position;
+            sender.leaf.iter_mut().for_each(|leaf| leaf.reported_position = staged.through.position);
         }
         // A new replica must not learn what the household has deleted or overwritten.
         if (sent_position == 0 || precedes_enrollment) && hello.reupload.is_none() {
@@ -100,6 +109,7 @@ impl LogSender {
     pub fn needs_pinned_end(&self, hello: &Hello) -> bool {
         hello.partial.is_some_and(|partial| partial.extent == Extent::Fixed)
             && hello.reupload.is_none()
+            && self.leaf.is_none()
             && hello.staged.map_or(self.initial_head == 0, |staged| staged.through.position == self.sent_position)
             && self.staging.is_some()
     }
@@ -125,7 +135,7 @@ impl LogSender {
         if staging.pinned_end.is_some() {
             return Ok(false);
         }
-        let end = staging.build_end(log)?;
+        let end = staging.build_end(log, None, &self.held)?;
         pinned.insert_end(staging.visible_position, staging.pinned_end.insert(end).clone());
         Ok(true)
     }
@@ -137,6 +147,11 @@ impl LogSender {
     /// Reports whether the receiver has been sent what makes the log at the session's start visible, as far as `limit`.
     pub fn is_caught_up(&self, limit: Position) -> bool {
         self.sent_position >= self.initial_head.min(limit) && self.staging.is_none()
+    }
+
+    /// Makes a leaf's cursor reach `position`, even if no subscribed write precedes it.
+    pub fn require_position(&mut self, position: Position) {
+        self.leaf.iter_mut().for_each(|leaf| leaf.required_position = leaf.required_position.max(position));
     }
 
     /// Records that a message from the receiver has been slow or interrupted.
@@ -161,7 +176,7 @@ impl LogSender {
     }
 
     fn get_or_start_staging(&mut self) -> &mut Staging {
-        let visible_position = self.sent_position;
+        let visible_position = self.leaf.as_ref().map_or(self.sent_position, |leaf| leaf.reported_position);
         self.staging.get_or_insert_with(|| Box::new(Staging { visible_position, ..Staging::default() }))
     }
 
@@ -196,7 +211,11 @@ impl LogSender {
                 head = end.head;
             }
         }
-        if self.sent_position >= head.position {
+        let is_cursor_due = |leaf: &LeafSender| {
+            leaf.reported_position < head.position
+                && (leaf.reported_position < leaf.required_position || self.staging.is_some())
+        };
+        if self.sent_position >= head.position && !self.leaf.as_deref().is_some_and(is_cursor_due) {
             return self.poll_end(log, head);
         }
         if self.sent_position < log.get_compaction_horizon()? {
@@ -210,17 +229,29 @@ impl LogSender {
         {
             // Storage may have merged the records that were small.
             for merges_all in [false, true] {
-                let message = Message::Log(self.build_chunk(log, head, Some(through.position), merges_all)?);
+                let chunk = self.build_chunk(log, head, Some(through.position), merges_all)?;
                 // The prefix includes `through`.
-                if partial.build_remainder(&message)?.is_some() {
-                    self.sent_position = through.position;
-                    return Ok(Some(message));
+                if partial.build_remainder(&Message::Log(chunk.clone()))?.is_some() {
+                    self.require_position(through.position);
+                    return Ok(self.finish_chunk(chunk));
                 }
             }
         }
         let chunk = self.build_chunk(log, head, None, false)?;
+        // Only the last chunk may be skipped, because `None` ends the download.
+        if chunk.through.position < head.position {
+            self.require_position(chunk.through.position);
+        }
+        Ok(self.finish_chunk(chunk))
+    }
+
+    /// Returns the message of `chunk`, unless a leaf does not need it.
+    fn finish_chunk(&mut self, chunk: LogChunk) -> Option<Message> {
         self.sent_position = chunk.through.position;
-        Ok(Some(Message::Log(chunk)))
+        match &mut self.leaf {
+            Some(leaf) => leaf.finish_chunk(chunk).map(Message::Log),
+            None => Some(Message::Log(chunk)),
+        }
     }
 
     /// Returns the end of a staged catch-up, or a part of the required writes that precedes it.
@@ -231,7 +262,8 @@ impl LogSender {
         if let Some(part) = staging.parts.poll_part(log, head, &self.held, self.max_batch_raw_bytes)? {
             return Ok(Some(part));
         }
-        let mut end = staging.pinned_end.clone().map_or_else(|| staging.build_end(log), Ok)?;
+        let mut end =
+            staging.pinned_end.clone().map_or_else(|| staging.build_end(log, self.leaf.as_deref(), &self.held), Ok)?;
         let delivered = staging.parts.list_delivered(&self.held);
         match log.read_required(&mut end.required_writes, &delivered, MAX_END_BATCH_COUNT * self.max_batch_raw_bytes)? {
             RequiredBatch::Whole(writes) => {
@@ -273,6 +305,9 @@ impl LogSender {
         end: Option<Position>,
         merges_all: bool,
     ) -> Result<LogChunk> {
+        if self.leaf.is_some() {
+            return self.build_leaf_chunk(log, head, end);
+        }
         let after = self.sent_position;
         let is_chunk_small = self.has_low_bandwidth && self.staging.is_none() && end.is_none();
         let mut stored_records =
@@ -314,18 +349,46 @@ impl LogSender {
             epochs: epochs.get_range(after, selection.through).to_vec(),
             records,
             assignments,
+            actors: Vec::new(),
         })
+    }
+
+    fn build_leaf_chunk(
+        &mut self,
+        log: &mut (impl LogSource + ?Sized),
+        head: Cursor,
+        end: Option<Position>,
+    ) -> Result<LogChunk> {
+        let leaf = self.leaf.as_ref().expect("checked by the caller");
+        let live_filter = self.staging.as_ref().and_then(|staging| staging.live_filter.as_ref());
+        let scan =
+            leaf.scan_log(log, (self.sent_position, end.unwrap_or(head.position)), live_filter, end.is_none())?;
+        let is_oversized = scan.records.iter().any(Record::is_oversized);
+        let chunk = leaf.build_chunk(log, scan, &self.held, is_oversized.then_some(MAX_PART_RAW_BYTES))?;
+        if is_oversized {
+            self.get_or_start_staging();
+        }
+        let Some(staging) = &self.staging else { return Ok(chunk) };
+        let required_writes = staging.required_writes.clone();
+        Ok(LogChunk { required_head: Some(head), required_writes, actors: Vec::new(), ..chunk })
     }
 }
 
 impl Staging {
     /// Returns the end of the catch-up without its `writes`, which are never stored with a pinned end.
-    fn build_end(&mut self, log: &mut (impl LogSource + ?Sized)) -> Result<CatchUpEnd> {
+    fn build_end(
+        &mut self,
+        log: &mut (impl LogSource + ?Sized),
+        leaf: Option<&LeafSender>,
+        held: &VersionVector,
+    ) -> Result<CatchUpEnd> {
         let mut actors = log.get_actor_changes(self.visible_position)?;
         actors.retain(|entry| entry.device != DeviceId::PRIVATE);
         self.required_writes.extend(log.get_required_writes()?.iter());
+        let mut live_positions = log.get_live_positions()?;
+        leaf.map_or(Ok(()), |leaf| leaf.filter_end(log, &mut live_positions, &mut actors, held))?;
         Ok(CatchUpEnd {
-            live_positions: encode_positions(&log.get_live_positions()?),
+            live_positions: encode_positions(&live_positions),
             actors,
             required_writes: self.required_writes.clone(),
             writes: None,

@@ -6,6 +6,7 @@
 mod chunk_builder;
 mod elision;
 pub mod fragments;
+mod leaf_sender;
 mod log_receiver;
 mod log_sender;
 pub mod manifest;

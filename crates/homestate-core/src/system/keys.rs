@@ -215,6 +215,8 @@ declare_system_keys! {
     Activations = "activations", Authority, Authority, First;
     /// The stores that a later one of their device has replaced.
     ReplacedStores = "replaced-stores", Authority, Authority, First;
+    /// The devices that are leaves.
+    Leaves = "leaves", Authority, Authority, First;
     /// The progress of a running reupload.
     Reupload = "recovery", Authority, Authority, First;
     /// The stored batches of a rewound device.

@@ -197,6 +197,11 @@ impl<'a> SelectorSet<'a> {
                 Selector::Prefix(prefix) => selectors.prefixes.push(prefix),
             }
         }
+        Self { keys: selectors.keys, ..Self::for_prefixes(selectors.prefixes) }
+    }
+
+    pub fn for_prefixes(prefixes: impl IntoIterator<Item = &'a str>) -> Self {
+        let mut selectors = Self { prefixes: prefixes.into_iter().collect(), ..Self::default() };
         selectors.prefixes.sort_unstable();
         if selectors.prefixes.first() == Some(&"") {
             selectors.prefixes.retain(|prefix| prefix.is_empty() || is_system_key(prefix));

@@ -210,7 +210,16 @@ mod tests {
             let (through, after, records, assignments, required_writes) = Default::default();
             let epochs = vec![Epoch { id: EpochId(1), first_position: 1 }; 10];
             let required_head = Some(Cursor { epoch: EpochId(position), position });
-            Message::Log(LogChunk { through, after, epochs, records, assignments, required_head, required_writes })
+            Message::Log(LogChunk {
+                through,
+                after,
+                epochs,
+                records,
+                assignments,
+                required_head,
+                required_writes,
+                actors: Vec::new(),
+            })
         });
         let bytes = postcard::to_stdvec(&sent).unwrap();
         for missing_bytes in 1..20 {

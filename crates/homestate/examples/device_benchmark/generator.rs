@@ -94,6 +94,7 @@ impl LogGenerator {
         let epochs = if after.position == 0 { vec![EPOCH] } else { Vec::new() };
         (
             LogChunk {
+                actors: Vec::new(),
                 after,
                 through,
                 required_head: None,

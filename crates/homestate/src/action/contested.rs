@@ -33,11 +33,18 @@ use super::{
 use crate::{Result, StoreTransaction, store::rewind::is_reuploading};
 
 const CHECKED_POSITION_DOCUMENT: &str = "action/checked-position";
+/// Present until the watches have been compared with a leaf's smaller subscription.
+const UNSUBSCRIPTION_DOCUMENT: &str = "action/unsubscription";
 /// Bounds the writes that the next process checks again.
 const MAX_UNSAVED_WRITES: u64 = 16_384;
 
 /// The request ids of newly contested commits, each with its cause.
 pub(super) type Contested = Vec<(String, ContestedCause)>;
+
+/// Call it when a leaf drops keys, whose later writes it will not see.
+pub(crate) fn record_unsubscription(transaction: &StoreTransaction<'_>) -> Result<()> {
+    transaction.write_document(UNSUBSCRIPTION_DOCUMENT, &())
+}
 
 pub(super) struct Watches {
     index: WatchIndex,
@@ -146,6 +153,7 @@ impl Watches {
                 self.add_lost_watches(transaction, vec![watch])?;
             }
         }
+        let unsubscribed = self.remove_unsubscribed(transaction, !new_watches.is_empty())?;
         if !self.index.is_empty() {
             self.recheck_for_new_copy(transaction)?;
             let (changes, own_changes) = self.collect_changes(transaction, cursor.position, !new_watches.is_empty())?;
@@ -164,8 +172,30 @@ impl Watches {
         }
         (self.checked_position, self.received_position) = (cursor.position, cursor.position);
         self.checked_unpositioned = unpositioned;
+        contested.extend(unsubscribed);
         self.end_old_watches(transaction, &mut contested, now)?;
         self.save_position(transaction, has_changes).map(|()| contested)
+    }
+
+    /// Removes a leaf's watches with a read that it does not hold, if it has unsubscribed or `has_new_watch`.
+    fn remove_unsubscribed(
+        &mut self,
+        transaction: &mut StoreTransaction<'_>,
+        has_new_watch: bool,
+    ) -> Result<Contested> {
+        let mut contested = Contested::new();
+        if !transaction.get_store().is_leaf()
+            || !(has_new_watch || transaction.read_document::<()>(UNSUBSCRIPTION_DOCUMENT)?.is_some())
+        {
+            return Ok(contested);
+        }
+        for (id, watch) in list_watches(transaction)? {
+            if watch.reads.iter().any(|read| transaction.check_subscribed(read.get_name()).is_err()) {
+                self.end_watch(transaction, id, &watch)?;
+                contested.push((watch.request_id, ContestedCause::Unverifiable));
+            }
+        }
+        transaction.delete_document(UNSUBSCRIPTION_DOCUMENT).map(|()| contested)
     }
 
     /// A new copy's writes arrive ahead of its record, and count as this store's until then.

@@ -65,6 +65,9 @@ impl RebuildHandshake {
         if self.awaits_peer_welcome {
             return Ok(self.received.iter().any(|message| matches!(message, Message::Welcome(_))));
         }
+        if self.received.iter().any(|message| matches!(message, Message::Hello(hello) if hello.leaf.is_some())) {
+            return Err(Error::Damaged("this peer is a leaf; sync with the cloud or another peer".to_owned()));
+        }
         let peer_cursor = self.received.iter().find_map(|message| match message {
             Message::Hello(hello) => Some(hello.knowledge.cursor),
             // The peer needs a rebuild too, and has deferred its `Hello`.
@@ -100,7 +103,8 @@ impl RepairSession {
 
     /// Sends the first messages of `session` for a store that needs a rebuild.
     pub fn begin_handshake(&mut self, store: &Store, session: &mut Session, step: &mut Step) -> Result<()> {
-        let (hello, mut handshake) = (session.start_without_replica()?, RebuildHandshake::default());
+        let (hello, mut handshake) =
+            (session.start_without_replica(store.build_rebuild_request())?, RebuildHandshake::default());
         if self.kind == SessionKind::Peer
             && !store.is_repairing()
             && let Ok((cursor, is_reuploading)) =

@@ -99,6 +99,7 @@ pub(crate) async fn enroll(
         secret: invite.secret,
         device_name: device_name.to_owned(),
         signing_request: private_key.build_signing_request().map_err(build_credentials_error)?,
+        is_leaf: options.leaf.is_some(),
     };
     let connector = Connector::for_enrollment(&invite.trust_root).map_err(build_credentials_error)?;
     let credentials = Credentials { trust_root: invite.trust_root.clone(), certificate: Vec::new(), private_key };

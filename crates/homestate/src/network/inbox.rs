@@ -128,6 +128,7 @@ mod tests {
             let (after, epochs, records, assignments, required_head, required_writes) = Default::default();
             let through = homestate_core::Cursor { position, ..after };
             Message::Log(homestate_core::wire::LogChunk {
+                actors: Vec::new(),
                 through,
                 after,
                 epochs,

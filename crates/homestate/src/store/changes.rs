@@ -7,6 +7,7 @@ use homestate_core::{
     batch::{Operation, WriteHeader},
     limits, system,
     token::{self, Coverage, ReadToken, Selector},
+    view::ItemView,
 };
 use rustc_hash::FxHashSet;
 use xxhash_rust::xxh3::xxh3_64;
@@ -45,7 +46,10 @@ impl Store {
     /// Returns the token from which [`Self::read_changes`] reports future changes under `prefix`.
     pub fn get_change_token(&self, prefix: &str) -> Result<ReadToken> {
         limits::validate_prefix(prefix)?;
-        self.read(|transaction| Ok(transaction.get_prefix_token(prefix)?.with_coverage(Coverage::NoItems)))
+        self.read(|transaction| {
+            transaction.check_subscribed(prefix)?;
+            Ok(transaction.get_prefix_token(prefix)?.with_coverage(Coverage::NoItems))
+        })
     }
 
     /// Returns the writes under a prefix that the `list` or earlier call which returned `since` had
@@ -56,6 +60,7 @@ impl Store {
             return Err(Error::from_invalid_input(format!("the token is of key {key:?}; changes need a prefix token")));
         };
         self.read(|transaction| {
+            transaction.check_subscribed(prefix)?;
             let mut page = ChangePage {
                 changes: Vec::new(),
                 token: transaction.get_prefix_token(prefix)?.with_coverage(Coverage::NoItems),

@@ -105,6 +105,12 @@ impl ActorTable {
         self.replace_entry(connection, &ActorEntry { sequence, position, ..known })
     }
 
+    pub fn delete_entry(&mut self, connection: &Connection, actor: ActorId) -> Result<()> {
+        self.recent_entries.retain(|recent| recent.actor != actor);
+        connection.prepare_cached("DELETE FROM actors WHERE actor = ?")?.execute([actor.0 as i64])?;
+        Ok(())
+    }
+
     /// A sequence of 0 means that no write of the actor has a position.
     pub fn replace_entry(&mut self, connection: &Connection, entry: &ActorEntry) -> Result<()> {
         self.recent_entries.retain(|recent| recent.actor != entry.actor);

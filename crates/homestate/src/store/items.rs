@@ -12,6 +12,7 @@ use homestate_core::{
 use super::{
     Store, StoreTransaction,
     index::{self, KeyRange, RowFilter},
+    leaf::LeafState,
     loader::find_items,
     quota::check_quota,
     reading::Priority,
@@ -153,6 +154,7 @@ impl StoreTransaction<'_> {
     /// As [`Store::get`].
     pub fn get(&mut self, key: &str) -> Result<ItemRead> {
         limits::validate_key(key)?;
+        self.check_subscribed(key)?;
         let mut item = self.get_item(key)?;
         let token = ReadToken::for_item(&item, self.get_read_point()?);
         self.get_caller().record_read(&token);
@@ -185,6 +187,7 @@ impl StoreTransaction<'_> {
 
     pub(super) fn add_permitted_write(&mut self, write: PreparedWrite) -> Result<Version> {
         let principal = self.store.get_principal();
+        self.check_subscribed(&write.key)?;
         contract::check_write_permission(self, principal, std::slice::from_ref(&write))?;
         check_quota(self, std::slice::from_ref(&write))?;
         let version = self.add_local_write(&write)?;
@@ -233,9 +236,14 @@ impl StoreTransaction<'_> {
             return Err(Error::from_invalid_input("limit is 0; a page has at least one item"));
         }
         let max_value_bytes = page.limit.map_or(usize::MAX, |_| limits::MAX_PAGE_VALUE_BYTES);
-        let (items, is_exhausted) =
+        if filter == RowFilter::All {
+            self.check_subscribed(prefix)?;
+        }
+        let (mut items, is_exhausted) =
             find_items(self, prefix, page.after_key.as_deref(), limit, max_value_bytes, filter)?;
         let next_after_key = items.last().filter(|_| !is_exhausted).map(|item| item.key.clone());
+        // A leaf lists the conflicts of its subscription.
+        LeafState::load(self)?.iter().for_each(|state| items.retain(|item| state.holds(&item.key)));
         let coverage = match (filter, &page.after_key) {
             (RowFilter::Conflicts, _) => Coverage::Conflicts,
             (RowFilter::All, None) => Coverage::AllItems,

@@ -31,6 +31,7 @@ pub(crate) mod integrity;
 mod item_cache;
 mod items;
 mod journal;
+mod leaf;
 mod levels;
 mod loader;
 mod maintenance;
@@ -77,6 +78,7 @@ pub use self::{
     changes::{Change, ChangePage},
     database::FORMAT_VERSION,
     items::{ItemPage, ItemRead, PageRequest, Write},
+    leaf::LeafSubscription,
     status::{Status, VersionSummary},
     transaction::StoreTransaction,
     transfer::ImportSummary,
@@ -108,6 +110,7 @@ pub struct Store {
     /// The reads of this handle.
     caller: Arc<Caller>,
     principal: Principal,
+    is_leaf: bool,
     /// The default for a store that was created without credentials.
     household: HouseholdId,
     clock: Arc<dyn Clock>,
@@ -197,6 +200,9 @@ impl Store {
     ) -> Result<()> {
         database::create_schema(connection, || {
             State { erased_at_ms: options.clock.get_wall_time_ms(), ..State::default() }.save(connection)?;
+            if let Some(subscription) = &options.leaf {
+                documents::write_document(connection, leaf::DOCUMENT_NAME, &leaf::LeafState::new(subscription)?)?;
+            }
             documents::write_document(connection, documents::PRINCIPAL, &initialize(connection)?)
         })
     }
@@ -207,6 +213,7 @@ impl Store {
         let household = documents::read_document(&connection, documents::HOUSEHOLD)?.unwrap_or_default();
         let state = State::load(&connection)?;
         let store = Self {
+            is_leaf: documents::read_bytes(&connection, leaf::DOCUMENT_NAME)?.is_some(),
             has_unguarded_debit: AtomicBool::new(false),
             is_repairing: AtomicBool::new(state.is_repairing),
             rebuild_count: AtomicU64::new(0),

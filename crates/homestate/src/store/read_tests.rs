@@ -46,7 +46,16 @@ fn append_items(store: &Store, positions: Range<u64>) {
     let through = Cursor { epoch: epoch.id, position: positions.end - 1 };
     let records =
         vec![Record { positions: Positions::new_contiguous(positions.start, batch.get_write_count()), batch }];
-    let chunk = LogChunk { after, through, epochs: vec![epoch], records, assignments, required_head, required_writes };
+    let chunk = LogChunk {
+        after,
+        through,
+        epochs: vec![epoch],
+        records,
+        assignments,
+        required_head,
+        required_writes,
+        actors: Vec::new(),
+    };
     store.write(|transaction| Ok(transaction.apply_chunk(&chunk)?)).unwrap();
 }
 

@@ -8,6 +8,7 @@ use homestate_core::{
     batch::{Batch, BatchBuilder, Entry, Operation},
     contract::ActionId,
     knowledge::{EpochHistory, VersionVector},
+    leaf::LeafRequest,
     limits::MAX_TRANSACTION_BYTES,
     log::{ActorEntry, CatchUpEndCache, LogSource, Replica, RequiredBatch, Takeovers, Withholding},
     record::Record,
@@ -24,6 +25,7 @@ use super::{
     chunk::ChunkWriter,
     history,
     index::{self, IndexRow, KeyRange, Location, Placement, RowFilter, RowWriter},
+    leaf::{LeafState, relay, reload},
     pending::{self, Deletion},
     records::{self, RecordBuilder},
     required_parts::{delete_required_parts, read_part_writes, store_required_part},
@@ -40,6 +42,7 @@ use crate::{
 };
 
 const CATCH_UP_ENDS_DOCUMENT: &str = "pinned-ends";
+const ARCHIVED_CURSOR_DOCUMENT: &str = "log/archived";
 const TAKEOVERS_DOCUMENT: &str = "takeovers";
 
 impl LogSource for StoreTransaction<'_> {
@@ -139,6 +142,9 @@ impl Replica for StoreTransaction<'_> {
     }
 
     fn apply_unpositioned(&mut self, batch: &Batch) -> core::Result<()> {
+        if self.store.is_leaf {
+            self.run_mutation(|this| relay::add_omitted_actors(this, batch))?;
+        }
         check_sequences(self, batch)?;
         Ok(self.run_mutation(|this| {
             this.end_local_transaction()?;
@@ -183,7 +189,11 @@ impl Replica for StoreTransaction<'_> {
             let lacks_values = !this.state.unpositioned.is_empty() && !read_pending_required_writes(this)?.is_empty();
             let start = std::mem::replace(&mut this.state.head, chunk.through).position;
             let summary = ChunkWriter::store_chunk(this, chunk, start)?;
-            let has_dropped_writes = record_positioned_actors(this, summary.actors.values(), summary.deletion)?;
+            let actors = summary.actors.values().chain(&chunk.actors);
+            let has_dropped_writes = record_positioned_actors(this, actors, summary.deletion)?;
+            if !chunk.actors.is_empty() {
+                relay::trim_actors(this)?;
+            }
             if lacks_values {
                 this.state.compaction_horizon = chunk.through.position;
                 update_required_writes(this, |_| {})?;
@@ -204,16 +214,25 @@ impl Replica for StoreTransaction<'_> {
     }
 
     fn get_staged(&mut self) -> core::Result<Option<StagedCatchUp>> {
+        if reload::is_reloading(self)? {
+            return Ok(reload::read_progress(self)?.map(|progress| progress.staged));
+        }
         Ok(self.state.staged)
     }
 
     fn get_staged_required_writes(&mut self) -> core::Result<VersionVector> {
+        if reload::is_reloading(self)? {
+            return Ok(reload::read_progress(self)?.map(|progress| progress.required_writes).unwrap_or_default());
+        }
         Ok(if self.state.staged.is_some() { read_required_writes(self)?.staged } else { VersionVector::default() })
     }
 
     fn stage_chunk(&mut self, chunk: &LogChunk, staged: StagedCatchUp) -> core::Result<()> {
         Ok(self.run_mutation(|this| {
             this.end_local_transaction()?;
+            if reload::is_reloading(this)? {
+                return reload::stage_chunk(this, chunk, staged);
+            }
             let start = this.state.staged.map_or(this.state.head, |staged| staged.through).position;
             if chunk.through.position > start {
                 ChunkWriter::store_chunk(this, chunk, start)?;
@@ -230,6 +249,9 @@ impl Replica for StoreTransaction<'_> {
     }
 
     fn stage_required_part(&mut self, batch: &Batch) -> core::Result<()> {
+        if self.store.is_leaf {
+            return Err(relay::build_required_writes_error());
+        }
         Ok(self.run_mutation(|this| store_required_part(this, batch))?)
     }
 
@@ -239,6 +261,9 @@ impl Replica for StoreTransaction<'_> {
 
     fn discard_staged(&mut self) -> core::Result<()> {
         Ok(self.run_mutation(|this| {
+            if this.store.is_leaf {
+                reload::discard_chunks(this)?;
+            }
             if this.state.staged.take().is_some() {
                 unstage_records(this, Position::MAX)?;
                 delete_required_parts(this)?;
@@ -271,7 +296,13 @@ impl Replica for StoreTransaction<'_> {
         live_positions: &RoaringTreemap,
         has_parts: bool,
     ) -> core::Result<()> {
+        if let Some(writes) = end.writes.as_ref().filter(|_| self.store.is_leaf) {
+            relay::check_required_writes(self, writes)?;
+        }
         Ok(self.run_mutation(|this| {
+            if reload::is_reloading(this)? {
+                return reload::finish_reload(this, end, live_positions);
+            }
             this.flush_index()?;
             let mut required = this.get_staged_required_writes()?;
             required.extend(end.required_writes.iter());
@@ -291,6 +322,9 @@ impl Replica for StoreTransaction<'_> {
     }
 
     fn rewind(&mut self, fork: Position) -> core::Result<()> {
+        if let Some(state) = LeafState::load(self)? {
+            return Ok(self.run_mutation(|this| state.record_divergence(this, fork))?);
+        }
         self.discard_staged()?;
         self.state.is_reuploading = true;
         Ok(self.run_mutation(|this| unposition_writes(this, fork))?)
@@ -298,6 +332,24 @@ impl Replica for StoreTransaction<'_> {
 
     fn get_reupload_actors(&mut self) -> core::Result<Option<Vec<core::wire::ReuploadActor>>> {
         Ok(self.state.is_reuploading.then(|| list_reupload_actors(self)).transpose()?)
+    }
+
+    fn get_leaf_request(&mut self) -> core::Result<Option<LeafRequest>> {
+        Ok(LeafState::load(self)?.map(|state| state.build_request(self)))
+    }
+
+    fn count_relayable_writes(&mut self, batch: &Batch) -> core::Result<usize> {
+        Ok(relay::count_relayable_writes(self, batch)?)
+    }
+
+    fn read_archived_cursor(&mut self) -> core::Result<Option<Cursor>> {
+        // A rewind or a repair may have removed it from the log.
+        let Some(cursor) = self.read_document(ARCHIVED_CURSOR_DOCUMENT)? else { return Ok(None) };
+        Ok(self.contains_cursor(cursor)?.then_some(cursor))
+    }
+
+    fn write_archived_cursor(&mut self, cursor: Cursor) -> core::Result<()> {
+        Ok(self.write_document(ARCHIVED_CURSOR_DOCUMENT, &cursor)?)
     }
 }
 
@@ -366,19 +418,27 @@ fn rebuild_overlay(transaction: &mut StoreTransaction<'_>, live_positions: Optio
 
 /// Scans the index, and stores the rows that `change` modifies or whose conflict flag is out of date.
 pub(super) fn rewrite_index(transaction: &mut StoreTransaction<'_>, change: impl Fn(&mut IndexRow)) -> Result<()> {
+    rewrite_keyed_index(transaction, |_, row| change(row))
+}
+
+/// As [`rewrite_index`], for a `change` that depends on the row's key.
+pub(super) fn rewrite_keyed_index(
+    transaction: &mut StoreTransaction<'_>,
+    change: impl Fn(&str, &mut IndexRow),
+) -> Result<()> {
     transaction.flush_index()?;
     transaction.item_cache.clear();
     let mut changed_keys = Vec::new();
     index::scan_rows(transaction.connection, &KeyRange::for_all_keys(), RowFilter::All, |key, row, is_conflict| {
         let mut changed_row = IndexRow { entries: smallvec::SmallVec::from_slice(&row.entries) };
-        change(&mut changed_row);
+        change(key, &mut changed_row);
         if changed_row != row || changed_row.is_conflict(&transaction.state) != is_conflict {
             changed_keys.push(Box::<str>::from(key));
         }
         ControlFlow::Continue(())
     })?;
     let mut writer = RowWriter::new(transaction.connection, changed_keys.len())?;
-    changed_keys.iter().try_for_each(|key| writer.update_row(key, &mut transaction.state, &change))?;
+    changed_keys.iter().try_for_each(|key| writer.update_row(key, &mut transaction.state, |row| change(key, row)))?;
     writer.finish(&mut transaction.state)
 }
 

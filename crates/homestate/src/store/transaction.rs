@@ -21,6 +21,7 @@ use super::{
     index::{self, Placement, RowFilter, UpdateBuffer},
     item_cache::ItemCache,
     journal,
+    leaf::{self, LeafState},
     loader::{find_items, load_items},
     pending,
     read_ahead::ReadAhead,
@@ -198,6 +199,9 @@ impl<'a> StoreTransaction<'a> {
     ) -> Result<()> {
         self.item_cache.invalidate_key(header.key);
         self.may_change_revocations |= Revocations::depends_on_key(header.key);
+        if self.store.is_leaf {
+            leaf::record_request(self, header)?;
+        }
         self.updates.push(header, value_bytes, placement);
         if self.updates.is_full() { self.flush_index() } else { Ok(()) }
     }
@@ -349,6 +353,14 @@ impl ItemView for StoreTransaction<'_> {
 
     fn is_device(&self) -> bool {
         true
+    }
+
+    fn check_subscribed(&mut self, name: &str) -> core::Result<()> {
+        LeafState::load(self)?.map_or(Ok(()), |state| state.check_name(name))
+    }
+
+    fn has_seen_request(&mut self, request_id: &str) -> core::Result<bool> {
+        Ok(leaf::has_seen_request(self, request_id)?)
     }
 
     fn get_read_point(&mut self) -> core::Result<ReadPoint> {

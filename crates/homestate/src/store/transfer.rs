@@ -130,7 +130,7 @@ impl Store {
             }
             transaction.read_ahead = Some(Default::default());
             let token = transaction.get_prefix_token("")?;
-            let (mut after_key, mut line_count) = (None, 0);
+            let (leaf, mut after_key, mut line_count) = (super::leaf::LeafState::load(transaction)?, None, 0);
             loop {
                 let (mut items, is_exhausted) = find_items(
                     transaction,
@@ -140,7 +140,10 @@ impl Store {
                     limits::MAX_PAGE_VALUE_BYTES,
                     RowFilter::All,
                 )?;
-                for item in &items {
+                // A leaf's own unsent write stays exportable after it has unsubscribed.
+                let is_own = |item: &Item| item.versions.iter().any(|live| live.device == self.principal.device);
+                let is_held = |item: &&Item| leaf.as_ref().is_none_or(|leaf| leaf.holds(&item.key) || is_own(item));
+                for item in items.iter().filter(is_held) {
                     Self::write_export_lines(item, &mut output)?;
                     line_count += item.versions.len() as u64;
                 }

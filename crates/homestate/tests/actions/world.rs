@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use homestate::{
-    BootTime, Clock, DeviceId, Exchange, Options, Principal, Role, SeededRandom, Store,
+    BootTime, Clock, DeviceId, Exchange, LeafSubscription, Options, Principal, Role, SeededRandom, Store,
     action::{
         Action, ActionState, ActionStatus, BudgetDefinition, BudgetStatus, Effect, EffectResult, MemoryGuard, Outcome,
         PeriodLength, Reason, Spend, UnavailableGuard,
@@ -130,6 +130,11 @@ impl World {
 
     /// Enrolls a device that has not synchronized, and returns its index.
     pub fn enroll_device(&mut self) -> usize {
+        self.enroll_store(None)
+    }
+
+    /// As [`Self::enroll_device`]. With a subscription the device is a leaf.
+    pub fn enroll_store(&mut self, leaf: Option<LeafSubscription>) -> usize {
         let index = self.devices.len();
         let (member, role) = if index == WATCH { ("kim", Role::Member) } else { ("gisela", Role::Owner) };
         let (device, secret_hash, member) =
@@ -147,7 +152,11 @@ impl World {
             key_hash: secret_hash,
         });
         let (guard, clock) = Default::default();
-        let store = Store::create_in_memory(Principal { device, member, role }, &self.build_options(&guard, &clock));
+        if leaf.is_some() {
+            self.send_as_operator(Request::DeclareLeaf(device)).unwrap();
+        }
+        let options = Options { leaf, ..self.build_options(&guard, &clock) };
+        let store = Store::create_in_memory(Principal { device, member, role }, &options);
         self.devices.push(TestDevice { store: store.unwrap(), guard, clock, link: None });
         self.register_handler(index);
         index

@@ -6,6 +6,7 @@ use super::{Event, Output, SessionConfig, SessionKind, Statistics};
 use crate::{
     Error, Position, Result, Version,
     knowledge::VersionVector,
+    leaf::{LeafMode, LeafRequest},
     log::Replica,
     request::Request,
     sync::{
@@ -29,6 +30,10 @@ pub(super) struct UploadState {
     pub is_backlog_end_sent: bool,
     /// The uploader had nothing to send at its last poll, or nothing that precedes a waiting request.
     pub is_upload_exhausted: bool,
+    /// The [`LeafRequest::revision`] in `Hello`.
+    pub leaf_revision: Option<u64>,
+    /// `Hello` had [`LeafMode::Diverged`], and no pending write. The backlog is what is pending after the reload.
+    awaits_reload: bool,
 }
 
 #[derive(Debug)]
@@ -60,6 +65,8 @@ pub(super) struct Channel {
     pub open_backlog_count: u8,
     pub now_ms: u64,
     pub statistics: Statistics,
+    /// From the other side's last [`Message::Archived`].
+    pub archived_position: Option<Position>,
 }
 
 impl Channel {
@@ -83,15 +90,17 @@ impl Channel {
             open_backlog_count: if kind == SessionKind::Peer { 2 } else { 1 },
             now_ms: 0,
             statistics: Statistics::default(),
+            archived_position: None,
         }
     }
 
     /// Completes `hello`, whose `request_count` has the requests that are not queued here, and starts the upload.
     pub fn queue_hello(&mut self, hello: Hello) -> Result<()> {
         let requests = self.unanswered.values().filter(|message| matches!(message, Message::Request { .. }));
+        let awaits_reload = hello.leaf.as_ref().is_some_and(|leaf| leaf.mode == LeafMode::Diverged);
         let hello = Hello {
             partial: self.fragment_receiver.describe_partial(),
-            request_count: hello.request_count + requests.count() as u32,
+            request_count: if awaits_reload { 0 } else { hello.request_count + requests.count() as u32 },
             round_trip_ms: self.config.round_trip_ms.try_into().unwrap_or(u32::MAX),
             is_paced: self.fragment_receiver.is_paced,
             holder: self.config.holder,
@@ -99,7 +108,11 @@ impl Channel {
         };
         self.log_receiver = LogReceiver::new(self.kind, hello.staged);
         self.log_receiver.record_shared(hello.knowledge.cursor);
+        let is_abridged = hello.leaf.as_ref().is_some_and(|leaf| !leaf.needs_all_actors);
+        self.log_receiver.announced_writes = is_abridged.then(|| hello.knowledge.unpositioned.clone());
         self.upload_state = Some(UploadState {
+            leaf_revision: hello.leaf.as_deref().map(|LeafRequest { revision, .. }| *revision),
+            awaits_reload,
             backlog: hello.knowledge.unpositioned.clone(),
             uploader: Uploader::new(self.kind, &hello, self.config.max_batch_raw_bytes),
             is_backlog_end_sent: false,
@@ -176,6 +189,12 @@ impl Channel {
     /// Returns the writes that precede the end of the backlog or the first queued request, and that end.
     pub fn poll_upload(&mut self, replica: &mut (impl Replica + ?Sized)) -> Result<Output> {
         let state = self.upload_state.as_mut().expect("every poll first queues a due Hello");
+        if state.awaits_reload {
+            if replica.get_leaf_request()?.is_some_and(|request| request.mode == LeafMode::Diverged) {
+                return Ok(Output::Blocked);
+            }
+            (state.backlog, state.awaits_reload) = (replica.get_knowledge()?.unpositioned, false);
+        }
         let preceding_writes = match self.queued_requests.front_mut() {
             _ if !state.is_backlog_end_sent => Some(&state.backlog),
             Some(queued) => Some(queued.update_preceding_writes(replica, state.uploader.get_delivered())?),
@@ -244,6 +263,15 @@ impl Channel {
                     self.confirm_versions(versions);
                 }
             }
+            Message::Archived(cursor) => {
+                self.archived_position = Some(cursor.position);
+                if replica.contains_cursor(cursor)?
+                    && replica.read_archived_cursor()?.is_none_or(|known| known.position < cursor.position)
+                {
+                    replica.write_archived_cursor(cursor)?;
+                }
+            }
+            Message::AwaitingArchive => {}
             Message::FrameProgress => self.is_transfer_slow = true,
             // The driver handles them, because they concern no replica.
             Message::Addresses(_) => {}

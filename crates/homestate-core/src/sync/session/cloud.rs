@@ -170,7 +170,6 @@ impl CloudSession {
             }
             Message::FragmentsReceived { .. } => self.is_fragment_in_flight = false,
             Message::OutOfBandLedgers(ledgers) => replica.add_out_of_band_ledgers(ledgers),
-            Message::AwaitingArchive => {}
             Message::Response { id, result } => {
                 channel.unanswered.remove(&id);
                 self.release_window.record_response(id, channel.now_ms, channel.config.round_trip_ms, channel.next_id);

@@ -9,6 +9,7 @@
 
 mod channel;
 mod cloud;
+mod leaf_link;
 mod peer;
 
 use self::{channel::Channel, cloud::CloudSession, peer::PeerSession};
@@ -19,8 +20,9 @@ use super::{
     uploader::MAX_BATCH_RAW_BYTES,
 };
 use crate::{
-    DeviceId, Position, Result,
+    DeviceId, Error, Knowledge, Position, Result,
     id::HolderId,
+    leaf::{LeafMode, LeafRequest},
     log::Replica,
     model,
     request::{Request, Response},
@@ -251,6 +253,11 @@ impl Session {
         }
     }
 
+    /// Returns how much of the log the other side has reported as archived. Only a household with a leaf does.
+    pub fn get_archived_position(&self) -> Option<Position> {
+        self.channel.archived_position
+    }
+
     pub fn get_statistics(&self) -> Statistics {
         self.channel.statistics
     }
@@ -303,6 +310,8 @@ impl Session {
     pub fn poll_event(&mut self, replica: &mut (impl Replica + ?Sized)) -> Result<Option<Event>> {
         // A peer need not send the part of the log that it received from this replica.
         let limit = match self.side {
+            // The sync is not complete before the subscription has taken effect.
+            Side::Cloud(_) if replica.get_leaf_request()?.is_some_and(|leaf| leaf.mode != LeafMode::Following) => 0,
             Side::Cloud(_) => self.channel.log_receiver.shared_position,
             Side::Peer(_) => Position::MAX,
         };
@@ -358,8 +367,8 @@ impl Session {
     }
 
     /// Starts the session of a replica that will be empty at the next call, and returns its first messages.
-    pub fn start_without_replica(&mut self) -> Result<Vec<Message>> {
-        self.queue_hello(Hello::default())?;
+    pub fn start_without_replica(&mut self, leaf: Option<LeafRequest>) -> Result<Vec<Message>> {
+        self.queue_hello(Hello { leaf: leaf.map(Box::new), ..Hello::default() })?;
         Ok(self.channel.control_messages.drain(..).collect())
     }
 
@@ -368,11 +377,20 @@ impl Session {
         if let Side::Peer(peer) = &mut self.side {
             peer.check_lineage(replica)?;
         }
-        if self.channel.upload_state.is_some() {
-            return Ok(());
+        let leaf = replica.get_leaf_request()?;
+        let is_diverged = leaf.as_ref().is_some_and(|leaf| leaf.mode == LeafMode::Diverged);
+        if is_diverged && matches!(self.side, Side::Peer(_)) {
+            return Err(super::log_receiver::build_divergence_error());
+        }
+        if let Some(state) = &self.channel.upload_state {
+            return match state.leaf_revision == leaf.map(|leaf| leaf.revision) {
+                true => Ok(()),
+                false => Err(Error::Protocol("the leaf's subscription has changed during the session".to_owned())),
+            };
         }
         self.queue_hello(Hello {
-            knowledge: replica.get_knowledge()?,
+            knowledge: if is_diverged { Knowledge::default() } else { replica.get_knowledge()? },
+            leaf: leaf.map(Box::new),
             staged: replica.get_staged()?,
             staged_required_writes: replica.get_staged_required_writes()?,
             reupload: replica.get_reupload_actors()?,
@@ -384,6 +402,9 @@ impl Session {
     /// `replica_fields` has the fields that describe the replica.
     fn queue_hello(&mut self, replica_fields: Hello) -> Result<()> {
         let Channel { next_id, now_ms, config, .. } = self.channel;
+        // A diverged leaf announces no request.
+        let is_diverged = replica_fields.leaf.as_ref().is_some_and(|leaf| leaf.mode == LeafMode::Diverged);
+        let next_id = if is_diverged { 0 } else { next_id };
         let request_count = match &mut self.side {
             Side::Cloud(cloud) => cloud.submission_ages.record_hello(next_id, now_ms, config.round_trip_ms),
             Side::Peer(_) => 0,

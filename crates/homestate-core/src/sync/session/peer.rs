@@ -1,8 +1,8 @@
 //! What only a session between two devices has: each also plays the authority's part, and sends its log.
 
-use super::{Output, PEER_BACKLOG_CONFIRMATION, channel::Channel};
+use super::{Output, PEER_BACKLOG_CONFIRMATION, channel::Channel, leaf_link::LeafLink};
 use crate::{
-    Cursor, DeviceId, Result,
+    Cursor, DeviceId, Error, Result,
     knowledge::VersionVector,
     log::Replica,
     membership::precedes_enrollment,
@@ -18,8 +18,14 @@ use crate::{
 #[derive(Debug)]
 pub(super) struct PeerSession {
     device: DeviceId,
-    /// Present once the peer has sent its `Hello`.
+    /// Present once the peer has sent its `Hello`, unless this replica is a leaf.
     log_sender: Option<LogSender>,
+    /// Present in place of `log_sender` if it is.
+    leaf_link: Option<LeafLink>,
+    /// The cursor in the peer's `Hello`, if the peer is a leaf.
+    leaf_cursor: Option<Cursor>,
+    /// The last [`Message::Archived`] or [`Message::AwaitingArchive`] that was sent.
+    archive_notice: Option<Message>,
     /// The replica's head at the last call.
     checked_head: Cursor,
     pub manifest: PeerManifest,
@@ -27,7 +33,16 @@ pub(super) struct PeerSession {
 
 impl PeerSession {
     pub fn new(device: DeviceId) -> Self {
-        Self { device, log_sender: None, checked_head: Cursor::default(), manifest: PeerManifest::default() }
+        let (log_sender, leaf_link, leaf_cursor, archive_notice) = Default::default();
+        Self {
+            device,
+            log_sender,
+            leaf_link,
+            leaf_cursor,
+            archive_notice,
+            checked_head: Cursor::default(),
+            manifest: PeerManifest::default(),
+        }
     }
 
     /// Ends the session if another has rewound the replica. Until its reupload has ended, neither its log nor its pending
@@ -42,7 +57,42 @@ impl PeerSession {
 
     /// Writes without a position depend on the log, so the log goes first.
     pub fn poll_message(&mut self, channel: &mut Channel, replica: &mut (impl Replica + ?Sized)) -> Result<Output> {
+        let log_output = match &mut self.leaf_link {
+            Some(link) => link.poll_obstacle(channel, replica)?.unwrap_or(Output::Exhausted),
+            None => self.poll_log(channel, replica)?,
+        };
+        let Output::Exhausted = log_output else { return Ok(log_output) };
+        let output = channel.poll_upload(replica)?;
+        if let Output::Message(Message::Writes(writes)) = &output {
+            self.add_held(&writes.batch.versions.iter_last_versions().collect());
+        }
+        Ok(match output {
+            Output::Exhausted => {
+                channel.queued_requests.pop_front().map_or(output, |queued| Output::Message(queued.message))
+            }
+            output => output,
+        })
+    }
+
+    /// Returns `notice` unless it was the last one.
+    fn take_archive_notice(&mut self, notice: Message) -> Option<Output> {
+        (self.archive_notice.replace(notice.clone()).as_ref() != Some(&notice)).then_some(Output::Message(notice))
+    }
+
+    /// A leaf gets the log only while its whole is known to be archived, as a leaf's own cursor is.
+    fn poll_log(&mut self, channel: &mut Channel, replica: &mut (impl Replica + ?Sized)) -> Result<Output> {
         let Some(log_sender) = &mut self.log_sender else { return Ok(Output::Blocked) };
+        let archived_cursor = replica.read_archived_cursor()?;
+        if let Some(leaf_cursor) = self.leaf_cursor {
+            let head = replica.get_head()?;
+            if head.position < leaf_cursor.position || head.position == 0 {
+                return Ok(Output::Exhausted);
+            }
+            if head != leaf_cursor && archived_cursor != Some(head) {
+                return Ok(self.take_archive_notice(Message::AwaitingArchive).unwrap_or(Output::Blocked));
+            }
+            log_sender.require_position(head.position);
+        }
         if let Some(message) = log_sender.poll_message(replica, channel.remote_partial.get_resumable())? {
             if let Message::CatchUpEnd(CatchUpEnd { writes, .. }) = &message {
                 let now_ms = channel.now_ms;
@@ -58,16 +108,8 @@ impl PeerSession {
         if log_sender.get_part_sender().is_some() {
             return Ok(Output::Blocked);
         }
-        let output = channel.poll_upload(replica)?;
-        if let Output::Message(Message::Writes(writes)) = &output {
-            log_sender.add_held(writes.batch.versions.iter_last_versions());
-        }
-        Ok(match output {
-            Output::Exhausted => {
-                channel.queued_requests.pop_front().map_or(output, |queued| Output::Message(queued.message))
-            }
-            output => output,
-        })
+        let notice = archived_cursor.filter(|_| self.leaf_cursor.is_none()).map(Message::Archived);
+        Ok(notice.and_then(|notice| self.take_archive_notice(notice)).unwrap_or(Output::Exhausted))
     }
 
     pub fn receive(
@@ -76,7 +118,15 @@ impl PeerSession {
         replica: &mut (impl Replica + ?Sized),
         message: Message,
     ) -> Result<()> {
+        let message = match &mut self.leaf_link {
+            Some(link) => link.admit_message(replica, message)?,
+            None => Some(message),
+        };
+        let Some(message) = message else { return Ok(()) };
         match message {
+            Message::Log(_) | Message::CatchUpEnd(_) if self.leaf_cursor.is_some() => {
+                return Err(Error::Protocol("a leaf has sent its log".to_owned()));
+            }
             Message::Hello(_) | Message::Manifest(_) => {
                 let (reply, hello) = self.manifest.receive(message)?;
                 reply.into_iter().for_each(|reply| channel.queue_control_message(reply));
@@ -137,6 +187,13 @@ impl PeerSession {
         }
         let welcome = Welcome { head, seen: get_seen(replica, &hello.knowledge.unpositioned)?, ..Welcome::default() };
         channel.control_messages.extend(ManifestContext::abridge_reply(manifest.as_ref(), Message::Welcome(welcome)));
+        channel.remote_partial = RemotePartial::new(hello.partial);
+        channel.acknowledge(hello.knowledge.unpositioned.iter());
+        self.leaf_cursor = hello.leaf.as_ref().map(|_| cursor);
+        if replica.get_leaf_request()?.is_some() {
+            self.leaf_link.insert(LeafLink::default()).remote_position = cursor.position;
+            return Ok(());
+        }
         let is_new = precedes_enrollment(replica, self.device, cursor.position)?;
         let log_sender = self.log_sender.insert(LogSender::new(replica, hello, is_new)?);
         log_sender.max_batch_raw_bytes = channel.config.max_batch_raw_bytes;
@@ -146,8 +203,6 @@ impl PeerSession {
                 replica.write_catch_up_ends(&pinned)?;
             }
         }
-        channel.remote_partial = RemotePartial::new(hello.partial);
-        channel.acknowledge(hello.knowledge.unpositioned.iter());
         Ok(())
     }
 

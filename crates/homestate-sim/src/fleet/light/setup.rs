@@ -84,7 +84,8 @@ async fn enroll_device(
     let private_key = DeviceKey::generate()?;
     let signing_request = private_key.build_signing_request()?;
     let (id, device_name) = (derive_device_id(&signing_request)?, format!("device-{index}"));
-    let request = enrollment::Request::Enroll { household, secret: invite.secret, device_name, signing_request };
+    let request =
+        enrollment::Request::Enroll { household, secret: invite.secret, device_name, signing_request, is_leaf: false };
     let (connector, link) = (Connector::for_enrollment(&invite.trust_root)?, Link::new(derive_rng(0, "enrollment", 0)));
     for attempt in 1.. {
         let response = match link.connect_light(address, context).await {

@@ -69,6 +69,7 @@ impl Fixture {
         rows.iter().for_each(|row| builder.push(&row.header, &row.value));
         let positions = Positions::new_contiguous(first_position, rows.len());
         let chunk = LogChunk {
+            actors: Vec::new(),
             through: Cursor { position: positions.get_last(), ..Cursor::default() },
             after: Cursor::default(),
             epochs: Vec::new(),

@@ -6,7 +6,7 @@ use homestate_core::{
     DeviceId, Position,
     damage::Losses,
     membership::sync_time,
-    restore::{get_copy_version, get_restore_id},
+    restore::{get_confirmation_limit, get_copy_version, get_restore_id},
     view::ItemView,
 };
 use rusqlite::Connection;
@@ -17,7 +17,7 @@ use super::{
     former_log::{self, FormerLog},
     lost_log::{
         add_lost_copies, build_former_rewind, discard_download, find_fork, list_possible_holders, read_lost_log,
-        read_sequences, start_reupload,
+        read_sequences, start_reupload, visit_positioned_writes,
     },
     replay::{Replay, plan_replay, replay_independent_writes, replay_writes},
     reported_rules::list_carried_puts,
@@ -28,7 +28,13 @@ use super::{
 use crate::{
     Error, Result, StoreTransaction,
     action::report::read_guarded_holder_id,
-    store::{documents, pending, revocations::read_revocations, rewind::save_rewind},
+    store::{
+        documents,
+        leaf::resave::{FormerWrite, save_missing_writes},
+        pending,
+        revocations::read_revocations,
+        rewind::save_rewind,
+    },
 };
 
 pub(super) const LOSSES_DOCUMENT: &str = "repair/losses";
@@ -103,7 +109,19 @@ pub(super) fn advance_repair(transaction: &mut StoreTransaction<'_>, is_cloud_se
         return Ok(RepairProgress::Waiting);
     }
     arrivals.shared_position = fork.or(salvage.head).unwrap_or(0);
-    if let Some(fork) = fork {
+    if let Some(fork) = fork.filter(|_| transaction.store.is_leaf) {
+        // A leaf never reports. A report may still bring back what its writes depend on.
+        if get_confirmation_limit(transaction)?.is_some() {
+            return Ok(RepairProgress::Waiting);
+        }
+        let (device, mut writes) = (transaction.store.get_principal().device, Vec::new());
+        visit_positioned_writes(transaction.connection, &log, |_, header, value| {
+            writes.extend((header.device == device).then(|| FormerWrite::new(header, value)));
+            Ok(())
+        })?;
+        save_missing_writes(transaction, writes, fork)?;
+        salvage.is_incomplete |= Some(fork) < salvage.head;
+    } else if let Some(fork) = fork {
         let mut lost = read_lost_log(transaction, &log, &salvage, &arrivals, &skipped, fork)?;
         let awaited =
             &list_possible_holders(transaction, &log, &lost)? - &list_drained_devices(transaction, &arrivals)?;

@@ -1,6 +1,6 @@
 //! A second copy of the documents that say who the device is, so that it can sync after losing its database.
 //!
-//! It has the documents whose names contain no `/`. It is rewritten when their set, the enrollment or the
+//! It has the documents whose names contain no `/`. It is rewritten when their set, the enrollment, a subscription or the
 //! revocations change, so the others may be as old as in a restored backup, which the rollback guard detects.
 
 use std::{collections::BTreeMap, fs, io, io::Write, path::Path};
@@ -12,7 +12,7 @@ use super::read_errors::{CONFIRMATION_DELAY, is_read_error, read_bytes_at};
 use crate::{
     Result,
     network::Enrollment,
-    store::{documents::PRINCIPAL, files, revocations},
+    store::{documents::PRINCIPAL, files, leaf, revocations},
 };
 
 pub const SPARE_FILE: &str = "store.identity";
@@ -59,7 +59,8 @@ pub fn list_documents(connection: &Connection) -> Result<Documents> {
 pub fn update_spare(connection: &Connection, directory: &Path, sync_to_disk: bool) -> Result<()> {
     let (documents, spare) = (list_documents(connection)?, read_spare(directory)?.unwrap_or_default());
     let is_current = |name: &str| spare.get(name) == documents.get(name);
-    if spare.keys().eq(documents.keys()) && is_current(Enrollment::DOCUMENT) && is_current(revocations::DOCUMENT_NAME) {
+    let current_names = [Enrollment::DOCUMENT, revocations::DOCUMENT_NAME, leaf::DOCUMENT_NAME];
+    if spare.keys().eq(documents.keys()) && current_names.into_iter().all(is_current) {
         return Ok(());
     }
     let mut file = files::create_private_file(&directory.join(TEMPORARY_FILE))?;

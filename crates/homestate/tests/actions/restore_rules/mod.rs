@@ -4,6 +4,7 @@ mod activation;
 mod archive;
 mod damaged_stores;
 mod effects;
+mod leaves;
 mod membership_changes;
 mod overrides;
 mod reports;

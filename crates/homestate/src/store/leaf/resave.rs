@@ -1,0 +1,157 @@
+//! Saves again a leaf's writes that a cloud has lost, after a restore that lacks a part of the archived log.
+//!
+//! A leaf cannot report, so they become ordinary pending writes. They keep their versions, so a full replica's late report
+//! of them is a duplicate. A retirement of nothing stands for each write of the same actor that the leaf has dropped.
+
+use std::ops::ControlFlow;
+
+use homestate_core::{
+    Position, Version,
+    batch::{Operation, WriteHeader},
+    contract::{self, ACTION_PREFIX, ActionId, ActionRecord},
+    knowledge::VersionVector,
+    log::LogSource,
+    system,
+    view::ItemView,
+};
+use rustc_hash::FxHashSet;
+
+use super::LeafState;
+use crate::{
+    Result, StoreTransaction,
+    store::{
+        Rewind,
+        index::{self, KeyRange, RowFilter},
+        pending, records,
+        replica::rewrite_index,
+        rewind::save_rewind,
+    },
+};
+
+/// A write that the leaf held before it replaced its log.
+pub struct FormerWrite {
+    key: String,
+    /// Its `key` is empty.
+    header: WriteHeader<'static>,
+    value: Vec<u8>,
+}
+
+impl FormerWrite {
+    pub fn new(header: &WriteHeader<'_>, value: &[u8]) -> Self {
+        let (key, value) = (header.key.to_owned(), value.to_vec());
+        Self { key, header: WriteHeader { key: "", supersedes: header.supersedes.clone(), ..*header }, value }
+    }
+}
+
+pub struct FormerWrites {
+    rewind: Rewind,
+    /// The leaf's own live writes after the fork, and then all that were pending.
+    writes: Vec<FormerWrite>,
+    /// The leaf's commits whose records followed the fork.
+    commits: Vec<(ActionId, ActionRecord)>,
+    seen: VersionVector,
+    live_versions: FxHashSet<Version>,
+    state: LeafState,
+}
+
+impl FormerWrites {
+    /// Removes the pending writes and the actor table, which belong to the log that the cloud lost after `fork`.
+    pub(super) fn take(transaction: &mut StoreTransaction<'_>, state: &LeafState, fork: Position) -> Result<Self> {
+        let (device, live_positions) = (transaction.store.get_principal().device, transaction.get_live_positions()?);
+        let (mut writes, mut action_ids, mut after) = (Vec::new(), Vec::new(), fork);
+        while let Some(stored) = records::read_next_record(transaction.connection, after)? {
+            after = stored.record.positions.get_last();
+            stored.visit_writes(|position, header, value| {
+                if position > fork && live_positions.contains(position) {
+                    writes.extend((header.device == device).then(|| FormerWrite::new(header, value)));
+                    action_ids.extend(ActionId::parse_key(header.key));
+                }
+                Ok(())
+            })?;
+        }
+        pending::scan_writes(
+            transaction.connection,
+            &transaction.state.unpositioned,
+            &VersionVector::default(),
+            |header, value| {
+                writes.push(FormerWrite::new(&header, value));
+                Ok(ControlFlow::Continue(()))
+            },
+        )?;
+        let mut commits = Vec::new();
+        for id in action_ids {
+            let record = contract::get_record(transaction, &id)?.filter(|record| record.get_commit().is_some());
+            commits.extend(record.map(|record| (id, record)));
+        }
+        let mut live_versions = FxHashSet::default();
+        index::scan_rows(transaction.connection, &KeyRange::for_all_keys(), RowFilter::All, |_, row, _| {
+            live_versions.extend(row.iter_visible(transaction.state.head.position).map(|entry| entry.version));
+            ControlFlow::Continue(())
+        })?;
+        let mut list_versions = |after| -> Result<VersionVector> {
+            let entries = transaction.get_actor_changes(after)?.into_iter();
+            Ok(entries.map(|entry| Version { actor: entry.actor, sequence: entry.sequence }).collect())
+        };
+        let (rewind, mut seen) = (Rewind { fork, versions: list_versions(fork)? }, list_versions(0)?);
+        seen.extend(transaction.state.unpositioned.iter());
+
+        rewrite_index(transaction, |row| row.entries.clear())?;
+        transaction.connection.execute_batch("DELETE FROM pending; DELETE FROM actors")?;
+        let store_state = &mut transaction.state;
+        (store_state.unpositioned, store_state.acknowledged, store_state.actors) = Default::default();
+        store_state.out_of_band_ledgers.clear();
+        // The actor's next sequence may follow one that the cloud lacks.
+        transaction.last_local_version = None;
+        Ok(Self { rewind, writes, commits, seen, live_versions, state: state.clone() })
+    }
+
+    /// Makes those pending that the new log lacks.
+    pub(super) fn save_missing(mut self, transaction: &mut StoreTransaction<'_>) -> Result<()> {
+        // The write that linked one of these to a version of the new log may be lost.
+        for write in &mut self.writes {
+            if self.live_versions.contains(&write.header.version) && self.state.holds(&write.key) {
+                let mut versions = transaction.get_item(&write.key)?.get_version_ids();
+                versions.retain(|version| {
+                    self.seen.contains(*version)
+                        && !self.live_versions.contains(version)
+                        && !write.header.supersedes.contains(version)
+                });
+                write.header.supersedes.extend(versions);
+            }
+        }
+        save_missing_writes(transaction, self.writes, self.rewind.fork)?;
+        for (id, record) in &self.commits {
+            if contract::get_record(transaction, id)?.is_none() {
+                system::write_value(transaction, &id.build_key(ACTION_PREFIX), record)?;
+                transaction.end_local_transaction()?;
+            }
+        }
+        save_rewind(transaction, &self.rewind)
+    }
+}
+
+/// Makes those of `writes` pending that the store lacks. Another device's write is left to that device if the store lacks
+/// its predecessor.
+pub fn save_missing_writes(
+    transaction: &mut StoreTransaction<'_>,
+    writes: Vec<FormerWrite>,
+    fork: Position,
+) -> Result<()> {
+    let (device, mut last_id) = (transaction.store.get_principal().device, None);
+    for FormerWrite { key, header, value } in writes {
+        let Version { actor, sequence } = header.version;
+        let next_sequence = transaction.get_highest_sequence(actor)? + 1;
+        if sequence < next_sequence || (sequence > next_sequence && header.device != device) {
+            continue;
+        }
+        let header = WriteHeader { key: &key, read_position: header.read_position.min(fork), ..header };
+        for sequence in next_sequence..sequence {
+            let (version, supersedes) = (Version { actor, sequence }, Default::default());
+            let filler =
+                WriteHeader { version, operation: Operation::Retire, supersedes, ends_transaction: false, ..header };
+            transaction.add_pending_write(&filler, &[])?;
+        }
+        last_id = Some(transaction.add_pending_write(&header, &value)?);
+    }
+    last_id.map_or(Ok(()), |id| pending::end_transaction(transaction.connection, id))
+}

@@ -1,0 +1,75 @@
+//! A leaf's actions and its share.
+
+use homestate_core::contract::ActionWrite;
+
+use super::*;
+
+fn create_funded_world() -> World {
+    let mut world = create_world();
+    world.set_budget(1000, 600);
+    world.split_budget([100, 200, 300]);
+    world.sync_all();
+    world
+}
+
+fn declare_rules(world: &World, action: Action) -> Action {
+    Action { reads: vec![world.get_store(WATCH).list("rule/").unwrap().token], ..action }
+}
+
+#[test]
+fn a_leaf_spends_its_share_offline_commits_at_the_gate_and_lists_only_its_own_actions() {
+    let mut world = create_funded_world();
+    assert_committed(&world.submit(WATCH, declare_rules(&world, build_purchase("milk", 250))));
+    assert_held(&world.submit(WATCH, build_purchase("cheese", 100)), Reason::InsufficientShare);
+    assert_committed(&world.submit_and_sync(PHONE, build_booking("hotel", 10)));
+    assert_committed(&world.submit_and_sync(WATCH, declare_rules(&world, build_booking("train", 20))));
+    let mut request_ids =
+        Vec::from_iter(world.get_store(WATCH).list_actions().unwrap().into_iter().map(|status| status.request_id));
+    request_ids.sort();
+    assert_eq!(request_ids, ["cheese", "milk", "train"]);
+    assert_eq!((world.get_budget().spent, world.get_store(WATCH).get_budget(BUDGET).unwrap().spent), (380, 380));
+}
+
+#[test]
+fn the_gate_refuses_a_leafs_stale_read_and_a_concurrent_write_contests_its_commit() {
+    let mut world = create_funded_world();
+    let stale = declare_rules(&world, build_booking("stale", 1));
+    world.put_from_cloud("rule/a", "service");
+    assert_refused(&world.submit_and_sync(WATCH, stale), Reason::StaleRead);
+    assert_committed(&world.submit_and_sync(WATCH, declare_rules(&world, build_booking("train", 1))));
+    for (key, is_contested) in [("note/b", false), ("rule/b", true)] {
+        let index = if is_contested { PHONE } else { LAPTOP };
+        put(&world, index, key, "concurrent");
+        [index, WATCH].into_iter().for_each(|index| world.sync(index));
+        assert_eq!(world.get_status(WATCH, "train").contested, is_contested);
+    }
+}
+
+#[test]
+fn an_action_whose_grant_a_leaf_lacks_goes_to_the_gate() {
+    let mut world = create_world();
+    world.put_from_cloud("grant/timers", "yes");
+    world.set_policy(r#"{"kinds": {"timer": {"consistency": "local", "grant": "grant/timers"}}}"#);
+    assert_held(&world.submit(WATCH, Action::new("tea", "timer")), Reason::NeedsGate);
+    world.sync(WATCH);
+    assert_committed(&world.get_status(WATCH, "tea"));
+}
+
+#[test]
+fn an_action_that_writes_outside_the_subscription_is_an_error() {
+    let world = create_world();
+    let writes = vec![ActionWrite { key: "note/a".into(), value: Some("1".into()) }];
+    assert!(world.get_store(WATCH).submit_action(Action { writes, ..Action::new("tea", "timer") }).is_err());
+    assert!(world.get_store(WATCH).list_actions().unwrap().is_empty());
+}
+
+#[test]
+fn unsubscribing_sends_an_earlier_read_to_the_gate_and_makes_a_watched_commit_unverifiable() {
+    let mut world = create_world();
+    assert_committed(&world.submit(WATCH, declare_rules(&world, Action::new("tea", "timer"))));
+    let later = declare_rules(&world, Action::new("egg", "timer"));
+    world.get_store(WATCH).unsubscribe_prefix("rule/").unwrap();
+    world.put_from_cloud("rule/a", "service");
+    assert_refused(&world.submit_and_sync(WATCH, later), Reason::StaleRead);
+    assert_eq!(world.get_status(WATCH, "tea").contested_cause, Some(contract::ContestedCause::Unverifiable));
+}

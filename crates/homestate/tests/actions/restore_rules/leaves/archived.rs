@@ -1,0 +1,107 @@
+//! A leaf receives only what is archived, so a restore neither awaits nor rewinds it.
+
+use super::*;
+
+fn restore_and_sync(world: &mut ArchivedWorld, order: [usize; 3]) {
+    world.restore();
+    order.into_iter().chain(order).for_each(|index| sync_with_archive(world, index));
+}
+
+#[test]
+fn the_cloud_sends_a_leaf_no_unarchived_write() {
+    let mut world = create_archived_world();
+    put(&world, PHONE, "rule/a", "phone");
+    world.sync(PHONE);
+    world.connect(WATCH);
+    assert!(read_values(&world, WATCH, "rule/a").is_empty());
+    assert_eq!(world.authority.get_awaited_archive_position(), Some(world.get_head()));
+    world.advance_archive();
+    assert_eq!(read_values(&world, WATCH, "rule/a"), ["phone"]);
+}
+
+#[test]
+fn a_write_that_only_the_lost_log_had_never_reaches_a_leaf() {
+    let mut world = create_archived_world();
+    world.put_from_cloud("note/cause", "lost");
+    world.put_from_cloud("rule/a", "lost");
+    world.sync(WATCH);
+    put(&world, WATCH, "rule/a", "watch");
+    restore_and_sync(&mut world, [LAPTOP, PHONE, WATCH]);
+    assert_everywhere(&world, "rule/a", &["watch"]);
+}
+
+#[test]
+fn a_peer_sends_a_leaf_its_log_only_once_it_knows_that_it_is_archived() {
+    let mut world = create_archived_world();
+    world.put_from_cloud("rule/a", "service");
+    world.sync(PHONE);
+    assert_eq!(run_peer_session(&world, WATCH, PHONE), PeerResult::Stalled);
+    assert!(read_values(&world, WATCH, "rule/a").is_empty());
+    sync_with_archive(&mut world, PHONE);
+    // The laptop has the log and its archived end only from the phone.
+    world.sync_peers(PHONE, LAPTOP);
+    sync_watch_with(&world, LAPTOP);
+    assert_eq!(read_values(&world, WATCH, "rule/a"), ["service"]);
+}
+
+#[test]
+fn a_sync_waits_five_seconds_for_the_archive_only_in_a_household_with_a_leaf() {
+    for (mut world, has_leaf) in [(create_archived_world(), true), (ArchivedWorld::create(), false)] {
+        put(&world, PHONE, "rule/a", "phone");
+        world.open_link(PHONE);
+        world.devices[PHONE].link.as_mut().unwrap().exchange.request_sync();
+        let is_complete_after = |world: &mut ArchivedWorld, duration_ms| {
+            world.advance_time(duration_ms);
+            world.deliver_messages();
+            world.devices[PHONE].link.as_ref().unwrap().is_sync_complete
+        };
+        assert_eq!([0, 4_999, 1].map(|delay_ms| is_complete_after(&mut world, delay_ms)), [!has_leaf, !has_leaf, true]);
+    }
+}
+
+#[test]
+fn a_restore_never_awaits_a_leaf_which_retires_nothing() {
+    let mut world = create_archived_world();
+    world.restore();
+    assert_eq!(world.list_awaited(), [LAPTOP, PHONE]);
+    put(&world, PHONE, "note/a", "phone");
+    sync_watch_with(&world, PHONE);
+    [WATCH, LAPTOP, PHONE, LAPTOP].into_iter().for_each(|index| sync_with_archive(&mut world, index));
+    assert_eq!((read_values(&world, LAPTOP, "note/a"), world.list_awaited()), (vec!["phone".to_owned()], vec![]));
+}
+
+#[test]
+fn a_leaf_keeps_its_write_until_its_own_cursor_covers_it() {
+    let mut world = create_archived_world();
+    let version = put(&world, WATCH, "rule/a", "watch");
+    world.sync(WATCH);
+    assert!(!world.log.get_item("rule/a").unwrap().is_absent());
+    assert!(!world.get_store(WATCH).is_confirmed(version).unwrap());
+    restore_and_sync(&mut world, [LAPTOP, PHONE, WATCH]);
+    assert_everywhere(&world, "rule/a", &["watch"]);
+    assert_eq!(count_pending_writes(&world, WATCH), 0);
+}
+
+#[test]
+fn a_report_retires_a_leafs_write_that_the_lost_log_superseded() {
+    let mut world = create_archived_world();
+    put(&world, WATCH, "rule/a", "watch");
+    [WATCH, PHONE].into_iter().for_each(|index| world.sync(index));
+    put(&world, PHONE, "rule/a", "second");
+    put(&world, PHONE, "rule/a", "third");
+    world.sync(PHONE);
+    restore_and_sync(&mut world, [WATCH, PHONE, LAPTOP]);
+    assert_everywhere(&world, "rule/a", &["third"]);
+}
+
+#[test]
+fn a_leaf_gets_a_decision_and_its_permit_only_once_they_are_archived() {
+    let mut world = create_archived_world();
+    world.connect(WATCH);
+    world.advance_archive();
+    assert_held(&world.submit(WATCH, build_payment("first")), Reason::NeedsGate);
+    assert!(world.effects.is_empty());
+    restore_and_sync(&mut world, [LAPTOP, PHONE, WATCH]);
+    assert_committed(&world.get_status(WATCH, "first"));
+    assert_eq!(world.effects.len(), 1);
+}

@@ -1,0 +1,87 @@
+//! A leaf after damage, and after a restore that lacks a part of its log.
+
+use super::*;
+
+#[test]
+fn a_leaf_waits_out_the_hold_and_then_saves_again_the_writes_that_only_it_had() {
+    let mut world = create_world();
+    put(&world, WATCH, "rule/a", "first");
+    put(&world, PHONE, "note/a", "phone");
+    world.sync_all();
+    let backup = world.log.clone();
+    put(&world, WATCH, "rule/a", "second");
+    put(&world, WATCH, "rule/a", "third");
+    world.put_from_cloud("rule/lost", "service");
+    world.sync(WATCH);
+    world.get_store(WATCH).compact().unwrap();
+    put(&world, WATCH, "rule/b", "unsent");
+    world.restore_snapshot(backup);
+
+    assert!(sync_until_error(&mut world, WATCH).contains("until the hold after a cloud restore ends"));
+    assert_eq!(read_values(&world, WATCH, "rule/lost"), ["service"]);
+    assert_peer_failure(&world, PHONE, "the cloud was restored");
+    [LAPTOP, PHONE, WATCH, LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
+    assert_everywhere(&world, "rule/a", &["third"]);
+    assert_everywhere(&world, "rule/b", &["unsent"]);
+    assert_everywhere(&world, "rule/lost", &[]);
+    assert_eq!((read_values(&world, LAPTOP, "note/a"), count_pending_writes(&world, WATCH)), (vec!["phone".into()], 0));
+}
+
+#[test]
+fn a_restore_that_lacks_a_leafs_enrollment_stops_awaiting_it_when_it_connects() {
+    let mut world = World::create_with_devices(2);
+    let backup = world.log.clone();
+    world.enroll_store(Some(LeafSubscription::for_prefixes(["rule/"])));
+    put(&world, WATCH, "rule/a", "watch");
+    [WATCH, PHONE].into_iter().for_each(|index| world.sync(index));
+    world.restore_snapshot(backup);
+    [LAPTOP, PHONE, WATCH, LAPTOP].into_iter().for_each(|index| world.sync(index));
+    assert_eq!(restore::get_awaited_devices(&mut world.log).unwrap(), None);
+    assert_everywhere(&world, "rule/a", &["watch"]);
+}
+
+#[test]
+fn a_commit_that_only_a_leaf_saw_is_charged_and_not_repeated() {
+    let mut world = create_world();
+    world.set_budget(1000, 600);
+    world.split_budget([0, 0, 300]);
+    world.sync_all();
+    let backup = world.log.clone();
+    let actions = [build_booking("train", 50), build_purchase("milk", 20)]
+        .map(|action| Action { executor: Executor::Device, ..action });
+    actions.iter().for_each(|action| assert_committed(&world.submit_and_sync(WATCH, action.clone())));
+    world.restore_snapshot(backup);
+    [LAPTOP, PHONE, WATCH, WATCH].into_iter().for_each(|index| world.sync(index));
+    actions.iter().for_each(|action| assert_committed(&world.submit_and_sync(WATCH, action.clone())));
+    assert_eq!((world.effects.len(), world.get_budget().spent), (2, 70));
+}
+
+#[test]
+fn a_damaged_leaf_answers_with_an_error_until_it_has_its_subscription_again() {
+    let mut world = create_world();
+    put(&world, PHONE, "note/a", &"x".repeat(100_000));
+    put(&world, PHONE, "rule/a", "phone");
+    world.sync_all();
+    put(&world, WATCH, "rule/b", "unsent");
+    world.damage_device(WATCH, |_| {});
+    assert!(matches!(world.get_store(WATCH).get("rule/a"), Err(Error::Damaged(_))));
+    [WATCH, WATCH, LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
+    assert_everywhere(&world, "rule/a", &["phone"]);
+    assert_everywhere(&world, "rule/b", &["unsent"]);
+    assert!(world.get_store(WATCH).get_status().unwrap().live_bytes < 10_000);
+}
+
+#[test]
+fn a_damaged_leaf_saves_again_what_a_restore_lost_and_does_not_report() {
+    let mut world = create_world();
+    put(&world, PHONE, "note/a", "phone");
+    world.sync_all();
+    let backup = world.log.clone();
+    put(&world, WATCH, "rule/a", "watch");
+    world.sync(WATCH);
+    world.damage_device(WATCH, |_| {});
+    world.restore_snapshot(backup);
+    [WATCH, LAPTOP, PHONE, WATCH, WATCH, LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
+    assert_everywhere(&world, "rule/a", &["watch"]);
+    assert_eq!(read_values(&world, LAPTOP, "note/a"), ["phone"]);
+}

@@ -11,7 +11,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use super::{
     page_table::PageTable,
-    wal::WalEnd,
+    wal::{Salt, WalEnd},
     wal_frames::WalFrames,
     witness::{COPY_FILE, CommitRecord, WalStatus, Witness},
 };
@@ -29,6 +29,8 @@ struct Commits {
     is_file_unsynced: bool,
     /// The copy was removed to free its inode, and is due at the close.
     is_copy_removed: bool,
+    /// The synced copy names a commit that only the WAL with this salt has, so later commits need not sync it.
+    synced_copy_salt: Option<Salt>,
     /// Of the commit in progress, unless that leaves the state unchanged.
     next_witness: Option<Witness>,
 }
@@ -60,7 +62,9 @@ impl Monitor {
         }
         let copy_path = std::path::absolute(directory.join(COPY_FILE))?;
         let confirmed = CommitRecord::load(&lock_file, &copy_path)?;
-        let is_file_unsynced = confirmed.is_some() && sync_to_disk && lock_file.sync_data().is_err();
+        let is_file_unsynced = sync_to_disk
+            && confirmed.as_ref().is_some_and(|record| !record.is_copied(&copy_path))
+            && lock_file.sync_data().is_err();
         Ok(Self {
             lock_file,
             copy_path,
@@ -81,6 +85,7 @@ impl Monitor {
 
     pub fn set_sync_enabled(&self, is_enabled: bool) {
         self.sync_to_disk.store(is_enabled, SeqCst);
+        self.commits.lock().synced_copy_salt = None;
     }
 
     pub(super) fn get_record(&self) -> Option<CommitRecord> {
@@ -114,13 +119,13 @@ impl Monitor {
     pub(super) fn confirm_commit(&self, end: WalEnd) -> io::Result<()> {
         let mut commits = self.commits.lock();
         let witness = commits.next_witness.take();
-        self.store_record(&mut commits, witness, WalStatus::Required(end))
+        self.store_record(&mut commits, witness, WalStatus::Required(end), true)
     }
 
     /// Records that the database file is synced and has every commit. If that fails, the WAL must stay.
     pub(super) fn confirm_checkpoint(&self) -> io::Result<()> {
         self.store_page_table()?;
-        self.store_record(&mut self.commits.lock(), None, WalStatus::Obsolete)
+        self.store_record(&mut self.commits.lock(), None, WalStatus::Obsolete, false)
     }
 
     /// Records what an open has recovered, unless both files have that. A full disk postpones it to the first write.
@@ -134,15 +139,22 @@ impl Monitor {
         // A killed process may not have synced its last commit.
         let result = end.filter(|_| self.is_sync_enabled()).map_or(Ok(()), |_| File::open(wal_path)?.sync_data());
         let status = end.map_or(WalStatus::Obsolete, WalStatus::Required);
-        if let Err(error) = result.and_then(|()| self.store_record(&mut commits, Some(witness), status)) {
+        if let Err(error) = result.and_then(|()| self.store_record(&mut commits, Some(witness), status, false)) {
             tracing::debug!(%error, "the witness in {LOCK_FILE} stays behind the database");
         }
     }
 
     /// A `witness` of `None` keeps the current one.
-    fn store_record(&self, commits: &mut Commits, witness: Option<Witness>, wal: WalStatus) -> io::Result<()> {
+    fn store_record(
+        &self,
+        commits: &mut Commits,
+        witness: Option<Witness>,
+        wal: WalStatus,
+        has_end_marker: bool,
+    ) -> io::Result<()> {
         let previous = commits.confirmed.clone().unwrap_or_default();
-        let requires_wal = matches!(wal, WalStatus::Required(_));
+        let salt = if let WalStatus::Required(end) = wal { Some(end.salt) } else { None };
+        let previous_count = previous.witness.commit_count;
         let witness = witness.unwrap_or(previous.witness);
         let (wal_digest, page_hashes) = match wal {
             WalStatus::Required(end) => self.wal_frames.lock().summarize_pages(end.frame_count),
@@ -155,13 +167,21 @@ impl Monitor {
             replaced_salt: None,
             is_damaged: self.is_damaged(),
             is_inconsistent: previous.is_inconsistent,
+            has_end_marker,
         };
         if let Err(error) = record.write_file(&self.lock_file, self.is_sync_enabled()) {
             commits.is_file_outdated = true;
             let _ = self.rewrite_outdated_file(commits);
             return Err(error);
         }
-        record.write_copy(&self.copy_path, &page_hashes, requires_wal && self.is_sync_enabled());
+        let is_copy_synced = commits.synced_copy_salt == salt;
+        let has_copy = record.write_copy(
+            &self.copy_path,
+            &page_hashes,
+            salt.is_some() && !is_copy_synced && self.is_sync_enabled(),
+        );
+        let is_wal_required = is_copy_synced || record.witness.commit_count > previous_count;
+        commits.synced_copy_salt = salt.filter(|_| has_copy && has_end_marker && is_wal_required);
         (commits.confirmed, commits.is_file_outdated) = (Some(record), false);
         Ok(())
     }
@@ -262,7 +282,7 @@ impl Monitor {
         self.is_damaged.store(false, SeqCst);
         let mut commits = self.commits.lock();
         commits.confirmed.iter_mut().for_each(|record| record.is_inconsistent = false);
-        Ok(self.store_record(&mut commits, Some(Witness::default()), WalStatus::Obsolete)?)
+        Ok(self.store_record(&mut commits, Some(Witness::default()), WalStatus::Obsolete, false)?)
     }
 }
 

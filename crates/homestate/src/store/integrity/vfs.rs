@@ -39,6 +39,8 @@ struct CheckedFile {
     is_wal: bool,
     /// The commit whose frames were written last, until its sync or a failure.
     unsynced_commit: Option<WalEnd>,
+    /// Of a WAL: nothing was written since its last sync, or only the header of an empty file.
+    is_synced: bool,
 }
 
 /// Opens the database at `path`. All its connections must have the same `monitor`.
@@ -155,6 +157,7 @@ unsafe extern "C" fn open_file(
                 monitor,
                 is_wal,
                 unsynced_commit: None,
+                is_synced: false,
             });
         }
         code
@@ -229,7 +232,7 @@ unsafe extern "C" fn read_file(file: *mut sqlite3_file, buffer: *mut c_void, len
 
 unsafe extern "C" fn write_file(file: *mut sqlite3_file, buffer: *const c_void, length: c_int, offset: i64) -> c_int {
     let write = |bytes: &[u8]| unsafe { call_parent!(file, xWrite, bytes.as_ptr().cast(), length, offset) };
-    let CheckedFile { monitor, is_wal, unsynced_commit, .. } = unsafe { &mut *file.cast::<CheckedFile>() };
+    let CheckedFile { monitor, is_wal, unsynced_commit, is_synced, .. } = unsafe { &mut *file.cast::<CheckedFile>() };
     let bytes = unsafe { std::slice::from_raw_parts(buffer.cast::<u8>(), length as usize) };
     if *is_wal {
         let code = match monitor.as_ref().map_or(SQLITE_OK, |monitor| convert_result(monitor.prepare_wal_write())) {
@@ -247,6 +250,11 @@ unsafe extern "C" fn write_file(file: *mut sqlite3_file, buffer: *const c_void, 
             _ => *unsynced_commit = None,
         }
         unsynced_commit.take_if(|_| code != SQLITE_OK);
+        // SQLite syncs a new header so that no earlier frame is recovered, and an empty file has none.
+        let mut file_bytes = 0;
+        *is_synced = offset == 0
+            && unsafe { call_parent!(file, xFileSize, &mut file_bytes) } == SQLITE_OK
+            && file_bytes == wal::HEADER_BYTES as i64;
         return code;
     }
     match Page::try_from(bytes) {
@@ -266,9 +274,14 @@ unsafe extern "C" fn write_file(file: *mut sqlite3_file, buffer: *const c_void, 
 
 /// In WAL mode SQLite syncs the database file only at the end of a complete checkpoint.
 unsafe extern "C" fn sync_file(file: *mut sqlite3_file, flags: c_int) -> c_int {
-    let CheckedFile { monitor, is_wal, unsynced_commit, .. } = unsafe { &mut *file.cast::<CheckedFile>() };
-    let is_enabled = monitor.as_ref().is_none_or(|monitor| monitor.is_sync_enabled());
-    let code = if is_enabled { unsafe { call_parent!(file, xSync, flags) } } else { SQLITE_OK };
+    let CheckedFile { monitor, is_wal, unsynced_commit, is_synced, .. } = unsafe { &mut *file.cast::<CheckedFile>() };
+    let mut code = unsynced_commit.map(WalEnd::build_marker).map_or(SQLITE_OK, |(offset, marker)| unsafe {
+        call_parent!(file, xWrite, marker.as_ptr().cast(), marker.len() as c_int, offset as i64)
+    });
+    if code == SQLITE_OK && !*is_synced && monitor.as_ref().is_none_or(|monitor| monitor.is_sync_enabled()) {
+        code = unsafe { call_parent!(file, xSync, flags) };
+        *is_synced = *is_wal && code == SQLITE_OK;
+    }
     match (monitor, code, unsynced_commit.take()) {
         (Some(monitor), SQLITE_OK, Some(end)) => convert_result(monitor.confirm_commit(end)),
         (Some(monitor), SQLITE_OK, None) if !*is_wal => convert_result(monitor.confirm_checkpoint()),

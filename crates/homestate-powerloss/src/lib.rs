@@ -127,6 +127,16 @@ impl TrackedDirectory {
         })
     }
 
+    /// Counts the syncs under the directory since the last power loss or reset.
+    pub fn count_syncs(&self) -> Result<usize, Error> {
+        run_io(&self.undo_directory, || {
+            let log = fs::read(self.undo_directory.join("log"))?;
+            let is_sync =
+                |record: &&log::Record| matches!(record.change, log::Change::Sync { .. } | log::Change::SyncAll { .. });
+            Ok(log::decode_records(&log)?.iter().filter(is_sync).count())
+        })
+    }
+
     /// Forgets all logged changes. Call it after deleting or replacing the directory.
     pub fn reset(&self) -> Result<(), Error> {
         run_io(&self.undo_directory, || self.reset_log())

@@ -13,7 +13,9 @@ use std::collections::BTreeSet;
 
 use homestate_core as core;
 use homestate_core::{
-    DeviceId, Position, membership,
+    DeviceId, Position,
+    contract::{self, GateReply, Permit},
+    membership,
     request::{Request, Response},
     sync::{self, Session, SessionConfig, SessionKind, Statistics},
     wire::{CloseReason, Message, Welcome},
@@ -39,6 +41,22 @@ use crate::{
 
 /// In a household with a leaf, a sync waits this long for the archive to have the store's log.
 const ARCHIVE_TIMEOUT_MS: u64 = 5_000;
+/// A log of at most this size is applied in less time than the commits that a decision ahead of it would add.
+const MAX_INLINE_LOG_BYTES: usize = 16 << 10;
+
+/// Counts the messages through the last response, if they must be stored and reported before the rest is applied: because
+/// that is large, or because an effect waits for its permit.
+fn count_urgent_messages(messages: &[Message]) -> usize {
+    let Some(index) = messages.iter().rposition(|message| matches!(message, Message::Response { .. })) else {
+        return messages.len();
+    };
+    let has_permit = |message: &Message| {
+        matches!(message, Message::Response { result: Ok(Response::Contract(contract::Response::Gate { reply, .. })), .. }
+            if matches!(reply, GateReply::Decided { permit: Permit::Granted, .. }))
+    };
+    let log_bytes: usize = messages[index..].iter().map(Message::get_bulk_bytes).sum();
+    if log_bytes > MAX_INLINE_LOG_BYTES || messages.iter().any(has_permit) { index + 1 } else { messages.len() }
+}
 
 /// What a step reports to its driver.
 #[derive(Clone, Debug, PartialEq)]
@@ -278,9 +296,7 @@ impl Exchange {
         self.session.set_time_ms(now.uptime_ms);
         self.start_actions(store);
         self.pings.begin_step(|| store.get_action_revision());
-        // A decision is stored and reported before the log that follows it is applied.
-        let is_response = |message: &Message| matches!(message, Message::Response { .. });
-        let rest = incoming.split_off(incoming.iter().rposition(is_response).map_or(incoming.len(), |index| index + 1));
+        let rest = incoming.split_off(count_urgent_messages(&incoming));
         let mut result = Ok(());
         if !rest.is_empty() {
             result =
@@ -377,6 +393,7 @@ impl Exchange {
             Ok((position, count)) => (step.position, self.download_count) = (position, self.download_count.max(count)),
             Err(error) => return result.and(Err(error)),
         }
+        self.download_count.into_iter().for_each(|count| store.raise_download_count(count));
         let is_repair_due = events.iter().any(|event| matches!(event, sync::Event::Synchronized))
             || (self.state == ConnectionState::Synchronized && (store.is_repairing() || self.repair.has_waiting_writes()))
             // The confirmation may complete the peer's sync before this side is synchronized.

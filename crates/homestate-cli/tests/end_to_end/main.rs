@@ -12,6 +12,7 @@ mod contracts;
 mod daemon;
 mod damage;
 mod demo;
+mod disk_syncs;
 mod effect_stream;
 mod escrow;
 mod failures;

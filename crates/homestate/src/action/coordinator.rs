@@ -34,6 +34,7 @@ use super::{
     phase::{EffectPhase, Event},
     progress::advance_entries,
     send_deadlines::SendDeadlines,
+    unguarded_debits::delete_obsolete_debit,
     version_2::migrate_unreleased_markers,
 };
 use crate::{
@@ -324,6 +325,10 @@ impl Coordinator {
         Ok(())
     }
 
+    pub fn raise_download_count(&mut self, count: u64) {
+        self.state.iter_mut().for_each(|state| state.holder.download_count.raise_count(count));
+    }
+
     /// Mirrors a committed `count` in the guard. Without a state, the next load does.
     pub fn guard_download_count(&mut self, store: &Store, count: u64) -> Result<()> {
         let Some(State { holder, .. }) = &mut self.state else { return Ok(()) };
@@ -343,6 +348,9 @@ impl Coordinator {
             let mut step = self.begin_step(store, transaction, &mut state.holder, &mut state.watches);
             step.rewind_audited_position()?;
             let value = run(&mut step, &mut state.entries)?;
+            if step.output.has_stored_results && !step.results.is_empty() {
+                delete_obsolete_debit(step.transaction)?;
+            }
             step.holder.prepare_guard(step.transaction, &*store.actions.guard)?;
             Ok((value, step.output))
         })?;
@@ -351,7 +359,8 @@ impl Coordinator {
         if output.has_stored_results {
             self.results.clear();
         }
-        if let Err(error) = state.holder.write_guard(store, &*store.actions.guard) {
+        if let Err(error) = state.holder.write_guard_for_step(store, &*store.actions.guard, !output.effects.is_empty())
+        {
             let started = output.effects.into_iter().filter(|accepted| accepted.has_start_record);
             self.results.extend(started.map(|accepted| (accepted.effect.request_id, Outcome::NotRun.into())));
             store.actions.effect_starts.notify_one();

@@ -3,12 +3,16 @@
 //! A store whose count is behind its guard's has lost such writes, and after a cloud restore it may have had their only
 //! copy. That says nothing about its actions or shares, so it stops none of them.
 
-use std::io::ErrorKind;
+use std::{
+    io::{self, ErrorKind},
+    path::Path,
+};
 
-use homestate_core::escrow::HolderId;
+use homestate_core::escrow::{GuardState, HolderId};
 
 use super::{
     RollbackGuard,
+    guard::GuardWrite,
     report::{self, read_holder_id},
 };
 use crate::{Result, Store, StoreTransaction};
@@ -18,6 +22,8 @@ const DOCUMENT_NAME: &str = "download_count";
 pub(super) struct DownloadCount {
     stored_count: u64,
     guarded_count: u64,
+    /// The count that the prepared write of the guard's state includes, or 0.
+    prepared_count: u64,
 }
 
 impl DownloadCount {
@@ -47,13 +53,34 @@ impl DownloadCount {
             // No earlier backup has this count.
             let stored_count = guarded_count.unwrap_or(stored_count) + 1;
             transaction.write_document(DOCUMENT_NAME, &stored_count)?;
-            return Ok(Self { stored_count, guarded_count: 0 });
+            return Ok(Self { stored_count, guarded_count: 0, prepared_count: 0 });
         }
-        Ok(Self { stored_count, guarded_count: guarded_count.unwrap_or(0) })
+        Ok(Self { stored_count, guarded_count: guarded_count.unwrap_or(0), prepared_count: 0 })
     }
 
     pub fn raise_count(&mut self, stored_count: u64) {
         self.stored_count = self.stored_count.max(stored_count);
+    }
+
+    /// Returns one write of `state` and the count, if the count is due and `guard` can combine them.
+    pub fn prepare_write(
+        &mut self,
+        guard: &dyn RollbackGuard,
+        holder: HolderId,
+        directory: Option<&Path>,
+        state: &GuardState,
+    ) -> io::Result<Option<GuardWrite>> {
+        let write = match self.guarded_count < self.stored_count {
+            true => guard.prepare_state_and_download_count(holder, directory, state, self.stored_count)?,
+            false => None,
+        };
+        self.prepared_count = if write.is_some() { self.stored_count } else { 0 };
+        Ok(write)
+    }
+
+    /// Call it when the prepared write has succeeded.
+    pub fn confirm_prepared_count(&mut self) {
+        self.guarded_count = self.guarded_count.max(std::mem::take(&mut self.prepared_count));
     }
 
     /// Sync does not depend on the guard, so a failure leaves the write to the next step.
@@ -78,6 +105,11 @@ pub(crate) fn count_download(transaction: &StoreTransaction<'_>) -> Result<Optio
 }
 
 impl Store {
+    /// Lets the next step's write of the guard include a committed `count`.
+    pub(crate) fn raise_download_count(&self, count: u64) {
+        self.actions.lock().raise_download_count(count);
+    }
+
     pub(crate) fn guard_download_count(&self, count: u64) -> Result<()> {
         self.actions.lock().guard_download_count(self, count)
     }

@@ -449,8 +449,12 @@ impl Holder {
             self.mark_new_debit(transaction)?;
             let (holder, directory) = (self.document.id, transaction.get_store().get_directory());
             let state = self.build_guard_state()?;
-            self.prepared_write =
-                self.location.with_guard(configured, |guard| guard.prepare_state(holder, directory, &state))?;
+            self.prepared_write = self.location.with_guard(configured, |guard| {
+                match self.download_count.prepare_write(guard, holder, directory, &state)? {
+                    None => guard.prepare_state(holder, directory, &state),
+                    write => Ok(write),
+                }
+            })?;
         }
         Ok(())
     }
@@ -465,6 +469,7 @@ impl Holder {
         let is_guard_due = std::mem::take(&mut self.is_guard_due);
         if let Some(write) = self.prepared_write.take() {
             write()?;
+            self.download_count.confirm_prepared_count();
         } else if is_guard_due {
             let (holder, directory, state) = (self.document.id, store.get_directory(), self.build_guard_state()?);
             self.location.with_guard(configured, |guard| guard.store_state(holder, directory, &state))?;
@@ -474,9 +479,21 @@ impl Holder {
 
     /// Mirrors the transaction that has just committed.
     pub fn write_guard(&mut self, store: &Store, configured: &dyn RollbackGuard) -> Result<()> {
+        self.write_guard_for_step(store, configured, false)
+    }
+
+    /// As [`Self::write_guard`]. With `starts_effect`, the commit of an outcome follows.
+    pub fn write_guard_for_step(
+        &mut self,
+        store: &Store,
+        configured: &dyn RollbackGuard,
+        starts_effect: bool,
+    ) -> Result<()> {
         let result = self.write_guard_state(store, configured);
-        if let Some(has_new_debit) = self.has_new_debit.take() {
-            store.set_unguarded_debit(has_new_debit && result.is_err());
+        match self.has_new_debit.take() {
+            Some(true) if starts_effect && result.is_ok() => store.clear_unguarded_debit_lazily(),
+            Some(has_new_debit) => store.set_unguarded_debit(has_new_debit && result.is_err()),
+            None => {}
         }
         result?;
         self.related_guards.unlock_index();

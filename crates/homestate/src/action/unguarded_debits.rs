@@ -20,18 +20,28 @@ use crate::{
 
 /// Exists from the commit of a debit until the guard has it. It has the holder, and the guard's next state with only its last
 /// entry. A load writes the guard again while it exists. If that guard is missing, only `accept_loss` deletes it.
+/// If an effect waits, the document is only marked as obsolete, and the commit of an outcome deletes it.
 const DOCUMENT_NAME: &str = "guard/unguarded-debit";
 
 impl Store {
     /// Call it after a write of the guard that had a debit, or that a load made.
     pub(super) fn set_unguarded_debit(&self, is_unguarded: bool) {
         self.has_unguarded_debit.store(is_unguarded, SeqCst);
-        let result = self.is_debit_marked().and_then(|is_marked| match is_marked && !is_unguarded {
+        let has_document = self.read(|transaction| transaction.read_document::<()>(DOCUMENT_NAME));
+        let result = has_document.and_then(|document| match document.is_some() && !is_unguarded {
             true => self.write_without_maintenance(|transaction| transaction.delete_document(DOCUMENT_NAME)),
             false => Ok(()),
         });
         if let Err(error) = result {
             tracing::warn!(%error, is_unguarded, "the state of the rollback guard was not saved");
+        }
+    }
+
+    /// As [`Self::set_unguarded_debit`] with `false`, but usually without a commit, for which an effect would wait.
+    pub(super) fn clear_unguarded_debit_lazily(&self) {
+        match self.mark_document_obsolete(DOCUMENT_NAME) {
+            true => self.has_unguarded_debit.store(false, SeqCst),
+            false => self.set_unguarded_debit(false),
         }
     }
 
@@ -114,7 +124,13 @@ pub(super) fn mark_unguarded_debit(
     holder: HolderId,
     state: GuardState,
 ) -> Result<()> {
-    update_document(transaction, DOCUMENT_NAME, &(holder, state))
+    update_document(transaction, DOCUMENT_NAME, &(holder, state))?;
+    transaction.unmark_document(DOCUMENT_NAME)
+}
+
+/// Completes [`Store::clear_unguarded_debit_lazily`].
+pub(super) fn delete_obsolete_debit(transaction: &StoreTransaction<'_>) -> Result<()> {
+    if transaction.is_document_obsolete(DOCUMENT_NAME)? { transaction.delete_document(DOCUMENT_NAME) } else { Ok(()) }
 }
 
 /// Returns whether the marked debit is of a holder that `successor` has replaced, and stops sync if so. That holder's guard
@@ -126,7 +142,7 @@ pub(super) fn retain_replaced_debit(transaction: &StoreTransaction<'_>, successo
 }
 
 fn read_unguarded_debit(transaction: &StoreTransaction<'_>) -> Result<Option<(HolderId, GuardState)>> {
-    transaction.read_document(DOCUMENT_NAME)
+    if transaction.is_document_obsolete(DOCUMENT_NAME)? { Ok(None) } else { transaction.read_document(DOCUMENT_NAME) }
 }
 
 /// As [`read_unguarded_debit`]. If damage may have destroyed that document, the salvaged writes give the counters.

@@ -46,6 +46,23 @@ impl FileGuard {
         access(&mut file, contents).map_err(self.build_error_mapper(holder)?)
     }
 
+    fn prepare_write(
+        &self,
+        holder: HolderId,
+        directory: Option<&Path>,
+        state: &GuardState,
+        download_count: Option<u64>,
+    ) -> io::Result<GuardWrite> {
+        // A missing file is an error too. Its volume may be unmounted, and would later hide a new one.
+        let (mut file, Contents { slot, .. }) = self.lock_file(holder, false)?;
+        check_sequence(slot.as_ref().map(|slot| &slot.state), state)?;
+        let (directory, state, map_error) =
+            (encode_directory(directory), state.clone(), self.build_error_mapper(holder)?);
+        Ok(Box::new(move || {
+            write_state(&mut file, slot.as_ref(), directory?, state, download_count).map_err(map_error)
+        }))
+    }
+
     fn build_error_mapper(&self, holder: HolderId) -> io::Result<impl FnOnce(io::Error) -> io::Error + use<>> {
         let path = build_holder_directory(&self.get_directory()?, holder);
         Ok(move |error: io::Error| io::Error::new(error.kind(), format!("rollback guard {}: {error}", path.display())))
@@ -75,6 +92,7 @@ fn write_state(
     previous: Option<&Slot>,
     directory: Option<Vec<u8>>,
     state: GuardState,
+    download_count: Option<u64>,
 ) -> io::Result<()> {
     file.increment_number()?;
     let (file, identity) = (&**file, Some(FileIdentity::from_metadata(&file.metadata()?)));
@@ -88,6 +106,7 @@ fn write_state(
             write_download_count(file, 0)?;
         }
     }
+    download_count.map_or(Ok(()), |count| write_download_count(file, count))?;
     file.sync_data()
 }
 
@@ -121,11 +140,11 @@ impl RollbackGuard for FileGuard {
                     return Ok(None);
                 }
                 // The owner is gone, or is this directory behind a link or a bind mount, so this store is no copy.
-                write_state(file, Some(&slot), directory, slot.state.clone()).map(|()| Some(slot.state))
+                write_state(file, Some(&slot), directory, slot.state.clone(), None).map(|()| Some(slot.state))
             }
             // From now on a copy of an earlier release's file is detected.
             Some(slot) if !is_damaged && slot.identity.is_none() => {
-                write_state(file, Some(&slot), directory, slot.state.clone()).map(|()| Some(slot.state))
+                write_state(file, Some(&slot), directory, slot.state.clone(), None).map(|()| Some(slot.state))
             }
             Some(slot) if !is_damaged => Ok(Some(slot.state)),
             _ => Err(io::Error::new(io::ErrorKind::InvalidData, "the file is damaged or truncated")),
@@ -152,7 +171,7 @@ impl RollbackGuard for FileGuard {
         let directory = encode_directory(directory)?;
         self.access_file(holder, true, |file, Contents { slot, .. }| {
             check_sequence(slot.as_ref().map(|slot| &slot.state), state)?;
-            write_state(file, slot.as_ref(), directory, state.clone())
+            write_state(file, slot.as_ref(), directory, state.clone(), None)
         })
     }
 
@@ -162,12 +181,17 @@ impl RollbackGuard for FileGuard {
         directory: Option<&Path>,
         state: &GuardState,
     ) -> io::Result<Option<GuardWrite>> {
-        // A missing file is an error too. Its volume may be unmounted, and would later hide a new one.
-        let (mut file, Contents { slot, .. }) = self.lock_file(holder, false)?;
-        check_sequence(slot.as_ref().map(|slot| &slot.state), state)?;
-        let (directory, state, map_error) =
-            (encode_directory(directory), state.clone(), self.build_error_mapper(holder)?);
-        Ok(Some(Box::new(move || write_state(&mut file, slot.as_ref(), directory?, state).map_err(map_error))))
+        self.prepare_write(holder, directory, state, None).map(Some)
+    }
+
+    fn prepare_state_and_download_count(
+        &self,
+        holder: HolderId,
+        directory: Option<&Path>,
+        state: &GuardState,
+        count: u64,
+    ) -> io::Result<Option<GuardWrite>> {
+        self.prepare_write(holder, directory, state, Some(count)).map(Some)
     }
 
     fn load_download_count(&self, holder: HolderId, _directory: Option<&Path>) -> io::Result<u64> {

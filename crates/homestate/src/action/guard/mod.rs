@@ -70,6 +70,18 @@ pub trait RollbackGuard: Debug + Send + Sync {
         check_sequence(self.load_state(holder, directory).ok().flatten().as_ref(), state).map(|()| None)
     }
 
+    /// As [`Self::prepare_state`], for a write that also stores the download `count` in the same disk sync. After `None` the
+    /// two are stored separately.
+    fn prepare_state_and_download_count(
+        &self,
+        _holder: HolderId,
+        _directory: Option<&Path>,
+        _state: &GuardState,
+        _count: u64,
+    ) -> io::Result<Option<GuardWrite>> {
+        Ok(None)
+    }
+
     /// Returns the last count that [`Self::store_download_count`] has stored, or 0. Errors are as in [`Self::load_state`].
     fn load_download_count(&self, holder: HolderId, directory: Option<&Path>) -> io::Result<u64> {
         Ok(self.load_state(HolderId(!holder.0), directory)?.map_or(0, |state| state.sequence))

@@ -20,6 +20,7 @@ mod former_log;
 mod image;
 pub(crate) mod lost_log;
 mod monitor;
+mod obsolete_documents;
 pub(super) mod page;
 mod page_table;
 mod read_errors;

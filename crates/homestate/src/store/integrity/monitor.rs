@@ -168,6 +168,7 @@ impl Monitor {
             is_damaged: self.is_damaged(),
             is_inconsistent: previous.is_inconsistent,
             has_end_marker,
+            obsolete_document_hash: previous.obsolete_document_hash,
         };
         if let Err(error) = record.write_file(&self.lock_file, self.is_sync_enabled()) {
             commits.is_file_outdated = true;
@@ -251,6 +252,18 @@ impl Monitor {
                 tracing::debug!(%error, "cannot store the damage flag in {LOCK_FILE}");
             }
         }
+    }
+
+    pub(super) fn get_obsolete_document_hash(&self) -> Option<[u8; 8]> {
+        self.commits.lock().confirmed.as_ref().map(|record| record.obsolete_document_hash)
+    }
+
+    /// Writes `hash` to the lock file without a sync. Returns whether it has done so.
+    pub(super) fn set_obsolete_document_hash(&self, hash: [u8; 8]) -> bool {
+        self.commits.lock().confirmed.as_mut().is_some_and(|record| {
+            record.obsolete_document_hash = hash;
+            record.write_file(&self.lock_file, false).is_ok()
+        })
     }
 
     /// Excludes other accesses to the page. A new connection reads the first page before it takes the WAL's locks, so a

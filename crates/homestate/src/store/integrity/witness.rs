@@ -29,8 +29,8 @@ const RECORD_BYTES: usize = 512;
 const WAL_STATUS_OFFSET: usize = 472;
 /// Of [`CommitRecord::is_inconsistent`], which has its own checksum for the same reason.
 const INCONSISTENCY_OFFSET: usize = 460;
-/// Of [`CommitRecord::has_end_marker`], likewise.
-const END_MARKER_FLAG_OFFSET: usize = 451;
+/// Of [`CommitRecord::has_end_marker`] and [`CommitRecord::obsolete_document_hash`], likewise.
+const END_MARKER_FLAG_OFFSET: usize = 443;
 
 /// A summary of the last commit.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -64,6 +64,8 @@ pub(super) struct CommitRecord {
     pub is_inconsistent: bool,
     /// Each commit of the WAL has written an end marker, and a power loss may have reverted the copy to this record.
     pub has_end_marker: bool,
+    /// See [`crate::Store::mark_document_obsolete`].
+    pub obsolete_document_hash: [u8; 8],
 }
 
 impl CommitRecord {
@@ -101,7 +103,8 @@ impl CommitRecord {
         read_bytes_at(file, &mut bytes, 0)?;
         let (wal, wal_digest) = super::decode_checked(&bytes[WAL_STATUS_OFFSET..]).unwrap_or_default();
         let is_inconsistent = super::decode_checked(&bytes[INCONSISTENCY_OFFSET..]).unwrap_or(false);
-        let has_end_marker = super::decode_checked(&bytes[END_MARKER_FLAG_OFFSET..]).unwrap_or(false);
+        let (has_end_marker, obsolete_document_hash) =
+            super::decode_checked(&bytes[END_MARKER_FLAG_OFFSET..]).unwrap_or_default();
         let build_record = |(witness, is_damaged)| Self {
             witness,
             wal,
@@ -110,6 +113,7 @@ impl CommitRecord {
             is_damaged,
             is_inconsistent,
             has_end_marker,
+            obsolete_document_hash,
         };
         Ok(super::decode_checked(&bytes).map(build_record))
     }
@@ -118,7 +122,9 @@ impl CommitRecord {
         let mut bytes = super::encode_checked(&(&self.witness, self.is_damaged)).map_err(io::Error::other)?;
         assert!(bytes.len() <= END_MARKER_FLAG_OFFSET, "a witness of at most 17 actors has {} bytes", bytes.len());
         bytes.resize(END_MARKER_FLAG_OFFSET, 0);
-        bytes.extend(super::encode_checked(&self.has_end_marker).map_err(io::Error::other)?);
+        bytes.extend(
+            super::encode_checked(&(self.has_end_marker, self.obsolete_document_hash)).map_err(io::Error::other)?,
+        );
         bytes.resize(INCONSISTENCY_OFFSET, 0);
         bytes.extend(super::encode_checked(&self.is_inconsistent).map_err(io::Error::other)?);
         bytes.resize(WAL_STATUS_OFFSET, 0);

@@ -1,0 +1,38 @@
+# The event feed
+
+**Problem.** The cloud service needed one stream per household to follow changes, and polled for the outcomes of actions. At 2 million
+households it needs one feed whose cost follows the events, that survives leader changes, replica moves and added shards, and that keeps a day.
+
+## Where the events are stored
+
+None of the rejected options was built. The reasons come from reading the code.
+
+| Option | Why not |
+|---|---|
+| Read the archive's segments | A cluster without an archive would have no feed, and every consumer would download every value |
+| An index of each household's last Raft index, with events read from its log | No index gives the household's position at an older cursor, compaction drops the held record of a decided action, and each event is a cold read |
+| The leader publishes archived events in Raft entries of their own | Below saturation each commit would cost a second entry, which doubles the gate's CPU time |
+| Files of their own beside the storage engine | They need a second commit point, a part in each snapshot, a scrub and a repair. A replica that backfills from peers loses events when all three move |
+| **Two segments per shard, stored as households with reserved suffixes** | Chosen. Checkpoints, snapshots, the scrub and repairs needed no change. The price is an index of keys that nobody reads |
+
+A segment's first offset and day are packed into its epoch id, so the catalog has no new field and a poll of an idle shard does no I/O.
+A first design numbered events per segment. A consumer at the end of an idle shard's old segment would then have been reset by two events
+around midnight, so offsets continue across segments.
+
+## Who derives them
+
+The leader compares each written action record with the one before the round, and proposes the events with the append. Deriving them from
+the written value alone is cheaper, and wrong: a device's concurrent version may carry a report that the merge discards.
+
+## Reading
+
+- A page stops at the first event whose household is not archived through it. The leader never requests a flush for the feed, because a
+  waiting consumer would otherwise raise a node from 1 to 40 segments a second.
+- A partition is a set of shards. Hashing households would make every consumer read every shard.
+- A waiting request does not long-poll each leader itself: cancelling the losers would close a TLS connection per node and page. All
+  requests on a node share one wait per leader.
+- A shard without a leader makes an empty page an error. Otherwise `has_more: false` would claim that the consumer has caught up.
+- The restore of one household resets its shard's consumers too, because its events were omitted while it was deleted.
+
+**Known imprecision.** The pending effect of a removed device reads as `unknown` without a write, so it has no `action.finished`. The events of a
+deleted household stay on disk, unreadable through the API, until its shard has had events on two later days.

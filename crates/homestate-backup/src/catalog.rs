@@ -12,6 +12,7 @@ use crate::{
     error::{Gaps, ignore_damage},
     layout::*,
     legacy::list_legacy_summaries,
+    manifest::{ManifestRoot, read_newest_header},
     repository::encode_object,
 };
 
@@ -63,8 +64,9 @@ impl Repository {
             if storage.get_shard_status(shard).highest_generation > Generation(0) {
                 continue;
             }
-            let Some(manifest) = self.read_newest_manifest(shard).await? else { continue };
-            let mut ids = manifest.households.iter().map(|backup| backup.id).chain(manifest.deleted_households);
+            let Some(root) = ManifestRoot::read_newest(self, shard).await? else { continue };
+            let Some(manifest) = ignore_damage(root.load_index(self).await)? else { continue };
+            let mut ids = manifest.households.iter().map(|backup| backup.id).chain(manifest.header.deleted_households);
             if ids.any(|id| !is_directory(id) && (storage.get_household(id).is_some() || storage.is_deleted(id))) {
                 return Ok(Some(owner));
             }
@@ -123,7 +125,7 @@ impl Repository {
         }
         // The record is damaged, or a lifecycle rule has deleted it. Only an owner writes manifests and summaries, and a
         // restore writes no summary.
-        if let Some(manifest) = self.read_newest_manifest(0).await? {
+        if let Some(manifest) = read_newest_header(self, 0).await? {
             return Ok((last_number, manifest.cluster));
         }
         match self.list_summary_ids().await?.pop() {
@@ -154,14 +156,9 @@ impl Repository {
             let Some(manifest_id) = self.list_numbers(&locate_manifests(shard)).await?.pop() else {
                 return Ok((None, None));
             };
-            let manifest = ignore_damage(self.read_manifest(shard, manifest_id).await)?;
-            let covering = manifest.filter(|manifest| manifest.cluster == Some(cluster) && manifest.backup >= id);
-            let summarize = |manifest: Manifest| {
-                let (damaged, intact): (Vec<_>, Vec<_>) =
-                    manifest.households.iter().partition(|other| other.is_placeholder());
-                let count = intact.iter().filter(|other| !is_directory(other.id)).count();
-                (count, Vec::from_iter(damaged.iter().map(|other| other.id)))
-            };
+            let root = ignore_damage(ManifestRoot::read(self, shard, manifest_id).await)?;
+            let covering = root.filter(|root| root.header.cluster == Some(cluster) && root.header.backup >= id);
+            let summarize = |root: ManifestRoot| (root.summary.household_count, root.summary.placeholders);
             Ok::<_, BackupError>((Some(manifest_id), covering.map(summarize)))
         });
         let (manifests, counts): (Vec<_>, Vec<_>) = reads.buffered(REQUEST_CONCURRENCY).try_collect().await?;
@@ -170,7 +167,7 @@ impl Repository {
             return Err(BackupError::NotFound(Some(id)));
         }
         let (counts, damaged_households): (Vec<_>, Vec<_>) = counts.into_iter().flatten().unzip();
-        let (cluster, household_count) = (Some(cluster), counts.iter().sum::<usize>() as u64);
+        let (cluster, household_count) = (Some(cluster), counts.iter().sum::<u64>());
         let damaged_households = damaged_households.concat();
         let summary = BackupSummary {
             id,
@@ -276,18 +273,8 @@ impl Repository {
         Ok(last_shard.map_or(0, |shard| shard.saturating_add(1)))
     }
 
-    pub(crate) async fn read_manifest(&self, shard: u32, id: ManifestId) -> Result<Manifest> {
-        self.read_object(&locate_manifests(shard).build_name(id)).await
-    }
-
     async fn read_archive_summary(&self) -> Result<Option<BackupSummary>> {
         let Some(numbers) = self.list_numbers(&locate_archive_summaries()).await?.pop() else { return Ok(None) };
         ignore_damage(self.read_object(&locate_archive_summaries().build_name(numbers)).await)
-    }
-
-    /// Returns `None` if it is damaged, too.
-    pub(crate) async fn read_newest_manifest(&self, shard: u32) -> Result<Option<Manifest>> {
-        let Some(id) = self.list_numbers(&locate_manifests(shard)).await?.pop() else { return Ok(None) };
-        ignore_damage(self.read_manifest(shard, id).await)
     }
 }

@@ -8,7 +8,8 @@ use homestate_storage::ArchiveSession;
 use crate::{
     Repository, Result, UNKNOWN_TIME_MS,
     error::ignore_damage,
-    layout::{Manifest, StreamId, locate_coverage},
+    layout::{StreamId, locate_coverage},
+    manifest::ManifestHeader,
     witness::list_registrations,
 };
 
@@ -74,7 +75,7 @@ impl Coverage {
 pub(crate) async fn find_first_stream(
     repository: &Repository,
     shard: u32,
-    manifest: &Manifest,
+    manifest: &ManifestHeader,
 ) -> Result<Option<(StreamId, Range<u64>)>> {
     let registrations = list_registrations(repository, shard, manifest).await?;
     let streams = match manifest.stream_offsets.is_empty() {

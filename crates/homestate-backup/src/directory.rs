@@ -5,7 +5,8 @@
 
 use std::{
     fs::{self, File},
-    io::{self, ErrorKind, Write},
+    io::{self, ErrorKind, Read, Seek, SeekFrom, Write},
+    ops::Range,
     path::Path,
     time::Duration,
 };
@@ -25,11 +26,18 @@ const MAX_STAGING_AGE: Duration = Duration::from_secs(24 * 3600);
 const MAX_READ_COUNT: usize = 3;
 const READ_RETRY_DELAY: Duration = Duration::from_millis(250);
 
-pub(crate) fn read_file(location: &Path, name: &str) -> Result<Bytes> {
+fn read_range(path: &Path, range: Range<u64>) -> io::Result<Vec<u8>> {
+    let (mut file, mut bytes) = (File::open(path)?, Vec::with_capacity((range.end - range.start) as usize));
+    file.seek(SeekFrom::Start(range.start))?;
+    file.take(range.end - range.start).read_to_end(&mut bytes).map(|_| bytes)
+}
+
+/// Returns the whole file, or what it has of `range`.
+pub(crate) fn read_file(location: &Path, name: &str, range: Option<Range<u64>>) -> Result<Bytes> {
     let (path, mut read_count) = (location.join(name), 0);
     loop {
         read_count += 1;
-        return match fs::read(&path) {
+        return match range.clone().map_or_else(|| fs::read(&path), |range| read_range(&path, range)) {
             Ok(bytes) => Ok(bytes.into()),
             Err(error) if is_medium_error(&error) && read_count < MAX_READ_COUNT => {
                 std::thread::sleep(READ_RETRY_DELAY);

@@ -17,10 +17,9 @@ use crate::{
     error::{Gaps, ignore_damage},
     history::{Base, build_session_key},
     image::HouseholdImage,
-    layout::{Manifest, build_read_times_name, locate_manifests},
-    replay::replay_household,
-    replay::replay_shard,
-    replay::{ReplayScope, ReplayedHousehold},
+    layout::{build_read_times_name, locate_manifests},
+    manifest::{Manifest, read_manifest},
+    replay::{ReplayScope, ReplayedHousehold, replay_household, replay_shard},
 };
 
 /// What the cluster has of the exported household.
@@ -94,9 +93,9 @@ async fn find_image_read_at(
 ) -> Result<Option<HouseholdImage>> {
     let ids = repository.list_numbers(&locate_manifests(household.shard)).await?;
     let Some(id) = ids.into_iter().rfind(|[_, sequence]| *sequence <= time_ms) else { return Ok(None) };
-    let Some(manifest) = ignore_damage(repository.read_manifest(household.shard, id).await)? else { return Ok(None) };
+    let Some(manifest) = ignore_damage(read_manifest(repository, household.shard, id).await)? else { return Ok(None) };
     let is_exact = read_exact_time_ms(repository, household, &manifest).await? == time_ms;
-    Ok(manifest.households.into_iter().find(|backup| is_exact && backup.id == household).map(Into::into))
+    Ok(manifest.build_image(household).filter(|_| is_exact))
 }
 
 async fn replay_exactly<F: Future<Output = Option<Repository>>>(
@@ -147,8 +146,7 @@ async fn is_restored_unchanged<F: Future<Output = Option<Repository>>>(
     spool_directory: &Path,
     open_location: impl Fn(String) -> F,
 ) -> Result<bool> {
-    let backup = manifest.households.iter().find(|backup| backup.id == household);
-    let Some(restored) = backup.cloned().map(HouseholdImage::from) else { return Ok(false) };
+    let Some(restored) = manifest.build_image(household) else { return Ok(false) };
     let mut restore_item = Item::new(RESTORE_KEY, Vec::new());
     match read_reports(repository, household, head, &restored, &restore_item).await? {
         Reports::Changed => return Ok(false),
@@ -160,7 +158,7 @@ async fn is_restored_unchanged<F: Future<Output = Option<Repository>>>(
         let session = manifest.session;
         let base = Base { manifest, gaps: Gaps::new(false), is_session_open: false };
         let scope = ReplayScope { household: Some(household), ..ReplayScope::default() };
-        let has_backup = base.manifest.households.iter().any(|backup| backup.id == household);
+        let has_backup = base.manifest.find_household(household).is_some();
         let image = replay_shard(&repository, household.shard, base, scope, None, spool_directory).await?;
         let Some(image) = image.households.get(&household).filter(|_| has_backup) else { return Ok(false) };
         match read_reports(&repository, household, head, image, &restore_item).await? {
@@ -199,7 +197,7 @@ async fn find_next_session<F: Future<Output = Option<Repository>>>(
 async fn find_manifest_after(repository: &Repository, shard: u32, session: ArchiveSession) -> Result<Option<Manifest>> {
     let ids = repository.list_numbers(&locate_manifests(shard)).await?;
     for id in ids.into_iter().filter(|[generation, _]| *generation >= session.generation.0) {
-        if let Some(manifest) = ignore_damage(repository.read_manifest(shard, id).await)?
+        if let Some(manifest) = ignore_damage(read_manifest(repository, shard, id).await)?
             && manifest.session.map(build_session_key) > Some(build_session_key(session))
         {
             return Ok(Some(manifest));

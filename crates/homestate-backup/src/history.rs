@@ -9,8 +9,11 @@ use homestate_core::restore::Generation;
 use homestate_storage::ArchiveSession;
 
 use crate::{
-    BackupError, BackupSummary, ReplayOptions, Repository, Result, error::Gaps, layout::*,
-    legacy::list_legacy_summaries, legacy::read_legacy_manifest,
+    BackupError, BackupSummary, ReplayOptions, Repository, Result,
+    error::Gaps,
+    layout::*,
+    legacy::{list_legacy_summaries, read_legacy_manifest},
+    manifest::{Manifest, ManifestHeader, read_manifest},
 };
 
 /// The generation and then the archive's id, which is 0 for the generation alone. A later session is greater.
@@ -102,7 +105,7 @@ pub(crate) async fn read_base(
         let last_key = history.expected_sessions.last().filter(|[_, archive_id]| *archive_id > 0);
         let session =
             last_key.map(|&[generation, archive_id]| ArchiveSession { archive_id, generation: Generation(generation) });
-        let manifest = Manifest { session, ..Manifest::default() };
+        let manifest = Manifest { header: ManifestHeader { session, ..Default::default() }, households: Vec::new() };
         return Ok(Base { manifest, gaps: history.gaps, is_session_open: false });
     };
     if let Some(known_key) = known_session.map(build_session_key)
@@ -126,7 +129,7 @@ impl History<'_> {
         while let Some((source, is_later)) = self.unread_sources.pop() {
             let result = match &source {
                 ManifestSource::Legacy(summary) => read_legacy_manifest(self.repository, summary, self.shard).await,
-                ManifestSource::Current(id) => self.repository.read_manifest(self.shard, *id).await,
+                ManifestSource::Current(id) => read_manifest(self.repository, self.shard, *id).await,
             };
             if is_later && matches!(result, Err(BackupError::Damaged { .. })) {
                 later_damage = later_damage.or(result.err().filter(|_| selected.is_none()));

@@ -1,6 +1,6 @@
 //! One household as a backup and the archive give it, and the restore steps that rebuild it.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{Stream, StreamExt, TryStreamExt};
 use homestate_core::{Cursor, HouseholdId, Position, encoding::decode_positions, knowledge::Epoch, record::Record};
@@ -8,13 +8,17 @@ use homestate_storage::RestoreStep;
 
 use crate::{
     BackupError, Repository, Result,
-    layout::{HouseholdBackup, HouseholdState},
+    layout::HouseholdState,
+    manifest::{Blob, HouseholdBackup, Manifest},
     repository::run_blocking,
+    segment::count_bytes,
     spool::Source,
 };
 
 /// An entry takes no further record once it holds this much.
-const ENTRY_BYTES: usize = 256 << 10;
+pub(crate) const ENTRY_BYTES: usize = 256 << 10;
+/// Filtering this much takes less time than handing it to another thread.
+const MAX_INLINE_FILTER_BYTES: usize = 16 << 10;
 /// The chunks that are downloaded ahead of the one in use.
 const PREFETCH_COUNT: usize = 4;
 
@@ -41,22 +45,50 @@ pub(crate) struct HouseholdImage {
     pub is_placeholder: bool,
 }
 
-impl From<HouseholdBackup> for HouseholdImage {
-    fn from(backup: HouseholdBackup) -> Self {
-        let (is_placeholder, HouseholdBackup { head, chunks, state, .. }) = (backup.is_placeholder(), backup);
-        let ends: Vec<_> = chunks.iter().skip(1).map(|chunk| chunk.after).chain([head.position]).collect();
-        let parts = chunks.into_iter().zip(ends).map(|(chunk, through)| Part {
-            after: chunk.after,
-            through,
-            records: Source::Object(chunk.records.name),
-            archived_bytes: 0,
-        });
-        let state = Some((head.position, Source::Object(state.name)));
-        Self { head, parts: parts.collect(), state, epochs: Vec::new(), is_placeholder }
+impl Manifest {
+    /// Returns the images of the households that `is_selected` accepts.
+    pub(crate) fn build_images(
+        &self,
+        is_selected: impl Fn(HouseholdId) -> bool,
+    ) -> BTreeMap<HouseholdId, HouseholdImage> {
+        let objects = Vec::from_iter(self.packs.iter().map(|pack| Arc::new(pack.object.clone())));
+        let locate = |blob: Blob| Source::Blob(objects[blob.pack].clone(), blob.offset..blob.offset + blob.byte_count);
+        let build_image = |HouseholdBackup { head, chunks, state, .. }: &HouseholdBackup| {
+            let ends = chunks.iter().skip(1).map(|chunk| chunk.after).chain([head.position]);
+            let parts = chunks.iter().zip(ends).map(|(chunk, through)| Part {
+                after: chunk.after,
+                through,
+                records: locate(chunk.records),
+                archived_bytes: 0,
+            });
+            let (is_placeholder, state) = (state.is_none(), state.map(|blob| (head.position, locate(blob))));
+            HouseholdImage { head: *head, parts: parts.collect(), state, epochs: Vec::new(), is_placeholder }
+        };
+        self.households
+            .iter()
+            .filter(|backup| is_selected(backup.id))
+            .map(|backup| (backup.id, build_image(backup)))
+            .collect()
+    }
+
+    pub(crate) fn build_image(&self, household: HouseholdId) -> Option<HouseholdImage> {
+        self.build_images(|id| id == household).remove(&household)
     }
 }
 
 impl HouseholdImage {
+    pub fn iter_sources_mut(&mut self) -> impl Iterator<Item = &mut Source> {
+        self.parts.iter_mut().map(|part| &mut part.records).chain(self.state.as_mut().map(|(_, source)| source))
+    }
+
+    /// Returns the size of what it has in packs and segments.
+    pub fn count_bytes(&self) -> u64 {
+        let sources = self.parts.iter().map(|part| &part.records).chain(self.state.as_ref().map(|(_, source)| source));
+        let blob_sizes =
+            sources.map(|source| if let Source::Blob(_, range) = source { range.end - range.start } else { 0 });
+        blob_sizes.chain(self.parts.iter().map(|part| part.archived_bytes as u64)).sum()
+    }
+
     /// Fails if [`Self::emit_steps`] would.
     pub async fn verify_objects(&self, repository: &Repository, household: HouseholdId) -> Result<()> {
         self.emit_steps(repository, household, |_| std::future::ready(Ok(()))).await
@@ -116,10 +148,10 @@ fn load_entries(
         let is_selected = is_selected.clone();
         async move {
             let records = records.load_records(repository).await?;
-            run_blocking(move || {
-                filter_records(records, after, |position| position <= through && is_selected(position))
-            })
-            .await
+            let is_small = count_bytes(&records) <= MAX_INLINE_FILTER_BYTES;
+            let filter =
+                move || filter_records(records, after, |position| position <= through && is_selected(position));
+            if is_small { filter() } else { run_blocking(filter).await }
         }
     });
     let records = loads.buffered(PREFETCH_COUNT).map_ok(|records| futures::stream::iter(records).map(Ok)).try_flatten();

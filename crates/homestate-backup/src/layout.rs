@@ -1,11 +1,10 @@
 //! The names and contents of a location's objects. Every number in a name is 16 hexadecimal digits.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
-use homestate_core::{Cursor, HouseholdId, Position, knowledge::EpochHistory, log::ActorEntry, restore::Generation};
-use homestate_storage::ArchiveSession;
+use homestate_core::{HouseholdId, knowledge::EpochHistory, log::ActorEntry};
 use serde::{Deserialize, Serialize};
+
+use crate::manifest::ManifestHeader;
 
 pub(crate) const ROOT: &str = "homestate-v2";
 
@@ -93,14 +92,18 @@ pub(crate) fn locate_data(shard: u32) -> Directory<2> {
     Directory(format!("{ROOT}/shards/{shard}/data"))
 }
 
+pub(crate) fn locate_indexes(shard: u32) -> Directory<2> {
+    Directory(format!("{ROOT}/shards/{shard}/indexes"))
+}
+
 /// The object that lists the households which changed during the upload of `manifest`, each with the Unix time at which
 /// it was read. It exists only if there are any.
-pub(crate) fn build_read_times_name(shard: u32, manifest: &Manifest) -> String {
+pub(crate) fn build_read_times_name(shard: u32, manifest: &ManifestHeader) -> String {
     locate_data(shard).build_name([manifest.finished_at_ms, 0])
 }
 
 /// The object that lists the households which a restore had skipped at the time of `manifest`, if there are any.
-pub(crate) fn build_unrestored_name(shard: u32, manifest: &Manifest) -> String {
+pub(crate) fn build_unrestored_name(shard: u32, manifest: &ManifestHeader) -> String {
     locate_data(shard).build_name([manifest.finished_at_ms, 1])
 }
 
@@ -137,66 +140,6 @@ pub struct BackupSummary {
     /// The households that the backup lacks, because they were damaged. Only their manifests store that.
     #[serde(skip)]
     pub damaged_households: Vec<HouseholdId>,
-}
-
-/// The backup of one shard. The default is an empty shard.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Manifest {
-    pub cluster: Option<ClusterId>,
-    pub backup: BackupId,
-    pub generation: Generation,
-    /// The session whose segments continue this backup.
-    pub session: Option<ArchiveSession>,
-    /// The backup includes the effect of every Raft entry through this index.
-    pub applied_index: u64,
-    /// It includes nothing that was committed after this Unix time.
-    pub finished_at_ms: u64,
-    /// For each stream, the first segment that it may not include.
-    pub stream_offsets: BTreeMap<StreamId, u64>,
-    /// The streams that had lost their length before this backup, which covers whatever they lost with it.
-    pub unbounded_streams: Vec<StreamId>,
-    pub households: Vec<HouseholdBackup>,
-    pub deleted_households: Vec<HouseholdId>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct HouseholdBackup {
-    pub id: HouseholdId,
-    pub head: Cursor,
-    /// In position order. Together they hold every write that is live at `head`.
-    pub chunks: Vec<Chunk>,
-    /// A [`HouseholdState`].
-    pub state: DataObject,
-}
-
-impl Manifest {
-    pub fn has_placeholder(&self, household: HouseholdId) -> bool {
-        self.households.iter().any(|backup| backup.id == household && backup.is_placeholder())
-    }
-}
-
-impl HouseholdBackup {
-    /// Stands for a household that could not be read. It names an object that does not exist, so every release fails
-    /// on it, and none takes the household for absent.
-    pub fn build_placeholder(id: HouseholdId) -> Self {
-        let state = DataObject::new(format!("{ROOT}/damaged-households/{id}"), 0, None);
-        Self { id, head: Cursor { position: 1, ..Cursor::default() }, chunks: Vec::new(), state }
-    }
-
-    pub fn is_placeholder(&self) -> bool {
-        self.state.name == Self::build_placeholder(self.id).state.name
-    }
-
-    pub fn iter_objects(&self) -> impl Iterator<Item = &DataObject> {
-        self.chunks.iter().map(|chunk| &chunk.records).chain([&self.state])
-    }
-}
-
-/// A list of records, of which the writes after `after` count.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Chunk {
-    pub after: Position,
-    pub records: DataObject,
 }
 
 /// An object as the store described it. One that is described otherwise later has been changed.

@@ -1,20 +1,78 @@
-//! Reads and deletes the backups of format version 1, which have no cluster id and no archive.
+//! The formats without packs. Version 1, of release 0.1.0, has no cluster id and no archive, and other object names.
+//! Version 2, of releases 0.2.0 and 0.3.0, differs from the current one only in its manifests.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use bytes::Bytes;
-use homestate_core::{Cursor, HouseholdId, Position, membership::directory::is_directory};
+use homestate_core::{Cursor, HouseholdId, Position, membership::directory::is_directory, restore::Generation};
+use homestate_storage::ArchiveSession;
+use serde::Deserialize;
 
 use crate::{
-    BackupId, BackupSummary, Repository, Result,
+    BackupId, BackupSummary, ClusterId, Repository, Result,
     error::ignore_damage,
-    layout::{Chunk, DataObject, HouseholdBackup, Manifest},
+    layout::{DataObject, ROOT, StreamId, locate_data},
+    manifest::{Blob, Chunk, HouseholdBackup, Manifest, ManifestHeader, Pack},
+    repository::decode_object,
 };
 
 /// The id, the shard count, the household count and the cluster's state.
 type StoredSummary = (BackupId, u32, u64, Bytes);
 /// The id, the head, each chunk's start, name and size, and the name of the state.
 type StoredHousehold = (HouseholdId, Cursor, Vec<(Position, String, u64)>, String);
+
+#[derive(Deserialize)]
+struct UnpackedManifest {
+    cluster: Option<ClusterId>,
+    backup: BackupId,
+    generation: Generation,
+    session: Option<ArchiveSession>,
+    applied_index: u64,
+    finished_at_ms: u64,
+    stream_offsets: BTreeMap<StreamId, u64>,
+    unbounded_streams: Vec<StreamId>,
+    households: Vec<UnpackedHousehold>,
+    deleted_households: Vec<HouseholdId>,
+}
+
+/// The id, the head, each chunk's start and object, and the object of the state.
+type UnpackedHousehold = (HouseholdId, Cursor, Vec<(Position, DataObject)>, DataObject);
+
+pub(crate) fn decode_unpacked_manifest(name: &str, bytes: &[u8]) -> Result<Manifest> {
+    let stored: UnpackedManifest = decode_object(name, bytes)?;
+    let header = ManifestHeader {
+        cluster: stored.cluster,
+        backup: stored.backup,
+        generation: stored.generation,
+        session: stored.session,
+        applied_index: stored.applied_index,
+        finished_at_ms: stored.finished_at_ms,
+        stream_offsets: stored.stream_offsets,
+        unbounded_streams: stored.unbounded_streams,
+        deleted_households: stored.deleted_households,
+        packs: Vec::new(),
+    };
+    Ok(convert_households(header, stored.households))
+}
+
+/// Each object becomes a pack of one document.
+fn convert_households(mut header: ManifestHeader, households: Vec<UnpackedHousehold>) -> Manifest {
+    let convert_household = |(id, head, chunks, state): UnpackedHousehold| {
+        if state.name == format!("{ROOT}/damaged-households/{id}") {
+            return HouseholdBackup::build_placeholder(id);
+        }
+        let mut add_pack = |object: DataObject| {
+            let read_at_ms = locate_data(id.shard).parse_name(&object.name).map_or(0, |[sequence, _]| sequence);
+            let blob = Blob { pack: header.packs.len(), offset: 0, byte_count: object.byte_count };
+            header.packs.push(Pack { object, read_at_ms, suffixes: [id.suffix; 2] });
+            blob
+        };
+        let chunks = chunks.into_iter().map(|(after, object)| Chunk { after, records: add_pack(object) }).collect();
+        HouseholdBackup { id, head, chunks, state: Some(add_pack(state)) }
+    };
+    let households = households.into_iter().map(convert_household).collect();
+    Manifest { header, households }
+}
 
 fn build_summary_name(id: BackupId) -> String {
     format!("backups/{id}")
@@ -56,13 +114,13 @@ pub(crate) async fn read_legacy_manifest(
     }
     let stored: Vec<StoredHousehold> = repository.read_object(&build_manifest_name(summary.id, shard)).await?;
     let households = stored.into_iter().map(|(id, head, chunks, state_name)| {
-        let chunks = chunks
-            .into_iter()
-            .map(|(after, name, byte_count)| Chunk { after, records: DataObject::new(name, byte_count, None) });
-        HouseholdBackup { id, head, chunks: chunks.collect(), state: DataObject::new(state_name, 0, None) }
+        let chunks =
+            chunks.into_iter().map(|(after, name, byte_count)| (after, DataObject::new(name, byte_count, None)));
+        // The size of the state is unknown. A blob of its pack's size stands for the whole object.
+        (id, head, chunks.collect(), DataObject::new(state_name, 0, None))
     });
-    let households = households.collect();
-    Ok(Manifest { backup: summary.id, finished_at_ms: summary.id, households, ..Manifest::default() })
+    let header = ManifestHeader { backup: summary.id, finished_at_ms: summary.id, ..ManifestHeader::default() };
+    Ok(convert_households(header, households.collect()))
 }
 
 /// If the location has only backups of version 1, returns up to `limit` households of the newest that has any.
@@ -111,5 +169,5 @@ pub(crate) async fn prune_legacy_backups(repository: &Repository, first_kept_id:
 }
 
 fn list_data_names(manifest: Manifest) -> Vec<String> {
-    manifest.households.iter().flat_map(HouseholdBackup::iter_objects).map(|object| object.name.clone()).collect()
+    manifest.header.packs.into_iter().map(|pack| pack.object.name).collect()
 }

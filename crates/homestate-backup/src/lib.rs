@@ -12,8 +12,9 @@
 //! | `backups/<backup>` | a [`BackupSummary`]: the cluster's settings and each shard's manifest |
 //! | `archives/<archive>` | the summary that a restore uses until the first backup is complete |
 //! | `settings/<owner number>-<version>` | the cluster's settings, whenever they change |
-//! | `shards/<shard>/manifests/<generation>-<sequence>` | each household's head and data objects, and the deletions |
-//! | `shards/<shard>/data/<sequence>-<random>` | records, or a household's state at its head |
+//! | `shards/<shard>/manifests/<generation>-<sequence>` | the shard's index and packs, and the deletions |
+//! | `shards/<shard>/indexes/<sequence>-<random>` | each household's head, and its ranges of the packs |
+//! | `shards/<shard>/data/<sequence>-<random>` | a pack: records and states of one or more households |
 //! | `shards/<shard>/generations/<generation>` | the claim of one restore |
 //! | `shards/<shard>/streams/<archive>-<generation>-<stream>-<sequence>` | the shard joined the stream there; the lengths of its earlier streams |
 //! | `witnesses/<shard>/streams/...` | a copy of that registration |
@@ -26,9 +27,10 @@
 //! | `successors/<archive>` | the location of the cluster's next archive |
 //! | `coverage/<archive>-<time>-<random>` | the shards that the stopped archive has through that Unix time |
 //!
-//! Objects are versioned, checksummed and, except for the lengths, immutable. Later backups share earlier data objects.
+//! Objects are versioned, checksummed and, except for the lengths, immutable. Later backups share earlier packs and indexes.
 
 mod backup;
+mod batches;
 mod catalog;
 mod collect;
 mod compaction;
@@ -43,9 +45,12 @@ mod image;
 mod layout;
 mod legacy;
 mod length;
+mod manifest;
 mod mount_probe;
+mod packs;
 pub mod procedures;
 mod prune;
+mod rebuild;
 mod register;
 mod register_store;
 mod replay;
@@ -58,6 +63,7 @@ mod shard;
 mod sorted_versions;
 mod spool;
 mod stream;
+mod upload;
 mod witness;
 
 pub use self::{

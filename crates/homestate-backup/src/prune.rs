@@ -11,9 +11,16 @@ use futures::{StreamExt, TryStreamExt};
 use homestate_core::HouseholdId;
 
 use crate::{
-    BackupError, BackupId, BackupSummary, ClusterId, Repository, Result, catalog::REQUEST_CONCURRENCY,
-    error::ignore_damage, layout::*, legacy::prune_legacy_backups, replay::verify_shard,
-    restore::read_unrestored_households, stream::encode_fence, witness::find_stream_starts,
+    BackupError, BackupId, BackupSummary, ClusterId, Repository, Result,
+    catalog::REQUEST_CONCURRENCY,
+    error::ignore_damage,
+    layout::*,
+    legacy::prune_legacy_backups,
+    manifest::{ManifestRoot, read_newest_header},
+    replay::verify_shard,
+    restore::read_unrestored_households,
+    stream::encode_fence,
+    witness::find_stream_starts,
 };
 
 /// What one shard needs of the streams.
@@ -108,13 +115,13 @@ pub async fn prune_verified_backups(
 /// Returns the households that a restore had skipped at the time of each shard's newest manifest.
 pub async fn list_unrestored_households(repository: &Repository) -> Result<Vec<HouseholdId>> {
     let reads = futures::stream::iter(0..repository.count_shards().await?).map(|shard| async move {
-        let Some(manifest) = repository.read_newest_manifest(shard).await? else { return Ok(Vec::new()) };
+        let Some(manifest) = read_newest_header(repository, shard).await? else { return Ok(Vec::new()) };
         read_unrestored_households(repository, shard, &manifest).await
     });
     reads.buffered(REQUEST_CONCURRENCY).try_concat().await
 }
 
-/// Deletes the manifests before those that `kept` names, and the data objects that no other manifest uses.
+/// Deletes the manifests before those that `kept` names, and the indexes and packs that no other manifest uses.
 async fn prune_shard(
     repository: &Repository,
     shard: u32,
@@ -133,12 +140,11 @@ async fn prune_shard(
             unused_names.push(directory.build_name(id));
             continue;
         }
-        let manifest = ignore_damage(repository.read_manifest(shard, id).await)?;
+        let manifest = ignore_damage(ManifestRoot::read(repository, shard, id).await)?;
         if manifest.is_none() && Some(id) == newest_id {
             return Err(BackupError::build_damaged(&directory.build_name(id), "the prune needs it"));
         }
-        let is_complete = |manifest: &Manifest| !manifest.households.iter().any(HouseholdBackup::is_placeholder);
-        let Some(manifest) = manifest.filter(is_complete) else {
+        let Some(root) = manifest.filter(|root| root.summary.placeholders.is_empty()) else {
             // The failure may be transient, and an earlier manifest may have a damaged household's last copy. So the
             // shard keeps everything for as long as that backup is kept.
             for directory in locate_registrations(shard) {
@@ -147,15 +153,17 @@ async fn prune_shard(
             }
             return Ok(stream_use);
         };
-        let objects = manifest.households.iter().flat_map(HouseholdBackup::iter_objects);
+        let manifest = &root.header;
+        let objects = manifest.packs.iter().map(|pack| &pack.object).chain(root.get_index_object());
         used_names.extend(objects.map(|object| object.name.clone()));
-        used_names.extend([build_read_times_name(shard, &manifest), build_unrestored_name(shard, &manifest)]);
+        used_names.extend([build_read_times_name(shard, manifest), build_unrestored_name(shard, manifest)]);
         if manifest.session.is_some_and(|session| sessions.insert([session.generation.0, session.archive_id])) {
-            stream_use.starts.extend(find_stream_starts(repository, shard, &manifest).await?);
+            stream_use.starts.extend(find_stream_starts(repository, shard, manifest).await?);
         }
     }
     stream_use.deleted_count = repository.delete_objects(unused_names).await?;
-    let data = repository.list_objects(&locate_data(shard), None).await?.into_iter();
+    let indexes = repository.list_objects(&locate_indexes(shard), None).await?;
+    let data = repository.list_objects(&locate_data(shard), None).await?.into_iter().chain(indexes);
     // A later sequence belongs to a backup that is still running.
     let finished = data.filter(|([sequence, _], _)| newest_id.is_some_and(|[_, newest]| *sequence <= newest));
     let unused_names = finished.map(|(_, object)| object.name).filter(|name| !used_names.contains(name));

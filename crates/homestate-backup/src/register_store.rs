@@ -4,7 +4,7 @@ use serde::de::DeserializeOwned;
 
 use crate::{
     ClusterId, Register, RegisterRecord, RegisterRefusal, Repository, Result, error::ignore_damage, layout::*,
-    repository::encode_object,
+    manifest::read_newest_header, repository::encode_object,
 };
 
 impl Repository {
@@ -56,7 +56,7 @@ impl Repository {
 
     /// Reports whether the shard's newest manifest starts a session of archive `archive_id`, or continues one.
     pub async fn is_shard_uploaded(&self, shard: u32, archive_id: u64) -> Result<bool> {
-        let session = self.read_newest_manifest(shard).await?.and_then(|manifest| manifest.session);
+        let session = read_newest_header(self, shard).await?.and_then(|manifest| manifest.session);
         Ok(session.is_some_and(|session| session.archive_id == archive_id))
     }
 
@@ -70,7 +70,7 @@ impl Repository {
             }
         }
         // The archive of a restore has no summary until its next backup.
-        let manifest = self.read_newest_manifest(0).await?;
+        let manifest = read_newest_header(self, 0).await?;
         let summary_id = self.list_numbers(&locate_archive_summaries()).await?.pop().map(|[id]| id);
         let Some(id) = manifest.and_then(|manifest| Some(manifest.session?.archive_id)).max(summary_id) else {
             return Ok(None);

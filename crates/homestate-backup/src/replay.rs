@@ -9,7 +9,7 @@ use std::{
     path::Path,
 };
 
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use homestate_core::{
     Cursor, HouseholdId, Position,
     knowledge::Epoch,
@@ -20,16 +20,15 @@ use homestate_storage::{ArchiveSession, Storage};
 
 use crate::{
     BackupError, BackupId, Repository, Result, UNKNOWN_TIME_MS,
+    batches::{BATCH_CONCURRENCY, prefetch_batch, split_into_batches},
     collect::is_household_idle,
-    coverage::find_first_stream,
-    coverage::{Coverage, LateIncrement},
+    coverage::{Coverage, LateIncrement, find_first_stream},
     error::Gaps,
     export::read_exact_time_ms,
-    history::Base,
-    history::open_history,
-    history::read_base,
+    history::{Base, open_history, read_base},
     image::{HouseholdImage, Part},
-    layout::{Manifest, StreamId, locate_segments},
+    layout::{StreamId, locate_segments},
+    manifest::Manifest,
     repository::run_blocking,
     segment::{IncrementEnd, Section, Segment, count_bytes},
     spool::{PieceAddress, Source, Spool},
@@ -332,10 +331,10 @@ pub(crate) async fn replay_household(
     let is_sufficient = |manifest: &Manifest| !is_deleted(manifest) && !manifest.has_placeholder(household);
     let mut has_later_placeholder = false;
     while let Some(base) = history.find_base(until_ms.unwrap_or(u64::MAX), is_sufficient).await? {
-        let Manifest { session, households, .. } = &base.manifest;
+        let session = &base.manifest.session;
         let has_unread_segments = session.is_some() && *session != std::mem::replace(&mut replayed_session, *session);
         has_base = true;
-        if has_unread_segments || households.iter().any(|backup| backup.id == household) {
+        if has_unread_segments || base.manifest.find_household(household).is_some() {
             let (session, is_session_open) = (*session, base.is_session_open);
             let base_time_ms = match until_ms {
                 Some(_) => read_exact_time_ms(repository, household, &base.manifest).await?,
@@ -414,8 +413,8 @@ pub(crate) async fn replay_shard(
         applied_indexes: ids.map(|id| (id, base_index)).collect(),
         gaps,
         coverage: Coverage::default(),
-        households: base.households.into_iter().map(|backup| (backup.id, backup.into())).collect(),
-        deleted_households: base.deleted_households.into_iter().collect(),
+        households: base.build_images(|id| scope.household.is_none_or(|selected| selected == id)),
+        deleted_households: base.header.deleted_households.into_iter().collect(),
         source: if is_continuous { RestoreSource::ArchiveEnd } else { RestoreSource::Snapshot },
     };
     tail.extend_image(&mut image)?;
@@ -452,10 +451,14 @@ async fn verify_shard_once(
     let known_session = replica.and_then(|storage| storage.get_established_session(shard));
     let base = read_base(repository, shard, ReplayOptions { backup, allows_gaps: false }, known_session).await?;
     let image = replay_shard(repository, shard, base, ReplayScope::default(), replica, spool_directory).await?;
-    let mut report = VerifyReport { household_count: 0, is_continuous: image.source == RestoreSource::ArchiveEnd };
-    for (household, household_image) in &image.households {
-        household_image.verify_objects(repository, *household).await?;
-        report.household_count += u64::from(!is_directory(*household));
-    }
-    Ok(report)
+    let household_count = image.households.keys().filter(|id| !is_directory(**id)).count() as u64;
+    let verifications = futures::stream::iter(split_into_batches(image.households)).map(|mut batch| async move {
+        prefetch_batch(repository, &mut batch).await?;
+        for (household, image) in batch {
+            image.verify_objects(repository, household).await?;
+        }
+        Ok::<_, BackupError>(())
+    });
+    verifications.buffered(BATCH_CONCURRENCY).try_collect::<()>().await?;
+    Ok(VerifyReport { household_count, is_continuous: image.source == RestoreSource::ArchiveEnd })
 }

@@ -1,6 +1,6 @@
 //! Opens a backup location, and reads, writes, lists and deletes its objects.
 
-use std::{collections::BTreeMap, io::ErrorKind, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io::ErrorKind, ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
@@ -184,11 +184,31 @@ impl Repository {
     pub(crate) async fn read_bytes(&self, name: &str) -> Result<Bytes> {
         if let Some(location) = self.directory.clone() {
             let name = name.to_owned();
-            return run_blocking(move || directory::read_file(&location, &name)).await;
+            return run_blocking(move || directory::read_file(&location, &name, None)).await;
         }
         match self.store.get(&name.into()).await {
             Err(object_store::Error::NotFound { .. }) => Err(BackupError::build_damaged(name, "it does not exist")),
             result => Ok(result?.bytes().await?),
+        }
+    }
+
+    /// Returns the bytes of `range` that `object` still has, or all of it if `range` is its recorded size.
+    pub(crate) async fn read_range(&self, object: &DataObject, range: Range<u64>) -> Result<Bytes> {
+        let name = object.name.clone();
+        if range == (0..object.byte_count) {
+            return self.read_bytes(&name).await;
+        }
+        if let Some(location) = self.directory.clone() {
+            return run_blocking(move || directory::read_file(&location, &name, Some(range))).await;
+        }
+        match self.store.get_range(&name.as_str().into(), range.clone()).await {
+            Ok(bytes) => Ok(bytes),
+            // The error of a range beyond the object's end has no variant.
+            Err(error) => match self.read_metadata(&name).await? {
+                None => Err(BackupError::build_damaged(&name, "it does not exist")),
+                Some(metadata) if metadata.size <= range.start => Ok(Bytes::new()),
+                Some(_) => Err(error.into()),
+            },
         }
     }
 
@@ -208,7 +228,10 @@ impl Repository {
     }
 
     pub(crate) async fn write_object(&self, name: String, value: &(impl Serialize + Sync)) -> Result<DataObject> {
-        let bytes = encode_object(value);
+        self.write_bytes(name, encode_object(value)).await
+    }
+
+    pub(crate) async fn write_bytes(&self, name: String, bytes: Bytes) -> Result<DataObject> {
         let byte_count = bytes.len() as u64;
         self.check_mounted().await?;
         let mut entity_tag = self.put_bytes(&name, bytes, PutMode::Overwrite).await?.e_tag;

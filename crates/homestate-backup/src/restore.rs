@@ -8,35 +8,34 @@ use std::{
     path::Path,
 };
 
-use homestate_authority::begin_generation;
+use futures::{StreamExt, TryStreamExt};
 use homestate_core::{
-    EpochId, HouseholdId,
+    Cursor, HouseholdId,
     membership::directory::is_directory,
-    record::Append,
-    restore::{Generation, RestoreSource, get_restore_id},
+    restore::{Generation, RestoreSource},
     view::ItemView,
 };
 use homestate_storage::{HouseholdHandle, RestoreEntry, RestoreStep, ShardChange, ShardPhase, Storage};
 
 use crate::{
     BackupError, BackupId, ClusterId, LedShard, ReplayOptions, Repository, Result, ShardEntry,
+    batches::{BATCH_CONCURRENCY, Batch, prefetch_batch, split_into_batches},
     error::{Gaps, ignore_damage},
-    generations::claim_generation,
-    generations::find_last_generation,
-    generations::has_own_claim,
-    history::Base,
-    history::read_base,
+    generations::{claim_generation, find_last_generation, has_own_claim},
+    history::{Base, read_base},
     image::HouseholdImage,
-    layout::{Manifest, build_unrestored_name, locate_stopped_archives},
-    replay::replay_household,
-    replay::replay_shard,
-    replay::{ReplayScope, ReplayedHousehold, ShardImage},
+    layout::{build_unrestored_name, locate_stopped_archives},
+    manifest::{ManifestHeader, read_newest_header},
+    rebuild::{prepare_beginning, read_generation, rebuild_households},
+    replay::{ReplayScope, ReplayedHousehold, ShardImage, replay_household, replay_shard},
     repository::run_blocking,
     segment::IncrementReader,
 };
 
 /// Bounds the size of one Raft entry.
 const MAX_DELETIONS_PER_ENTRY: usize = 10_000;
+/// The households of a surviving replica that begin the generation at once, and so share syncs of the Raft log.
+const IN_PLACE_CONCURRENCY: usize = 16;
 
 /// What the location of a restore is to the cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -117,7 +116,7 @@ pub async fn restore_shard(
     for id in BTreeSet::from_iter(unrestored.into_iter().chain(report.skipped_households.drain(..))) {
         if storage.get_household(id).is_none() && !storage.is_deleted(id) {
             let entry = RestoreEntry { attempt: rand::random(), step: RestoreStep::Begin };
-            target.commit_entry(ShardEntry::Restore(id, entry)).await?;
+            target.commit_entry(ShardEntry::Restore(vec![(id, entry)])).await?;
             report.skipped_households.push(id);
         }
     }
@@ -150,7 +149,7 @@ pub async fn check_shard_restore(
 ) -> Result<()> {
     let options = ReplayOptions { backup, allows_gaps: false };
     // The restore leaves an owner's own shard as it is, and its start refuses a former owner.
-    if repository.read_newest_manifest(shard).await?.is_some_and(|manifest| manifest.cluster == Some(cluster))
+    if read_newest_header(repository, shard).await?.is_some_and(|manifest| manifest.cluster == Some(cluster))
         || repository.is_former_owner(cluster).await?
         || shard >= repository.read_restore_summary(options).await?.0.shard_count
     {
@@ -176,7 +175,7 @@ pub async fn check_shard_restore(
 pub(crate) async fn read_unrestored_households(
     repository: &Repository,
     shard: u32,
-    manifest: &Manifest,
+    manifest: &ManifestHeader,
 ) -> Result<Vec<HouseholdId>> {
     let name = build_unrestored_name(shard, manifest);
     let households =
@@ -204,7 +203,7 @@ async fn read_restore_base(
 }
 
 async fn has_own_manifest(repository: &Repository, target: &impl LedShard) -> Result<bool> {
-    let manifest = repository.read_newest_manifest(target.get_shard()).await?;
+    let manifest = read_newest_header(repository, target.get_shard()).await?;
     Ok(manifest.is_some_and(|manifest| manifest.cluster == Some(target.get_cluster_id())))
 }
 
@@ -221,44 +220,73 @@ async fn apply_image(
         target.commit_entry(ShardEntry::Change(ShardChange::DeleteHouseholds(households.to_vec()))).await?;
     }
     let mut report = RestoreReport::default();
-    for id in storage.list_households(shard) {
-        let Some(household) = storage.get_household(id) else { continue };
-        if !is_rolled_back {
-            let Some(image) = households.remove(&id).filter(|_| !is_directory(id)) else { continue };
-            if is_restored_behind(household, &image).await? {
-                gaps.tolerate_error(BackupError::OutdatedHousehold(id))?;
-            }
-            report.existing_count += 1;
-            continue;
+    let (survivors, existing): (Vec<_>, Vec<_>) = list_replicas(target).into_iter().partition(|_| is_rolled_back);
+    for household in existing {
+        let id = household.get_id();
+        let Some(image) = households.remove(&id).filter(|_| !is_directory(id)) else { continue };
+        if is_restored_behind(household, &image).await? {
+            gaps.tolerate_error(BackupError::OutdatedHousehold(id))?;
         }
-        let result = match is_replica_current(&household, households.get(&id), source).await {
-            Ok(true) => begin_in_place(target, household, generation, source).await,
-            Ok(false) => continue,
-            Err(error) => Err(error),
-        };
+        report.existing_count += 1;
+    }
+    let image_heads = Vec::from_iter(survivors.iter().map(|replica| Some(households.get(&replica.get_id())?.head)));
+    let beginnings =
+        futures::stream::iter(survivors.into_iter().zip(image_heads)).map(|(household, image_head)| async move {
+            let id = household.get_id();
+            match is_replica_current(&household, image_head, source).await {
+                Ok(true) => Some((id, begin_in_place(target, household, generation, source).await)),
+                Ok(false) => None,
+                Err(error) => Some((id, Err(error))),
+            }
+        });
+    let mut beginnings = beginnings.buffered(IN_PLACE_CONCURRENCY);
+    while let Some(beginning) = beginnings.next().await {
+        let Some((id, result)) = beginning else { continue };
         // A damaged copy is replaced, as one that is behind is.
         if !is_replica_damage(&result, storage, id) || !households.contains_key(&id) {
             households.remove(&id);
             keep_or_discard_replica(target, id, result.map(|()| source), &mut gaps, &mut report).await?;
         }
     }
-    for (id, image) in households {
-        // The first step discards the replica's copy, and a skipped household must leave no records.
-        let replica = storage.get_household(id);
-        let needs_check = replica.is_some() || gaps.is_allowed;
-        if !needs_check || gaps.tolerate_result(image.verify_objects(repository, id).await)?.is_some() {
-            rebuild_household(repository, target, id, &image, RestoreStep::Replace, (generation, source)).await?;
-            report.count_restored(id, source);
-        } else if let Some(household) = replica {
-            let result = begin_in_place(target, household, generation, RestoreSource::Snapshot).await;
-            keep_or_discard_replica(target, id, result.map(|()| RestoreSource::Snapshot), &mut gaps, &mut report)
-                .await?;
-        } else if !is_directory(id) {
-            tracing::error!(household = %id, "skipping a household whose backup is damaged");
-            report.skipped_households.push(id);
+    let allows_gaps = gaps.is_allowed;
+    let batches = futures::stream::iter(split_into_batches(households))
+        .map(|batch| restore_batch(repository, target, batch, allows_gaps, (generation, source)));
+    let mut batches = batches.buffered(BATCH_CONCURRENCY);
+    while let Some(results) = batches.try_next().await? {
+        for (id, result) in results {
+            if gaps.tolerate_result(result)?.is_some() {
+                report.count_restored(id, source);
+            } else if let Some(household) = storage.get_household(id) {
+                let source = RestoreSource::Snapshot;
+                let result = begin_in_place(target, household, generation, source).await;
+                keep_or_discard_replica(target, id, result.map(|()| source), &mut gaps, &mut report).await?;
+            } else if !is_directory(id) {
+                tracing::error!(household = %id, "skipping a household whose backup is damaged");
+                report.skipped_households.push(id);
+            }
         }
     }
     Ok(RestoreReport { gaps: gaps.descriptions, ..report })
+}
+
+/// Returns each household with the result of its image's check. One whose check has failed is unchanged.
+async fn restore_batch(
+    repository: &Repository,
+    target: &impl LedShard,
+    mut batch: Batch,
+    allows_gaps: bool,
+    restore: (Generation, RestoreSource),
+) -> Result<Vec<(HouseholdId, Result<()>)>> {
+    prefetch_batch(repository, &mut batch).await?;
+    let (mut results, mut intact) = (Vec::new(), Vec::new());
+    for (id, image) in batch {
+        // The first step discards the replica's copy, and a skipped household must leave no records.
+        let needs_check = allows_gaps || target.get_storage().get_household(id).is_some();
+        let result = if needs_check { image.verify_objects(repository, id).await } else { Ok(()) };
+        intact.extend(result.is_ok().then_some((id, image)));
+        results.push((id, result));
+    }
+    rebuild_households(repository, target, intact, RestoreStep::Replace, restore).await.map(|()| results)
 }
 
 /// Restores `household`, even if it was deleted, while its shard serves. One that exists is left as it is.
@@ -291,7 +319,7 @@ pub async fn restore_household(
             take_generation(repository, target, kind, get_generation_bound(target)?, Some(household)).await?;
         // A damaged log, or one without an archive, lost its last writes with the deletion, so every device is awaited.
         let restore = (generation, RestoreSource::Snapshot);
-        rebuild_household(repository, target, household, &image, RestoreStep::Begin, restore).await?;
+        rebuild_households(repository, target, vec![(household, image)], RestoreStep::Begin, restore).await?;
         report.count_restored(household, RestoreSource::Snapshot);
     }
     let head = storage.get_household(household).map_or(0, |household| household.get_head().position);
@@ -315,33 +343,6 @@ async fn has_last_log(
     Ok(kind == SourceKind::Archive && last_stopped_id < Some([session.archive_id]))
 }
 
-async fn rebuild_household(
-    repository: &Repository,
-    target: &impl LedShard,
-    id: HouseholdId,
-    image: &HouseholdImage,
-    first_step: RestoreStep,
-    (generation, source): (Generation, RestoreSource),
-) -> Result<()> {
-    let (attempt, storage) = (rand::random(), target.get_storage());
-    let commit_step = |step| target.commit_entry(ShardEntry::Restore(id, RestoreEntry { attempt, step }));
-    let compacted = image.compact_tail(repository, id).await?;
-    let image = compacted.as_ref().unwrap_or(image);
-    commit_step(first_step).await?;
-    image.emit_steps(repository, id, commit_step).await?;
-    let build_conflict = || target.build_interruption("another restore or a change of leader interfered");
-    let household = storage.get_restoring_household(id, attempt).filter(|other| other.get_head() == image.head);
-    let household = household.ok_or_else(build_conflict)?;
-    // The claim of a household that was once restored alone may be at another location.
-    let generation = generation.max(Generation(read_generation(household.clone()).await?.0 + 1));
-    if generation > storage.get_shard_status(id.shard).highest_generation {
-        target.commit_entry(ShardEntry::Change(ShardChange::ReserveGeneration(generation))).await?;
-    }
-    let append = prepare_beginning(target, household, generation, source).await?;
-    commit_step(RestoreStep::Publish { after: image.head.position, append }).await?;
-    storage.get_household(id).map(drop).ok_or_else(build_conflict)
-}
-
 /// Restores a shard that was rolled back, in a cluster without an archive. The caller then calls [`finish_restore`].
 pub async fn restore_from_replica(target: &impl LedShard, allows_gaps: bool) -> Result<RestoreReport> {
     let (shard, storage, mut report) = (target.get_shard(), target.get_storage(), RestoreReport::default());
@@ -353,12 +354,20 @@ pub async fn restore_from_replica(target: &impl LedShard, allows_gaps: bool) -> 
         _ => status.generation,
     };
     target.commit_entry(ShardEntry::Change(ShardChange::BeginRestore(generation))).await?;
-    for household in storage.list_households(shard).into_iter().filter_map(|id| storage.get_household(id)) {
-        let (id, source) = (household.get_id(), RestoreSource::Snapshot);
-        let result = begin_in_place(target, household, generation, source).await;
+    let (households, source) = (list_replicas(target), RestoreSource::Snapshot);
+    let beginnings = futures::stream::iter(households).map(|household| async move {
+        (household.get_id(), begin_in_place(target, household, generation, source).await)
+    });
+    let mut beginnings = beginnings.buffered(IN_PLACE_CONCURRENCY);
+    while let Some((id, result)) = beginnings.next().await {
         keep_or_discard_replica(target, id, result.map(|()| source), &mut gaps, &mut report).await?;
     }
     Ok(RestoreReport { gaps: gaps.descriptions, ..report })
+}
+
+fn list_replicas(target: &impl LedShard) -> Vec<HouseholdHandle> {
+    let storage = target.get_storage();
+    storage.list_households(target.get_shard()).into_iter().filter_map(|id| storage.get_household(id)).collect()
 }
 
 fn is_replica_damage<T>(result: &Result<T>, storage: &Storage, id: HouseholdId) -> bool {
@@ -379,7 +388,7 @@ async fn keep_or_discard_replica(
         return result.map(|source| report.count_restored(id, source));
     }
     let attempt = rand::random();
-    let commit_step = |step| target.commit_entry(ShardEntry::Restore(id, RestoreEntry { attempt, step }));
+    let commit_step = |step| target.commit_entry(ShardEntry::Restore(vec![(id, RestoreEntry { attempt, step })]));
     if is_directory(id) {
         // The restore's last step registers every external id again.
         commit_step(RestoreStep::Replace).await?;
@@ -424,7 +433,7 @@ async fn find_highest_generation(target: &impl LedShard) -> Result<Generation> {
     let mut highest_generation = get_generation_bound(target)?;
     for id in storage.list_households(shard) {
         let Some(household) = storage.get_household(id) else { continue };
-        match read_generation(household).await {
+        match run_blocking(move || read_generation(&household)).await {
             // It is replaced, or it fails the restore later.
             Err(_) if storage.list_damaged_households().contains(&id) => {}
             result => highest_generation = highest_generation.max(result?),
@@ -433,32 +442,28 @@ async fn find_highest_generation(target: &impl LedShard) -> Result<Generation> {
     Ok(highest_generation)
 }
 
-async fn read_generation(household: HouseholdHandle) -> Result<Generation> {
-    run_blocking(move || Ok(get_restore_id(&mut household.lock()?)?.generation)).await
-}
-
 /// Reports whether `household` came from an earlier restore, and lacks the end of `image`.
 async fn is_restored_behind(household: HouseholdHandle, image: &HouseholdImage) -> Result<bool> {
     let head = image.head;
-    Ok(!image.is_placeholder
-        && read_generation(household.clone()).await? > Generation(0)
-        && run_blocking(move || Ok(!household.lock()?.contains_cursor(head)?)).await?)
+    let is_behind =
+        move || Ok(read_generation(&household)? > Generation(0) && !household.lock_for_query()?.contains_cursor(head)?);
+    Ok(!image.is_placeholder && run_blocking(is_behind).await?)
 }
 
-/// Reports whether the surviving replica's log is to be kept in place of `image`.
+/// Reports whether the surviving replica's log is to be kept in place of the image that ends at `image_head`.
 async fn is_replica_current(
     household: &HouseholdHandle,
-    image: Option<&HouseholdImage>,
+    image_head: Option<Cursor>,
     source: RestoreSource,
 ) -> Result<bool> {
-    let (Some(head), household) = (image.map(|image| image.head), household.clone()) else { return Ok(true) };
+    let (Some(head), household) = (image_head, household.clone()) else { return Ok(true) };
     run_blocking(move || {
         let is_current = match source {
             // A longer log may end in entries that were never committed.
-            RestoreSource::ArchiveEnd => household.lock()?.contains_cursor(head)?,
+            RestoreSource::ArchiveEnd => household.lock_for_query()?.contains_cursor(head)?,
             RestoreSource::Snapshot => household.get_head().position >= head.position,
         };
-        // Damage must show while `image` can replace the log, because the shard has no other replica.
+        // Damage must show while the image can replace the log, because the shard has no other replica.
         let mut reader = IncrementReader::new(0, true);
         while is_current && reader.read_records(&mut household.lock_for_query()?)?.1.is_none() {}
         Ok(is_current)
@@ -472,22 +477,10 @@ async fn begin_in_place(
     generation: Generation,
     source: RestoreSource,
 ) -> Result<()> {
-    let Some(append) = prepare_beginning(target, household.clone(), generation, source).await? else { return Ok(()) };
+    let (handle, now_ms) = (household.clone(), target.get_time_ms()?);
+    let beginning = run_blocking(move || prepare_beginning(&handle, generation, source, now_ms)).await?;
+    let Some(append) = beginning else { return Ok(()) };
     let epoch = append.epoch;
     target.commit_entry(ShardEntry::Append(household.get_id(), append)).await?;
     (household.get_head().epoch == epoch).then_some(()).ok_or_else(|| target.build_interruption("its log has changed"))
-}
-
-async fn prepare_beginning(
-    target: &impl LedShard,
-    household: HouseholdHandle,
-    generation: Generation,
-    source: RestoreSource,
-) -> Result<Option<Append>> {
-    if is_directory(household.get_id()) {
-        // The read reveals damage.
-        return read_generation(household).await.map(|_| None);
-    }
-    let (epoch, now_ms) = (EpochId(rand::random_range(1..=u64::MAX)), target.get_time_ms()?);
-    run_blocking(move || Ok(begin_generation(&mut household.lock()?, generation, source, epoch, now_ms)?)).await
 }

@@ -10,7 +10,7 @@ use crate::{BackupError, ClusterId, Result};
 #[derive(Clone, Debug)]
 pub enum ShardEntry {
     Append(HouseholdId, Append),
-    Restore(HouseholdId, RestoreEntry),
+    Restore(Vec<(HouseholdId, RestoreEntry)>),
     Change(ShardChange),
 }
 

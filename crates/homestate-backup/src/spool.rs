@@ -2,15 +2,16 @@
 //!
 //! A temporary file takes what fits a share of the free space. The rest is read from its segment again.
 
-use std::{fs::File, os::unix::fs::FileExt, path::Path, sync::Arc};
+use std::{fs::File, ops::Range, os::unix::fs::FileExt, path::Path, sync::Arc};
 
+use bytes::Bytes;
 use homestate_core::record::Record;
 use homestate_fs::{FileSystem, SystemFileSystem};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
     BackupError, Repository, Result,
-    layout::{HouseholdState, StreamId, locate_segments},
+    layout::{DataObject, HouseholdState, StreamId, locate_segments},
     repository::{decode_object, encode_object, run_blocking},
     segment::{IncrementEnd, Piece, Segment},
 };
@@ -36,8 +37,15 @@ pub(crate) struct PieceAddress {
 
 #[derive(Clone, Debug)]
 pub(crate) enum Source {
-    Object(String),
-    Spool { file: Arc<File>, offset: u64, byte_count: usize },
+    /// A range of a pack.
+    Blob(Arc<DataObject>, Range<u64>),
+    /// The bytes of such a range.
+    Document(Arc<DataObject>, Bytes),
+    Spool {
+        file: Arc<File>,
+        offset: u64,
+        byte_count: usize,
+    },
     Piece(PieceAddress),
     State(Arc<HouseholdState>),
 }
@@ -90,7 +98,8 @@ impl Source {
     ) -> Result<T> {
         match self {
             Self::State(_) => unreachable!("a part's records are never a state"),
-            Self::Object(name) => repository.read_object(&name).await,
+            Self::Blob(object, range) => decode_object(&object.name, &repository.read_range(&object, range).await?),
+            Self::Document(object, bytes) => decode_object(&object.name, &bytes),
             Self::Spool { file, offset, byte_count } => {
                 run_blocking(move || {
                     let mut bytes = vec![0; byte_count];

@@ -12,7 +12,7 @@ use homestate_storage::{Storage, StreamLengths};
 
 use crate::{
     BackupError, Repository, Result, catalog::REQUEST_CONCURRENCY, error::ignore_damage, layout::*,
-    stream::encode_fence,
+    manifest::ManifestHeader, stream::encode_fence,
 };
 
 /// The part of a session's streams that follows a manifest.
@@ -26,7 +26,7 @@ pub(crate) struct StreamRanges {
     pub unregistered_streams: Vec<StreamId>,
 }
 
-impl Manifest {
+impl ManifestHeader {
     /// Returns what this node's replica of `shard` knows of the session's streams.
     pub(crate) fn get_known_lengths(&self, shard: u32, storage: &Storage) -> StreamLengths {
         self.session.map(|session| storage.get_stream_lengths(shard, session)).unwrap_or_default()
@@ -35,7 +35,7 @@ impl Manifest {
 
 impl StreamRanges {
     /// Fails if the ranges may lack a segment that `manifest` does not include.
-    pub fn check_complete(&self, shard: u32, manifest: &Manifest) -> Result<()> {
+    pub fn check_complete(&self, shard: u32, manifest: &ManifestHeader) -> Result<()> {
         if let Some(stream) = self.unregistered_streams.first() {
             let cause = format!("the shard was archived in stream {stream:016x}, which has no registration");
             return Err(BackupError::build_damaged(&locate_registrations(shard)[0].0, cause));
@@ -54,7 +54,7 @@ impl StreamRanges {
 pub(crate) async fn list_registrations(
     repository: &Repository,
     shard: u32,
-    manifest: &Manifest,
+    manifest: &ManifestHeader,
 ) -> Result<BTreeMap<(StreamId, u64), String>> {
     let mut registrations = BTreeMap::new();
     let Some(session) = manifest.session else { return Ok(registrations) };
@@ -72,7 +72,7 @@ pub(crate) async fn list_registrations(
 pub(crate) async fn find_stream_starts(
     repository: &Repository,
     shard: u32,
-    manifest: &Manifest,
+    manifest: &ManifestHeader,
 ) -> Result<BTreeMap<StreamId, u64>> {
     let mut starts = manifest.stream_offsets.clone();
     for (stream, sequence) in list_registrations(repository, shard, manifest).await?.into_keys() {
@@ -91,7 +91,7 @@ pub(crate) async fn read_stream_length(repository: &Repository, stream: StreamId
 pub(crate) async fn find_stream_ranges(
     repository: &Repository,
     shard: u32,
-    manifest: &Manifest,
+    manifest: &ManifestHeader,
     mut known_lengths: StreamLengths,
     adds_fences: bool,
 ) -> Result<StreamRanges> {

@@ -226,7 +226,7 @@ async fn an_interrupted_restore_serves_nothing_and_can_be_repeated() {
     for entry_count in 0.. {
         let directory = TempDir::new().unwrap();
         let mut node = Node::with_household(&open_directory(&directory));
-        node.write_items(0..80, 10_000);
+        node.write_items(0..160, 10_000);
         node.back_up().await;
         node.write_items(0..5, 10);
         node.archive_logs().await;
@@ -260,7 +260,8 @@ async fn an_incomplete_or_damaged_backup_is_refused() {
 
     node.back_up().await;
     node.prune_backups(1).await;
-    let paths = list_files(&directory.path().join("homestate-v2/shards/3/data"));
+    let paths =
+        ["data", "indexes"].map(|name| list_files(&directory.path().join("homestate-v2/shards/3").join(name))).concat();
     assert_eq!(paths.len(), 2);
     for path in paths {
         let original = fs::read(&path).unwrap();

@@ -8,6 +8,7 @@ mod late_steps;
 mod lost_objects;
 mod model;
 mod node;
+mod packs;
 mod s3_requests;
 mod sessions;
 #[path = "../../../homestate-storage/tests/support/mod.rs"]

@@ -107,12 +107,15 @@ impl LedShard for Node {
                 *self.beginning.lock().unwrap() = Some(append.clone());
                 assert!(self.storage.apply(SHARD, index, household, append).unwrap());
             }
-            ShardEntry::Restore(household, entry) => {
-                assert!(entry.step == RestoreStep::Replace || self.storage.get_household(household).is_none());
-                if let RestoreStep::Publish { append, .. } = &entry.step {
-                    *self.beginning.lock().unwrap() = append.clone();
+            ShardEntry::Restore(entries) => {
+                for steps in entries.chunk_by(|left, right| left.0 == right.0) {
+                    let ((household, first), (_, last)) = (&steps[0], &steps[steps.len() - 1]);
+                    assert!(first.step == RestoreStep::Replace || self.storage.get_household(*household).is_none());
+                    if let RestoreStep::Publish { append, .. } = &last.step {
+                        *self.beginning.lock().unwrap() = append.clone();
+                    }
                 }
-                assert!(self.storage.apply_restore(index, household, entry).unwrap());
+                assert!(self.storage.apply_restores(SHARD, index, entries));
             }
         }
         Ok(self.storage.run_maintenance()?)

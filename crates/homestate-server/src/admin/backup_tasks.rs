@@ -21,8 +21,8 @@ use crate::{NodeError, NodeResult};
 const POLL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A task that no client has asked about for this long is dropped by the next request.
 const ABANDON_TIMEOUT: Duration = Duration::from_secs(120);
-/// Bounds the disk, network and memory that backups take from serving.
-const MAX_RUNNING_COUNT: usize = 2;
+/// The steps that one node runs at once. It bounds the disk, network and memory that backups take from serving.
+pub const MAX_RUNNING_STEP_COUNT: usize = 4;
 const MAX_TASK_COUNT: usize = 1024;
 
 /// The tasks with one name have one result type.
@@ -48,13 +48,13 @@ pub(crate) struct BackupTasks {
 
 impl Default for BackupTasks {
     fn default() -> Self {
-        Self { tasks: Mutex::default(), permits: Arc::new(Semaphore::new(MAX_RUNNING_COUNT)) }
+        Self { tasks: Mutex::default(), permits: Arc::new(Semaphore::new(MAX_RUNNING_STEP_COUNT)) }
     }
 }
 
 impl BackupTasks {
     pub fn has_running_task(&self) -> bool {
-        self.permits.available_permits() < MAX_RUNNING_COUNT
+        self.permits.available_permits() < MAX_RUNNING_STEP_COUNT
     }
 
     /// As [`Self::poll_task`], with the result in the form that a client polls.

@@ -115,6 +115,10 @@ impl AdminClient {
         Self { authority: authority.map(Arc::new), ..self }
     }
 
+    pub fn count_nodes(&self) -> usize {
+        self.nodes.len()
+    }
+
     /// If not, a node that reaches no leader answers none of this client's requests.
     pub fn has_authority(&self) -> bool {
         self.authority.is_some()

@@ -71,7 +71,7 @@ impl Node {
         self.submit_to_directories(&directories, directories.len() / 2 + 1, request).await.map(drop)
     }
 
-    fn has_unreplicated_external_ids(&self) -> bool {
+    pub(super) fn has_unreplicated_external_ids(&self) -> bool {
         self.config.cluster.external_id_copy_count.is_none()
             && self.settings.get_setting(REPLICATED_RECORD) != Some(true)
     }
@@ -96,7 +96,7 @@ impl Node {
     }
 
     /// Only the initial shards hold directories, so adding shards moves no external id.
-    fn list_directories(&self, external_id: &str) -> Vec<HouseholdId> {
+    pub(super) fn list_directories(&self, external_id: &str) -> Vec<HouseholdId> {
         let shard_count = self.config.cluster.initial_shard_count;
         let copy_count = self.config.cluster.external_id_copy_count.map_or(EXTERNAL_ID_COPY_COUNT, NonZeroU32::get);
         let copy_count = copy_count.min(shard_count);

@@ -12,6 +12,7 @@ mod cluster;
 mod command;
 mod configuration;
 mod export;
+mod external_id_check;
 mod external_ids;
 mod household_list;
 mod households;
@@ -41,12 +42,14 @@ pub(crate) use self::{
     client_lease::ClientLease,
     command::parse_command,
     configuration::MAX_TOKEN_COUNT,
+    external_id_check::{FIND_EXTERNAL_IDS_PATH, handle_find_external_ids},
     external_ids::{EXTERNAL_ID_COPY_COUNT, replicate_external_ids},
     household_list::{SHARD_HOUSEHOLDS_PATH, handle_shard_households},
     nonces::{Nonces, SIGNATURE_HEADER, build_signed_message},
     preconditions::{attach_command, check_nonce, needs_command},
 };
 pub use self::{
+    backup_tasks::MAX_RUNNING_STEP_COUNT,
     backup_types::*,
     client::{AdminClient, AdminError},
     command::COMMAND_HEADER,

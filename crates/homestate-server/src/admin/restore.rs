@@ -24,7 +24,7 @@ use homestate_storage::ShardPhase;
 
 use super::{
     Done, backup::require_archive, backup_types::*, command::begin_archive_command,
-    external_ids::EXTERNAL_ID_CONCURRENCY, restore_losses::record_losses,
+    external_id_check::select_unregistered, external_ids::EXTERNAL_ID_CONCURRENCY, restore_losses::record_losses,
 };
 use crate::{
     Node, NodeError, NodeResult,
@@ -321,9 +321,15 @@ pub async fn restore_external_ids(
         node.consensus.read_barrier(shard, node.require_led_term(shard)?).await?;
         let mut households = list_user_households(node, shard);
         households.retain(|household| plan.household.is_none_or(|selected| selected == *household));
-        let reservations = futures::stream::iter(households).map(|household| async move {
-            let record = node.read_replica(household, |log| membership::get_household(log))?;
-            let Some(external_id) = record.and_then(|record| record.external_id) else { return Ok(None) };
+        let reading_node = node.clone();
+        let read_entry = move |household| {
+            let record = reading_node.read_replica(household, |log| membership::get_household(log));
+            record.map(|record| Some((record?.external_id?, household))).transpose()
+        };
+        let entries = tokio::task::spawn_blocking(move || households.into_iter().filter_map(read_entry).collect());
+        let entries: NodeResult<Vec<_>> = entries.await.map_err(NodeError::from_unavailable)?;
+        let unregistered = select_unregistered(node, &entries?).await;
+        let reservations = futures::stream::iter(unregistered).map(|(external_id, household)| async move {
             let mut owner = node.reserve_external_id(&external_id, household).await?;
             // A directory may have missed the release by a deleted household.
             while owner != household && !node.probe_household(owner).await? {

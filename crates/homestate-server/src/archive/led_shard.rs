@@ -125,7 +125,7 @@ impl LedShard for NodeShard {
         let records_progress = matches!(entry, ShardEntry::Change(ShardChange::RecordProgress(..)));
         let entry = match entry {
             ShardEntry::Append(household, append) => Entry::Append { household, append },
-            ShardEntry::Restore(household, entry) => Entry::Restore { household, entry },
+            ShardEntry::Restore(entries) => Entry::RestoreBatch(entries),
             ShardEntry::Change(change) => Entry::ChangeShard(change),
         };
         let result = self.node.consensus.propose(self.shard, self.term, entry.encode(), Priority::Bulk).await;

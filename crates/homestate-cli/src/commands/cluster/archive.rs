@@ -1,6 +1,6 @@
 //! The commands that show, move and stop the archive, and those for the cluster directory's copy in the backups.
 
-use std::{num::NonZeroUsize, path::PathBuf, time::Duration};
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use homestate_server::{
@@ -19,7 +19,6 @@ use crate::output::Output;
 
 /// A backup also runs while the metadata group, which stores the copy, has no leader.
 const SEALED_COPY_TIMEOUT: Duration = Duration::from_secs(15);
-const ABANDON_CONCURRENCY: NonZeroUsize = NonZeroUsize::new(16).unwrap();
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -141,7 +140,7 @@ pub(super) async fn abandon_archive(directory: &ClusterDirectory, client: &Admin
     let status = client.get_cluster_status().await?;
     let shards = (0..status.shard_count).filter(|shard| !status.stalled_shards.contains(shard));
     let run = async |shard| run_step(client, &format!("/v1/admin/shards/{shard}/abandon"), &pending.lineage).await;
-    run_shard_steps(shards, "change of lineage", ABANDON_CONCURRENCY, run).await?;
+    run_shard_steps(client, shards, "change of lineage", None, run).await?;
     command.call::<Done>(Method::POST, "/v1/admin/archive/abandon/complete", &pending.lineage).await?;
     Ok(stopped)
 }

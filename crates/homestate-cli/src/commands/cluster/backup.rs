@@ -7,7 +7,7 @@ use futures::StreamExt;
 use homestate_server::{
     admin::{
         AdminClient, AdminError, ArchiveRecord, BackupList, BackupLocation, BackupPlan, BackupProgress, CompleteBackup,
-        FULL_LOCATION_CAUSE, METADATA_SHARD, Method, PruneBackups, StartBackup, VerifyShard,
+        FULL_LOCATION_CAUSE, MAX_RUNNING_STEP_COUNT, METADATA_SHARD, Method, PruneBackups, StartBackup, VerifyShard,
     },
     launcher::ClusterDirectory,
 };
@@ -47,9 +47,9 @@ pub struct BackupArgs {
     /// Upload everything again, and reuse no object of an earlier backup
     #[arg(long)]
     full: bool,
-    /// The shards in progress at once
-    #[arg(long, default_value = "16")]
-    concurrency: NonZeroUsize,
+    /// The shards in progress at once. A node works on at most 4 [default: 8 per node]
+    #[arg(long)]
+    concurrency: Option<NonZeroUsize>,
 }
 
 #[derive(clap::Args)]
@@ -59,9 +59,9 @@ pub struct VerifyArgs {
     /// The backup's id. By default, the newest
     #[arg(long)]
     backup: Option<u64>,
-    /// The shards in progress at once
-    #[arg(long, default_value = "16")]
-    concurrency: NonZeroUsize,
+    /// The shards in progress at once. A node works on at most 4 [default: 8 per node]
+    #[arg(long)]
+    concurrency: Option<NonZeroUsize>,
 }
 
 pub(super) async fn back_up_cluster(args: &BackupArgs, move_archive: bool) -> Result<Output> {
@@ -150,7 +150,7 @@ async fn run_backup(args: &BackupArgs, full: bool, move_archive: bool) -> Result
         }
     };
     let uploaded_bytes =
-        run_shard_steps(0..plan.shard_count, "backup", args.concurrency, back_up_shard).await?.uploaded_bytes;
+        run_shard_steps(&client, 0..plan.shard_count, "backup", args.concurrency, back_up_shard).await?.uploaded_bytes;
     let completion = CompleteBackup { plan: plan.clone(), keep_count: args.keep.map(usize::from) };
     let progress = run_step(&client, "/v1/admin/backups/complete", &completion).await?;
     Ok((plan, BackupProgress { uploaded_bytes, ..progress }))
@@ -202,7 +202,7 @@ pub async fn verify_backup(args: VerifyArgs) -> Result<Output> {
         run_step(&client, path, &request).await
     };
     let BackupProgress { household_count, snapshot_count, gaps, new_lineage_cause, .. } =
-        run_shard_steps(0..list.shard_count.max(1), "verification", args.concurrency, verify_shard).await?;
+        run_shard_steps(&client, 0..list.shard_count.max(1), "verification", args.concurrency, verify_shard).await?;
     let source = backup.map_or("The incomplete first backup".to_owned(), |id| format!("Backup {id}"));
     let mut text = format!(
         "{source} and the archive restore {household_count} households, of which {snapshot_count} have no continuous \
@@ -226,14 +226,17 @@ pub async fn verify_backup(args: VerifyArgs) -> Result<Output> {
 
 /// Runs `run_step` for each of `shards`, and adds up the results. A shard that is refused does not stop the others.
 pub(super) async fn run_shard_steps(
+    client: &AdminClient,
     shards: impl IntoIterator<Item = u32>,
     operation: &str,
-    concurrency: NonZeroUsize,
+    concurrency: Option<NonZeroUsize>,
     run_step: impl AsyncFn(u32) -> Result<BackupProgress, AdminError>,
 ) -> Result<BackupProgress> {
     let run_step = &run_step;
     let steps = futures::stream::iter(shards).map(|shard| async move { (shard, run_step(shard).await) });
-    let mut steps = steps.buffer_unordered(concurrency.get());
+    // Twice what the nodes run leaves a step queued at each, although their shards come in any order.
+    let default_count = 2 * MAX_RUNNING_STEP_COUNT * client.count_nodes();
+    let mut steps = steps.buffer_unordered(concurrency.map_or(default_count, NonZeroUsize::get));
     let (mut total, mut errors) = (BackupProgress::default(), BTreeMap::new());
     while let Some((shard, result)) = steps.next().await {
         let step = match result {

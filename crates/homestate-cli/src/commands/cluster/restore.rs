@@ -60,9 +60,9 @@ pub struct RestoreArgs {
     /// With --stalled-shards or --shard: make the cluster accept only this directory's tokens and device issuer
     #[arg(long)]
     pub reset_credentials: bool,
-    /// The shards in progress at once
-    #[arg(long, default_value = "16")]
-    pub concurrency: NonZeroUsize,
+    /// The shards in progress at once. A node works on at most 4 [default: 8 per node]
+    #[arg(long)]
+    pub concurrency: Option<NonZeroUsize>,
 }
 
 pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
@@ -118,7 +118,7 @@ pub async fn run_restore(args: RestoreArgs) -> Result<Output> {
     let run_phase = async |phase: &str| {
         let shards = args.household.map_or(0..plan.shard_count, |household| household.shard..household.shard + 1);
         let run = async |shard| run_step(&client, &format!("/v1/admin/shards/{shard}/{phase}"), &plan).await;
-        run_shard_steps(shards, "restore", args.concurrency, run).await
+        run_shard_steps(&client, shards, "restore", args.concurrency, run).await
     };
     let mut total = run_phase("restore").await?;
     total.gaps.extend(plan.gaps.clone());
@@ -135,7 +135,7 @@ async fn check_serving_shards(client: &AdminClient, args: &RestoreArgs, location
     let request =
         CheckRestore { run_id: rand::random(), location: location.to_owned(), backup: args.backup, drill: args.drill };
     let check = async |shard| run_step(client, &format!("/v1/admin/shards/{shard}/check-restore"), &request).await;
-    run_shard_steps(shards, "check", args.concurrency, check).await.context("nothing was changed").map(drop)
+    run_shard_steps(client, shards, "check", args.concurrency, check).await.context("nothing was changed").map(drop)
 }
 
 /// Adds what interrupted runs have skipped to `total`. The cluster keeps that until it has been printed.

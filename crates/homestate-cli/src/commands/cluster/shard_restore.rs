@@ -116,7 +116,7 @@ pub(super) async fn restore_stalled_shards(directory: &ClusterDirectory, args: &
         known_archive,
     };
     let run = async |shard| run_step(client, &format!("/v1/admin/shards/{shard}/recover"), &request).await;
-    let mut total = run_shard_steps(shards, "restore", args.concurrency, run).await?;
+    let mut total = run_shard_steps(client, shards, "restore", args.concurrency, run).await?;
     if is_metadata_recreated
         && stalled_shards.iter().all(|shard| *shard == METADATA_SHARD)
         && (location.is_some() || replica_only)
@@ -136,7 +136,7 @@ pub(super) async fn restore_stalled_shards(directory: &ClusterDirectory, args: &
     if args.shard.is_empty() || status.stalled_shards.is_empty() && status.restoring_shards.is_empty() {
         let plan = BackupPlan { run_id: rand::random(), ..BackupPlan::default() };
         let run = async |shard| run_step(client, &format!("/v1/admin/shards/{shard}/external-ids"), &plan).await;
-        let registration = run_shard_steps(0..shard_count, "restore", args.concurrency, run).await?;
+        let registration = run_shard_steps(client, 0..shard_count, "restore", args.concurrency, run).await?;
         total.external_id_conflicts = registration.external_id_conflicts;
     }
     collect_losses(client, None, &mut total).await?;

@@ -190,7 +190,11 @@ mod tests {
     struct BackloggedBackend;
 
     impl crate::Backend for BackloggedBackend {
-        async fn execute(&self, _: crate::Request) -> Result<crate::Response> {
+        async fn execute(&self, request: crate::Request) -> Result<crate::Response> {
+            if let crate::Request::ListActionChanges(crate::ListActionChanges { after: cursor }) = request {
+                let changes = crate::ActionChanges { actions: Vec::new(), cursor, reset: false };
+                return Ok(crate::Response::ListActionChanges(changes));
+            }
             let point = homestate_core::token::ReadPoint::new(Default::default(), Default::default());
             let item = crate::Item::new(homestate_core::item::Item::new("key".to_owned(), Default::default()), point);
             let items = vec![crate::Item { key: "k".repeat(5 * MIB), ..item }];

@@ -178,6 +178,9 @@ impl Household {
     /// Reports whether no related action waits for an outcome or a report, as the first device shows them.
     pub(super) fn are_related_actions_settled(&self) -> Result<bool> {
         for (id, device) in &self.family.actions {
+            if self.devices[0].store.is_repairing() {
+                return Ok(false);
+            }
             let id = ActionId::new(&id.to_string(), *device);
             let record = self.devices[0].store.read(|view| Ok(contract::get_record(view, &id)?))?;
             if !self.history.outcomes.removed_devices.contains(device)

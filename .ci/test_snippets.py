@@ -56,6 +56,7 @@ SETUP_SCRIPTS = {
     "docs/escrow.md": QUICK_START
     + CREATE_INVITE
     + 'for name in watch phone; do homestate join --dir $name --name $name "$(create_invite)"; done',
+    "docs/family.md": QUICK_START,
     "docs/http-api.md": QUICK_START,
 }
 EXPECTED_OUTPUTS = {

@@ -53,5 +53,5 @@ each of the other. Concurrent reports by the submitter and another device leave 
 `valgrind --tool=callgrind --toggle-collect='*contract::begin_request*' gate_cost`, dev profile, 60,000 actions that use none of this:
 47,046 instructions an action before and 47,302 after, or 0.5% more.
 
-The simulator's kind `family` ran 570 seeds in 13 combinations with failovers, restores, removals, copies and damage, without a
+The simulator's kind `family` ran 520 seeds in 11 combinations with failovers, restores, removals, copies and damage, without a
 violation. Its first failures were its own: it recorded reads of keys that its history omits, and read a store under repair.

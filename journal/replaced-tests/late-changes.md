@@ -7,7 +7,7 @@ Each verdict is model-labelled, by a model that did not write the change. It rea
 | `remove_awaited_device`, seed 1100091826 | **Looser**, and wider than the [documented remedy](../../docs/integrity.md#writes-that-wait), which is for a store that has lost both its guard and the write. It checks only the guard | A repair that wrongly awaits a device whose guard was ever restored as a file. The removal also exempts that device from the checks that call `may_have_forgotten` |
 | `check_outcomes`, seeds 2000001422 and 2000001707 | **Looser**, and wider than the [limit](../../docs/contracts.md#contested-commits): any data loss or removal of the device counts, even one before the commit | A missed `contested` that was due before the commit became a summary, or a summary that drops the flag, on such a device. Other devices and unsummarized commits are still checked |
 | `Registers::is_offline_action_write` | **Looser**, by the rule for `writes` in [contracts](../../docs/contracts.md). A test rejects a token and another store | An action that supersedes the unread write of another caller's action in its store. Blind writes had that gap already |
-| `fd4c218-write-off-cancels-reported-refund.py` | As strict, after a [documented refusal](../../docs/escrow.md#amounts-of-earlier-releases). The old bug also gave 310, but from 600. Now `spent` must go from 900 to 310, and that bug would give 610 | A needless refusal without undated amounts, because the control passes `--count-undated` too |
+| `fd4c218-write-off-cancels-reported-refund.py` | As strict, after a documented refusal. The old bug also gave 310, but from 600. Now `spent` must go from 900 to 310, and that bug would give 610 | A needless refusal without undated amounts, because the control passes `--count-undated` too |
 | `lost_zone_needs_no_command_and_only_a_restart_before_its_demotion_needs_confirm_disk` | Stricter: it keeps the old assertions and adds a restart after the demotions. The first outage waits for them, and the second stops three nodes with consecutive signals | It can still flake, rarely: if load demotes the restarted node, or nodes 3 and 6, in all their shared shards between `wait_until_healthy` and the last `SIGSTOP`. That takes a pause of about 1 s |
 | `heartbeats_go_only_to_sessions_that_ask…` | Follows a [change of design](../silent-nodes.md). Its counts are exact, and it adds the resumption | It no longer requires a silent session to end. That is left to TCP keepalive, displacement and eviction |
 | `a_new_session_displaces_the_dead_ones…` | As strict: the same connection counts | In a run with an election, the restart closes the dead sessions, so displacement is untested. A host unit test covers it |

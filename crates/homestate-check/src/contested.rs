@@ -24,7 +24,8 @@ pub fn check_contested(registers: &Registers, report: &mut Report) {
         // A store that has lost the reads watches every key, and a lost log hides what the reader had seen.
         let is_evidence_lost = household.may_have_forgotten(record)
             || !household.lost_intervals_ns.is_empty()
-            || household.has_copy(record.action.get_client());
+            || household.has_copy(record.action.get_client())
+            || has_unsubscribed(registers, record);
         let message = match (cause, concurrent_write) {
             (None, Some(write)) => format!("action {id} is not contested by the {}", household.describe_write(write)),
             (Some(ContestedCause::Unverifiable), _) if is_evidence_lost => continue,
@@ -35,6 +36,16 @@ pub fn check_contested(registers: &Registers, report: &mut Report) {
         };
         report.add_finding(Category::P3, message);
     }
+}
+
+/// Reports whether the submitter is a leaf that has dropped keys since one of the action's reads.
+fn has_unsubscribed(registers: &Registers, record: &ActionRecord) -> bool {
+    let household = registers.household;
+    household.events.iter().any(|event| {
+        matches!(event.operation, Operation::Unsubscribed { device }
+            if household.is_same_device(Replica::Device(device), record.action.get_client()))
+            && record.reads.iter().any(|&read| household.reads[read].start_ns <= event.end_ns)
+    })
 }
 
 /// Returns a put that another device saved before the commit can have begun. It is still live at the end, so a read that

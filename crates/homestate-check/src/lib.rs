@@ -18,6 +18,7 @@ mod connectivity;
 mod contested;
 mod household;
 mod knowledge;
+mod leaves;
 mod linearizability;
 mod reads;
 mod registers;
@@ -42,6 +43,7 @@ pub fn check_events(name: &str, events: &[Event]) -> Report {
     removals::check_removals(&household, &mut report);
     reads::check_reads(&registers, &mut report);
     reads::check_final_states(&registers, &mut report);
+    leaves::check_leaves(registers.household, &mut report);
     actions::check_actions(&registers, &mut report);
     relations::check_relations(&household, &mut report);
     contested::check_contested(&registers, &mut report);

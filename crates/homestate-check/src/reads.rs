@@ -56,12 +56,14 @@ pub fn check_reads(registers: &Registers, report: &mut Report) {
 pub fn check_final_states(registers: &Registers, report: &mut Report) {
     let household = registers.household;
     let mut replicas_by_digest = BTreeMap::<u128, Vec<Replica>>::new();
-    let mut listed_digests = Vec::new();
+    let (mut listed_digests, mut leaves) = (Vec::new(), Vec::new());
     for event in household.events {
         if let Operation::FinalState { replica, digest, items } = &event.operation {
             replicas_by_digest.entry(*digest).or_default().push(*replica);
             listed_digests.extend(items.is_some().then_some(*digest));
             report.coverage.final_state_count += 1;
+        } else if let Operation::LeafFinalState { device, .. } = event.operation {
+            leaves.push(Replica::Device(device));
         }
     }
     if let Some(state) = household.reads.iter().find(|read| read.selector.is_none()) {
@@ -80,7 +82,9 @@ pub fn check_final_states(registers: &Registers, report: &mut Report) {
         }
     }
     for replica in household.devices.iter().map(|&device| Replica::Device(device)) {
-        if !household.is_retired(replica) && !replicas_by_digest.values().any(|replicas| replicas.contains(&replica)) {
+        if !household.is_retired(replica)
+            && !replicas_by_digest.values().chain([&leaves]).any(|replicas| replicas.contains(&replica))
+        {
             report.add_finding(Category::DivergentReplica, format!("{replica:?} has no final state"));
         }
     }

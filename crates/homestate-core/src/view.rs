@@ -94,9 +94,9 @@ pub trait ItemView {
         Ok(())
     }
 
-    /// Reports whether this view is a leaf's that once had a record of its own action `request_id`. It gets no summaries.
-    fn has_seen_request(&mut self, _request_id: &str) -> Result<bool> {
-        Ok(false)
+    /// Returns the value that a leaf keeps in place of the summary of its own action. It receives no summaries.
+    fn read_own_summary(&mut self, _request_id: &str, _device: DeviceId) -> Result<Option<Vec<u8>>> {
+        Ok(None)
     }
 
     /// Returns what the token of a read of this view holds. Its size is bounded.

@@ -156,6 +156,10 @@ pub enum Operation {
     Group { actions: Vec<ActionId> },
     /// `action` has `dependency` in its `depends_on`. That must not write a key that `action` reads in the history.
     DependsOn { action: ActionId, dependency: ActionId },
+    /// Replaces [`Operation::FinalState`] for a leaf: its items under the subscribed `prefixes`.
+    LeafFinalState { device: DeviceIndex, prefixes: Vec<String>, items: Vec<Item> },
+    /// The leaf has dropped keys, so it can no longer watch an earlier read of them.
+    Unsubscribed { device: DeviceIndex },
 }
 
 /// Why a commit is contested.

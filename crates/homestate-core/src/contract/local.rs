@@ -133,8 +133,7 @@ fn find_leaf_gap(view: &mut dyn ItemView, terms: &PolicyEvaluation, submission: 
             result => result?,
         }
     }
-    let is_repeated = view.has_seen_request(&submission.request_id)?;
-    Ok(is_repeated.then(|| "this leaf no longer has the record of an earlier action with this request_id".to_owned()))
+    Ok(None)
 }
 
 fn get_class(terms: &PolicyEvaluation, submission: &Submission) -> Consistency {

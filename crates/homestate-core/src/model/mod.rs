@@ -54,7 +54,7 @@ pub use self::{
         get_record_position, list_actions, resolve_action, write_record,
     },
     status::{ActionState, ActionStatus, Cause, Outcome, Reason},
-    summary::SummaryPass,
+    summary::{SummaryPass, summarize_record},
     version_1::ActionRecordV1,
     write::{RepeatedTransaction, WriteId},
 };

@@ -96,7 +96,7 @@ impl Household {
         {
             for (index, awaited) in self.devices.iter().enumerate().filter(|(_, device)| device.has_lost_guard()) {
                 let id = awaited.get_id().to_string();
-                if matches!(waiting.store.get("note/0"), Err(Error::Damaged(text)) if text.contains(&id)) {
+                if matches!(waiting.store.get("rule/0"), Err(Error::Damaged(text)) if text.contains(&id)) {
                     let destroyed_versions = self.iter_destroyed_versions(waiting_index);
                     if lacks_any_version(&awaited.store, destroyed_versions)? {
                         return Ok(Some(index));

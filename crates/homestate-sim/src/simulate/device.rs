@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use homestate::{
-    BootTime, Clock, DeviceId, Options, Principal, ReadToken, SeededRandom, Store,
+    BootTime, Clock, DeviceId, LeafSubscription, Options, Principal, ReadToken, SeededRandom, Store,
     action::{Action, ActionState, Effect, EffectResult, Reason, RollbackGuard, UnavailableGuard},
 };
 use homestate_check::history::{self, ActionId, DeviceIndex, Operation, ReadId, Replica};
@@ -121,10 +121,17 @@ fn register_handler(store: Store) -> Store {
 }
 
 impl SimulatedDevice {
-    pub fn create(principal: Principal, history_index: DeviceIndex, wall_ms: i64, seed: u64) -> Result<Self> {
+    pub fn create(
+        principal: Principal,
+        history_index: DeviceIndex,
+        wall_ms: i64,
+        seed: u64,
+        leaf: Option<LeafSubscription>,
+    ) -> Result<Self> {
         let (clock, guard) =
             (Arc::new(SimulatedClock(Mutex::new((wall_ms, BootTime::default())))), Arc::new(SimulatedGuard::default()));
-        let store = Store::create_in_memory(principal, &build_options(&clock, guard.clone(), seed))?;
+        let store =
+            Store::create_in_memory(principal, &Options { leaf, ..build_options(&clock, guard.clone(), seed) })?;
         Ok(Self::from_store(store, clock, guard, history_index))
     }
 

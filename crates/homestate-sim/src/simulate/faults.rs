@@ -24,6 +24,9 @@ impl Household {
     /// Runs the clients, and injects at most one fault.
     pub fn inject_events(&mut self, cloud: &mut Cloud) -> Result<()> {
         if self.kinds.contains(Kind::Policy) { self.run_policy_clients(cloud) } else { self.run_clients(cloud) }?;
+        if self.kinds.contains(Kind::Leaves) {
+            self.change_subscription()?;
+        }
         if self.random.random_bool(self.fault_share * f64::from(FAULT_NUMBER_COUNT) / NUMBERS_PER_SHARE) {
             let index = self.random.random_range(0..self.devices.len());
             self.inject_fault(cloud, index)?;

@@ -259,10 +259,12 @@ impl Household {
 
     pub fn discard_removed_devices(&mut self) {
         let removed_devices = self.history.outcomes.removed_devices.clone();
-        if !removed_devices.is_empty() {
+        if !removed_devices.is_empty() || self.devices[0].store.is_leaf() {
             // Connections name devices by index.
             self.close_connections(|_| true);
             self.devices.retain(|device| !removed_devices.contains(&device.get_id()));
+            // The final checks read every action from the first store.
+            self.devices.sort_by_key(|device| device.store.is_leaf());
         }
     }
 
@@ -283,9 +285,7 @@ impl Household {
         }
         self.record_lost_records(cloud)?;
         self.service.record_repetitions(self.id, cloud, &mut self.history)?;
-        for device in &self.devices {
-            self.history.record_final_state(device.get_replica(), &device.store.list("")?.items);
-        }
+        self.record_final_states()?;
         self.check_servers(cloud)?;
         self.check_surviving_writes(cloud)?;
         self.record_copies(cloud)?;

@@ -61,6 +61,8 @@ pub enum Kind {
     Policy,
     /// The operator writes off any device's share, and changes the budget's period. No seed draws it.
     Ledger,
+    /// Every second device is a leaf, whose subscription changes. No seed draws it, and it does not combine with `policy`.
+    Leaves,
     /// Devices also submit groups, sequences and actions that need an approval, with `writes_on_success`. No seed draws it.
     Family,
 }

@@ -20,6 +20,7 @@ mod holds;
 mod host;
 mod household;
 mod kinds;
+mod leaves;
 mod links;
 mod lost_logs;
 mod network;
@@ -87,6 +88,9 @@ pub struct Options {
     /// The optional parts that every seed has, in place of those that it would draw.
     #[arg(long, value_delimiter = ',', num_args = 0..)]
     pub kinds: Option<Vec<Kind>>,
+    /// The optional parts that every seed has in addition.
+    #[arg(long, value_delimiter = ',', conflicts_with = "links")]
+    pub add_kinds: Vec<Kind>,
     /// Runs only the scenario of slow links and changed addresses, for every seed.
     #[arg(long, conflicts_with = "kinds")]
     pub links: bool,

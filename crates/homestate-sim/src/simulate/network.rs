@@ -15,7 +15,14 @@ use homestate_core::{
 };
 use rand::{Rng as _, rngs::SmallRng, seq::IndexedRandom};
 
-use super::{archive::Archive, device::SimulatedDevice, history::History, socket::Socket, stream::Stream};
+use super::{
+    archive::Archive,
+    device::SimulatedDevice,
+    history::History,
+    leaves::{check_leaf_cursor, classify_leaf_error},
+    socket::Socket,
+    stream::Stream,
+};
 
 /// A device abandons a connection that owes it a reply for this long.
 const REPLY_TIMEOUT_MS: u64 = 3_000;
@@ -161,6 +168,9 @@ impl Endpoint {
                 )?;
             }
         }
+        if let Some(archive) = context.archive.as_mut().filter(|_| device.store.is_leaf()) {
+            check_leaf_cursor(&device.store, context.household, archive)?;
+        }
         self.revision = (!step.has_more).then_some(device.revision);
         for message in &step.messages {
             if let Message::Hello(hello) = message {
@@ -191,6 +201,10 @@ impl Endpoint {
             [device.get_id(), self.remote_id].iter().any(|id| context.history.outcomes.removed_devices.contains(id));
         match step.error {
             None => Ok(true),
+            Some(ref error) if let Some(event_name) = classify_leaf_error(error) => {
+                context.history.count_event(event_name);
+                Ok(false)
+            }
             // A store stages one catch-up at a time. The session that loses it ends, and the device reconnects.
             Some(error) if device.last_peer_step_ms >= self.opened_ms && is_lost_catch_up(&error) => {
                 context.history.count_event("sync.catch_up_taken_over");

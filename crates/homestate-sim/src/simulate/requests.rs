@@ -158,6 +158,9 @@ impl Household {
         owner: usize,
         is_by_operator: bool,
     ) -> Result<()> {
+        if self.kinds.contains(Kind::Leaves) && !self.has_other_full_replica(self.devices[index].get_id()) {
+            return Ok(());
+        }
         let (device, removed_devices) = (self.devices[index].get_id(), &mut self.history.outcomes.removed_devices);
         let is_pending = self.requests.iter().any(|request| matches!(request.purpose, Purpose::Removal(_)));
         let is_known = self.devices[index].has_synchronized && self.devices[owner].has_synchronized;
@@ -316,7 +319,8 @@ impl Household {
         let (principal, history_index) =
             (Principal { device, member: MEMBER.to_owned(), role: Role::Owner }, self.take_history_index());
         self.history.log(format_args!("device {device} has the history index {history_index}"));
-        self.devices.push(SimulatedDevice::create(principal, history_index, wall_ms, self.random.random())?);
+        let leaf = self.choose_subscription(device);
+        self.devices.push(SimulatedDevice::create(principal, history_index, wall_ms, self.random.random(), leaf)?);
         Ok(())
     }
 }

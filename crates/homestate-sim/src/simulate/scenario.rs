@@ -50,7 +50,8 @@ impl Scenario {
     fn new(seed: u64, options: &Options) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
         let drawn_kinds = Kinds::draw(&mut random);
-        let kinds = options.kinds.as_ref().map_or(drawn_kinds, |kinds| Kinds(kinds.iter().copied().collect()));
+        let mut kinds = options.kinds.as_ref().map_or(drawn_kinds, |kinds| Kinds(kinds.iter().copied().collect()));
+        kinds.0.extend(&options.add_kinds);
         if options.trace {
             eprintln!("{kinds:?}");
         }

@@ -19,6 +19,7 @@ use super::{
     cloud::Cloud,
     destroyed_actions::{ActionParts, DestroyedActions},
     household::Household,
+    leaves::list_held_items,
     reference::Reference,
 };
 use crate::fleet::household::convert_version;
@@ -64,7 +65,7 @@ fn list_shared_versions(store: &Store) -> Result<BTreeSet<Version>> {
 
 impl StoreContents {
     pub fn read(store: &Store) -> Result<Self> {
-        let items = (!store.is_repairing()).then(|| store.list("")).transpose()?.map(|page| page.items);
+        let items = (!store.is_repairing()).then(|| list_held_items(store)).transpose()?;
         Ok(Self {
             shared_versions: list_shared_versions(store)?,
             live_versions: items.map(|items| items.iter().flat_map(|item| item.get_version_ids()).collect()),
@@ -86,7 +87,7 @@ impl DamageRecord {
     }
 
     pub fn record_repair(&mut self, repaired: &Store) -> Result<()> {
-        for item in repaired.list("")?.items {
+        for item in list_held_items(repaired)? {
             for live in item.versions {
                 self.repaired_versions.insert((item.key.clone(), live.device, live.value.map(Vec::from)), live.version);
             }

@@ -20,7 +20,7 @@ use crate::fleet::household::{convert_state, convert_version, hash_value};
 
 pub const BUDGET: &str = "weekly";
 pub const POLICY: &str = r#"{"kinds": {"*": {}, "buy": {"consistency": "escrow"}, "timer": {"consistency": "local"}}}"#;
-const PREFIXES: [&str; 2] = ["rule/", "note/"];
+pub const PREFIXES: [&str; 2] = ["rule/", "note/"];
 const REMEMBERED_READ_COUNT: usize = 4;
 /// A slow link receives such a value in several fragments.
 const LARGE_VALUE_BYTES: usize = 20_000;
@@ -82,6 +82,7 @@ impl Client<'_> {
         self.device.revision += 1;
         match self.random.random_range(0..17) {
             0..3 => self.read_random().map(drop),
+            3 if self.device.store.is_leaf() => self.read_prefix(PREFIXES[0]).map(drop),
             3 => self.read_prefix("").map(drop),
             4 => self.device.record_progress(self.was_cloud_restored, self.history),
             5..11 => self.save_transaction(),
@@ -95,7 +96,12 @@ impl Client<'_> {
     }
 
     fn choose_key(&mut self) -> String {
-        self.workload.choose_key(self.random)
+        loop {
+            let key = self.workload.choose_key(self.random);
+            if super::leaves::holds_name(&self.device.store, &key) {
+                return key;
+            }
+        }
     }
 
     fn remember_read(&mut self, read: RecordedRead) -> RecordedRead {

@@ -25,7 +25,7 @@ use super::{
     chunk::ChunkWriter,
     history,
     index::{self, IndexRow, KeyRange, Location, Placement, RowFilter, RowWriter},
-    leaf::{LeafState, relay, reload},
+    leaf::{LeafState, old_actions::OwnRecords, relay, reload},
     pending::{self, Deletion},
     records::{self, RecordBuilder},
     required_parts::{delete_required_parts, read_part_writes, store_required_part},
@@ -187,6 +187,7 @@ impl Replica for StoreTransaction<'_> {
                 None => {}
             }
             let lacks_values = !this.state.unpositioned.is_empty() && !read_pending_required_writes(this)?.is_empty();
+            let own_records = OwnRecords::read(this, Some(chunk))?;
             let start = std::mem::replace(&mut this.state.head, chunk.through).position;
             let summary = ChunkWriter::store_chunk(this, chunk, start)?;
             let actors = summary.actors.values().chain(&chunk.actors);
@@ -199,12 +200,11 @@ impl Replica for StoreTransaction<'_> {
                 update_required_writes(this, |_| {})?;
             }
             if has_dropped_writes {
-                rebuild_overlay(this, None)
+                rebuild_overlay(this, None)?;
             } else if summary.has_purge_horizon {
-                reapply_pending_writes(this)
-            } else {
-                Ok(())
+                reapply_pending_writes(this)?;
             }
+            own_records.keep_removed(this)
         })?)
     }
 
@@ -300,8 +300,10 @@ impl Replica for StoreTransaction<'_> {
             relay::check_required_writes(self, writes)?;
         }
         Ok(self.run_mutation(|this| {
+            let own_records = OwnRecords::read(this, None)?;
             if reload::is_reloading(this)? {
-                return reload::finish_reload(this, end, live_positions);
+                reload::finish_reload(this, end, live_positions)?;
+                return own_records.keep_removed(this);
             }
             this.flush_index()?;
             let mut required = this.get_staged_required_writes()?;
@@ -313,7 +315,8 @@ impl Replica for StoreTransaction<'_> {
             record_positioned_actors(this, &end.actors, Deletion::default())?;
             rebuild_overlay(this, Some(live_positions))?;
             add_catch_up_writes(this, has_parts, end.writes.as_ref(), &required)?;
-            add_copies(this, &dropped_writes)
+            add_copies(this, &dropped_writes)?;
+            own_records.keep_removed(this)
         })?)
     }
 

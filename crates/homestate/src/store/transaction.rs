@@ -21,7 +21,7 @@ use super::{
     index::{self, Placement, RowFilter, UpdateBuffer},
     item_cache::ItemCache,
     journal,
-    leaf::{self, LeafState},
+    leaf::{LeafState, old_actions},
     loader::{find_items, load_items},
     pending,
     read_ahead::ReadAhead,
@@ -199,9 +199,6 @@ impl<'a> StoreTransaction<'a> {
     ) -> Result<()> {
         self.item_cache.invalidate_key(header.key);
         self.may_change_revocations |= Revocations::depends_on_key(header.key);
-        if self.store.is_leaf {
-            leaf::record_request(self, header)?;
-        }
         self.updates.push(header, value_bytes, placement);
         if self.updates.is_full() { self.flush_index() } else { Ok(()) }
     }
@@ -359,8 +356,8 @@ impl ItemView for StoreTransaction<'_> {
         LeafState::load(self)?.map_or(Ok(()), |state| state.check_name(name))
     }
 
-    fn has_seen_request(&mut self, request_id: &str) -> core::Result<bool> {
-        Ok(leaf::has_seen_request(self, request_id)?)
+    fn read_own_summary(&mut self, request_id: &str, device: core::DeviceId) -> core::Result<Option<Vec<u8>>> {
+        Ok(old_actions::read_summary(self, request_id, device)?)
     }
 
     fn get_read_point(&mut self) -> core::Result<ReadPoint> {

@@ -3,6 +3,7 @@
 //! The log has only the keys of the *active* prefixes. The index also has pending writes to other keys, which no read
 //! reaches. A larger subscription becomes active with the end of a [`reload`].
 
+pub(super) mod old_actions;
 pub(super) mod relay;
 pub(super) mod reload;
 pub(super) mod resave;
@@ -11,8 +12,6 @@ use std::collections::BTreeSet;
 
 use homestate_core::{
     self as core, Position,
-    batch::WriteHeader,
-    contract::ActionId,
     leaf::{LeafFilter, LeafMode, LeafRequest, MAX_PREFIX_COUNT, PrefixSet, build_unsubscribed_error},
     limits,
     log::Replica,
@@ -25,8 +24,6 @@ use crate::{Error, Result};
 
 /// Only a leaf has this document.
 pub(super) const DOCUMENT_NAME: &str = "leaf";
-/// Followed by the request id of each of the leaf's actions that has had a record.
-const REQUEST_PREFIX: &str = "leaf/request/";
 
 /// What a leaf stores.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,19 +143,6 @@ impl LeafState {
         self.subscription = subscription;
         self.save(transaction)
     }
-}
-
-/// Remembers the request id of the leaf's own action record, which the cloud replaces with a summary after 90 days.
-pub(super) fn record_request(transaction: &StoreTransaction<'_>, header: &WriteHeader<'_>) -> Result<()> {
-    match ActionId::parse_key(header.key).filter(|id| id.device == transaction.store.get_principal().device) {
-        Some(id) => transaction.write_document(&format!("{REQUEST_PREFIX}{}", id.request_id), &()),
-        None => Ok(()),
-    }
-}
-
-pub(super) fn has_seen_request(transaction: &StoreTransaction<'_>, request_id: &str) -> Result<bool> {
-    Ok(transaction.store.is_leaf
-        && transaction.read_document::<()>(&format!("{REQUEST_PREFIX}{request_id}"))?.is_some())
 }
 
 impl Store {

@@ -73,3 +73,20 @@ fn unsubscribing_sends_an_earlier_read_to_the_gate_and_makes_a_watched_commit_un
     assert_refused(&world.submit_and_sync(WATCH, later), Reason::StaleRead);
     assert_eq!(world.get_status(WATCH, "tea").contested_cause, Some(contract::ContestedCause::Unverifiable));
 }
+
+#[test]
+fn a_leaf_does_not_repeat_an_action_whose_record_has_become_a_summary() {
+    let mut world = create_world();
+    let action = Action { executor: Executor::Device, ..Action::new("tea", "timer") };
+    assert_committed(&world.submit_and_sync(WATCH, action.clone()));
+    for _ in 0..4 {
+        world.advance_time(50 * DAY_MS);
+        world.put_from_cloud("note/time", "later");
+        world.sync_all();
+    }
+    let key = ActionId::new("tea", get_device_id(WATCH)).build_key(contract::ACTION_PREFIX);
+    assert!(world.get_store(WATCH).read(|view| Ok(view.get_item(&key)?)).unwrap().is_absent());
+    assert_eq!(world.submit_and_sync(WATCH, action).outcome, Some(Outcome::Succeeded));
+    assert!(world.get_store(WATCH).submit_action(Action::new("tea", "buy")).is_err());
+    assert_eq!((world.effects.len(), world.get_store(WATCH).get_status().unwrap().held_actions), (1, 0));
+}

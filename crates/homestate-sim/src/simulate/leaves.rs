@@ -1,0 +1,102 @@
+//! Leaves in the simulator: their changing subscriptions, and the checks that only they need.
+
+use anyhow::{Result, ensure};
+use homestate::{DeviceId, Item, LeafSubscription, Store};
+use homestate_check::history::Operation;
+use homestate_core::{HouseholdId, view::ItemView as _};
+use rand::{Rng as _, rngs::SmallRng};
+
+use super::{
+    archive::Archive, choose, device::SimulatedDevice, household::Household, kinds::Kind, policies::PROTECTED_PREFIX,
+    workload::PREFIXES,
+};
+use crate::fleet::household::convert_item;
+
+/// A leaf subscribes to this one of [`PREFIXES`] from time to time, and always to the other.
+const OPTIONAL_PREFIX: &str = PREFIXES[1];
+const LEAF_OBSTACLES: [&str; 3] = ["a leaf cannot hand", "a leaf holds at most", "the limit of a leaf"];
+
+/// Returns every item that the store holds.
+pub fn list_held_items(store: &Store) -> Result<Vec<Item>> {
+    let Some(subscription) = store.get_leaf_subscription()? else { return Ok(store.list("")?.items) };
+    let prefixes = subscription.prefixes.iter().filter(|prefix| holds_name(store, prefix));
+    let pages: Vec<_> = prefixes.map(|prefix| store.list(prefix)).collect::<Result<_, _>>()?;
+    Ok(pages.into_iter().flat_map(|page| page.items).collect())
+}
+
+/// Reports whether the key or the prefix `name` is readable.
+pub fn holds_name(store: &Store, name: &str) -> bool {
+    !store.is_leaf() || store.read(|view| Ok(view.check_subscribed(name)?)).is_ok()
+}
+
+/// Returns the event that `error` is, if a session with a leaf may end with it.
+pub fn classify_leaf_error(error: &homestate::Error) -> Option<&'static str> {
+    let text = error.to_string();
+    if error.is_transient() && text.contains("the leaf's subscription has changed") {
+        return Some("leaf.session_restart");
+    }
+    LEAF_OBSTACLES.iter().any(|cause| text.contains(cause)).then_some("leaf.peer_obstacle")
+}
+
+/// Every later restore has the cursor of a leaf.
+pub fn check_leaf_cursor(store: &Store, household: HouseholdId, archive: &mut Archive) -> Result<()> {
+    let cursor = store.read(|view| Ok(view.get_knowledge()?))?.cursor;
+    ensure!(archive.logs.get_log(household).contains_cursor(cursor)?, "a leaf has the unarchived cursor {cursor:?}");
+    Ok(())
+}
+
+impl Household {
+    /// The first device is a full replica, and so is every second one after it.
+    pub(super) fn choose_subscription(&mut self, device: DeviceId) -> Option<LeafSubscription> {
+        let draw = |random: &mut SmallRng| {
+            let optional = random.random_bool(0.3).then_some(OPTIONAL_PREFIX);
+            LeafSubscription::for_prefixes([PREFIXES[0], PROTECTED_PREFIX].into_iter().chain(optional))
+        };
+        (self.kinds.contains(Kind::Leaves) && device.0.is_multiple_of(2)).then(|| draw(&mut self.random))
+    }
+
+    /// Sometimes makes a leaf subscribe or unsubscribe.
+    pub(super) fn change_subscription(&mut self) -> Result<()> {
+        let index = self.random.random_range(0..self.devices.len());
+        let device = &mut self.devices[index];
+        if !device.store.is_leaf() || device.store.is_repairing() || self.random.random_bool(0.96) {
+            return Ok(());
+        }
+        device.revision += 1;
+        if choose(&mut self.random, &[true, false]) {
+            self.history.count_event("leaf.subscription");
+            return Ok(device.store.subscribe_prefix(OPTIONAL_PREFIX)?);
+        }
+        self.history.count_event("leaf.unsubscription");
+        self.history.record(Operation::Unsubscribed { device: device.history_index });
+        // The checker would take the hold of a local action with such a read for unjustified.
+        device.reads.retain(|read| !read.token.read.get_name().starts_with(OPTIONAL_PREFIX));
+        Ok(device.store.unsubscribe_prefix(OPTIONAL_PREFIX)?)
+    }
+
+    /// Reports whether the household has a full replica besides `device`.
+    pub(super) fn has_other_full_replica(&self, device: DeviceId) -> bool {
+        let is_removed = |other: &SimulatedDevice| self.history.outcomes.removed_devices.contains(&other.get_id());
+        self.devices.iter().any(|other| !other.store.is_leaf() && other.get_id() != device && !is_removed(other))
+    }
+
+    pub(super) fn record_final_states(&mut self) -> Result<()> {
+        for device in &self.devices {
+            let items = list_held_items(&device.store)?;
+            let Some(LeafSubscription { prefixes, .. }) = device.store.get_leaf_subscription()? else {
+                self.history.record_final_state(device.get_replica(), &items);
+                continue;
+            };
+            let status = device.store.get_status()?;
+            ensure!(status.unsynced_writes == 0, "a leaf still has pending writes: {status:?}");
+            self.history.count_event("checked.leaf_count");
+            let (device, prefixes) = (device.history_index, Vec::from_iter(prefixes));
+            self.history.record(Operation::LeafFinalState {
+                device,
+                prefixes,
+                items: items.iter().map(convert_item).collect(),
+            });
+        }
+        Ok(())
+    }
+}

@@ -38,6 +38,15 @@ impl Error {
         Self { code, message: message.to_string(), item: None }
     }
 
+    /// Reports whether the message may quote a stored key or request id, which [`Self::decode`] replaces.
+    pub fn has_stored_form(&self) -> bool {
+        homestate_core::scope::has_stored_form(&self.message)
+    }
+
+    pub fn decode(self, scopes: &homestate_core::scope::Scopes) -> Self {
+        Self { message: scopes.decode_message(&self.message), ..self }
+    }
+
     pub fn invalid_input(message: impl ToString) -> Self {
         Self::new(ErrorCode::InvalidInput, message)
     }

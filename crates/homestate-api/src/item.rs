@@ -5,6 +5,7 @@ use homestate_core::{
     DeviceId, Version,
     contract::JsonText,
     item::{self, LiveVersion},
+    scope::{DecodedItem, Scope},
     token::{ReadPoint, ReadToken},
 };
 use schemars::JsonSchema;
@@ -38,6 +39,20 @@ impl Item {
         let versions = if item.is_absent() { Vec::new() } else { item.versions.iter().map(Into::into).collect() };
         Self { conflict: item.is_conflict(), key: item.key, versions, token }
     }
+
+    /// As [`Self::new`], for the stored form of an item of `scope`. Returns `None` if its key fails authentication.
+    pub fn decode(scope: Scope, item: item::Item, point: ReadPoint) -> Option<Self> {
+        if scope.get_id().is_none() {
+            return Some(Self::new(item, point));
+        }
+        let token = ReadToken::for_item(&item, point.clone());
+        let DecodedItem { item, unreadable_versions } = scope.decode_item(item)?;
+        let mut item = Self { token, ..Self::new(item, point) };
+        for version in item.versions.iter_mut().filter(|version| unreadable_versions.contains(&version.version)) {
+            (version.value, version.unreadable) = (None, true);
+        }
+        Some(item)
+    }
 }
 
 /// A put, with `value` or `value_base64`, or a delete.
@@ -52,6 +67,9 @@ pub struct ItemVersion {
     pub value_base64: Option<String>,
     #[serde(default, skip_serializing_if = "is_false")]
     pub deleted: bool,
+    /// A put in a private scope whose value fails authentication. It has no `value`.
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub unreadable: bool,
     /// The write has reached the cloud. Otherwise it is saved only on devices.
     pub synced: bool,
     /// The writer's wall clock, for display only.
@@ -67,6 +85,7 @@ impl From<&LiveVersion> for ItemVersion {
             value,
             value_base64,
             deleted: live.value.is_none(),
+            unreadable: false,
             synced: live.position.is_some(),
             timestamp_ms: live.timestamp_ms,
         }

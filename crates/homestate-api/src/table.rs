@@ -157,6 +157,8 @@ define_operations! {
     Write "compact" Compact -> Status, Device, "Compact the local store now.";
     Read "device/list" ListDevices -> DeviceList, DeviceAndCloud, "List the household's devices.";
     Write "device/remove" RemoveDevice -> DeviceList, Device, "Remove a device. Online, owner only.";
+    Read "scope/list" ListScopes -> ScopeList, DeviceAndCloud, "List the household's scopes.";
+    Write "scope/create" CreateScope -> ScopeInfo, DeviceAndCloud, "Create a scope. Online. A retry returns the same scope.";
     Read "policy/show" ShowPolicy -> Policy, DeviceAndCloud, "Read the household's policy.";
     Write "policy/set" SetPolicy -> Policy, Device, "Replace the household's policy. Online, owner only.";
     Read "budget/show" ShowBudget -> BudgetStatus, DeviceAndCloud, "Read one budget, as this replica knows it.";

@@ -46,7 +46,7 @@ impl Evaluator<'_> {
         if overlay.get_write_count() == 0 || !watches.refresh(overlay, now_ms)? {
             return Ok(());
         }
-        let (user_keys, mut oldest_read) = (SelectorSet { prefixes: vec![""], ..Default::default() }, u64::MAX);
+        let (user_keys, mut oldest_read) = (SelectorSet::for_user_keys(), u64::MAX);
         overlay.visit_headers(&user_keys, |header| {
             if header.device != DeviceId::CLOUD {
                 oldest_read = oldest_read.min(header.read_position);

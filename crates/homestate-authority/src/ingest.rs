@@ -17,6 +17,7 @@ use homestate_core::{
     membership,
     replaced_values::restore_withheld_values,
     restore::{SkippedWrites, find_copies, find_late_copies, get_copy_version},
+    scope::{ScopeId, get_scope},
     sync::get_seen,
     system::is_system_key,
     view::ItemView,
@@ -41,7 +42,8 @@ pub(super) struct MarkerRules {
     pub positioned_versions: VersionVector,
 }
 
-/// Checks the writes of one batch against the policy's `writers`, of which their device may have had an older copy.
+/// Checks the writes of one batch against the scopes' audiences, and against the policy's `writers`, of which their device may
+/// have had an older copy.
 struct WriterCheck<'a> {
     policy: &'a Policy,
     /// Loaded by the first restricted key. `None` for the cloud, and for a device that a restored cloud does not list yet.
@@ -52,7 +54,8 @@ struct WriterCheck<'a> {
 
 impl WriterCheck<'_> {
     fn is_forbidden(&mut self, overlay: &mut Overlay<'_>, header: &WriteHeader<'_>) -> Result<bool> {
-        if self.delegation.is_none() && !self.policy.is_restricted(header.key) {
+        let scope_id = ScopeId::from_key(header.key).filter(|id| id.is_private());
+        if scope_id.is_none() && self.delegation.is_none() && !self.policy.is_restricted(header.key) {
             return Ok(false);
         }
         if let Entry::Vacant(entry) = self.principals.entry(header.device) {
@@ -60,6 +63,10 @@ impl WriterCheck<'_> {
         }
         let is_delete = header.operation == Operation::Delete;
         let principal = self.principals[&header.device].as_ref();
+        if let Some((id, principal)) = scope_id.zip(principal) {
+            // A restored cloud may not have the scope's record yet.
+            return Ok(get_scope(overlay, id)?.is_some_and(|record| !record.includes_principal(principal)));
+        }
         let violation = principal.and_then(|principal| {
             self.policy
                 .find_write_violation(principal, header.key, is_delete)

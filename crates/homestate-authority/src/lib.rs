@@ -35,6 +35,7 @@ mod recovery;
 mod returning_holder;
 mod reverted_reports;
 mod round;
+mod scopes;
 mod session;
 mod shared_scan;
 mod summary_scheduler;
@@ -96,6 +97,7 @@ pub struct Authority {
     reconnect_timeout_ms: u64,
     summary_age_ms: i64,
     max_round_bytes: u64,
+    key_seed: Option<[u8; 32]>,
     /// Quota usage at the start of the round.
     quota_enforcer: QuotaEnforcer,
 }
@@ -118,9 +120,15 @@ impl Authority {
             store_idle_timeout_ms: DEFAULT_STORE_IDLE_TIMEOUT_MS,
             reconnect_timeout_ms: 0,
             summary_age_ms: DEFAULT_SUMMARY_AGE_MS,
+            key_seed: None,
             max_round_bytes: DEFAULT_MAX_ROUND_BYTES,
             quota_enforcer: QuotaEnforcer::default(),
         }
+    }
+
+    /// Sets the secret random bytes from which the keys of new private scopes derive. Without them it creates none.
+    pub fn set_key_seed(&mut self, seed: [u8; 32]) {
+        self.key_seed = Some(seed);
     }
 
     /// Sets how long after the first round a spend waits for disconnected holders, if another epoch ends the log.
@@ -268,7 +276,7 @@ impl Authority {
         let household = self.household.as_mut().expect("the round has loaded it");
         household.recent_writes.begin_round(self.last_head.position, now_ms);
         let mut evaluator = Evaluator::new(overlay, household, connected_devices, self.archive_progress);
-        evaluator.quota_enforcer = self.quota_enforcer;
+        (evaluator.quota_enforcer, evaluator.key_seed) = (self.quota_enforcer, self.key_seed);
         evaluator.continue_unfinished_steps()?;
         if is_timer_due {
             evaluator.handle_event(&Principal::for_cloud(Role::Owner), contract::Event::Timer)?;

@@ -36,6 +36,8 @@ pub(super) struct Evaluator<'a> {
     pub archive_progress: ArchiveProgress,
     pub upload_bytes: usize,
     pub quota_enforcer: QuotaEnforcer,
+    /// See [`crate::Authority::set_key_seed`].
+    pub key_seed: Option<[u8; 32]>,
     /// The writes of the requests that decided an action.
     pub decision_write_count: u64,
     /// An upload was absorbed without grants, so the shares must be rebalanced after the session's requests.
@@ -56,6 +58,7 @@ impl<'a> Evaluator<'a> {
             archive_progress,
             upload_bytes: 0,
             quota_enforcer: QuotaEnforcer::default(),
+            key_seed: None,
             decision_write_count: 0,
             has_postponed_grants: false,
         }
@@ -287,6 +290,7 @@ impl<'a> Evaluator<'a> {
             Request::Contract(request) => return self.evaluate_contract_request(session, id, request),
             Request::Write(writes) => self.save_writes(principal, None, writes),
             Request::WriteOnce(id, writes) => self.save_writes(principal, Some(id), writes),
+            Request::Scope(request) => self.evaluate_scope_request(principal, request).map(Response::Scope),
             Request::Compare(page) => page.compare(&mut self.overlay).map(Response::Compared),
             Request::DeclareLeaf(device) if principal.device == DeviceId::CLOUD => {
                 self.set_leaf(device, true).map(|()| Response::Done)

@@ -6,7 +6,7 @@ use homestate_core::{
     HouseholdId,
     item::{Item, LiveVersion},
     record::Record,
-    system::is_system_key,
+    token::is_under_prefix,
 };
 use roaring::RoaringTreemap;
 
@@ -18,7 +18,7 @@ use crate::{
     sorted_versions::{LocatedVersion, Merge, RangeFile, SortedVersions},
 };
 
-/// Yields the user items in key order. It may block on the disk.
+/// Yields the items of the default scope in key order. It may block on the disk.
 #[derive(Debug)]
 pub struct ExportedItems {
     versions: SortedVersions,
@@ -36,7 +36,8 @@ impl ExportedItems {
     ) -> Result<Self> {
         let mut versions = SortedVersions::new(spool_directory);
         let add_writes = |record: &Record| {
-            let mut entries = record.iter_entries().filter(|(_, entry)| !is_system_key(entry.header.key));
+            let mut entries =
+                record.iter_entries().filter(|(_, entry)| is_under_prefix(entry.header.key.as_bytes(), ""));
             entries.try_for_each(|(position, entry)| versions.add_write(position, &entry.header, 0..0))
         };
         visit_records(repository, household, image, add_writes).await?;

@@ -249,10 +249,17 @@ impl Target {
     }
 
     /// Reads every page, and returns the token of the whole prefix.
-    pub async fn read_prefix_token(&self, prefix: &str) -> Result<Option<ReadToken>> {
+    pub async fn read_prefix_token(&self, scope: Option<&str>, prefix: &str) -> Result<Option<ReadToken>> {
         let mut page = None;
         loop {
-            let response = self.call(List { prefix: prefix.to_owned(), limit: Some(MAX_PAGE_ITEMS), page }).await?;
+            let response = self
+                .call(List {
+                    prefix: prefix.to_owned(),
+                    limit: Some(MAX_PAGE_ITEMS),
+                    page,
+                    scope: scope.map(str::to_owned),
+                })
+                .await?;
             page = response.next_page;
             if page.is_none() {
                 return Ok(response.token);

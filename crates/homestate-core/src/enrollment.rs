@@ -91,6 +91,10 @@ fn create_household(
 
 fn create_invite(context: &mut Context<'_>, invite: InviteRecord) -> Result<Response> {
     validate_name("member name", &invite.member)?;
+    // Otherwise an owner could enroll as another member, and read that member's private scopes.
+    if context.principal.device != DeviceId::CLOUD && invite.member != context.principal.member {
+        return Err(Error::PermissionDenied("a device may invite only devices of its own member".to_owned()));
+    }
     require_household(context)?;
     if let Some(existing) = get_invite(context.transaction, &invite.secret_hash)? {
         return Ok(Response::Invite(existing));

@@ -1,6 +1,6 @@
 //! The events that the cloud service and the daemon's clients follow, and their derivation from a household's log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -10,6 +10,7 @@ use crate::{
     batch::{Operation, find_entries},
     model::{ACTION_PREFIX, ActionId, ActionState, ActionStatus, Outcome, Reason, record::resolve_item},
     record::{Append, Record},
+    scope::{ScopeId, Scopes, get_scope},
     system::RETIREMENT_KEY,
     view::ItemView,
 };
@@ -89,7 +90,7 @@ impl Event {
 /// Returns what the cloud service learns of `append`, which follows the log of `view`. The change of the items comes
 /// first, and then the actions in the order of their first writes.
 pub fn derive_events(view: &mut dyn ItemView, append: &Append) -> Result<Vec<Event>> {
-    let mut events = Vec::from_iter(append.records.iter().any(has_item_change).then_some(Event::HOUSEHOLD_CHANGED));
+    let mut events = Vec::from_iter(has_item_change(view, append)?.then_some(Event::HOUSEHOLD_CHANGED));
     let (mut indexes, mut actions) = (BTreeMap::new(), Vec::new());
     for Record { positions, batch } in append.records.iter().filter(|record| record.batch.keys.has_system_key()) {
         let mut read_value = None;
@@ -111,8 +112,14 @@ pub fn derive_events(view: &mut dyn ItemView, append: &Append) -> Result<Vec<Eve
     }
     for (previous, current) in actions {
         let Some(id) = ActionId::parse_key(&current.key) else { continue };
+        let request_id = match ScopeId::from_name(&id.request_id) {
+            Some(_) => Scopes::load(view)?.decode_name(&id.request_id),
+            None => Some(id.request_id.clone()),
+        };
+        let Some(request_id) = request_id else { continue };
+        let convert = |status: ActionStatus| ActionProgress { request_id: request_id.clone(), ..status.into() };
         let mut read_progress = |item| match resolve_item(view, &id, item) {
-            Ok(record) => Ok(record.map(|record| ActionProgress::from(record.get_status(&id)))),
+            Ok(record) => Ok(record.map(|record| convert(record.get_status(&id)))),
             // An invalid record must not stop its household's rounds.
             Err(Error::Malformed(_)) => Ok(None),
             Err(error) => Err(error),
@@ -124,8 +131,18 @@ pub fn derive_events(view: &mut dyn ItemView, append: &Append) -> Result<Vec<Eve
     Ok(events)
 }
 
-fn has_item_change(Record { batch, .. }: &Record) -> bool {
-    let is_change = |key: &[u8]| crate::token::is_under_prefix(key, "") || key == RETIREMENT_KEY.as_bytes();
+/// Reports whether `append` changes an item of a scope that the cloud service may read.
+fn has_item_change(view: &mut dyn ItemView, append: &Append) -> Result<bool> {
+    let is_change = |key: &[u8]| key.first() != Some(&0) || key == RETIREMENT_KEY.as_bytes();
+    let entries =
+        append.records.iter().flat_map(|Record { batch, .. }| find_entries(&batch.versions, &batch.keys, is_change));
+    let mut scope_ids = BTreeSet::new();
     // A purge retires tombstones, which changes no item.
-    find_entries(&batch.versions, &batch.keys, is_change).any(|entry| entry.header.operation != Operation::Retire)
+    for entry in entries.filter(|entry| entry.header.operation != Operation::Retire) {
+        let Some(id) = ScopeId::from_key(entry.header.key) else { return Ok(true) };
+        if scope_ids.insert(id) && get_scope(view, id)?.is_some_and(|record| record.has_cloud) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

@@ -12,7 +12,7 @@
 //! | gate | [`contract`] | Decides actions and records their outcomes |
 //! | sync, escrow | [`sync`], [`escrow`] | A device's sessions; budgets. Neither imports the other |
 //! | protocol | [`wire`], [`request`], [`log`] | Messages, and the storage interfaces of sync |
-//! | model | `model`, [`membership`], [`restore`] | The stored state: policy, records, devices and their merge rules |
+//! | model | `model`, [`membership`], [`scope`], [`restore`] | The stored state: policy, records, devices and their merge rules |
 //! | types | [`id`], [`item`], [`batch`], [`token`], [`view`], [`system`] | Ids, items, batches and read tokens |
 
 pub mod batch;
@@ -43,6 +43,8 @@ pub mod request;
 pub mod restore;
 pub mod retention;
 mod schema;
+pub mod scope;
+pub mod scope_id;
 pub mod shared_bytes;
 pub mod sync;
 pub mod system;

@@ -1,9 +1,13 @@
 //! Input limits. They are enforced before the local save, never during replication.
 
-use crate::{Error, Result};
+use crate::{Error, Result, scope_id::ScopeId};
 
 pub const MAX_KEY_BYTES: usize = 1024;
+/// With the prefix of a named scope.
+pub const MAX_STORED_KEY_BYTES: usize = MAX_KEY_BYTES + crate::scope_id::KEY_PREFIX_BYTES;
 pub const MAX_VALUE_BYTES: usize = 1 << 20;
+/// The nonce and the tag of a private scope's value.
+pub const VALUE_OVERHEAD_BYTES: usize = 32;
 /// Counts keys, values and [`WRITE_OVERHEAD_BYTES`] for each write.
 pub const MAX_TRANSACTION_BYTES: usize = 8 << 20;
 pub const WRITE_OVERHEAD_BYTES: usize = 16;
@@ -44,18 +48,26 @@ pub fn validate_prefix(prefix: &str) -> Result<()> {
     }
 }
 
+/// As [`validate_prefix`], for the stored form of a key or a prefix of any scope.
+pub fn validate_stored_prefix(prefix: &str) -> Result<()> {
+    validate_prefix(ScopeId::split_key(prefix).map_or(prefix, |(_, rest)| rest))
+}
+
 /// Returns what a write counts toward [`MAX_TRANSACTION_BYTES`].
 pub fn count_write_bytes(key: &str, value: Option<&[u8]>) -> usize {
     key.len() + value.map_or(0, <[u8]>::len) + WRITE_OVERHEAD_BYTES
 }
 
-/// Checks the keys, values and total size of one transaction. A delete has no value.
+/// Checks the stored keys, values and total size of one transaction. A delete has no value. The keys may be of any scope,
+/// so a caller's key goes through [`validate_key`] first.
 pub fn validate_transaction<'a>(writes: impl IntoIterator<Item = (&'a str, Option<&'a [u8]>)>) -> Result<()> {
     let mut total_bytes = 0;
     for (key, value) in writes {
         let value_bytes = value.map_or(0, <[u8]>::len);
-        validate_key(key)?;
-        validate_size("value", value_bytes, MAX_VALUE_BYTES)?;
+        let scoped_key = ScopeId::split_key(key);
+        validate_key(scoped_key.map_or(key, |(_, rest)| rest))?;
+        let overhead_bytes = scoped_key.filter(|(id, _)| id.is_private()).map_or(0, |_| VALUE_OVERHEAD_BYTES);
+        validate_size("value", value_bytes, MAX_VALUE_BYTES + overhead_bytes)?;
         total_bytes += count_write_bytes(key, value);
     }
     validate_size("transaction", total_bytes, MAX_TRANSACTION_BYTES)

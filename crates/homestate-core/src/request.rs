@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     DeviceId, Position, Principal, Version, comparison::PageDigest, item::PreparedWrite, membership, model, restore,
-    view::Transaction,
+    scope, view::Transaction,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,6 +26,7 @@ pub enum Request {
     Compare(PageDigest),
     /// Operator only. Records that a device which has just enrolled is a leaf.
     DeclareLeaf(DeviceId),
+    Scope(scope::Request),
 }
 
 /// Fixed by the sender of a [`Request::Change`], and the same in each copy of it.
@@ -40,7 +41,11 @@ pub struct ChangeId {
 impl Request {
     /// Reports whether the request succeeds only once it is archived. It takes effect at once.
     pub fn requires_archive_acknowledgement(&self) -> bool {
-        matches!(self, Self::Membership(membership::Request::Enroll { .. } | membership::Request::RemoveDevice { .. }))
+        matches!(
+            self,
+            Self::Membership(membership::Request::Enroll { .. } | membership::Request::RemoveDevice { .. })
+                | Self::Scope(scope::Request::Create(_))
+        )
     }
 }
 
@@ -58,6 +63,7 @@ pub enum Response {
     },
     /// Whether the page of a [`Request::Compare`] equals the authority's. `None` if the log has grown since.
     Compared(Option<bool>),
+    Scope(scope::Response),
 }
 
 /// One atomic step of the authority. If the step returns an error, its writes are discarded.

@@ -5,6 +5,7 @@ use crate::{
     item::{CausalContext, Item, PreparedWrite},
     knowledge::VersionVector,
     limits::MAX_PAGE_VALUE_BYTES,
+    scope_id::{ScopeId, ScopeKey},
     token::{JournalRange, ReadPoint, SelectorSet},
 };
 
@@ -46,7 +47,7 @@ pub trait ItemView {
     }
 
     /// Returns, in key order, the first `limit` items under `prefix` that are not absent and whose
-    /// key is greater than `after_key`. System keys match only a system prefix.
+    /// key is greater than `after_key`. The empty prefix matches only the default scope.
     fn list_items(&mut self, prefix: &str, after_key: Option<&str>, limit: usize) -> Result<Vec<Item>>;
 
     /// As [`Self::list_items`], for a caller that pages: it may return fewer items, to bound their memory. Also returns
@@ -96,6 +97,16 @@ pub trait ItemView {
 
     /// Returns the value that a leaf keeps in place of the summary of its own action. It receives no summaries.
     fn read_own_summary(&mut self, _request_id: &str, _device: DeviceId) -> Result<Option<Vec<u8>>> {
+        Ok(None)
+    }
+
+    /// Returns the member of the device that has this view, or `None` in the cloud.
+    fn get_member(&self) -> Option<&str> {
+        None
+    }
+
+    /// Returns the key that a device has received for the private scope `id`.
+    fn read_scope_key(&mut self, _id: ScopeId) -> Result<Option<ScopeKey>> {
         Ok(None)
     }
 

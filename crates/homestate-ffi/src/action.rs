@@ -95,6 +95,9 @@ pub struct Action {
     pub depends_on: Vec<String>,
     #[uniffi(default = [])]
     pub writes_on_success: Vec<ActionWrite>,
+    /// The scope of the writes, whose audience alone sees the action.
+    #[uniffi(default = None)]
+    pub scope: Option<String>,
 }
 
 #[derive(uniffi::Record)]
@@ -118,6 +121,7 @@ impl Action {
     pub(crate) fn convert(self) -> Result<contract::Action> {
         let convert_write = |ActionWrite { key, value }| contract::ActionWrite { key, value: value.map(Into::into) };
         Ok(contract::Action {
+            scope: self.scope,
             request_id: self.request_id,
             kind: self.kind,
             consistency: self.consistency,
@@ -155,12 +159,15 @@ pub struct ActionStatus {
     /// The effect cost more than the declared amount.
     pub overcharged: bool,
     pub result_json: Option<String>,
+    #[uniffi(default = None)]
+    pub scope: Option<String>,
 }
 
 impl From<contract::ActionStatus> for ActionStatus {
     fn from(status: contract::ActionStatus) -> Self {
         Self {
             request_id: status.request_id,
+            scope: status.scope,
             device: status.device.to_string(),
             kind: status.kind,
             state: status.state,

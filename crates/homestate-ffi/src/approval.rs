@@ -22,6 +22,7 @@ pub struct PendingApproval {
     pub expires_at_ms: i64,
     /// This device's member is an approver of the action.
     pub is_approver: bool,
+    pub scope: Option<String>,
 }
 
 impl From<contract::PendingApproval> for PendingApproval {
@@ -32,6 +33,7 @@ impl From<contract::PendingApproval> for PendingApproval {
             device: approval.device.to_string(),
             member: approval.member,
             kind: approval.kind,
+            scope: approval.scope,
             content_hash: approval.content_hash,
             spend: approval.spend,
             currency: approval.currency,

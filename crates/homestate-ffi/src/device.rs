@@ -27,7 +27,7 @@ use crate::{
 #[derive(uniffi::Object)]
 pub struct Device {
     /// The process that opened the store.
-    process: Process,
+    pub(crate) process: Process,
     handle: Arc<SharedHandle>,
     /// Set by `shut_down`. The future completes when the store is released.
     closing: Mutex<Option<Shared<BoxFuture<'static, ()>>>>,

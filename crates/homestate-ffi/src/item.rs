@@ -14,6 +14,9 @@ pub struct ItemVersion {
     pub synced: bool,
     /// The writer's wall clock, for display only.
     pub timestamp_ms: i64,
+    /// A put in a private scope whose value fails authentication. `value` is then empty.
+    #[uniffi(default = false)]
+    pub unreadable: bool,
 }
 
 /// An absent item has no versions, and an item in conflict has several.
@@ -34,6 +37,7 @@ impl Item {
             value: live.value.map(Vec::from),
             synced: live.position.is_some(),
             timestamp_ms: live.timestamp_ms,
+            unreadable: false,
         });
         Self { key: item.key, conflict, versions: versions.collect(), token: token.to_string() }
     }

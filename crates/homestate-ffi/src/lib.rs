@@ -12,6 +12,7 @@ mod item;
 mod packed;
 mod permit;
 mod process;
+mod scope;
 mod verification;
 
 pub use self::{

@@ -29,6 +29,7 @@ use crate::{
         ActionSession, contested::acknowledgements::acknowledge_delivered_commits, download_count::count_download,
     },
     partial_messages,
+    scopes::keys::KeyRequests,
     store::{
         integrity::{
             arrivals::{record_peer_copies, record_peer_delivery, record_peer_transfer},
@@ -149,6 +150,7 @@ pub struct Exchange {
     started_at: Option<BootTime>,
     repair: RepairSession,
     comparison: Comparison,
+    key_requests: KeyRequests,
     pings: Pings,
     caller_request_ids: BTreeSet<u64>,
     /// The store's download count, if this step has raised it.
@@ -187,6 +189,7 @@ impl Exchange {
             started_at: None,
             repair: RepairSession::new(kind),
             comparison: Comparison::default(),
+            key_requests: KeyRequests::default(),
             pings: Pings::default(),
             caller_request_ids: BTreeSet::new(),
             download_count: None,
@@ -313,6 +316,7 @@ impl Exchange {
         step.error = result
             .and_then(|()| {
                 if self.state == ConnectionState::Synchronized && self.counterpart.get_actions().is_some() {
+                    self.key_requests.send_request(store, &mut self.session)?;
                     self.comparison.send_page(store, &mut self.session)?;
                 }
                 self.advance_sync(store, now, &mut step);
@@ -535,6 +539,9 @@ impl Exchange {
             sync::Event::Response { id, result } if self.comparison.get_request_id() == Some(id) => {
                 self.comparison.handle_response(store, result)?
             }
+            sync::Event::Response { id, result } if self.key_requests.has_request(id) => {
+                self.key_requests.handle_response(store, id, result)?
+            }
             sync::Event::Response { .. } => {}
             sync::Event::Closed(reason) => {
                 store.record_repair_refusal(&reason);
@@ -552,7 +559,8 @@ impl Exchange {
         let actions = self.counterpart.get_actions();
         let is_complete = self.pings.send_due_ping(&mut self.session, actions, revision, started_at, now)
             && self.state == ConnectionState::Synchronized
-            && self.comparison.get_request_id().is_none();
+            && self.comparison.get_request_id().is_none()
+            && !self.key_requests.is_waiting();
         // A leaf gets this store's log only if that is known to be archived.
         let is_unarchived =
             self.is_cloud() && self.session.get_archived_position().is_some_and(|position| position < step.position);

@@ -29,6 +29,7 @@ mod lock_file;
 mod network;
 mod options;
 mod partial_messages;
+mod scopes;
 mod store;
 mod subscription;
 
@@ -37,6 +38,7 @@ pub use homestate_core::{
     damage::{Losses, LostWrite, Repair, Verification},
     item::{Item, LiveVersion},
     membership::DeviceRecord,
+    scope::ScopeRecord,
     token::ReadToken,
     wire::CloseReason,
 };
@@ -52,6 +54,7 @@ pub use self::{
         connection_policy,
     },
     options::Options,
+    scopes::{ScopedItem, ScopedPage, ScopedStore},
     store::{
         Caller, Change, ChangePage, FORMAT_VERSION, ImportSummary, ItemPage, ItemRead, LeafSubscription, PageRequest,
         Status, Store, StoreTransaction, VersionSummary, Write,

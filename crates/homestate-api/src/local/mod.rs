@@ -152,8 +152,8 @@ impl LocalBackend {
         self.device.run_effects().await;
     }
 
-    pub fn import_lines(&self, input: impl BufRead) -> Result<Imported> {
-        let summary = block_in_place(|| self.device.import_as(self.caller.clone(), input))?;
+    pub fn import_lines(&self, scope: Option<&str>, input: impl BufRead) -> Result<Imported> {
+        let summary = block_in_place(|| self.device.open_scope(scope)?.import_as(self.caller.clone(), input))?;
         Ok(Imported { imported_writes: summary.write_count, transaction_count: summary.transaction_count })
     }
 
@@ -172,7 +172,10 @@ impl LocalBackend {
 
 impl Backend for LocalBackend {
     async fn execute(&self, request: Request) -> Result<Response> {
-        request.execute_on_device(self).await
+        request.execute_on_device(self).await.map_err(|error| match error.has_stored_form() {
+            true => error.decode(&block_in_place(|| self.device.load_scopes()).unwrap_or_default()),
+            false => error,
+        })
     }
 
     async fn subscribe(&self) -> Result<BoxStream<'static, ()>> {

@@ -65,7 +65,8 @@ pub(super) async fn check_overwrites(
         return Ok(());
     }
     let (principal, is_foreign) = (backend.get_device().get_principal(), |version| backend.is_foreign_write(version));
-    let refusal = backend.read_store(|view| find_overwrite(view, action, session_reads, principal, &is_foreign))?;
+    let stored = block_in_place(|| backend.get_device().encode_action(action.clone()))?;
+    let refusal = backend.read_store(|view| find_overwrite(view, &stored, session_reads, principal, &is_foreign))?;
     let Some(refusal) = refusal else { return Ok(()) };
     let lookup = GetActionStatus { request_id: action.request_id.clone() }.execute(backend).await;
     if is_saved_action(lookup, &action.request_id, principal.device)? { Ok(()) } else { Err(refusal) }
@@ -119,7 +120,7 @@ impl ExecuteOnDevice for GetActionStatus {
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ActionList {
-    /// By request id.
+    /// By scope, and in the default scope by request id. It omits unreadable scopes.
     pub actions: Vec<ActionStatus>,
     /// On every page but the last.
     #[serde(skip_serializing_if = "Option::is_none")]

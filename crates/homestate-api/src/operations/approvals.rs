@@ -31,17 +31,16 @@ impl ListApprovals {
 }
 
 impl ApprovalList {
-    pub fn new(approvals: Vec<PendingApproval>, has_more: bool) -> Self {
-        let next_page =
-            approvals.last().filter(|_| has_more).map(|last| format_action_page(last.device, &last.request_id));
-        Self { approvals, next_page }
+    /// `next` is the stored id that the next page follows.
+    pub fn new(approvals: Vec<PendingApproval>, next: Option<ActionId>) -> Self {
+        Self { approvals, next_page: next.map(|last| format_action_page(last.device, &last.request_id)) }
     }
 }
 
 impl ExecuteOnDevice for ListApprovals {
     async fn execute(self, backend: &LocalBackend) -> Result<ApprovalList> {
         let (approvals, next) = backend.require_cloud()?.list_approvals_page(self.parse_page()?).await?;
-        Ok(ApprovalList::new(approvals, next.is_some()))
+        Ok(ApprovalList::new(approvals, next))
     }
 }
 

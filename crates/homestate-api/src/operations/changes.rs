@@ -7,8 +7,9 @@ use std::{
 };
 
 use homestate_core::{
-    Knowledge, limits,
+    Knowledge,
     log::LogSource,
+    scope::Scope,
     system::get_change_horizon,
     token::{Coverage, ReadPoint, ReadToken, has_seen},
 };
@@ -30,6 +31,9 @@ pub struct Changes {
     pub after: Option<String>,
     /// The most items in the page: 1 to 10,000, by default 1,000.
     pub limit: Option<usize>,
+    /// By default the default scope.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scope: Option<String>,
 }
 
 impl ExecuteOnDevice for Changes {
@@ -53,8 +57,8 @@ pub struct ChangePage {
 /// A cursor is a prefix token. Between two pages, a dot and the later point at which the items were read follow it.
 /// A third part is a [`ScanOffset`] from the token.
 pub fn list_changes(log: &mut dyn LogSource, request: &Changes) -> Result<ChangePage> {
-    let prefix = &request.prefix;
-    limits::validate_prefix(prefix)?;
+    let scope = Scope::open(log, request.scope.as_deref())?;
+    let prefix = &scope.encode_prefix(&request.prefix)?;
     let (limit, point) = (resolve_limit(request.limit)?, log.get_read_point()?);
     let format_cursor =
         |point| ReadToken::for_prefix(prefix, false, point).with_coverage(Coverage::NoItems).to_string();
@@ -78,12 +82,12 @@ pub fn list_changes(log: &mut dyn LogSource, request: &Changes) -> Result<Change
         None => (seen, 0),
     };
     let (keys, mut resumption) = list_changed_keys(log, &seen, prefix, limit)?;
-    let mut items = log.fetch_keys(&keys)?;
+    let items = log.fetch_keys(&keys)?;
     if items.len() < keys.len() {
         resumption = list_changed_keys(log, &seen, prefix, items.len())?.1;
     }
+    let mut items = Vec::from_iter(items.into_iter().filter_map(|item| Item::decode(scope, item, point.clone())));
     items.sort_unstable_by(|left, right| left.key.cmp(&right.key));
-    let items = items.into_iter().map(|item| Item::new(item, point.clone())).collect();
     let has_more = resumption.is_some();
     let cursor = resumption.map(|(knowledge, write_count)| {
         let mut start = ReadPoint::new(log.get_household(), knowledge);

@@ -6,6 +6,7 @@ use homestate_core::{
     HouseholdId,
     contract::{self, ACTION_PREFIX, ActionId},
     events::{ActionProgress, EventType},
+    scope::Scopes,
     token::{Coverage, ReadToken, SelectorSet, has_seen},
     view::ItemView,
 };
@@ -89,11 +90,12 @@ fn list_action_changes(view: &mut dyn ItemView, after: &str) -> Result<ActionCha
     view.scan_changes(seen.cursor.position, &selectors, &mut |key, version, _| {
         ids.extend(ActionId::parse_key(key).filter(|_| !seen.unpositioned.contains(version)));
     })?;
-    let (mut listed_ids, mut actions) = (HashSet::new(), Vec::new());
+    let (scopes, mut listed_ids, mut actions) = (Scopes::load(view)?, HashSet::new(), Vec::new());
     for id in ids.iter().filter(|id| listed_ids.insert(*id)) {
         // A summary replaces a record without changing the action.
         if !view.get_versions(&id.build_key(ACTION_PREFIX))?.is_absent() {
-            actions.extend(contract::get_record_or_hold(view, id)?.map(|record| record.get_status(id).into()));
+            let status = contract::get_record_or_hold(view, id)?.map(|record| record.get_status(id));
+            actions.extend(status.and_then(|status| scopes.decode_status(status)).map(Into::into));
         }
     }
     Ok(ActionChanges { actions, cursor, reset: false })

@@ -12,6 +12,7 @@ mod groups;
 mod household;
 mod overwrites;
 mod read;
+mod scopes;
 mod store;
 mod sync;
 mod write;
@@ -29,6 +30,7 @@ pub use self::{
     household::*,
     overwrites::{find_overwrite, is_saved_action},
     read::*,
+    scopes::*,
     store::*,
     sync::*,
     write::*,

@@ -4,6 +4,7 @@ use homestate_core::{
     DeviceId, Principal, Version, contract,
     item::LiveVersion,
     limits,
+    scope::{ScopeId, Scopes},
     token::{Coverage, ReadToken, Selector, SelectorSet},
     view::ItemView,
 };
@@ -36,8 +37,10 @@ pub(crate) fn check_overwrite(
     let message = format!(
         "key {key:?} has another writer's version; pass the token of a read in `{token_field}`, or set `overwrite`"
     );
-    let item = Item::new(view.get_item(key)?, view.get_read_point()?);
-    Err(Error { item: Some(item.into()), ..Error::new(ErrorCode::Conflict, message) })
+    let (item, point) = (view.get_item(key)?, view.get_read_point()?);
+    let item =
+        Scopes::load(view)?.find_scope(ScopeId::from_key(key)).and_then(|scope| Item::decode(scope, item, point));
+    Err(Error { item: item.map(Into::into), ..Error::new(ErrorCode::Conflict, message) })
 }
 
 /// Reports whether `lookup`, a status request for `request_id`, has found the action that `device` saved under exactly that
@@ -50,7 +53,7 @@ pub fn is_saved_action(lookup: Result<ActionStatus>, request_id: &str, device: D
     }
 }
 
-/// Returns the refusal of the first write of `action` that no read covers and that would supersede another writer's put. It
+/// Returns the refusal of the first write of the stored `action` that no read covers and that would supersede another writer's put. It
 /// does not apply to a retry.
 pub fn find_overwrite(
     view: &mut dyn ItemView,

@@ -8,7 +8,8 @@ use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use homestate::PageRequest;
 pub use homestate_core::limits::MAX_PAGE_VALUE_BYTES;
 use homestate_core::{
-    item, limits,
+    item,
+    scope::Scope,
     token::{Coverage, ReadPoint, ReadSet, ReadToken, Selector},
     view::ItemView,
 };
@@ -21,10 +22,13 @@ use crate::{Error, Item, LocalBackend, Result, local::ExecuteOnDevice};
 const DEFAULT_PAGE_ITEMS: usize = 1_000;
 pub const MAX_PAGE_ITEMS: usize = 10_000;
 
-#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Get {
     pub key: String,
+    /// By default the default scope.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scope: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
@@ -36,6 +40,9 @@ pub struct List {
     pub limit: Option<usize>,
     /// `next_page` of the previous page.
     pub page: Option<String>,
+    /// By default the default scope.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scope: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
@@ -45,6 +52,9 @@ pub struct ListConflicts {
     pub limit: Option<usize>,
     /// `next_page` of the previous page.
     pub page: Option<String>,
+    /// By default the default scope.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scope: Option<String>,
 }
 
 impl ListConflicts {
@@ -52,19 +62,20 @@ impl ListConflicts {
     /// and their last key if more follow. `has_seen` is [`ReadPoint::is_covered_by`] for the same replica.
     pub fn read_page(
         &self,
+        scope: Scope,
         has_seen: impl FnOnce(&ReadPoint) -> Result<bool>,
         list: impl FnOnce(Option<String>, usize) -> Result<(Vec<item::Item>, ReadToken, Option<String>)>,
     ) -> Result<ItemPage> {
         let (first_token, after_key) =
             self.page.as_deref().map(|text| resume_page(text, has_seen)).transpose()?.unzip();
         let (items, token, last_key) = list(after_key, resolve_limit(self.limit)?)?;
-        if first_token
-            .as_ref()
-            .is_some_and(|first| (first.read.coverage, first.point.origin) != (Coverage::Conflicts, token.point.origin))
-        {
+        if first_token.as_ref().is_some_and(|first| {
+            (first.read.coverage, first.point.origin, &first.read.selector)
+                != (Coverage::Conflicts, token.point.origin, &token.read.selector)
+        }) {
             return Err(build_page_error());
         }
-        let items = items.into_iter().map(|item| Item::new(item, token.point.clone())).collect();
+        let items = items.into_iter().filter_map(|item| Item::decode(scope, item, token.point.clone())).collect();
         let (point, token) = (token.point.clone(), first_token.unwrap_or(token));
         let next_page = last_key.map(|key| encode_page(&token, &key, point));
         Ok(ItemPage { items, token: next_page.is_none().then_some(token), next_page })
@@ -92,38 +103,55 @@ impl ExecuteOnDevice for Get {
 
 impl ExecuteOnDevice for List {
     async fn execute(self, backend: &LocalBackend) -> Result<ItemPage> {
-        block_in_place(|| backend.get_device().read_prefix(&self.prefix, |view| Ok(list_items(view, &self))))?
+        let device = backend.get_device();
+        block_in_place(|| {
+            let prefix = device.open_scope(self.scope.as_deref())?.get_scope().encode_prefix(&self.prefix)?;
+            device.read_prefix(&prefix, |view| Ok(list_items(view, &self)))
+        })?
     }
 }
 
 impl ExecuteOnDevice for ListConflicts {
     async fn execute(self, backend: &LocalBackend) -> Result<ItemPage> {
+        let device = backend.get_device();
+        let scope = device.open_scope(self.scope.as_deref())?.get_scope();
         let list = |after_key, limit| {
-            let page = backend.get_device().list_conflicts("", &PageRequest { after_key, limit: Some(limit) })?;
-            Ok((page.items, page.token, page.next_after_key))
+            let request = PageRequest { after_key, limit: Some(limit) };
+            if scope.get_id().is_none() {
+                let page = device.list_conflicts("", &request)?;
+                return Ok((page.items, page.token, page.next_after_key));
+            }
+            let (items, token, is_exhausted) =
+                device.fetch_stored_page(scope, &scope.encode_prefix("")?, &request, true)?;
+            let last_key = items.last().filter(|_| !is_exhausted).map(|item| item.key.clone());
+            Ok((items, token, last_key))
         };
-        block_in_place(|| self.read_page(|point| backend.read_store(|view| Ok(point.is_covered_by(view)?)), list))
+        block_in_place(|| {
+            self.read_page(scope, |point| backend.read_store(|view| Ok(point.is_covered_by(view)?)), list)
+        })
     }
 }
 
 pub fn get_item(view: &mut dyn ItemView, request: &Get) -> Result<Item> {
-    limits::validate_key(&request.key)?;
-    view.check_subscribed(&request.key)?;
-    Ok(Item::new(view.get_item(&request.key)?, view.get_read_point()?))
+    let scope = Scope::open(view, request.scope.as_deref())?;
+    let key = scope.encode_key(&request.key)?;
+    view.check_subscribed(&key)?;
+    Ok(Item::decode(scope, view.get_item(&key)?, view.get_read_point()?).expect("the key is encoded here"))
 }
 
 pub fn list_items(view: &mut dyn ItemView, request: &List) -> Result<ItemPage> {
-    limits::validate_prefix(&request.prefix)?;
-    view.check_subscribed(&request.prefix)?;
+    let scope = Scope::open(view, request.scope.as_deref())?;
+    let prefix = &scope.encode_prefix(&request.prefix)?;
+    view.check_subscribed(prefix)?;
     let mut page = PageBuilder::new(request.limit)?;
     let point = view.get_read_point()?;
     let (mut token, mut after_key) = match &request.page {
-        None => (ReadToken::for_prefix(&request.prefix, false, point.clone()).with_coverage(Coverage::NoItems), None),
+        None => (ReadToken::for_prefix(prefix, false, point.clone()).with_coverage(Coverage::NoItems), None),
         Some(text) => {
             resume_page(text, |point| Ok(point.is_covered_by(view)?)).map(|(token, key)| (token, Some(key)))?
         }
     };
-    validate_token_prefix(&token, &request.prefix)?;
+    validate_token_prefix(&token, prefix)?;
     if token.read.coverage == Coverage::Conflicts {
         return Err(build_page_error());
     }
@@ -131,14 +159,17 @@ pub fn list_items(view: &mut dyn ItemView, request: &List) -> Result<ItemPage> {
     loop {
         // One item more than fits shows whether another page follows.
         let fetch_count = if page.get_last_key_if_full().is_some() { 1 } else { page.limit - page.items.len() + 1 };
-        let (items, is_exhausted) = view.fetch_items(&request.prefix, after_key.as_deref(), fetch_count)?;
+        let (items, is_exhausted) =
+            scope.fetch_page(after_key.as_deref(), fetch_count, MAX_PAGE_VALUE_BYTES, |after_key, limit| {
+                view.fetch_items(prefix, after_key, limit)
+            })?;
         for item in items {
             if let Some(last_key) = page.get_last_key_if_full() {
                 let next_page = Some(encode_page(&token, last_key, point));
                 return Ok(ItemPage { items: page.items, token: None, next_page });
             }
             token.read.is_flagged |= item.is_conflict();
-            page.push(view, item, &point);
+            page.push(view, scope, item, &point);
         }
         if is_exhausted {
             if token.point != point && token.point.origin.is_some() && has_changed(view, &token)? {
@@ -150,7 +181,7 @@ pub fn list_items(view: &mut dyn ItemView, request: &List) -> Result<ItemPage> {
                 next_page: None,
             });
         }
-        after_key = page.items.last().map(|item| item.key.clone());
+        after_key = page.items.last().map(|item| item.token.read.get_name().to_owned());
     }
 }
 
@@ -169,14 +200,15 @@ impl PageBuilder {
         Ok(Self { items: Vec::new(), limit: resolve_limit(limit)?, value_bytes: 0 })
     }
 
-    fn push(&mut self, view: &dyn ItemView, item: item::Item, point: &ReadPoint) {
+    fn push(&mut self, view: &dyn ItemView, scope: Scope, item: item::Item, point: &ReadPoint) {
         self.value_bytes += view.count_value_bytes(&item);
-        self.items.push(Item::new(item, point.clone()));
+        self.items.extend(Item::decode(scope, item, point.clone()));
     }
 
+    /// Returns a stored key.
     fn get_last_key_if_full(&self) -> Option<&str> {
         let is_full = self.items.len() >= self.limit || self.value_bytes >= MAX_PAGE_VALUE_BYTES;
-        self.items.last().filter(|_| is_full).map(|item| item.key.as_str())
+        self.items.last().filter(|_| is_full).map(|item| item.token.read.get_name())
     }
 }
 

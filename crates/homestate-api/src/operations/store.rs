@@ -1,6 +1,6 @@
 //! The state and the maintenance of a device's store.
 
-use homestate_core::{DeviceId, HouseholdId, view::ItemView};
+use homestate_core::{DeviceId, HouseholdId, scope::Scope, view::ItemView};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
@@ -88,21 +88,30 @@ impl ExecuteOnDevice for Verify {
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct UnsyncedItems {
-    /// The first 50 in key order.
+    /// Up to 50, in key order.
     pub items: Vec<Item>,
     pub item_count: usize,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
-pub struct ListUnsynced {}
+pub struct ListUnsynced {
+    /// By default the default scope.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scope: Option<String>,
+}
 
 impl ExecuteOnDevice for ListUnsynced {
     async fn execute(self, backend: &LocalBackend) -> Result<UnsyncedItems> {
         backend.read_store(|view| {
-            let (point, (keys, item_count)) = (view.get_read_point()?, view.list_unsynced_keys(MAX_UNSYNCED_ITEMS)?);
-            let items = keys.iter().map(|key| Ok(Item::new(view.get_item(key)?, point.clone())));
-            Ok(UnsyncedItems { items: items.collect::<Result<_>>()?, item_count })
+            let (scope, point) = (Scope::open(view, self.scope.as_deref())?, view.get_read_point()?);
+            let (keys, item_count) = view.list_unsynced_keys(&scope.encode_prefix("")?, MAX_UNSYNCED_ITEMS)?;
+            let mut items = Vec::new();
+            for key in &keys {
+                items.extend(Item::decode(scope, view.get_item(key)?, point.clone()));
+            }
+            items.sort_unstable_by(|left, right| left.key.cmp(&right.key));
+            Ok(UnsyncedItems { items, item_count })
         })
     }
 }

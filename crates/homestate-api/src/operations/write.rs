@@ -10,6 +10,7 @@ use homestate_core::{
     contract::{JsonText, WriteId},
     delegation::Delegation,
     limits,
+    scope::Scope,
     token::ReadToken,
     view::ItemView,
 };
@@ -38,6 +39,9 @@ pub struct Put {
     /// A retry with the same id stores nothing and returns the same result.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub request_id: Option<String>,
+    /// By default the default scope.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scope: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
@@ -52,6 +56,9 @@ pub struct Delete {
     /// A retry with the same id stores nothing and returns the same result.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub request_id: Option<String>,
+    /// By default the default scope.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scope: Option<String>,
 }
 
 /// One write of a transaction. It has exactly one of `value`, `value_base64` and `deleted`.
@@ -84,6 +91,9 @@ pub struct Write {
     /// A retry with the same id stores nothing and returns the same result.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub request_id: Option<String>,
+    /// By default the default scope.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scope: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
@@ -97,7 +107,7 @@ pub struct WrittenTransaction {
     pub versions: Vec<Version>,
 }
 
-/// An [`ItemWrite`] that is within the limits.
+/// An [`ItemWrite`] that is within the limits, in its stored form.
 #[derive(Clone, Debug, Serialize)]
 pub struct DecodedWrite {
     pub key: String,
@@ -145,8 +155,15 @@ impl ItemWrite {
 }
 
 impl Write {
-    pub fn decode(self) -> Result<(Option<WriteId>, Vec<DecodedWrite>)> {
-        let decode = |write: ItemWrite| ItemWrite { overwrite: write.overwrite || self.overwrite, ..write }.decode();
+    /// Returns the stored form of the writes in `scope`, which is the opened [`Self::scope`]. A private one needs a `random_seed`.
+    pub fn decode(self, scope: Scope, random_seed: &[u8]) -> Result<(Option<WriteId>, Vec<DecodedWrite>)> {
+        // A retry must have the same content, and the receipt's hash must not cover plaintext.
+        let nonce_seed = self.request_id.as_ref().map_or(random_seed, String::as_bytes);
+        let decode = |write: ItemWrite| {
+            let write = ItemWrite { overwrite: write.overwrite || self.overwrite, ..write }.decode()?;
+            let (key, value) = scope.encode_write(&write.key, write.value, nonce_seed)?;
+            Ok(DecodedWrite { key, value, ..write })
+        };
         let writes = self.writes.into_iter().map(decode).collect::<Result<Vec<_>>>()?;
         limits::validate_transaction(writes.iter().map(|write| (write.key.as_str(), write.value.as_deref())))?;
         let mut keys = HashSet::new();
@@ -158,18 +175,24 @@ impl Write {
 }
 
 impl From<Put> for Write {
-    fn from(Put { key, value, value_base64, replaces, overwrite, request_id }: Put) -> Self {
+    fn from(Put { key, value, value_base64, replaces, overwrite, request_id, scope }: Put) -> Self {
         Self {
             writes: vec![ItemWrite { key, value, value_base64, replaces, ..ItemWrite::default() }],
             overwrite,
             request_id,
+            scope,
         }
     }
 }
 
 impl From<Delete> for Write {
-    fn from(Delete { key, replaces, overwrite, request_id }: Delete) -> Self {
-        Self { writes: vec![ItemWrite { key, deleted: true, replaces, ..ItemWrite::default() }], overwrite, request_id }
+    fn from(Delete { key, replaces, overwrite, request_id, scope }: Delete) -> Self {
+        Self {
+            writes: vec![ItemWrite { key, deleted: true, replaces, ..ItemWrite::default() }],
+            overwrite,
+            request_id,
+            scope,
+        }
     }
 }
 
@@ -198,18 +221,23 @@ pub struct DelegatedWrite {
     /// Under these prefixes the write has the device's rights.
     #[serde(default)]
     pub allowed_prefixes: Vec<String>,
+    /// By default the default scope.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scope: Option<String>,
 }
 
 impl ExecuteOnDevice for DelegatedWrite {
     async fn execute(self, backend: &LocalBackend) -> Result<Written> {
-        let write = Write { writes: vec![self.write], overwrite: false, request_id: None };
+        let write = Write { writes: vec![self.write], overwrite: false, request_id: None, scope: self.scope };
         let delegation = Delegation::new(self.allowed_prefixes);
         Ok(Written { version: save_writes(backend, write, Some(delegation))?[0] })
     }
 }
 
 fn save_writes(backend: &LocalBackend, write: Write, delegation: Option<Delegation>) -> Result<Vec<Version>> {
-    let ((id, decoded), principal) = (write.decode()?, backend.get_device().get_principal());
+    let (scoped, principal) =
+        (backend.get_device().open_scope(write.scope.as_deref())?, backend.get_device().get_principal());
+    let (id, decoded) = write.decode(scoped.get_scope(), &scoped.generate_nonce_seed())?;
     let convert = |DecodedWrite { key, value, replaces, .. }| homestate::Write { key, value, replaces };
     let writes: Vec<_> = decoded.iter().cloned().map(convert).collect();
     let (mut refusal, is_foreign) = (None, |version| backend.is_foreign_write(version));
@@ -227,7 +255,7 @@ fn save_writes(backend: &LocalBackend, write: Write, delegation: Option<Delegati
             delegation.declare_for_writes(transaction, writes)?;
         }
         // The receipt must replicate, and be lost, together with the writes.
-        transaction.add_writes(&writes).inspect(|versions| backend.record_writes(versions))
+        transaction.add_stored_writes(&writes).inspect(|versions| backend.record_writes(versions))
     };
     let result = block_in_place(|| {
         backend.get_device().write(|transaction| match id {

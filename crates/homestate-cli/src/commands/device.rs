@@ -3,7 +3,7 @@
 use anyhow::Result;
 use clap::{Args, Subcommand};
 
-use super::{action, budget, item, store, transfer};
+use super::{action, budget, item, scope, store, transfer};
 use crate::{
     daemon, mcp,
     output::Output,
@@ -33,8 +33,8 @@ pub enum DeviceCommand {
     Item(item::ItemCommand),
     /// Save the items of a JSON Lines file
     Import(InStore<transfer::ImportArgs>),
-    /// Print every item as JSON Lines, conflicts included
-    Export(DirectoryArgs),
+    /// Print every item of one scope as JSON Lines, conflicts included
+    Export(InStore<scope::ScopeArgs>),
     /// Exchange history with the cloud or a peer, and get held actions decided
     Sync(InStore<store::SyncArgs>),
     /// Run the daemon: stay connected, accept peers and serve the HTTP API and the console
@@ -57,6 +57,8 @@ pub enum DeviceCommand {
     Budget(InStore<Group<budget::BudgetCommand>>),
     /// Set or show the terms of each action kind
     Policy(InStore<Group<store::PolicyCommand>>),
+    /// Create or list scopes, which keep items and actions apart or private
+    Scope(InStore<Group<scope::ScopeCommand>>),
     /// List or remove the household's devices
     Device(InStore<Group<store::DeviceCommand>>),
 }
@@ -66,7 +68,9 @@ pub async fn run_command(command: DeviceCommand, is_json: bool) -> Result<Output
         DeviceCommand::Join(join) => store::run_join(join.arguments, &join.directory).await,
         DeviceCommand::Item(command) => item::run_command(command, is_json).await,
         DeviceCommand::Import(import) => transfer::run_import(import.arguments, &import.directory).await,
-        DeviceCommand::Export(directory) => transfer::run_export(&Target::open(&directory)?).await,
+        DeviceCommand::Export(export) => {
+            transfer::run_export(export.arguments.scope, &Target::open(&export.directory)?).await
+        }
         DeviceCommand::Sync(sync) => store::run_sync(sync.arguments, &sync.directory).await,
         DeviceCommand::Serve(serve) => daemon::run_daemon(serve.arguments, serve.directory.get_path(), is_json).await,
         DeviceCommand::Console(directory) => daemon::describe_console(directory.get_path()),
@@ -82,6 +86,9 @@ pub async fn run_command(command: DeviceCommand, is_json: bool) -> Result<Output
             budget::run_command(group.arguments.command, &Target::open(&group.directory)?).await
         }
         DeviceCommand::Policy(group) => store::run_policy_command(group.arguments.command, &group.directory).await,
+        DeviceCommand::Scope(group) => {
+            scope::run_command(group.arguments.command, &Target::open(&group.directory)?).await
+        }
         DeviceCommand::Device(group) => {
             store::run_device_command(group.arguments.command, &Target::open(&group.directory)?).await
         }

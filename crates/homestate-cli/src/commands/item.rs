@@ -6,7 +6,11 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use homestate_api::{Delete, Get, Item, ItemPage, ItemVersion, List, ListConflicts, Put, encode_value};
 
-use super::pages::{Page, print_pages};
+use super::{
+    device::InStore,
+    pages::{Page, print_pages},
+    scope::ScopeArgs,
+};
 use crate::{
     input,
     output::{Output, escape_controls},
@@ -38,6 +42,8 @@ pub enum ItemCommand {
     Get {
         key: String,
         #[command(flatten)]
+        scope: ScopeArgs,
+        #[command(flatten)]
         directory: DirectoryArgs,
     },
     /// Read the items under a prefix, in key order
@@ -45,11 +51,13 @@ pub enum ItemCommand {
         #[arg(default_value = "")]
         prefix: String,
         #[command(flatten)]
+        scope: ScopeArgs,
+        #[command(flatten)]
         directory: DirectoryArgs,
     },
     /// List the items that have concurrent versions
     #[command(after_help = "Resolve one with: homestate put KEY VALUE --replaces TOKEN")]
-    Conflicts(DirectoryArgs),
+    Conflicts(InStore<ScopeArgs>),
 }
 
 #[derive(Args)]
@@ -57,6 +65,8 @@ pub struct WriteArgs {
     /// Supersede exactly what the read with this token saw; this also resolves a conflict
     #[arg(long, value_name = "TOKEN")]
     replaces: Option<String>,
+    #[command(flatten)]
+    scope: ScopeArgs,
     #[command(flatten)]
     directory: DirectoryArgs,
 }
@@ -69,26 +79,27 @@ pub async fn run_command(command: ItemCommand, is_json: bool) -> Result<Output> 
                 None => (value, None),
             };
             let replaces = write.replaces.as_deref().map(str::parse).transpose()?;
-            let request = Put { key, value, value_base64, replaces, overwrite: true, request_id: None };
+            let request =
+                Put { key, value, value_base64, replaces, overwrite: true, request_id: None, scope: write.scope.scope };
             let written = Target::open(&write.directory)?.call(request).await?;
             Ok(Output::new(&written, format!("Saved version {}.", written.version)))
         }
         ItemCommand::Delete { key, write } => {
             let replaces = write.replaces.as_deref().map(str::parse).transpose()?;
-            let request = Delete { key, replaces, overwrite: true, request_id: None };
+            let request = Delete { key, replaces, overwrite: true, request_id: None, scope: write.scope.scope };
             let written = Target::open(&write.directory)?.call(request).await?;
             Ok(Output::new(&written, format!("Deleted with version {}.", written.version)))
         }
-        ItemCommand::Get { key, directory } => {
-            let item = Target::open(&directory)?.call(Get { key }).await?;
+        ItemCommand::Get { key, scope: ScopeArgs { scope }, directory } => {
+            let item = Target::open(&directory)?.call(Get { key, scope }).await?;
             Ok(Output::new(&item, format_item(&item)))
         }
-        ItemCommand::List { prefix, directory } => {
-            let build_request = |page| List { prefix: prefix.clone(), limit: None, page };
+        ItemCommand::List { prefix, scope: ScopeArgs { scope }, directory } => {
+            let build_request = |page| List { prefix: prefix.clone(), limit: None, page, scope: scope.clone() };
             print_pages(&directory, build_request, is_json, "No items.").await
         }
-        ItemCommand::Conflicts(directory) => {
-            let build_request = |page| ListConflicts { limit: None, page };
+        ItemCommand::Conflicts(InStore { arguments: ScopeArgs { scope }, directory }) => {
+            let build_request = |page| ListConflicts { limit: None, page, scope: scope.clone() };
             print_pages(&directory, build_request, is_json, "No conflicts.").await
         }
     }
@@ -129,6 +140,7 @@ fn format_value(version: &ItemVersion) -> String {
     match (&version.value, &version.value_base64) {
         (Some(text), _) => escape_controls(text),
         (None, Some(encoded)) => format!("(base64) {encoded}"),
+        (None, None) if version.unreadable => "(unreadable: the value fails authentication)".to_owned(),
         (None, None) => "(deleted)".to_owned(),
     }
 }

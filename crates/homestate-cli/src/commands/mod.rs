@@ -9,6 +9,7 @@ mod household;
 mod household_export;
 mod item;
 mod pages;
+mod scope;
 mod server;
 mod store;
 mod transfer;

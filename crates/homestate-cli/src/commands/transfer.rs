@@ -25,6 +25,8 @@ use crate::{
 pub struct ImportArgs {
     /// A JSON Lines file, or - for standard input
     file: PathBuf,
+    #[command(flatten)]
+    scope: super::scope::ScopeArgs,
 }
 
 struct ProgressReader {
@@ -46,11 +48,12 @@ pub async fn run_import(arguments: ImportArgs, directory: &DirectoryArgs) -> Res
     input::copy_text(&arguments.file, &mut spool)?;
     let total_bytes = spool.stream_position()?;
     spool.rewind()?;
+    let scope = arguments.scope.scope.as_deref();
     let result = match &Target::open(directory)? {
-        Target::Daemon(client) => client.import_lines(spool).await,
+        Target::Daemon(client) => client.import_lines(scope, spool).await,
         Target::Local(backend) => {
             let reader = ProgressReader { spool, total_bytes, progress: ProgressLine::start() };
-            backend.import_lines(BufReader::with_capacity(CHUNK_BYTES, reader))
+            backend.import_lines(scope, BufReader::with_capacity(CHUNK_BYTES, reader))
         }
     };
     let imported = result.with_context(|| format!("cannot import {}", input::describe_path(&arguments.file)))?;
@@ -65,19 +68,21 @@ pub async fn run_import(arguments: ImportArgs, directory: &DirectoryArgs) -> Res
     Ok(Output::new(&imported, text))
 }
 
-pub async fn run_export(target: &Target) -> Result<Output> {
+pub async fn run_export(scope: Option<String>, target: &Target) -> Result<Output> {
     let mut output = BufWriter::with_capacity(CHUNK_BYTES, io::stdout());
     match target {
         Target::Daemon(client) => {
-            let mut chunks = client.export_lines().await?;
+            let mut chunks = client.export_lines(scope.as_deref()).await?;
             while let Some(chunk) = chunks.try_next().await? {
                 output.write_all(&chunk)?;
             }
         }
-        Target::Local(backend) => drop(backend.get_device().export(&mut output).map_err(|error| match error {
-            homestate::Error::Io(error) => anyhow::Error::from(error),
-            other => other.into(),
-        })?),
+        Target::Local(backend) => drop(
+            backend.get_device().open_scope(scope.as_deref())?.export(&mut output).map_err(|error| match error {
+                homestate::Error::Io(error) => anyhow::Error::from(error),
+                other => other.into(),
+            })?,
+        ),
     }
     output.flush()?;
     Ok(Output::default())

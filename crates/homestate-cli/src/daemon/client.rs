@@ -63,17 +63,21 @@ impl DaemonClient {
     }
 
     /// `lines` is a local file, so reading it does not block for long.
-    pub async fn import_lines(&self, mut lines: impl Read + Send + 'static) -> Result<Imported> {
+    pub async fn import_lines(&self, scope: Option<&str>, mut lines: impl Read + Send + 'static) -> Result<Imported> {
         let chunks = std::iter::from_fn(move || {
             let mut chunk = Vec::with_capacity(CHUNK_BYTES);
             let result = lines.by_ref().take(CHUNK_BYTES as u64).read_to_end(&mut chunk);
             result.map(|byte_count| (byte_count > 0).then_some(chunk)).transpose()
         });
-        self.read_json(self.send_request(Method::POST, "import", Body::from_stream(stream::iter(chunks))).await?).await
+        self.read_json(
+            self.send_request(Method::POST, &add_scope("import", scope)?, Body::from_stream(stream::iter(chunks)))
+                .await?,
+        )
+        .await
     }
 
-    pub async fn export_lines(&self) -> Result<impl Stream<Item = Result<Bytes>> + Unpin + use<>> {
-        let body = self.send_request(Method::GET, "export", Body::empty()).await?;
+    pub async fn export_lines(&self, scope: Option<&str>) -> Result<impl Stream<Item = Result<Bytes>> + Unpin + use<>> {
+        let body = self.send_request(Method::GET, &add_scope("export", scope)?, Body::empty()).await?;
         Ok(self.read_chunks(body))
     }
 
@@ -165,6 +169,11 @@ impl DaemonClient {
 
 fn build_transport_error(error: impl std::error::Error + Send + Sync + 'static) -> Error {
     Error::new(ErrorCode::Unavailable, format!("the request to the daemon failed: {:#}", anyhow::Error::new(error)))
+}
+
+fn add_scope(path: &str, scope: Option<&str>) -> Result<String> {
+    let Some(scope) = scope else { return Ok(path.to_owned()) };
+    Ok(format!("{path}?{}", serde_urlencoded::to_string([("scope", scope)]).map_err(Error::invalid_input)?))
 }
 
 #[cfg(test)]

@@ -31,16 +31,22 @@ const MAX_EXPORT_WAIT: Duration = Duration::from_secs(1);
 const MIN_FREE_BYTES: u64 = 64 << 20;
 const EXPORT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
-fn reject_parameters(uri: &Uri) -> Result<()> {
-    match uri.query() {
-        None | Some("") => Ok(()),
-        Some(query) => Err(Error::invalid_input(format!("{} takes no parameters; the query is {query:?}", uri.path()))),
-    }
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Parameters {
+    scope: Option<String>,
+}
+
+fn parse_scope(uri: &Uri) -> Result<Option<String>> {
+    let query = uri.query().unwrap_or_default();
+    let build_error =
+        |_| Error::invalid_input(format!("{} takes no parameters but scope; the query is {query:?}", uri.path()));
+    serde_urlencoded::from_str(query).map(|Parameters { scope }| scope).map_err(build_error)
 }
 
 /// The whole body is spooled first, because an import is one transaction.
 pub async fn import_lines(CallerBackend(backend): CallerBackend, uri: Uri, body: Body) -> Result<Json<Imported>> {
-    reject_parameters(&uri)?;
+    let scope = parse_scope(&uri)?;
     let directory = backend.get_device().get_directory().unwrap_or(Path::new("."));
     let mut spool = create_spool(directory);
     let build_spool_error = |error| Error::new(ErrorCode::Internal, format!("cannot spool the import: {error}"));
@@ -65,7 +71,7 @@ pub async fn import_lines(CallerBackend(backend): CallerBackend, uri: Uri, body:
         decoded.rewind().map_err(build_spool_error)?;
         lines = BufReader::with_capacity(CHUNK_BYTES, decoded);
     }
-    backend.import_lines(lines).map(Json)
+    backend.import_lines(scope.as_deref(), lines).map(Json)
 }
 
 /// Passes the lines to the client. Once that is slow, it spools the rest, so that the export releases its snapshot.
@@ -134,14 +140,17 @@ impl Write for ChunkSender {
 
 /// A failure after the first chunk ends the response without its last chunk, which a client reports as an error.
 pub async fn export_lines(CallerBackend(backend): CallerBackend, uri: Uri) -> Result<Response> {
-    reject_parameters(&uri)?;
+    let scope = parse_scope(&uri)?;
     let ((sender, mut receiver), caller) = (mpsc::channel(MAX_QUEUED_CHUNKS), backend.get_caller());
     let export = tokio::task::spawn_blocking(move || {
         let directory = backend.get_device().get_directory().unwrap_or(Path::new(".")).to_owned();
         let spool = Some(create_spool(&directory));
         let mut output = ChunkSender { sender, spool, spooled_bytes: 0, directory, remaining_wait: MAX_EXPORT_WAIT };
         let build_spool_error = |error| Error::new(ErrorCode::Internal, format!("cannot send the export: {error}"));
-        let result = backend.get_device().export_with_token(BufWriter::with_capacity(CHUNK_BYTES, &mut output));
+        let result = backend
+            .get_device()
+            .open_scope(scope.as_deref())
+            .and_then(|scoped| scoped.export_with_token(BufWriter::with_capacity(CHUNK_BYTES, &mut output)));
         let result = result
             .map_err(Error::from)
             .and_then(|(_, token)| output.send_spool().map(|()| token).map_err(build_spool_error));

@@ -8,6 +8,7 @@ mod pages;
 mod queue;
 mod reads;
 mod rights;
+mod scopes;
 mod session;
 mod transport;
 
@@ -31,6 +32,7 @@ use self::{
     delivery::Delivery,
     queue::{Preempted, QueuedCall},
     rights::{UnreadItem, WriteRights, parse_allowed_prefix},
+    scopes::ScopeLimit,
     session::{Session, WriteMode},
     transport::{Parameters, StdioTransport},
 };
@@ -53,6 +55,9 @@ pub struct McpArgs {
     /// device's rights, not only a member's; may be repeated
     #[arg(long = "allow-write", value_name = "PREFIX", value_parser = parse_allowed_prefix)]
     allowed_prefixes: Vec<String>,
+    /// Let the model use only these scopes and the default one; by default it may use every scope that the device can read
+    #[arg(long, alias = "scope", value_name = "NAMES", value_delimiter = ',')]
+    scopes: Option<Vec<String>>,
     #[command(flatten)]
     exec: ExecArgs,
 }
@@ -64,6 +69,8 @@ struct RecallParameters {
     key: Option<String>,
     /// Every key that starts with this text, such as "rule/travel/".
     prefix: Option<String>,
+    /// A name from list_scopes. By default the scope that the whole household shares.
+    scope: Option<String>,
     /// `next_page` of the previous result.
     page: Option<String>,
 }
@@ -71,6 +78,8 @@ struct RecallParameters {
 #[derive(Clone, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 struct PageParameters {
+    /// A name from list_scopes. By default the scope that the whole household shares.
+    scope: Option<String>,
     /// `next_page` of the previous result.
     page: Option<String>,
 }
@@ -78,6 +87,8 @@ struct PageParameters {
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 struct RememberParameters {
+    /// A name from list_scopes. By default the scope that the whole household shares.
+    scope: Option<String>,
     key: String,
     #[serde(deserialize_with = "homestate_api::deserialize_value")]
     #[schemars(with = "String", required)]
@@ -90,6 +101,8 @@ struct RememberParameters {
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 struct ForgetParameters {
+    /// A name from list_scopes. By default the scope that the whole household shares.
+    scope: Option<String>,
     key: String,
     /// Delete the stored value although you have not recalled it.
     #[serde(default)]
@@ -99,6 +112,8 @@ struct ForgetParameters {
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 struct ResolveParameters {
+    /// A name from list_scopes. By default the scope that the whole household shares.
+    scope: Option<String>,
     key: String,
     /// The value that replaces every version.
     #[serde(default, deserialize_with = "homestate_api::deserialize_value")]
@@ -126,6 +141,7 @@ pub async fn run_server(arguments: McpArgs, directory: DirectoryArgs) -> Result<
     let rights = WriteRights::new(arguments.allowed_prefixes);
     let session = Arc::new(Mutex::new(Session::new(
         rights,
+        ScopeLimit(arguments.scopes),
         arguments.exec.build_command(directory.get_path()),
         arguments.offline,
     )));
@@ -202,7 +218,7 @@ impl Server {
     async fn recall(&self, call: Parameters<RecallParameters>) -> CallToolResult {
         self.run_read(call, async |session, target, input| match input.page {
             Some(page) => session.continue_read(target, &page).await,
-            None => session.recall(target, input.key, input.prefix).await,
+            None => session.recall(target, input.scope, input.key, input.prefix).await,
         })
         .await
     }
@@ -213,7 +229,9 @@ impl Server {
     async fn remember(&self, call: Parameters<RememberParameters>) -> CallToolResult {
         self.run_tool(call, async |session, target, input| {
             anyhow::ensure!(input.value.is_some(), "value is null; call forget to delete a key");
-            session.write_item(target, input.key, input.value, WriteMode::from_overwrite(input.overwrite)).await
+            session
+                .write_item(target, input.scope, input.key, input.value, WriteMode::from_overwrite(input.overwrite))
+                .await
         })
         .await
     }
@@ -222,7 +240,7 @@ impl Server {
     #[tool]
     async fn forget(&self, call: Parameters<ForgetParameters>) -> CallToolResult {
         self.run_tool(call, async |session, target, input| {
-            session.write_item(target, input.key, None, WriteMode::from_overwrite(input.overwrite)).await
+            session.write_item(target, input.scope, input.key, None, WriteMode::from_overwrite(input.overwrite)).await
         })
         .await
     }
@@ -232,7 +250,7 @@ impl Server {
     async fn list_conflicts(&self, call: Parameters<PageParameters>) -> CallToolResult {
         self.run_read(call, async |session, target, input| match input.page {
             Some(page) => session.continue_read(target, &page).await,
-            None => session.list_conflicts(target).await,
+            None => session.list_conflicts(target, input.scope).await,
         })
         .await
     }
@@ -242,9 +260,16 @@ impl Server {
     async fn resolve_conflict(&self, call: Parameters<ResolveParameters>) -> CallToolResult {
         self.run_tool(call, async |session, target, input| {
             anyhow::ensure!(input.value.is_some() != input.delete, "pass exactly one of value and delete");
-            session.write_item(target, input.key, input.value, WriteMode::Resolve).await
+            session.write_item(target, input.scope, input.key, input.value, WriteMode::Resolve).await
         })
         .await
+    }
+
+    /// List the scopes that you may name in `scope`. Only the members of a private scope can read its items and actions,
+    /// so use one for what the rest of the household must not see. Its prefixes end in "/".
+    #[tool(annotations(read_only_hint = true))]
+    async fn list_scopes(&self, call: Parameters<Empty>) -> CallToolResult {
+        self.run_tool(call, async |session, target, _| session.scopes.list_scopes(target).await).await
     }
 
     /// Show a budget in minor units (cents). `available` can be spent online and `local_share` offline.
@@ -287,13 +312,16 @@ impl Server {
     /// Show the state and outcome of an action that was submitted earlier.
     #[tool(annotations(read_only_hint = true))]
     async fn get_action_status(&self, call: Parameters<GetActionStatus>) -> CallToolResult {
-        self.run_tool(call, async |session, target, input| Ok(session.present_status(target.call(input).await?))).await
+        self.run_tool(call, async |session, target, input| {
+            Ok(session.present_status(session.scopes.check_status(target.call(input).await?)?))
+        })
+        .await
     }
 
     /// Cancel a held action. One that has already committed stays committed.
     #[tool(annotations(idempotent_hint = true))]
     async fn cancel_action(&self, call: Parameters<CancelAction>) -> CallToolResult {
-        self.run_tool(call, async |_, target, input| Ok(target.call(input).await?)).await
+        self.run_tool(call, async |session, target, input| session.cancel_action(target, input).await).await
     }
 
     /// Exchange changes with the cloud now, and get held actions decided.

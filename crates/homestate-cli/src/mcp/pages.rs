@@ -11,7 +11,10 @@ use homestate_api::{Changes, Get, Item, ItemVersion, List, ListConflicts};
 use homestate_core::token::{Coverage, ReadToken};
 use serde_json::{Value, json};
 
-use super::reads::{ReadId, ReadLog, build_read_id};
+use super::{
+    reads::{ReadId, ReadLog, build_read_id},
+    scopes::ScopedName,
+};
 use crate::target::Target;
 
 /// About 20,000 tokens of JSON.
@@ -79,25 +82,29 @@ impl PageRecord {
 }
 
 impl PagedRead {
-    pub async fn start_key(target: &Target, key: String) -> Result<Self> {
-        let item = target.call(Get { key }).await?;
+    pub async fn start_key(target: &Target, reads: &mut ReadLog, name: ScopedName) -> Result<Self> {
+        let item = target.call(Get { key: name.text.clone(), scope: name.scope.clone() }).await?;
+        reads.names.insert(name, item.token.read.get_name());
         let initial_token = Some(item.token.clone().with_coverage(Coverage::NoItems));
         let token = Some(item.token.clone());
         Ok(Self { initial_token, entries: split_item(item).into(), token, is_single_key: true, ..Self::default() })
     }
 
-    pub async fn start_prefix(target: &Target, reads: &ReadLog, prefix: String) -> Result<Self> {
+    pub async fn start_prefix(target: &Target, reads: &mut ReadLog, name: ScopedName) -> Result<Self> {
+        let ScopedName { scope, text: prefix } = name.clone();
         // A change cursor is a read of the prefix that returned no items.
-        let changes = target.call(Changes { prefix: prefix.clone(), ..Changes::default() }).await?;
-        let initial_token = Some(changes.cursor.parse()?);
-        let absent_tokens = reads.list_item_tokens(&prefix);
-        let next_request = Some(PageRequest::Prefix(List { prefix, ..List::default() }));
+        let changes =
+            target.call(Changes { prefix: prefix.clone(), scope: scope.clone(), ..Changes::default() }).await?;
+        let token: ReadToken = changes.cursor.parse()?;
+        reads.names.insert(name, token.read.get_name());
+        let (absent_tokens, initial_token) = (reads.list_item_tokens(token.read.get_name()), Some(token));
+        let next_request = Some(PageRequest::Prefix(List { prefix, scope, ..List::default() }));
         Ok(Self { initial_token, next_request, absent_tokens, ..Self::default() })
     }
 
-    pub async fn start_conflicts(target: &Target) -> Result<Self> {
+    pub async fn start_conflicts(target: &Target, scope: Option<String>) -> Result<Self> {
         let mut read = Self::default();
-        read.fetch_entries(target, PageRequest::Conflicts(ListConflicts::default())).await?;
+        read.fetch_entries(target, PageRequest::Conflicts(ListConflicts { scope, ..ListConflicts::default() })).await?;
         Ok(read)
     }
 
@@ -111,9 +118,9 @@ impl PagedRead {
                 page.items
             }
             PageRequest::Conflicts(request) => {
-                let page = target.call(request).await?;
+                let page = target.call(request.clone()).await?;
                 self.next_request =
-                    page.next_page.map(|page| PageRequest::Conflicts(ListConflicts { limit: None, page: Some(page) }));
+                    page.next_page.map(|page| PageRequest::Conflicts(ListConflicts { page: Some(page), ..request }));
                 page.items
             }
         };

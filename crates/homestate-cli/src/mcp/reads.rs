@@ -6,15 +6,14 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::Result;
-use homestate_api::{
-    Action, ActionState, ActionStatus, Changes, ErrorCode, Get, GetActionStatus, Item, MAX_PAGE_ITEMS,
-};
+use homestate_api::{Action, ActionState, ActionStatus, Changes, ErrorCode, GetActionStatus, Item, MAX_PAGE_ITEMS};
 use homestate_core::{
     Knowledge, Version,
-    token::{Coverage, Read, ReadPoint, ReadToken, Selector},
+    token::{Coverage, Read, ReadPoint, ReadToken, Selector, is_under_prefix},
 };
-use serde_json::{Value, json};
+use serde_json::Value;
 
+use super::scopes::{NameTable, ScopedName};
 use crate::target::Target;
 
 /// The key and the version of a write of the model.
@@ -22,8 +21,10 @@ pub type OwnWrite = (String, Version);
 /// A read's name, and whether the name is a prefix.
 pub type ReadId = (String, bool);
 
+/// Its keys and prefixes are in their stored form.
 #[derive(Default)]
 pub struct ReadLog {
+    pub names: NameTable,
     declared: BTreeMap<ReadId, ReadToken>,
     /// The latest read of each key, by any tool. A write supersedes exactly that.
     item_tokens: HashMap<String, ReadToken>,
@@ -47,14 +48,14 @@ impl ReadLog {
     }
 
     pub fn list_item_tokens(&self, prefix: &str) -> HashMap<String, ReadToken> {
-        let covered = self.item_tokens.iter().filter(|(key, _)| key.starts_with(prefix));
+        let covered = self.item_tokens.iter().filter(|(key, _)| is_under_prefix(key.as_bytes(), prefix));
         covered.map(|(key, token)| (key.clone(), token.clone())).collect()
     }
 
     /// Drops the reads that a finished read of `prefix` replaces. It did not show the items of `absent_tokens`, which
     /// are from its start.
     pub fn drop_covered_reads(&mut self, prefix: &str, absent_tokens: &HashMap<String, ReadToken>) {
-        self.declared.retain(|(name, _), _| !name.starts_with(prefix));
+        self.declared.retain(|(name, _), _| !is_under_prefix(name.as_bytes(), prefix));
         self.item_tokens.retain(|key, token| absent_tokens.get(key) != Some(token));
     }
 
@@ -104,7 +105,7 @@ impl ReadLog {
 
     /// Returns the read of the longest prefix of `key`. If the model has no item token, it saw `key` absent.
     fn get_prefix_token(&self, key: &str) -> Option<ReadToken> {
-        let covering = self.declared.iter().rfind(|((name, is_prefix), _)| *is_prefix && key.starts_with(name));
+        let covering = self.declared.iter().rfind(|(id, _)| id.1 && covers_key(id, key));
         covering.map(|(_, token)| token.clone())
     }
 
@@ -116,7 +117,7 @@ impl ReadLog {
     /// Returns the declared reads, and the model's last sight of each other key that `action` would overwrite. It omits
     /// a sight that an unfinished action of the model would make stale, unless that sight is of a conflict.
     pub fn list_tokens(&self, action: &Action) -> Vec<ReadToken> {
-        let known_keys = action.iter_writes().filter_map(|write| self.item_tokens.get_key_value(&write.key));
+        let known_keys = self.iter_written_keys(action).filter_map(|key| self.item_tokens.get_key_value(&key));
         let expected_keys: HashSet<&String> = self.expected_writes.values().flatten().collect();
         let undeclared = known_keys
             .filter(|(key, token)| !self.is_declared(key) && (token.read.is_flagged || !expected_keys.contains(key)))
@@ -124,14 +125,26 @@ impl ReadLog {
         self.declared.values().chain(undeclared).cloned().collect()
     }
 
-    /// Returns the arguments of the `recall` calls that renew the reads which cover `keys`.
-    pub fn find_covering_reads(&self, keys: &[String]) -> Vec<Value> {
-        let reads = self.declared.keys().filter(|id| keys.iter().any(|key| covers_key(id, key)));
-        let undeclared = keys.iter().filter(|key| !self.is_declared(key)).map(|key| json!({ "key": key }));
-        reads
-            .map(|(name, is_prefix)| json!({ if *is_prefix { "prefix" } else { "key" }: name }))
-            .chain(undeclared)
-            .collect()
+    /// Iterates over the stored keys of [`Action::iter_writes`].
+    pub fn iter_written_keys(&self, action: &Action) -> impl Iterator<Item = String> {
+        action.iter_writes().map(|write| self.names.get_stored_key(&action.scope, &write.key))
+    }
+
+    /// Returns the arguments of the `recall` calls that renew the reads which cover the changed keys of `status`. Those do
+    /// not name their scopes, so a read of any scope may cover them.
+    pub fn find_covering_reads(&self, status: &ActionStatus) -> Vec<Value> {
+        let (mut recalls, mut undeclared) = (Vec::new(), Vec::from_iter(&status.changed_keys));
+        for ((stored, is_prefix), token) in &self.declared {
+            let name = self.names.get_name(stored);
+            let id = (name.text.clone(), *is_prefix);
+            if status.changed_keys.iter().any(|key| covers_key(&id, key)) {
+                recalls.push(name.build_recall(*is_prefix));
+                undeclared.retain(|key| token.read.coverage != Coverage::AllItems || !covers_key(&id, key));
+            }
+        }
+        let build_recall =
+            |key: &String| ScopedName { scope: status.scope.clone(), text: key.clone() }.build_recall(false);
+        recalls.into_iter().chain(undeclared.into_iter().map(build_recall)).collect()
     }
 
     /// Notes that the submitted action writes `keys` when it commits, for [`Self::absorb_action_writes`].
@@ -155,7 +168,7 @@ impl ReadLog {
                 (ActionState::Held, _) => false,
                 // The gate's decision arrives ahead of the writes.
                 (ActionState::Committed, Some(_)) => {
-                    let point = target.call(Get { key: keys[0].clone() }).await?.token.point;
+                    let point = self.names.get_item(target, &keys[0]).await?.token.point;
                     Some(point.knowledge.cursor.position) > status.decided_at_position
                 }
                 _ => true,
@@ -186,7 +199,7 @@ impl ReadLog {
             !item.conflict && get_versions(&item.token).iter().any(|version| own_versions.contains(version))
         };
         for (key, version) in writes {
-            let item = target.call(Get { key: key.clone() }).await?;
+            let item = self.names.get_item(target, key).await?;
             if is_own(&item) {
                 self.record_item_token(item.token);
             } else {
@@ -204,13 +217,13 @@ impl ReadLog {
             }
         }
         for ((prefix, is_prefix), token) in &mut self.declared {
-            if !is_prefix || !writes.iter().any(|(key, _)| key.starts_with(prefix)) {
+            if !is_prefix || !writes.iter().any(|(key, _)| is_under_prefix(key.as_bytes(), prefix)) {
                 continue;
             }
             // The list comes first, so that the changes cover everything that its token covers.
-            let renewed = target.read_prefix_token(prefix).await?;
-            let request =
-                Changes { prefix: prefix.clone(), after: Some(token.to_string()), limit: Some(MAX_PAGE_ITEMS) };
+            let ScopedName { scope, text: prefix } = self.names.get_name(prefix);
+            let renewed = target.read_prefix_token(scope.as_deref(), &prefix).await?;
+            let request = Changes { prefix, scope, after: Some(token.to_string()), limit: Some(MAX_PAGE_ITEMS) };
             let changes = target.call(request).await?;
             if let Some(renewed) = renewed
                 && !changes.reset
@@ -225,7 +238,7 @@ impl ReadLog {
 }
 
 fn covers_key((name, is_prefix): &ReadId, key: &str) -> bool {
-    key == name || (*is_prefix && key.starts_with(name))
+    key == name || (*is_prefix && is_under_prefix(key.as_bytes(), name))
 }
 
 pub fn build_read_id(token: &ReadToken) -> ReadId {

@@ -23,6 +23,7 @@ use super::{
     queue::{CallQueue, Preempted},
     reads::ReadLog,
     rights::{UnreadItem, WriteRights, require_addition},
+    scopes::{ScopeLimit, ScopedName},
 };
 use crate::{
     exec::EffectCommand,
@@ -47,6 +48,7 @@ pub struct Session {
     /// By `next_page`, oldest first.
     unfinished_reads: VecDeque<(String, PagedRead)>,
     rights: WriteRights,
+    pub scopes: ScopeLimit,
     effect_command: Option<EffectCommand>,
     is_offline: bool,
 }
@@ -90,8 +92,8 @@ struct SubmittedAction {
 }
 
 impl SubmittedAction {
-    fn new(action: &Action, attachment: Attachment) -> Self {
-        let written_keys = action.writes.iter().map(|write| write.key.clone()).collect();
+    fn new(action: &Action, attachment: Attachment, reads: &ReadLog) -> Self {
+        let written_keys = reads.iter_written_keys(action).take(action.writes.len()).collect();
         Self { request_id: action.request_id.clone(), written_keys, attachment }
     }
 }
@@ -115,7 +117,12 @@ pub struct PresentedStatus {
 }
 
 impl Session {
-    pub fn new(rights: WriteRights, effect_command: Option<EffectCommand>, is_offline: bool) -> Self {
+    pub fn new(
+        rights: WriteRights,
+        scopes: ScopeLimit,
+        effect_command: Option<EffectCommand>,
+        is_offline: bool,
+    ) -> Self {
         let (cancellation, delivery, queue, reads, pending_pages, attachments, hasher, unfinished_reads) =
             Default::default();
         Self {
@@ -129,6 +136,7 @@ impl Session {
             hasher,
             unfinished_reads,
             rights,
+            scopes,
             effect_command,
             is_offline,
         }
@@ -148,17 +156,25 @@ impl Session {
         (self.cancellation, self.delivery) = (cancellation, delivery);
     }
 
-    pub async fn recall(&mut self, target: &Target, key: Option<String>, prefix: Option<String>) -> Result<Value> {
+    pub async fn recall(
+        &mut self,
+        target: &Target,
+        scope: Option<String>,
+        key: Option<String>,
+        prefix: Option<String>,
+    ) -> Result<Value> {
+        self.scopes.check_scope(&scope)?;
         let read = match (key, prefix) {
-            (Some(key), None) => PagedRead::start_key(target, key).await?,
-            (None, Some(prefix)) => PagedRead::start_prefix(target, &self.reads, prefix).await?,
+            (Some(text), None) => PagedRead::start_key(target, &mut self.reads, ScopedName { scope, text }).await?,
+            (None, Some(text)) => PagedRead::start_prefix(target, &mut self.reads, ScopedName { scope, text }).await?,
             _ => bail!("pass exactly one of key and prefix"),
         };
         self.present_first_page(target, read).await
     }
 
-    pub async fn list_conflicts(&mut self, target: &Target) -> Result<Value> {
-        self.present_first_page(target, PagedRead::start_conflicts(target).await?).await
+    pub async fn list_conflicts(&mut self, target: &Target, scope: Option<String>) -> Result<Value> {
+        self.scopes.check_scope(&scope)?;
+        self.present_first_page(target, PagedRead::start_conflicts(target, scope).await?).await
     }
 
     pub async fn continue_read(&mut self, target: &Target, page: &str) -> Result<Value> {
@@ -207,26 +223,29 @@ impl Session {
     pub async fn write_item(
         &mut self,
         target: &Target,
+        scope: Option<String>,
         key: String,
         value: Option<String>,
         mode: WriteMode,
     ) -> Result<Value> {
-        let policy = target.call(ShowPolicy {}).await?;
-        self.rights.check_write(target, &policy, &key, value.is_none()).await?;
+        self.scopes.check_scope(&scope)?;
+        let (policy, stored_key) =
+            (target.call(ShowPolicy {}).await?, self.reads.names.encode_key(target, &scope, &key).await?);
+        self.rights.check_write(target, &policy, &stored_key, value.is_none()).await?;
         self.reads.absorb_action_writes(target).await?;
-        let replaces = self.reads.get_item_token(&key);
+        let replaces = self.reads.get_item_token(&stored_key);
         if mode == WriteMode::Resolve {
             ensure!(replaces.is_some(), "recall {key:?} or call list_conflicts first, to see every version");
         } else {
             let is_flagged = replaces.as_ref().is_some_and(|token| token.read.is_flagged);
             ensure!(!is_flagged, "{key:?} is in conflict; call resolve_conflict");
         }
-        let mut replaces = self.reads.find_token(&key);
+        let mut replaces = self.reads.find_token(&stored_key);
         let is_covered = replaces.as_ref().is_none_or(|token| token.read.coverage == Coverage::AllItems);
         ensure!(is_covered, "an unfinished recall covers {key:?}; recall the key, or the remaining pages");
-        let (is_protected, overwrite) = (self.rights.is_protected(&policy, &key), mode == WriteMode::Overwrite);
+        let (is_protected, overwrite) = (self.rights.is_protected(&policy, &stored_key), mode == WriteMode::Overwrite);
         if is_protected || (replaces.is_none() && !overwrite) {
-            let item = target.call(Get { key: key.clone() }).await?;
+            let item = self.reads.names.get_item(target, &stored_key).await?;
             if is_protected {
                 require_addition(&item, value.as_deref().map(str::as_bytes))?;
             } else if !item.versions.is_empty() {
@@ -237,10 +256,10 @@ impl Session {
         }
         let write =
             ItemWrite { key: key.clone(), deleted: value.is_none(), value, value_base64: None, replaces, overwrite };
-        let allowed_prefixes = self.rights.build_delegation(&[&key]).allowed_prefixes.to_vec();
-        let version = target.call(DelegatedWrite { write, allowed_prefixes }).await?.version;
-        self.reads.absorb_own_writes(target, &[(key.clone(), version)]).await;
-        let conflict = target.call(Get { key: key.clone() }).await.ok().map(|item| item.conflict);
+        let allowed_prefixes = self.rights.build_delegation(&[&stored_key]).allowed_prefixes.to_vec();
+        let version = target.call(DelegatedWrite { write, allowed_prefixes, scope }).await?.version;
+        self.reads.absorb_own_writes(target, &[(stored_key.clone(), version)]).await;
+        let conflict = self.reads.names.get_item(target, &stored_key).await.ok().map(|item| item.conflict);
         Ok(json!({ "key": key, "version": version, "conflict": conflict }))
     }
 
@@ -260,7 +279,7 @@ impl Session {
 
     pub async fn submit_action(&mut self, target: &Target, action: Action) -> Result<PresentedStatus> {
         let (action, attachment) = self.prepare_action(target, action).await?;
-        let submitted = vec![SubmittedAction::new(&action, attachment)];
+        let submitted = vec![SubmittedAction::new(&action, attachment, &self.reads)];
         let (session, session_reads) = self.get_write_context([&action], &submitted);
         let request =
             SubmitAction { action, offline: self.is_offline, timeout_s: None, overwrite: true, session, session_reads };
@@ -274,7 +293,7 @@ impl Session {
         let mut submitted = Vec::new();
         for action in &mut group.actions {
             let (prepared, attachment) = self.prepare_action(target, std::mem::take(action)).await?;
-            submitted.push(SubmittedAction::new(&prepared, attachment));
+            submitted.push(SubmittedAction::new(&prepared, attachment, &self.reads));
             *action = prepared;
         }
         let (group_id, (session, session_reads)) =
@@ -293,8 +312,8 @@ impl Session {
         actions: impl IntoIterator<Item = &'a Action>,
         submitted: &[SubmittedAction],
     ) -> (Option<String>, Vec<ReadToken>) {
-        let writes = Vec::from_iter(actions.into_iter().flat_map(Action::iter_writes));
-        let mut reads: Vec<_> = writes.iter().filter_map(|write| self.reads.get_item_token(&write.key)).collect();
+        let writes = Vec::from_iter(actions.into_iter().flat_map(|action| self.reads.iter_written_keys(action)));
+        let mut reads: Vec<_> = writes.iter().filter_map(|key| self.reads.get_item_token(key)).collect();
         reads.extend(submitted.iter().flat_map(|action| &action.attachment.checked_reads).cloned());
         ((!writes.is_empty()).then(|| self.name.clone()), reads)
     }
@@ -317,12 +336,17 @@ impl Session {
             Ok(statuses) => statuses,
             // A retry after a restart of the server has other reads. A model that took a new id would pay twice.
             Err(error) => match target.call(GetActionStatus { request_id: submitted[0].request_id.clone() }).await {
-                Ok(earlier) if earlier.device == target.call(GetStatus {}).await?.device => bail!(
-                    "{}. An action with this request_id exists; to retry it, do not take a new request_id. Its status \
+                Ok(earlier)
+                    if self.scopes.allows(earlier.scope.as_deref())
+                        && earlier.device == target.call(GetStatus {}).await?.device =>
+                {
+                    bail!(
+                        "{}. An action with this request_id exists; to retry it, do not take a new request_id. Its status \
                      is {}",
-                    format!("{error:#}").trim_end_matches("; use a new request_id"),
-                    serde_json::to_string(&earlier)?
-                ),
+                        format!("{error:#}").trim_end_matches("; use a new request_id"),
+                        serde_json::to_string(&earlier)?
+                    )
+                }
                 _ => return Err(error),
             },
         };
@@ -333,6 +357,13 @@ impl Session {
         // The actions are saved. The next write or action repeats this step, and fails with it.
         let _ = self.reads.absorb_action_writes(target).await;
         Ok(statuses.into_iter().map(|status| self.present_status(status)).collect())
+    }
+
+    pub async fn cancel_action(&self, target: &Target, request: CancelAction) -> Result<ActionStatus> {
+        if let Ok(status) = target.call(GetActionStatus { request_id: request.request_id.clone() }).await {
+            self.scopes.check_status(status)?;
+        }
+        self.scopes.check_status(target.call(request).await?)
     }
 
     pub async fn synchronize(&self, target: &Target) -> Result<Value> {
@@ -349,6 +380,10 @@ impl Session {
     /// Checks the action's writes, selects its executor and attaches the session's reads.
     async fn prepare_action(&mut self, target: &Target, mut action: Action) -> Result<(Action, Attachment)> {
         ensure!(!action.accept_conflicts, "accept_conflicts is not available; call resolve_conflict");
+        self.scopes.check_scope(&action.scope)?;
+        for write in action.iter_writes() {
+            self.reads.names.encode_key(target, &action.scope, &write.key).await?;
+        }
         let has_declaration = action.reads.iter().any(|token| Delegation::is_declaration(&token.read));
         ensure!(!has_declaration, "reads has the token of a reserved key");
         let (mut policy, action_hash) = (target.call(ShowPolicy {}).await?, self.hasher.hash_one(&action));
@@ -396,13 +431,14 @@ impl Session {
         // After a restart of the server, a retry finds its own writes. The store saves no second action under its id.
         let is_saved = has_saved_action(target, &action.request_id).await?;
         for write in action.iter_writes() {
-            let (key, is_protected) = (&write.key, self.rights.is_protected(policy, &write.key));
+            let key = &self.reads.names.get_stored_key(&action.scope, &write.key);
+            let is_protected = self.rights.is_protected(policy, key);
             self.rights.check_write(target, policy, key, write.value.is_none()).await?;
             let is_expected = self.reads.is_write_expected(key);
             if is_saved || (!is_protected && (is_expected || self.reads.has_seen(key))) {
                 continue;
             }
-            let item = target.call(Get { key: key.clone() }).await?;
+            let item = self.reads.names.get_item(target, key).await?;
             if is_protected {
                 require_addition(&item, write.value.as_deref().filter(|_| !is_expected))?;
             } else if !item.versions.is_empty() {
@@ -449,12 +485,12 @@ impl Session {
                 (Vec::new(), "The action has not run. Do not submit another one; call get_action_status later.")
             }
             (_, Some(Reason::StaleRead)) => (
-                self.reads.find_covering_reads(keys),
+                self.reads.find_covering_reads(&status),
                 "changed_keys changed after you read them. Make each call in recall, plan again with the new values, \
                  and submit with a new request_id.",
             ),
             (_, Some(Reason::Conflict)) => (
-                self.reads.find_covering_reads(keys),
+                self.reads.find_covering_reads(&status),
                 "An item that you read has concurrent versions. Ask the user which is right, call resolve_conflict \
                  or, if that is refused, let the user resolve it, make each call in recall, and submit with a new request_id.",
             ),

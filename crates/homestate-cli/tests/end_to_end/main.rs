@@ -35,6 +35,7 @@ mod overwrites;
 mod power_loss;
 mod quota;
 mod restore;
+mod scopes;
 mod service_api;
 mod support;
 mod tokens;

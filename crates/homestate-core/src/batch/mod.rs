@@ -127,7 +127,7 @@ impl Batch {
         if !self.keys.has_system_key() {
             return self.get_write_count();
         }
-        find_entries(&self.versions, &self.keys, |key| crate::token::is_under_prefix(key, "")).count()
+        find_entries(&self.versions, &self.keys, |key| key.first() != Some(&0)).count()
     }
 
     /// Returns the approximate size when serialized.

@@ -19,6 +19,7 @@ use crate::{
     limits::MAX_PAGE_VALUE_BYTES,
     membership,
     request::Context,
+    scope::{self, ScopeId},
     system::{self, SystemKey},
     view::ItemView,
 };
@@ -58,9 +59,9 @@ impl StoredVerdict {
     }
 }
 
-/// Reports whether `member` is in the audience of the action.
-fn may_read(_view: &mut dyn ItemView, _submission: &Submission, _member: &str) -> Result<bool> {
-    Ok(true)
+/// Reports whether `principal` is in the audience of the action.
+fn may_read(view: &mut dyn ItemView, submission: &Submission, principal: &Principal) -> Result<bool> {
+    scope::is_in_audience(view, ScopeId::from_name(&submission.request_id), principal)
 }
 
 fn may_approve(
@@ -71,7 +72,7 @@ fn may_approve(
 ) -> Result<bool> {
     Ok(principal.device != DeviceId::CLOUD
         && rule.is_approver(&principal.member, principal.role)
-        && may_read(view, submission, &principal.member)?)
+        && may_read(view, submission, principal)?)
 }
 
 /// The cause of a hold whose submitter did not expect an approval, and so has kept the payload.
@@ -181,7 +182,7 @@ pub(super) fn list_approvals(context: &mut Context<'_>, after: Option<&ActionId>
             && hold.cause.reason == Reason::NeedsApproval
             && let Some(Content { principal: submitter, submission }) = hold::get_content(view, &id)?
             && let Some(rule) = policy.get_kind(&submission.kind).and_then(|terms| terms.approval.as_ref())
-            && may_read(view, &submission, &principal.member)?
+            && may_read(view, &submission, principal)?
         {
             if byte_count >= MAX_PAGE_VALUE_BYTES {
                 return Ok(Response::Approvals { approvals, has_more: true });
@@ -194,6 +195,7 @@ pub(super) fn list_approvals(context: &mut Context<'_>, after: Option<&ActionId>
                 device: id.device,
                 member: submitter.member,
                 kind: submission.kind,
+                scope: None,
                 content_hash: format_hash(submission.content_hash),
                 spend: submission.spend,
                 currency: budget.transpose()?.map(|budget| budget.currency),

@@ -38,6 +38,7 @@ impl PolicyEvaluation {
             .or_else(|| household_policy.find_forbidden_write(principal, &submission.writes))
             .or_else(|| household_policy.find_forbidden_write(principal, &submission.extension.writes_on_success))
             .or(delegation_violation)
+            .or(crate::scope::find_action_violation(view, principal, submission)?)
             .map(|detail| Cause::new(Reason::Policy, detail))
             .or_else(|| find_missing_reads(&policy, &submission.reads))
             .or_else(|| find_missing_spend(&policy, submission));

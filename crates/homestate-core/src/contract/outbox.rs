@@ -19,6 +19,7 @@ use crate::{
     Cursor, DeviceId, EpochId, Result,
     request::Context,
     restore,
+    scope::{Scope, ScopeId, Scopes},
     system::{self, SystemKey},
     token::ReadSet,
     view::ItemView,
@@ -166,6 +167,10 @@ pub(super) fn advance_effect(
         return Ok(EffectState::Deferred { delay_ms: delay_ms.min(remaining_ms + 1) });
     }
     let Some(attempt) = attempt else { return Ok(EffectState::Pending { remaining_ms }) };
+    let StoredEffect { effect, committed_at_ms, .. } = stored;
+    let Some(effect) = find_scope(context, id)?.and_then(|scope| scope.decode_effect(effect)) else {
+        return skip_effect(context, id, Cause::new(super::Reason::Policy, "the cloud cannot read the action"));
+    };
     let start = Some(match entry.start {
         Some((starter, started_at_ms)) => (if starter == attempt { starter } else { SEVERAL_ATTEMPTS }, started_at_ms),
         None => (attempt, context.now_ms),
@@ -174,8 +179,12 @@ pub(super) fn advance_effect(
     if std::mem::replace(&mut entry.start, start) != start {
         system::write_value(context.transaction, OUTBOX_KEY, &outbox)?;
     }
-    let StoredEffect { effect, committed_at_ms, .. } = stored;
     Ok(EffectState::Started(Box::new(Dispatch { effect, committed_at_ms, elapsed_ms, is_from_version_1 })))
+}
+
+/// Returns the scope of the action `id`, if the cloud is in its audience.
+fn find_scope(context: &mut Context<'_>, id: &ActionId) -> Result<Option<Scope>> {
+    Ok(Scopes::load(context.transaction)?.find_scope(ScopeId::from_name(&id.request_id)))
 }
 
 fn get_retry_delay_ms(context: &mut Context<'_>, id: &ActionId) -> Result<u64> {
@@ -237,6 +246,10 @@ pub(super) fn abandon_unlisted_effect(context: &mut Context<'_>, id: &ActionId) 
 
 pub(super) fn finish_effect(context: &mut Context<'_>, id: &ActionId, result: EffectResult) -> Result<()> {
     if let Some(record) = get_record(context.transaction, id)? {
+        let result = match find_scope(context, id)? {
+            Some(scope) => scope.encode_result(&id.request_id, result),
+            None => EffectResult { result: None, ..result },
+        };
         record_outcome(context.transaction, id, record, result)?;
     }
     remove_effect(context, id)

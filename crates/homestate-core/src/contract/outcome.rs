@@ -13,7 +13,7 @@ use crate::{
     Cursor, DeviceId, Error, Principal, Result, Role, Version, escrow,
     item::{LiveVersion, PreparedWrite},
     model::{
-        action::validate_name,
+        action::validate_stored_name,
         record::{apply_submitted_writes, find_records, insert_record, replace_contradicting_versions},
         summary::{ActionHash, find_summarized_commits, store_summary, update_summary},
         version_1::{hash_report, parse_byte_arrays},
@@ -182,7 +182,7 @@ pub(super) fn refund_action(
     refund_id: String,
     amount: u64,
 ) -> Result<()> {
-    validate_name("refund_id", &refund_id)?;
+    validate_stored_name("refund_id", &refund_id)?;
     check_settlement_permission(context.principal, id)?;
     let record = apply_transition(context.transaction, id, record, Transition::Refund { refund_id, amount })?;
     skip_stopped_effect(context, id, record).map(drop)

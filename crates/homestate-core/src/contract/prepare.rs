@@ -15,6 +15,9 @@ use crate::{
 impl Action {
     /// Validates the action and fixes what its writes supersede, as `device` sees them in `view`.
     pub fn prepare(&self, view: &mut dyn ItemView, device: DeviceId) -> Result<Submission> {
+        if let Some(scope) = &self.scope {
+            return Err(crate::Error::InvalidInput(format!("the action of scope {scope:?} is not in its stored form")));
+        }
         // The gate has the payload of an action that it prepares itself.
         let policy = if self.executor == Executor::Default || device != DeviceId::CLOUD {
             get_kind_policy(view, &self.kind)?

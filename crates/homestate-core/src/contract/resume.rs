@@ -17,7 +17,7 @@ use super::{
 use crate::{
     DeviceId, Error, Principal, Result, membership,
     model::{
-        action::validate_name,
+        action::validate_stored_name,
         record::{build_unknown_action_error, get_record_or_hold},
     },
     request::Context,
@@ -172,7 +172,7 @@ pub(super) fn cancel_action(
     request_id: &str,
     content: Option<(ContentHash, String)>,
 ) -> Result<GateReply> {
-    validate_name("request_id", request_id)?;
+    validate_stored_name("request_id", request_id)?;
     let id = ActionId::new(request_id, context.principal.device);
     let mut record = match get_record_or_hold(context.transaction, &id)? {
         Some(record) => record,

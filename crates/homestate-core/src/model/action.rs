@@ -13,6 +13,7 @@ use crate::{
     item::PreparedWrite,
     limits::{self, MAX_NAME_BYTES, validate_count, validate_size},
     model::budget::{validate_amount, validate_budget_name},
+    scope_id::ScopeId,
     token::{ReadSet, ReadToken},
 };
 
@@ -130,6 +131,9 @@ pub struct Action {
     /// As `writes`, applied with the outcome `succeeded`.
     #[serde(default)]
     pub writes_on_success: Vec<ActionWrite>,
+    /// The scope of the writes, whose audience alone sees the action. By default the default scope.
+    #[serde(default)]
+    pub scope: Option<String>,
     /// Set by [`super::ActionGroup::into_actions`].
     #[doc(hidden)]
     #[serde(skip)]
@@ -154,6 +158,7 @@ impl Default for Action {
             payload: None,
             depends_on: Vec::new(),
             writes_on_success: Vec::new(),
+            scope: None,
             group: None,
         }
     }
@@ -204,16 +209,16 @@ impl Submission {
     }
 
     pub fn validate(&self) -> Result<()> {
-        validate_name("request_id", &self.request_id)?;
+        validate_stored_name("request_id", &self.request_id)?;
         validate_name("kind", &self.kind)?;
         if self.executor == Executor::Default {
             return Err(Error::InvalidInput("a submission's executor must be none, device or cloud".to_owned()));
         }
-        self.idempotency_key.iter().try_for_each(|key| validate_name("idempotency_key", key))?;
+        self.idempotency_key.iter().try_for_each(|key| validate_stored_name("idempotency_key", key))?;
         validate_count("reads", self.reads.iter().count(), limits::MAX_READS_PER_ACTION)?;
         self.extension.relations.validate(&self.request_id)?;
         validate_count("fresh_from", self.fresh_from.len(), limits::MAX_DEVICES_PER_HOUSEHOLD)?;
-        self.reads.iter().try_for_each(|read| limits::validate_prefix(read.get_name()))?;
+        self.reads.iter().try_for_each(|read| limits::validate_stored_prefix(read.get_name()))?;
         Delegation::from_reads(self.reads.iter()).iter().try_for_each(Delegation::validate)?;
         validate_json_size("payload", self.payload.as_ref(), MAX_PAYLOAD_BYTES)?;
         if let Some(spend) = &self.spend {
@@ -244,6 +249,11 @@ pub(crate) fn validate_name(field: &str, name: &str) -> Result<()> {
         )));
     }
     Ok(())
+}
+
+/// As [`validate_name`], for the stored form of a name of any scope.
+pub(crate) fn validate_stored_name(field: &str, name: &str) -> Result<()> {
+    validate_name(field, ScopeId::split_name(name).map_or(name, |(_, rest)| rest))
 }
 
 pub(crate) fn validate_json_size(field: &str, text: Option<&JsonText>, limit: usize) -> Result<()> {

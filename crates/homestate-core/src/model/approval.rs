@@ -63,6 +63,9 @@ pub struct PendingApproval {
     pub device: DeviceId,
     pub member: String,
     pub kind: String,
+    /// `None` for the default scope.
+    #[serde(default)]
+    pub scope: Option<String>,
     /// Identifies the content. An approval that names it fails for any other.
     pub content_hash: String,
     pub spend: Option<Spend>,

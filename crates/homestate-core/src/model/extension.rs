@@ -7,7 +7,7 @@ use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use super::{GroupMembership, Submission, validate_name};
+use super::{GroupMembership, Submission, validate_stored_name};
 use crate::{Error, item::PreparedWrite, limits::validate_count};
 
 const MAX_DEPENDENCIES: usize = 100;
@@ -35,7 +35,7 @@ impl Relations {
 
     pub(crate) fn validate(&self, request_id: &str) -> crate::Result<()> {
         validate_count("depends_on", self.depends_on.len(), MAX_DEPENDENCIES)?;
-        self.depends_on.iter().try_for_each(|dependency| validate_name("an id in depends_on", dependency))?;
+        self.depends_on.iter().try_for_each(|dependency| validate_stored_name("an id in depends_on", dependency))?;
         self.group.iter().try_for_each(GroupMembership::validate)?;
         let is_own = |id: &str| self.group.as_ref().map_or(id == request_id, |group| group.contains(id));
         let problem = match self.depends_on.iter().find(|dependency| is_own(dependency)) {

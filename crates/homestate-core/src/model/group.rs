@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{Action, ActionState, ActionStatus, Consistency, OnUnavailable, Submission, WriteId, validate_name};
+use super::{Action, ActionState, ActionStatus, Consistency, OnUnavailable, Submission, WriteId, validate_stored_name};
 use crate::{
     DeviceId, Error, Result,
     limits::{self, validate_count, validate_size},
@@ -63,9 +63,9 @@ impl ActionGroup {
 
 impl GroupMembership {
     pub(crate) fn validate(&self) -> Result<()> {
-        validate_name("group_id", &self.group_id)?;
+        validate_stored_name("group_id", &self.group_id)?;
         validate_count("the actions of a group", self.request_ids.len(), MAX_GROUP_ACTIONS)?;
-        self.request_ids.iter().try_for_each(|request_id| validate_name("request_id", request_id))?;
+        self.request_ids.iter().try_for_each(|request_id| validate_stored_name("request_id", request_id))?;
         let mut known_ids = BTreeSet::new();
         let problem = match self.request_ids.iter().find(|request_id| !known_ids.insert(*request_id)) {
             Some(request_id) => format!("has the request_id {request_id:?} twice"),

@@ -9,6 +9,7 @@ use super::{
 use crate::{
     Result,
     item::{CausalContext, PreparedWrite},
+    scope_id::ScopeId,
     system::{self, SystemKey},
     view::{ItemView, Transaction},
 };
@@ -17,8 +18,18 @@ pub(crate) const IDEMPOTENCY_PREFIX: &str = SystemKey::IdempotencyKey.get_prefix
 
 /// Returns the system key that stands for the submission's idempotency key, if it has one.
 pub(crate) fn build_idempotency_key(submission: &Submission) -> Result<Option<String>> {
-    let hash = submission.idempotency_key.as_ref().map(compute_hash).transpose()?;
-    Ok(hash.map(|hash| format!("{IDEMPOTENCY_PREFIX}{:032x}", u128::from_be_bytes(hash))))
+    let Some(key) = &submission.idempotency_key else { return Ok(None) };
+    // A private scope's stored form ends with the hash of its plaintext.
+    let stated_hash = ScopeId::split_name(key).and_then(|(_, rest)| rest.split_once('/')).map(|(_, hash)| hash);
+    let hash = match stated_hash.and_then(|hash| u128::from_str_radix(hash, 16).ok()) {
+        Some(hash) => format!("{hash:032x}"),
+        None => format_key_hash(key)?,
+    };
+    Ok(Some(format!("{IDEMPOTENCY_PREFIX}{hash}")))
+}
+
+pub(crate) fn format_key_hash(key: &str) -> Result<String> {
+    Ok(format!("{:032x}", u128::from_be_bytes(compute_hash(&key)?)))
 }
 
 /// Makes `key` name the action `id`, and returns whether that took a write. It keeps naming the earlier actions,

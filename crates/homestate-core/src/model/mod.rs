@@ -27,10 +27,6 @@ pub(crate) mod version_1;
 mod version_2;
 pub(crate) mod write;
 
-pub(crate) use self::{
-    action::validate_name,
-    record::{find_records, find_repeated_charges},
-};
 pub use self::{
     action::{Action, Consistency, ContentHash, Executor, MAX_RESULT_BYTES, OnUnavailable, Spend, Submission},
     approval::{ApprovalAnswer, ApprovalRule, PendingApproval, Verdict},
@@ -57,4 +53,8 @@ pub use self::{
     summary::{SummaryPass, summarize_record},
     version_1::ActionRecordV1,
     write::{RepeatedTransaction, WriteId},
+};
+pub(crate) use self::{
+    action::{validate_name, validate_stored_name},
+    record::{find_records, find_repeated_charges},
 };

@@ -13,6 +13,7 @@ use crate::{
     limits,
     model::budget::validate_budget_name,
     system::{self, SystemKey},
+    token::is_under_prefix,
     view::{ItemView, Transaction},
 };
 
@@ -196,7 +197,7 @@ impl Policy {
 
     /// Reports whether [`Self::find_write_violation`] depends on the writer of `key`.
     pub fn is_restricted(&self, key: &str) -> bool {
-        key.starts_with(GRANT_PREFIX) || self.writers.keys().any(|prefix| key.starts_with(prefix))
+        key.starts_with(GRANT_PREFIX) || self.writers.keys().any(|prefix| is_under_prefix(key.as_bytes(), prefix))
     }
 
     pub(crate) fn is_grant(&self, key: &str) -> bool {
@@ -225,7 +226,7 @@ impl Policy {
             }
         }
         let (prefix, _) = self.writers.iter().find(|(prefix, writers)| {
-            key.starts_with(*prefix)
+            is_under_prefix(key.as_bytes(), prefix)
                 && !writers.roles.contains(&principal.role)
                 && !writers.members.contains(&principal.member)
         })?;
@@ -263,8 +264,9 @@ pub fn get_kind_policy(view: &mut dyn ItemView, kind: &str) -> Result<Option<Kin
 
 /// Checks that `principal` may make these user writes. Called before the local save.
 pub fn check_write_permission(view: &mut dyn ItemView, principal: &Principal, writes: &[PreparedWrite]) -> Result<()> {
-    match get_policy(view)?.find_forbidden_write(principal, writes) {
-        Some(description) => Err(Error::PermissionDenied(description)),
-        None => Ok(()),
+    let mut violation = get_policy(view)?.find_forbidden_write(principal, writes);
+    for write in writes {
+        violation = violation.or(crate::scope::find_write_violation(view, principal, &write.key)?);
     }
+    violation.map_or(Ok(()), |description| Err(Error::PermissionDenied(description)))
 }

@@ -325,7 +325,7 @@ pub(crate) fn apply_submitted_writes(
 pub fn resolve_action(view: &mut dyn ItemView, request_id: &str, device: DeviceId) -> Result<(ActionId, ActionRecord)> {
     let result = resolve_request_id(view, request_id, device);
     // The prefix may take a valid request id beyond the limit of its length.
-    let is_too_long = super::action::validate_name("request_id", request_id).is_err();
+    let is_too_long = super::action::validate_stored_name("request_id", request_id).is_err();
     if (is_too_long || matches!(result, Err(Error::NotFound(_))))
         && let Some((prefix, request_id)) = request_id.split_once(':')
         && let Some(submitter) = prefix.parse::<DeviceId>().ok().filter(|submitter| submitter.to_string() == prefix)
@@ -338,7 +338,7 @@ pub fn resolve_action(view: &mut dyn ItemView, request_id: &str, device: DeviceI
 }
 
 fn resolve_request_id(view: &mut dyn ItemView, request_id: &str, device: DeviceId) -> Result<(ActionId, ActionRecord)> {
-    super::action::validate_name("request_id", request_id)?;
+    super::action::validate_stored_name("request_id", request_id)?;
     let own_id = ActionId::new(request_id, device);
     if let Some(record) = get_record_or_hold(view, &own_id)? {
         return end_orphaned_effect(view, (own_id, record));

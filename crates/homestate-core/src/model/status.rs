@@ -144,6 +144,9 @@ pub struct ActionStatus {
     /// The submitter.
     pub device: DeviceId,
     pub kind: String,
+    /// `None` for the default scope.
+    #[serde(default)]
+    pub scope: Option<String>,
     pub state: ActionState,
     /// Why the action was refused or is held, or why its effect was not run.
     pub reason: Option<Reason>,
@@ -179,6 +182,7 @@ impl ActionStatus {
             request_id: request_id.to_owned(),
             device,
             kind: kind.to_owned(),
+            scope: None,
             state,
             reason: None,
             detail: None,

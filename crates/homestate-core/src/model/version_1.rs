@@ -30,6 +30,8 @@ pub(crate) fn hash_action(action: &Action) -> Result<ContentHash> {
         payload,
         depends_on,
         writes_on_success,
+        // The stored request id has it.
+        scope: _,
         group,
     } = action;
     let rounded_payload = payload.as_ref().map(JsonText::normalize).transpose()?;

@@ -80,7 +80,7 @@ pub fn find_late_copies(
     }
     if !versions.is_empty() {
         // A record has no key, and its copy may have arrived in any earlier batch.
-        view.scan_changes(0, &SelectorSet { prefixes: vec![""], ..Default::default() }, &mut |key, version, _| {
+        view.scan_changes(0, &SelectorSet::for_user_keys(), &mut |key, version, _| {
             copies.extend(versions.contains(&version).then(|| (key.to_owned(), version)));
         })?;
     }

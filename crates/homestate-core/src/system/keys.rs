@@ -87,6 +87,8 @@ declare_system_keys! {
     Invite = "invite", Authority, Household, ByValue;
     /// In a shard's directory: the household that has an external id.
     ExternalId = "external", Authority, Household, ByValue;
+    /// A scope's name and audience.
+    Scope = "scope", Authority, Household, First;
     /// The storage quota.
     Quota = "quota", Authority, Household, ByValue;
     /// The policy.
@@ -211,6 +213,8 @@ declare_system_keys! {
     LostSpend = "lost-spend", Both, Household, First;
     /// The writes of a commit that a restore may have lost.
     ReportedWrites = "reported", Both, Household, First;
+    /// A private scope's key.
+    ScopeKey = "scope-key", Authority, Authority, First;
     /// The stores that may have writes which the archive lacks.
     Activations = "activations", Authority, Authority, First;
     /// The stores that a later one of their device has replaced.

@@ -20,7 +20,8 @@ pub use self::{
 use crate::{
     Error, Position, Result, Version,
     item::{CausalContext, Item, LiveVersion},
-    system::{get_purge_horizon, is_system_key},
+    scope_id::{FIRST_DEFAULT_KEY, KEY_MARKER},
+    system::get_purge_horizon,
     view::ItemView,
 };
 
@@ -188,6 +189,11 @@ pub struct SelectorSet<'a> {
 }
 
 impl<'a> SelectorSet<'a> {
+    /// Matches the keys of every scope, and no system key.
+    pub fn for_user_keys() -> Self {
+        Self { prefixes: vec!["", KEY_MARKER], ..Self::default() }
+    }
+
     pub fn for_reads(reads: impl IntoIterator<Item = &'a Read>) -> Self {
         let (mut selectors, reads) = (Self::default(), reads.into_iter());
         selectors.keys.reserve(reads.size_hint().0);
@@ -204,13 +210,13 @@ impl<'a> SelectorSet<'a> {
         let mut selectors = Self { prefixes: prefixes.into_iter().collect(), ..Self::default() };
         selectors.prefixes.sort_unstable();
         if selectors.prefixes.first() == Some(&"") {
-            selectors.prefixes.retain(|prefix| prefix.is_empty() || is_system_key(prefix));
+            selectors.prefixes.retain(|prefix| *prefix < FIRST_DEFAULT_KEY);
         }
         selectors.prefixes.dedup_by(|prefix, earlier| is_under_prefix(prefix.as_bytes(), earlier));
         selectors
     }
 
-    /// The empty prefix matches every user key and no system key.
+    /// The empty prefix matches only the keys of the default scope.
     #[inline]
     pub fn matches(&self, key: &[u8]) -> bool {
         self.keys.contains(key) || is_under_any_prefix(key, &self.prefixes)
@@ -220,14 +226,14 @@ impl<'a> SelectorSet<'a> {
 /// `prefixes` are those of a [`SelectorSet`].
 #[inline]
 pub fn is_under_any_prefix(key: &[u8], prefixes: &[impl AsRef<str>]) -> bool {
-    // System prefixes sort between the empty prefix and its keys.
+    // The prefixes of system keys and of named scopes sort between the empty prefix and its keys.
     let Some((first, others)) = prefixes.split_first() else { return false };
     let candidates = &others[..others.partition_point(|prefix| prefix.as_ref().as_bytes() <= key)];
     is_under_prefix(key, first.as_ref()) || candidates.last().is_some_and(|last| is_under_prefix(key, last.as_ref()))
 }
 
-/// Reports whether `key` starts with `prefix`. System keys match only a system prefix.
+/// Reports whether `key` starts with `prefix`. The empty prefix matches only the keys of the default scope.
 #[inline]
 pub fn is_under_prefix(key: &[u8], prefix: &str) -> bool {
-    key.starts_with(prefix.as_bytes()) && (is_system_key(prefix) || key.first() != Some(&0))
+    if prefix.is_empty() { !matches!(key.first(), Some(0 | 1)) } else { key.starts_with(prefix.as_bytes()) }
 }

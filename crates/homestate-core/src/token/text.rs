@@ -80,7 +80,7 @@ impl FromStr for ReadToken {
                 text.chars().take(40).collect::<String>()
             ))
         })?;
-        limits::validate_prefix(token.read.get_name())?;
+        limits::validate_stored_prefix(token.read.get_name())?;
         Ok(token)
     }
 }

@@ -3,7 +3,7 @@
 Reads and writes are local and work offline. An action runs only if what it read is still current.
 """
 
-from ._device import Device, Plan, Transaction
+from ._device import Device, Plan, Scope, Transaction
 from ._effects import Effect, EffectResult
 from ._errors import (
     ConflictError,
@@ -29,6 +29,7 @@ from ._ffi.homestate_ffi import (
     GroupStatus,
     Outcome,
     PendingApproval,
+    ScopeInfo,
     Status,
     SyncOutcome,
     SyncReport,
@@ -42,5 +43,5 @@ __all__ = [
     "ContestedCause", "Device", "Effect", "EffectFailed", "EffectResult", "Executor", "HomestateError", "InternalError",
     "InvalidInputError", "Item", "ItemList", "ItemVersion", "JsonText", "LockedError", "NotFoundError", "Outcome",
     "PermissionDeniedError", "Plan", "QuotaExceededError", "ResetError", "Spend", "Status", "SyncOutcome", "SyncReport",
-    "GroupStatus", "PendingApproval", "Transaction", "UnavailableError", "Verification",
+    "GroupStatus", "PendingApproval", "Scope", "ScopeInfo", "Transaction", "UnavailableError", "Verification",
 ]  # fmt: skip

@@ -1,4 +1,4 @@
-"""The device, its transactions and its plans."""
+"""The device, its scopes, its transactions and its plans."""
 
 from __future__ import annotations
 
@@ -19,7 +19,7 @@ from ._errors import ResetError, translate_errors
 from ._exit import register_shutdown
 from ._ffi import homestate_ffi as ffi
 from ._json import decode_json, encode_json
-from ._types import Action, Item, ItemList, Read, Value, convert_action, encode_value, get_token
+from ._types import Action, Item, ItemList, Read, Value, convert_action, convert_item, convert_list, encode_value, get_token
 
 install_buffer_writer()
 
@@ -82,6 +82,45 @@ class Transaction:
         self._writes.append(_build_write(key, None, replaces))
 
 
+class Scope:
+    """The items of one scope. Each method is as that of `Device`. A private scope's prefixes end in "/"."""
+
+    def __init__(self, device: Device, scope: ffi.Scope) -> None:
+        self._device = device
+        self._scope = scope
+
+    @translate_errors
+    def get(self, key: str) -> Item:
+        return convert_item(self._scope.get_item(key))
+
+    @translate_errors
+    def list(self, prefix: str = "") -> ItemList:
+        return convert_list(self._scope.list_items(prefix))
+
+    @translate_errors
+    def list_conflicts(self) -> ItemList:
+        return convert_list(self._scope.list_conflicts())
+
+    @translate_errors
+    def put(self, key: str, value: Value, *, replaces: Read | None = None) -> str:
+        return self._scope.save_write(_build_write(key, _encode_put_value(value), replaces))
+
+    @translate_errors
+    def delete(self, key: str, *, replaces: Read | None = None) -> str:
+        return self._scope.save_write(_build_write(key, None, replaces))
+
+    @contextlib.contextmanager
+    def begin_transaction(self) -> Iterator[Transaction]:
+        transaction = Transaction()
+        yield transaction
+        translate_errors(self._scope.save_transaction)(transaction._writes)
+
+    @translate_errors
+    def watch(self, source: str | ItemList = "", *, timeout_s: float | None = None) -> Iterator[Item]:
+        token = self._scope.get_change_token(source) if isinstance(source, str) else source.token
+        return self._device._iterate_changes(token, timeout_s, self.get)
+
+
 class Plan:
     """Records each read, so that the action cannot omit one."""
 
@@ -89,12 +128,15 @@ class Plan:
         self._device = device
         self._reads: builtins.list[Read] = []
 
-    def get(self, key: str) -> Item:
-        self._reads.append(item := self._device.get(key))
+    def _open_scope(self, name: str | None) -> Device | Scope:
+        return self._device if name is None else self._device.open_scope(name)
+
+    def get(self, key: str, *, scope: str | None = None) -> Item:
+        self._reads.append(item := self._open_scope(scope).get(key))
         return item
 
-    def list(self, prefix: str) -> ItemList:
-        self._reads.append(items := self._device.list(prefix))
+    def list(self, prefix: str, *, scope: str | None = None) -> ItemList:
+        self._reads.append(items := self._open_scope(scope).list(prefix))
         return items
 
     def submit_action(self, action: Action, *, offline: bool = False, timeout_s: float = 15) -> ffi.ActionStatus:
@@ -193,9 +235,9 @@ class Device:
         The iteration ends when nothing has changed for `timeout_s`.
         """
         token = self._device.get_change_token(source) if isinstance(source, str) else source.token
-        return self._iterate_changes(token, timeout_s)
+        return self._iterate_changes(token, timeout_s, self.get)
 
-    def _iterate_changes(self, token: str, timeout_s: float | None) -> Iterator[Item]:
+    def _iterate_changes(self, token: str, timeout_s: float | None, get_item: Callable[[str], Item]) -> Iterator[Item]:
         changed_at = time.monotonic()
         while True:
             page = translate_errors(self._device.wait_for_changes)(token, _WATCH_POLL_MS)
@@ -203,10 +245,26 @@ class Device:
                 raise ResetError("the changes are no longer known; list the prefix again")
             token = page.token
             if page.keys:
-                yield from map(self.get, dict.fromkeys(page.keys))
+                yield from map(get_item, dict.fromkeys(page.keys))
                 changed_at = time.monotonic()
             elif timeout_s is not None and time.monotonic() - changed_at >= timeout_s:
                 return
+
+    @translate_errors
+    def create_scope(self, name: str, members: Sequence[str] = ()) -> ffi.ScopeInfo:
+        """Online. Naming `members` makes the scope private. "cloud" admits the cloud service and the webhooks."""
+        if isinstance(members, str):
+            raise TypeError("members must be a sequence of names, not one str")
+        return self._device.create_scope(name, builtins.list(members))
+
+    @translate_errors
+    def list_scopes(self) -> builtins.list[ffi.ScopeInfo]:
+        return self._device.list_scopes()
+
+    @translate_errors
+    def open_scope(self, name: str) -> Scope:
+        """Raises unless this device can read the scope."""
+        return Scope(self, self._device.open_scope(name))
 
     @translate_errors
     def sync(self, *, peer: str | None = None, timeout_s: float = 60) -> ffi.SyncReport:

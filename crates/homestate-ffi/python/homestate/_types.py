@@ -4,7 +4,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
-from ._errors import ConflictError
+from ._errors import ConflictError, InternalError
 from ._ffi import homestate_ffi as ffi
 from ._json import encode_json
 
@@ -28,10 +28,12 @@ class ItemVersion(NamedTuple):
 class Item:
     """All live versions of one key. It is false if the key is absent."""
 
-    __slots__ = ("key", "token", "_versions")
+    __slots__ = ("key", "token", "unreadable_versions", "_versions")
 
-    def __init__(self, packed: tuple[str, bool, Sequence[Any], str]) -> None:
+    def __init__(self, packed: tuple[str, bool, Sequence[Any], str], unreadable_versions: Sequence[str] = ()) -> None:
+        """`unreadable_versions` are the puts in a private scope whose values fail authentication."""
         self.key, _, self._versions, self.token = packed
+        self.unreadable_versions = unreadable_versions
 
     @property
     def versions(self) -> list[ItemVersion]:
@@ -48,6 +50,8 @@ class Item:
             raise ConflictError(
                 f"{self.key!r} has {len(self._versions)} versions; read `versions` and write with `replaces`"
             )
+        if self.unreadable_versions:
+            raise InternalError(f"the value of {self.key!r} fails authentication")
         return self.versions[0].value if self._versions else None
 
     @property
@@ -75,6 +79,16 @@ class ItemList:
 
     def __len__(self) -> int:
         return len(self.items)
+
+
+def convert_item(item: ffi.Item) -> Item:
+    versions = [(live.version, live.device, live.value, live.synced, live.timestamp_ms) for live in item.versions]
+    unreadable_versions = [live.version for live in item.versions if live.unreadable]
+    return Item((item.key, item.conflict, versions, item.token), unreadable_versions)
+
+
+def convert_list(items: ffi.ItemList) -> ItemList:
+    return ItemList(list(map(convert_item, items.items)), items.token)
 
 
 Read = Item | ItemList | str
@@ -110,6 +124,7 @@ class Action:
     accept_conflicts: bool = False
     depends_on: Sequence[str] = ()
     writes_on_success: Mapping[str, Value | None] = field(default_factory=dict)
+    scope: str | None = None
 
 
 def _convert_writes(writes: Mapping[str, Value | None]) -> list[ffi.ActionWrite]:
@@ -133,4 +148,5 @@ def convert_action(action: Action) -> ffi.Action:
         accept_conflicts=action.accept_conflicts,
         depends_on=list(action.depends_on),
         writes_on_success=_convert_writes(action.writes_on_success),
+        scope=action.scope,
     )

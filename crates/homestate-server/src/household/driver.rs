@@ -66,7 +66,9 @@ impl Driver {
             node,
             household,
             term,
-            host: Host::new(household, epoch).with_reconnect_timeout_ms(reconnect_timeout_ms),
+            host: Host::new(household, epoch)
+                .with_key_seed(rand::random())
+                .with_reconnect_timeout_ms(reconnect_timeout_ms),
             commands,
             head_sender: None,
             start_time: Instant::now(),

@@ -11,12 +11,14 @@ use homestate_core::{
     escrow,
     item::PreparedWrite,
     recovery, request,
+    scope::Scopes,
     token::ReadToken,
     view::ItemView,
 };
 use tokio::time::{Instant, timeout_at};
 use tokio_stream::wrappers::WatchStream;
 
+use super::scopes::resolve_request_id;
 use crate::{Node, NodeError};
 
 /// Enough rounds to expire every held action of a household.
@@ -33,17 +35,18 @@ pub(super) struct HouseholdBackend {
     pub content_hashes: Option<Vec<ContentHash>>,
 }
 
-fn get_principal() -> Principal {
+pub(super) fn get_principal() -> Principal {
     Principal::for_cloud(Role::Member)
 }
 
 impl HouseholdBackend {
-    async fn read_view<T>(&self, read: impl FnOnce(&mut dyn ItemView) -> Result<T>) -> Result<T> {
+    pub(super) async fn read_view<T>(&self, read: impl FnOnce(&mut dyn ItemView) -> Result<T>) -> Result<T> {
         self.node.read_household(self.household, |log| Ok(read(log))).await?
     }
 
     async fn submit_writes(&self, write: Write) -> Result<WrittenTransaction> {
-        let (id, writes) = write.decode()?;
+        let scope = self.open_scope(write.scope.as_deref()).await?;
+        let (id, writes) = write.decode(scope, &rand::random::<[u8; 16]>())?;
         self.node.check_archive_available(self.household).await?;
         let prepare_all = |view: &mut dyn ItemView| {
             // The tokens of a stored write may be from a log that a restore has lost, so its receipt comes first.
@@ -127,7 +130,15 @@ impl HouseholdBackend {
 
     async fn list_approvals(&self, request: ListApprovals) -> Result<ApprovalList> {
         match self.send_to_gate(contract::Request::ListApprovals { after: request.parse_page()? }).await? {
-            contract::Response::Approvals { approvals, has_more } => Ok(ApprovalList::new(approvals, has_more)),
+            contract::Response::Approvals { approvals, has_more } => {
+                let next =
+                    approvals.last().filter(|_| has_more).map(|last| ActionId::new(&last.request_id, last.device));
+                let scopes = self.load_scopes().await?;
+                Ok(ApprovalList::new(
+                    approvals.into_iter().filter_map(|approval| scopes.decode_approval(approval)).collect(),
+                    next,
+                ))
+            }
             other => Err(NodeError::from_unexpected(request::Response::Contract(other)).into()),
         }
     }
@@ -189,13 +200,18 @@ impl HouseholdBackend {
 
     async fn get_action_status(&self, request_id: String) -> Result<ActionStatus> {
         if let Some(timeout) = self.decision_timeout {
+            let request_id = self.read_view(|view| resolve_request_id(view, &request_id)).await?;
             return self.wait_for_decision(&request_id, self.content_hashes.as_deref(), Instant::now() + timeout).await;
         }
-        match self.read_view(|view| Ok(contract::get_action_status(view, &request_id, DeviceId::CLOUD)?)).await {
-            Ok(status) if status.state != ActionState::Held => Ok(status),
-            Err(error) if error.code != ErrorCode::NotFound => Err(error),
+        let read_status = |view: &mut dyn ItemView| {
+            let stored_id = resolve_request_id(view, &request_id)?;
+            Ok((contract::get_action_status(view, &stored_id, DeviceId::CLOUD).map_err(Error::from), stored_id))
+        };
+        match self.read_view(read_status).await? {
+            (Ok(status), _) if status.state != ActionState::Held => Ok(status),
+            (Err(error), _) if error.code != ErrorCode::NotFound => Err(error),
             // The authority expires a held action, and knows whether a store may yet report a missing one.
-            _ => self.submit_contract_request(contract::Request::GetStatus { request_id }).await,
+            (_, request_id) => self.submit_contract_request(contract::Request::GetStatus { request_id }).await,
         }
     }
 
@@ -208,7 +224,8 @@ impl HouseholdBackend {
         {
             self.apply_deadlines().await?;
         }
-        Ok(match request {
+        Ok(match self.encode_request(request).await? {
+            Request::CreateScope(request) => Response::CreateScope(self.create_scope(request).await?),
             Request::Put(put) => Response::Put(Written { version: self.submit_writes(put.into()).await?.versions[0] }),
             Request::Delete(delete) => {
                 Response::Delete(Written { version: self.submit_writes(delete.into()).await?.versions[0] })
@@ -253,11 +270,17 @@ fn redact_paths(mut error: Error) -> Error {
 
 impl Backend for HouseholdBackend {
     async fn execute(&self, request: Request) -> Result<Response> {
-        self.execute_request(request).await.map_err(redact_paths)
+        self.decode_response(self.execute_request(request).await).await.map_err(redact_paths)
     }
 
     async fn execute_deferred(&self, request: Request) -> Result<(Response, DeferredValues)> {
         let result = match request {
+            // A private value cannot be deferred, because its authentication decides what the response says.
+            Request::Get(Get { scope: Some(_), .. })
+            | Request::List(List { scope: Some(_), .. })
+            | Request::Changes(Changes { scope: Some(_), .. }) => {
+                return Ok((self.execute(request).await?, DeferredValues::new()));
+            }
             Request::Get(get) => self.read_items(false, |log| get_item(log, &get).map(Response::Get)).await,
             Request::List(list) => self.read_items(true, |log| list_items(log, &list).map(Response::List)).await,
             Request::Changes(changes) => {
@@ -277,6 +300,7 @@ fn execute_read(view: &mut dyn ItemView, request: Request) -> Result<Response> {
     Ok(match request {
         Request::Get(request) => Response::Get(get_item(view, &request)?),
         Request::List(request) => Response::List(list_items(view, &request)?),
+        Request::ListScopes(_) => Response::ListScopes(list_scopes(view)?),
         Request::ShowPolicy(_) => Response::ShowPolicy(contract::get_policy(view)?),
         Request::ListDevices(_) => Response::ListDevices(list_devices(view)?),
         Request::ShowBudget(ShowBudget { name }) => Response::ShowBudget(escrow::get_budget_status(view, &name, None)?),
@@ -284,7 +308,11 @@ fn execute_read(view: &mut dyn ItemView, request: Request) -> Result<Response> {
             Response::ListBudgets(BudgetList { budgets: escrow::list_budget_statuses(view, None)? })
         }
         Request::ListActions(request) => {
-            Response::ListActions(request.read_page(|after, limit| Ok(contract::list_actions(view, after, limit)?))?)
+            let scopes = Scopes::load(view)?;
+            Response::ListActions(request.read_page(|after, limit| {
+                let after = after.map(|id| scopes.find_stored_id(view, id, |_| false)).transpose()?;
+                Ok(scopes.list_statuses(after, limit, |after, limit| contract::list_actions(view, after, limit))?)
+            })?)
         }
         Request::ExplainAction(ExplainAction { action }) => Response::ExplainAction(explain_action(view, &action)?),
         _ => return Err(Error::new(ErrorCode::NotFound, "a cloud node does not serve this operation")),
@@ -307,6 +335,7 @@ fn prepare_write(view: &mut dyn ItemView, write: DecodedWrite) -> Result<Prepare
 fn explain_action(view: &mut dyn ItemView, action: &Action) -> Result<ActionStatus> {
     let submission = action.prepare(view, DeviceId::CLOUD)?;
     let id = ActionId::new(&action.request_id, DeviceId::CLOUD);
+    Scopes::check_unique_id(view, &id, |_| false)?;
     if let Some(record) = contract::get_record_or_hold(view, &id)? {
         id.check_content(&record.content_hash, &submission.content_hash)?;
         return Ok(record.get_status(&id));

@@ -57,9 +57,10 @@ pub(super) fn get_content_hashes(headers: &HeaderMap) -> Option<Vec<ContentHash>
     serde_json::from_slice(headers.get(CONTENT_HEADER)?.as_bytes()).ok()
 }
 
-/// Returns `None` if `body` is no valid submission.
+/// Returns `None` if `body` is no valid submission, or if its stored form depends on the household's scopes.
 fn encode_content_hashes(body: &[u8]) -> Option<HeaderValue> {
     let SubmitAction { action, .. } = serde_json::from_slice(body).ok()?;
+    let action = action.scope.is_none().then_some(action)?;
     serde_json::to_string(&action.list_content_hashes().ok()?).ok()?.parse().ok()
 }
 

@@ -6,6 +6,7 @@
 mod backend;
 mod item_reads;
 mod large_actions;
+mod scopes;
 
 use std::sync::Arc;
 

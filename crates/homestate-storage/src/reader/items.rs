@@ -5,6 +5,7 @@ use homestate_core::{
     batch::Entry,
     item::{Item, LiveVersion},
     limits::MAX_VALUE_BYTES,
+    scope_id::FIRST_DEFAULT_KEY,
     system::is_system_key,
     token::is_under_prefix,
 };
@@ -103,7 +104,8 @@ impl LogCache {
         limit: usize,
         max_bytes: usize,
     ) -> Result<Vec<(String, Versions)>> {
-        let start = after_key.map_or(prefix, |after_key| after_key.max(prefix));
+        // The empty prefix excludes the keys of named scopes, which sort first.
+        let start = after_key.unwrap_or_default().max(if prefix.is_empty() { FIRST_DEFAULT_KEY } else { prefix });
         let filter = KeyRange::Prefix { prefix, start };
         let caching = if is_system_key(prefix) { BlockCaching::Enabled } else { BlockCaching::Disabled };
         let (all_changes, mut cursor, files) = self.open_keys(filter, caching)?;

@@ -7,11 +7,12 @@ use homestate_core::{
     contract::{self, ActionId, ActionState, ActionStatus, ApprovalAnswer, PendingApproval, Reason, Verdict},
     escrow::RECALL_TIMEOUT_MS,
     request::{Request, Response},
+    scope::Scopes,
 };
 use tokio::time::Instant;
 
-use super::online::CONNECT_TIMEOUT;
-use crate::{Device, Result};
+use super::online::{CONNECT_TIMEOUT, query_actions};
+use crate::{Device, Error, Result};
 
 /// After an answer, the gate may still recall escrow shares for the action.
 const DECISION_TIMEOUT: Duration = Duration::from_millis(RECALL_TIMEOUT_MS as u64 + 2000);
@@ -34,6 +35,50 @@ impl Device {
         &self,
         after: Option<ActionId>,
     ) -> Result<(Vec<PendingApproval>, Option<ActionId>)> {
+        let (approvals, next) = self.list_stored_approvals(after).await?;
+        let scopes = self.load_scopes_of(&approvals).await?;
+        Ok((approvals.into_iter().filter_map(|approval| scopes.decode_approval(approval)).collect(), next))
+    }
+
+    /// Synchronizes if this device lacks the record or the key of a scope of `approvals`.
+    async fn load_scopes_of(&self, approvals: &[PendingApproval]) -> Result<Scopes> {
+        let scopes = self.load_scopes()?;
+        if approvals.iter().all(|approval| scopes.find_action_scope(&approval.request_id).is_ok()) {
+            return Ok(scopes);
+        }
+        self.sync_without_effects(CONNECT_TIMEOUT).await?;
+        self.load_scopes()
+    }
+
+    /// Returns the stored form of `name`. This replica may lack the action, so the gate's list comes first.
+    async fn resolve_approval(&self, name: &str) -> Result<String> {
+        if self.list_scopes()?.is_empty() {
+            return Ok(name.to_owned());
+        }
+        let (mut names, mut after) = (Vec::new(), None);
+        loop {
+            let (approvals, next) = self.list_stored_approvals(after).await?;
+            let scopes = self.load_scopes_of(&approvals).await?;
+            for PendingApproval { request_id: stored_id, device, .. } in approvals {
+                if scopes.decode_name(&stored_id).is_some_and(|id| id == name || format!("{device}:{id}") == name) {
+                    names.push(format!("{device}:{stored_id}"));
+                }
+            }
+            after = next;
+            if after.is_none() {
+                break;
+            }
+        }
+        if names.len() > 1 {
+            return Err(Error::from_invalid_input(format!(
+                "several devices have a waiting action with request_id {name:?}; name the submitter, as in {names:?}"
+            )));
+        }
+        let name = name.to_owned();
+        query_actions(&self.context, move |store| names.pop().map_or_else(|| store.resolve_request_id(&name), Ok)).await
+    }
+
+    async fn list_stored_approvals(&self, after: Option<ActionId>) -> Result<(Vec<PendingApproval>, Option<ActionId>)> {
         match self.send_request(Request::Contract(contract::Request::ListApprovals { after })).await? {
             Response::Contract(contract::Response::Approvals { approvals, has_more }) => {
                 let next =
@@ -57,6 +102,16 @@ impl Device {
 
     /// Approves or denies an action. It fails if `content_hash` is not its [`PendingApproval::content_hash`].
     pub async fn answer_approval(
+        &self,
+        request_id: &str,
+        verdict: Verdict,
+        content_hash: Option<String>,
+    ) -> Result<ActionStatus> {
+        let answer = async { self.send_answer(&self.resolve_approval(request_id).await?, verdict, content_hash).await };
+        self.decode_status(answer.await)
+    }
+
+    async fn send_answer(
         &self,
         request_id: &str,
         verdict: Verdict,

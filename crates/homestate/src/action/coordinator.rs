@@ -450,7 +450,10 @@ impl Coordinator {
             store.actions.effect_starts.notify_one();
         }
         for status in output.statuses {
-            if self.subscribers.as_ref().is_some_and(|subscribers| subscribers.send(Arc::new(status)).is_err()) {
+            if let Some(subscribers) = &self.subscribers
+                && let Ok(status) = store.decode_status(Ok(status))
+                && subscribers.send(Arc::new(status)).is_err()
+            {
                 self.subscribers = None;
             }
         }

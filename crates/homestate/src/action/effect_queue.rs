@@ -101,6 +101,10 @@ impl Store {
 
     /// Records the result of a [`StartedEffect`]. Concurrent calls share a step. After an error, a later step stores it.
     pub fn finish_effect(&self, request_id: &str, result: EffectResult) -> Result<()> {
+        let result = match self.keyring.find_scope(request_id) {
+            Some(scope) => scope.encode_result(request_id, result),
+            None => EffectResult { result: None, ..result },
+        };
         self.actions.finished_effects.lock().push((request_id.to_owned(), result));
         let mut coordinator = self.actions.lock();
         let mut finished = self.actions.finished_effects.lock();

@@ -23,7 +23,8 @@ impl Store {
 
     /// As [`Self::submit_group`], with the `caller` of [`Self::submit_action_as`].
     pub fn submit_group_as(&self, caller: Option<Arc<Caller>>, group: ActionGroup) -> Result<GroupStatus> {
-        self.save_group(caller, &group.into_actions()?)
+        let (group_id, actions) = (group.group_id.clone(), self.encode_group(group)?.into_actions());
+        self.decode_group(group_id, actions.map_err(Into::into).and_then(|actions| self.save_group(caller, &actions)))
     }
 
     fn save_group(&self, caller: Option<Arc<Caller>>, actions: &[Action]) -> Result<GroupStatus> {
@@ -63,6 +64,17 @@ impl Device {
 
     /// As [`Self::run_group`], with the `caller` of [`Store::submit_action_as`].
     pub async fn run_group_as(
+        &self,
+        caller: Option<Arc<Caller>>,
+        group: ActionGroup,
+        time_limit: Duration,
+    ) -> Result<GroupStatus> {
+        let group_id = group.group_id.clone();
+        let group = query_actions(&self.context, |store| store.encode_group(group)).await?;
+        self.decode_group(group_id, self.run_stored_group(caller, group, time_limit).await)
+    }
+
+    async fn run_stored_group(
         &self,
         caller: Option<Arc<Caller>>,
         group: ActionGroup,

@@ -71,7 +71,7 @@ where
 /// An effect whose start record is durable. Run it at once, and pass the result to
 /// [`crate::Store::finish_effect`].
 pub struct StartedEffect {
-    /// The action's request id, kind, spend and payload.
+    /// The action's request id, kind, spend and payload, in their stored form. `handler` decodes those of a scope.
     pub effect: Effect,
     /// The handler that has accepted the effect.
     pub handler: Arc<dyn EffectHandler>,

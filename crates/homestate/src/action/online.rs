@@ -64,7 +64,7 @@ impl Device {
     pub fn update_effect_handler_with_permits<T>(&self, update: impl FnOnce(BTreeSet<String>) -> T) -> T {
         let coordinator = self.actions.lock();
         self.actions.changes.send_replace(());
-        update(coordinator.list_permit_requests())
+        update(coordinator.list_permit_requests().iter().filter_map(|id| self.keyring.decode_name(id)).collect())
     }
 
     /// Returns when no effect is running.
@@ -171,6 +171,10 @@ impl Device {
     /// Returns once the action is decided and this replica shows its writes. It does not connect.
     /// [`crate::Store::subscribe_actions`] reports the decision without waiting for the download.
     pub async fn wait_for_decision(&self, request_id: &str) -> Result<ActionStatus> {
+        self.decode_status(self.wait_for_stored_decision(request_id).await)
+    }
+
+    async fn wait_for_stored_decision(&self, request_id: &str) -> Result<ActionStatus> {
         let mut commits = self.watch_commits();
         loop {
             let request_id = request_id.to_owned();
@@ -197,6 +201,16 @@ impl Device {
 
     /// As [`Self::run_action`], with the `caller` of [`Store::submit_action_as`].
     pub async fn run_action_as(
+        &self,
+        caller: Option<Arc<Caller>>,
+        action: Action,
+        time_limit: Duration,
+    ) -> Result<ActionStatus> {
+        let action = query_actions(&self.context, |store| store.encode_action(action)).await?;
+        self.decode_status(self.run_stored_action(caller, action, time_limit).await)
+    }
+
+    async fn run_stored_action(
         &self,
         caller: Option<Arc<Caller>>,
         action: Action,
@@ -277,10 +291,14 @@ impl Device {
 
     /// As [`Self::run_action_offline`], with the `caller` of [`Store::submit_action_as`].
     pub async fn run_action_offline_as(&self, caller: Option<Arc<Caller>>, action: Action) -> Result<ActionStatus> {
-        let (device, submitted) = (self.clone(), action.clone());
-        run_blocking(move || device.submit_action_as(caller, submitted)).await?;
+        let device = self.clone();
+        let submit = move || {
+            let action = device.encode_action(action)?;
+            device.save_action(caller, &action, None, false, SEND_TIMEOUT).map(|_| action)
+        };
+        let action = run_blocking(submit).await.map_err(|error| self.decode_error(error))?;
         self.wait_for_effect(&action.request_id).await;
-        self.explain_on_blocking_pool(&action).await
+        self.decode_status(self.explain_on_blocking_pool(&action).await)
     }
 
     /// A failed sync leaves the action held, which its status reports.
@@ -336,6 +354,9 @@ impl Device {
         report: Report,
         time_limit: Duration,
     ) -> Result<ActionStatus> {
+        let name = request_id.to_owned();
+        let (request_id, report) =
+            query_actions(&self.context, move |store| store.encode_report(&name, report)).await?;
         let (started_at, report) = (Instant::now(), Arc::new(report));
         // The caller has not seen what the sync delivers, so the report's writes must not supersede that.
         let (device, reader, unprepared) = (self.clone(), caller.clone(), report.clone());
@@ -345,18 +366,24 @@ impl Device {
         };
         let _connection = self.hold_connection();
         let _ = self.sync_without_effects(time_limit / 2).await;
-        let (device, saved_id) = (self.clone(), request_id.to_owned());
-        run_blocking(move || device.save_report(caller, &saved_id, &report, prepared)).await?;
+        let (device, saved_id) = (self.clone(), request_id.clone());
+        self.decode_status(run_blocking(move || device.save_report(caller, &saved_id, &report, prepared)).await)?;
         if let Err(error) = self.sync_without_effects(time_limit.saturating_sub(started_at.elapsed())).await {
             tracing::warn!("the change is saved on this device and has not reached the cloud: {error}");
         }
-        let request_id = request_id.to_owned();
         query_actions(&self.context, move |store| store.get_action_status(&request_id)).await
     }
 
     /// Returns `amount` of a committed action's charge to the period that was charged. Repeating a
     /// `refund_id` changes nothing.
     pub async fn refund_action(&self, request_id: &str, refund_id: &str, amount: u64) -> Result<ActionStatus> {
+        let name = request_id.to_owned();
+        let name = query_actions(&self.context, move |store| store.resolve_request_id(&name)).await?;
+        let refund_id = self.load_scopes()?.find_action_scope(&name)?.0.encode_name("refund_id", refund_id)?;
+        self.decode_status(self.send_refund(&name, &refund_id, amount).await)
+    }
+
+    async fn send_refund(&self, request_id: &str, refund_id: &str, amount: u64) -> Result<ActionStatus> {
         let checked_id = request_id.to_owned();
         if query_actions(&self.context, move |store| store.awaits_record(&checked_id)).await? {
             self.sync_without_effects(self.context.options.request_timeout).await?;

@@ -6,6 +6,8 @@ use homestate_core::{
     DeviceId,
     contract::{self, ActionId, ActionRecord, ActionStatus, Commit, Policy, Predecessors, PreparedReport, Report},
     escrow::{self, BudgetStatus, HolderId},
+    scope::Scopes,
+    view::ItemView,
 };
 use tokio::sync::{broadcast, watch};
 
@@ -17,28 +19,45 @@ use super::{
     progress::{advance_actions, cancel_entry, record_late_cancellation},
     submission::{find_predecessors, track_submission},
 };
-use crate::{Caller, Error, Result, Store, store::quota::check_report_quota};
+use crate::{Caller, Error, Result, Store, scopes::DecodingHandler, store::quota::check_report_quota};
 
 impl Store {
     /// Returns the status of this device's action, or else of the household's only action with that id.
     pub fn get_action_status(&self, request_id: &str) -> Result<ActionStatus> {
-        self.actions.lock().run_query(self, |step, entries| {
-            let request_id = strip_own_device(step, entries, request_id)?;
-            read_status(step, entries, request_id)
-        })
+        let status = self.actions.lock().run_query(self, |step, entries| {
+            let request_id = resolve_name(step, entries, request_id)?;
+            read_status(step, entries, &request_id)
+        });
+        self.decode_status(status)
+    }
+
+    /// Returns the stored form of the name of an action of any readable scope.
+    pub(crate) fn resolve_request_id(&self, name: &str) -> Result<String> {
+        self.actions.lock().run_query(self, |step, entries| resolve_name(step, entries, name))
+    }
+
+    /// Runs `query` with a function that reports the stored request ids of this store's unfinished actions.
+    pub(crate) fn query_request_ids<T>(
+        &self,
+        query: impl FnOnce(&mut dyn ItemView, &dyn Fn(&str) -> bool) -> Result<T>,
+    ) -> Result<T> {
+        self.actions
+            .lock()
+            .run_query(self, |step, entries| query(step.transaction, &|id| find_entry(entries, id).is_some()))
     }
 
     /// Also returns a receiver of the changes to the action's entry, if the replica does not show its decision yet.
     pub(super) fn watch_action_status(&self, request_id: &str) -> Result<(ActionStatus, Option<watch::Receiver<()>>)> {
         self.actions.lock().run_query(self, |step, entries| {
-            let request_id = strip_own_device(step, entries, request_id)?;
+            let request_id = &resolve_name(step, entries, request_id)?;
             let entry = find_entry(entries, request_id).map(|index| &entries[index]);
             let changes = entry.filter(|entry| !entry.progress.phase.is_replicated()).map(Entry::watch_progress);
             Ok((read_status(step, entries, request_id)?, changes))
         })
     }
 
-    /// Returns this device's held actions and those that the household's log records, by request id.
+    /// Returns this device's held actions and those that the household's log records, by scope and stored request id.
+    /// It omits those of unreadable scopes.
     pub fn list_actions(&self) -> Result<Vec<ActionStatus>> {
         self.list_actions_page(None, usize::MAX)
     }
@@ -47,14 +66,19 @@ impl Store {
     pub fn list_actions_page(&self, after: Option<&ActionId>, limit: usize) -> Result<Vec<ActionStatus>> {
         self.actions.lock().run_query(self, |step, entries| {
             let device = step.principal.device;
-            let unfinished = entries.iter().filter(|entry| Some(&entry.get_action_id(device)) > after);
-            let mut statuses =
-                unfinished.map(|entry| entry.get_status(step.transaction)).collect::<Result<Vec<_>>>()?;
-            statuses.extend(contract::list_actions(step.transaction, after, limit)?);
-            statuses.sort_by(|left, right| (&left.request_id, left.device).cmp(&(&right.request_id, right.device)));
-            statuses.dedup_by(|left, right| (&left.request_id, left.device) == (&right.request_id, right.device));
-            statuses.truncate(limit);
-            Ok(statuses)
+            let (scopes, is_known) = (Scopes::load(step.transaction)?, |id: &str| find_entry(entries, id).is_some());
+            let after = after
+                .map(|id| scopes.find_stored_id(step.transaction, id, |form| id.device == device && is_known(form)));
+            scopes.list_statuses(after.transpose()?, limit, |after, limit| {
+                let unfinished = entries.iter().filter(|entry| Some(&entry.get_action_id(device)) > after);
+                let mut statuses =
+                    unfinished.map(|entry| entry.get_status(step.transaction)).collect::<Result<Vec<_>>>()?;
+                statuses.extend(contract::list_actions(step.transaction, after, limit)?);
+                statuses.sort_by(|left, right| (&left.request_id, left.device).cmp(&(&right.request_id, right.device)));
+                statuses.dedup_by(|left, right| (&left.request_id, left.device) == (&right.request_id, right.device));
+                statuses.truncate(limit);
+                Ok(statuses)
+            })
         })
     }
 
@@ -63,7 +87,7 @@ impl Store {
     /// A commit that stands has the reason `not_cancelled`. Only the submitter can cancel an action.
     pub fn cancel_action(&self, request_id: &str) -> Result<ActionStatus> {
         let is_guarded = self.actions.lock().run_step(self, |step, entries| {
-            let request_id = strip_own_device(step, entries, request_id)?;
+            let request_id = &resolve_name(step, entries, request_id)?;
             let id = ActionId::new(request_id, step.principal.device);
             let is_pending = if find_entry(entries, request_id).is_none() && is_lost_commit(step, request_id)? {
                 save_cancellation(step, request_id)?;
@@ -76,8 +100,8 @@ impl Store {
                 return step.holder.record_cancellation_request(step.transaction, request_id, submission);
             }
             Ok(true)
-        })?;
-        if !is_guarded {
+        });
+        if !is_guarded.map_err(|error| self.decode_error(error))? {
             return Err(Error::from_invalid_input(format!(
                 "the cancellation of action {request_id:?} is saved, but the rollback guard is full; synchronize to confirm it"
             )));
@@ -104,7 +128,8 @@ impl Store {
         request_id: &str,
         report: Report,
     ) -> Result<ActionStatus> {
-        self.save_report(caller, request_id, &report, None)
+        let (request_id, report) = self.encode_report(request_id, report)?;
+        self.decode_status(self.save_report(caller, &request_id, &report, None))
     }
 
     /// Fixes what the writes of `report` supersede, for a later [`Self::save_report`]. They also supersede what the returned
@@ -122,6 +147,7 @@ impl Store {
         })
     }
 
+    /// `request_id` and `report` are in their stored form.
     pub(super) fn save_report(
         &self,
         caller: Option<Arc<Caller>>,
@@ -198,7 +224,9 @@ impl Store {
 
     /// Replaces the effect handler. Call it again when the answers of `can_handle` change.
     pub fn replace_effect_handler(&self, handler: Option<Arc<dyn EffectHandler>>) {
-        self.actions.lock().handler = handler;
+        let decode =
+            |inner| Arc::new(DecodingHandler { inner, keyring: self.keyring.clone() }) as Arc<dyn EffectHandler>;
+        self.actions.lock().handler = handler.map(decode);
         self.actions.changes.send_replace(());
     }
 
@@ -273,6 +301,19 @@ pub(super) fn get_spending_holder(step: &mut Step<'_, '_>) -> Result<Option<Hold
 
 pub(super) fn find_entry(entries: &[Entry], request_id: &str) -> Option<usize> {
     entries.iter().rposition(|entry| entry.submission.request_id == request_id)
+}
+
+/// Returns the stored form of `name`, without the device if it names this device's action.
+fn resolve_name(step: &mut Step<'_, '_>, entries: &[Entry], name: &str) -> Result<String> {
+    let (scopes, device) = (Scopes::load(step.transaction)?, step.principal.device);
+    let stored = scopes.resolve_request_id(name, device, |form| {
+        match strip_own_device(step, entries, form).and_then(|request_id| read_status(step, entries, request_id)) {
+            Ok(status) => Ok(Some(status.device)),
+            Err(Error::Core(error)) => Ok(Scopes::convert_lookup(Err(error))?),
+            Err(error) => Err(error),
+        }
+    })?;
+    strip_own_device(step, entries, &stored).map(str::to_owned)
 }
 
 /// Returns the request id if `name` is `DEVICE:REQUEST_ID` of this device's action, and is no request id itself.

@@ -36,6 +36,11 @@ impl Plan<'_> {
         Ok(page.items)
     }
 
+    /// Declares a read that was made elsewhere, such as through [`Store::open_scope`].
+    pub fn add_read(&mut self, token: ReadToken) {
+        self.reads.push(token);
+    }
+
     /// Returns `action` with the plan's reads added. Keep the result to retry the submission.
     pub fn declare_reads(self, mut action: Action) -> Action {
         action.reads.extend(self.reads);

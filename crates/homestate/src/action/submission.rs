@@ -65,7 +65,7 @@ pub(super) struct PreparedWrites {
 impl Store {
     /// Returns what [`Self::submit_action`] would return now if the handler has capacity, without side effects.
     pub fn explain_action(&self, action: &Action) -> Result<ActionStatus> {
-        self.preview_action(action, true)
+        self.decode_status(self.preview_action(&self.encode_action(action.clone())?, true))
     }
 
     /// As [`Self::explain_action`]. Without `checks_refusal` it returns a refusal that the store has no room for.
@@ -117,7 +117,8 @@ impl Store {
     /// As [`Self::submit_action`]. A write of a key that the action does not declare supersedes what `caller` last
     /// read, or what this handle did if it is `None`.
     pub fn submit_action_as(&self, caller: Option<Arc<Caller>>, action: Action) -> Result<ActionStatus> {
-        Ok(self.save_action(caller, &action, None, false, SEND_TIMEOUT)?.expect("it does not wait"))
+        let status = self.save_action(caller, &self.encode_action(action)?, None, false, SEND_TIMEOUT);
+        self.decode_status(status.map(|status| status.expect("it does not wait")))
     }
 
     /// Fixes what the writes of `action` supersede, ahead of a download that `caller` does not see.
@@ -332,6 +333,7 @@ fn publish_record(step: &mut Step<'_, '_>, action: &Action, record: &ActionRecor
 fn evaluate_action(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) -> Result<Evaluation> {
     let submission = action.prepare(step.transaction, step.principal.device)?;
     let id = ActionId::new(&action.request_id, step.principal.device);
+    homestate_core::scope::Scopes::check_unique_id(step.transaction, &id, |form| find_entry(entries, form).is_some())?;
     let record = contract::get_record_or_hold(step.transaction, &id)?;
     if let Some(record) = &record {
         id.check_content(&record.content_hash, &submission.content_hash)?;

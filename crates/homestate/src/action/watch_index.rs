@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use homestate_core::{
     Position,
     contract::{ACTION_PREFIX, ActionId, ActionRecord, get_record_position},
-    limits::MAX_KEY_BYTES,
+    limits::MAX_STORED_KEY_BYTES,
     system,
     token::{Read, ReadSet, Selector, translate_lost_cursor},
     view::ItemView,
@@ -121,7 +121,7 @@ impl SelectorId {
     }
 
     fn for_prefix(prefix: &[u8]) -> Self {
-        Self(xxh3_64_with_seed(prefix, 1) << Self::LENGTH_BITS | (prefix.len().min(MAX_KEY_BYTES) as u64 + 1))
+        Self(xxh3_64_with_seed(prefix, 1) << Self::LENGTH_BITS | (prefix.len().min(MAX_STORED_KEY_BYTES) as u64 + 1))
     }
 
     fn for_read(read: &Read) -> Self {

@@ -12,7 +12,7 @@ use homestate_core::{
     item::{CausalContext, Item, PreparedWrite},
     knowledge::VersionVector,
     system::is_system_key,
-    token::{Coverage, Read, ReadPoint, ReadToken, Selector},
+    token::{Coverage, Read, ReadPoint, ReadToken, Selector, is_under_prefix},
     view::ItemView,
 };
 use parking_lot::Mutex;
@@ -97,7 +97,9 @@ struct Listing {
 impl Listing {
     fn covers_key(&self, key: &str) -> bool {
         let [after_key, last_key] = self.bounds.each_ref().map(Option::as_deref);
-        key.starts_with(self.token.read.get_name()) && after_key < Some(key) && last_key.is_none_or(|last| key <= last)
+        is_under_prefix(key.as_bytes(), self.token.read.get_name())
+            && after_key < Some(key)
+            && last_key.is_none_or(|last| key <= last)
     }
 }
 
@@ -352,7 +354,7 @@ impl StoreTransaction<'_> {
                 // The caller may never have read the key, so in a conflict it supersedes only its own versions.
                 _ => Cursor::default(),
             };
-            tokens[0] = Some(build_token(Selector::Prefix(String::new()), cursor));
+            tokens[0] = Some(build_token(Selector::Prefix(item.key.clone()), cursor));
         }
         let mut basis = CausalContext::default();
         for mut token in tokens.into_iter().flatten() {

@@ -5,7 +5,9 @@ use std::{collections::BTreeSet, ops::ControlFlow};
 use homestate_core::{
     Cursor, DeviceId, Knowledge, Version,
     batch::{Operation, WriteHeader},
-    limits, system,
+    limits,
+    scope::{Scope, ScopeId, Scopes},
+    system,
     token::{self, Coverage, ReadToken, Selector},
     view::ItemView,
 };
@@ -61,6 +63,11 @@ impl Store {
         };
         self.read(|transaction| {
             transaction.check_subscribed(prefix)?;
+            let scope = match ScopeId::from_key(prefix) {
+                None => Some(Scope::default()),
+                id => Scopes::load(transaction)?.find_scope(id),
+            };
+            let scope = scope.ok_or_else(|| Error::from_invalid_input("the token is of an unreadable scope"))?;
             let mut page = ChangePage {
                 changes: Vec::new(),
                 token: transaction.get_prefix_token(prefix)?.with_coverage(Coverage::NoItems),
@@ -78,7 +85,7 @@ impl Store {
                 if is_at_boundary && page.changes.len() >= limit.max(1) {
                     return ControlFlow::Break(());
                 }
-                page.changes.extend(build_change(header, prefix));
+                page.changes.extend(build_change(header, prefix, scope));
                 ControlFlow::Continue(())
             })?;
             if let Some(knowledge) = resumption {
@@ -90,12 +97,13 @@ impl Store {
 }
 
 impl StoreTransaction<'_> {
-    /// Returns the first `limit` user keys that have a write which the cloud has not confirmed, and the number of all.
-    pub fn list_unsynced_keys(&mut self, limit: usize) -> Result<(Vec<String>, usize)> {
+    /// Returns the first `limit` stored keys under `prefix` that have a write which the cloud has not confirmed, and the number
+    /// of all.
+    pub fn list_unsynced_keys(&mut self, prefix: &str, limit: usize) -> Result<(Vec<String>, usize)> {
         let confirmed = Knowledge { cursor: self.state.head, unpositioned: self.state.acknowledged.clone() };
         let (mut first_keys, mut key_hashes) = (BTreeSet::<String>::new(), FxHashSet::default());
         self.scan_unseen_writes(&confirmed, |header, _| {
-            if is_change(header, "")
+            if is_change(header, prefix)
                 && key_hashes.insert(xxh3_64(header.key.as_bytes()))
                 && (first_keys.len() < limit || first_keys.last().is_some_and(|last| header.key < last.as_str()))
             {
@@ -146,9 +154,9 @@ pub(super) fn is_change(header: &WriteHeader<'_>, prefix: &str) -> bool {
     header.operation != Operation::Retire && token::is_under_prefix(header.key.as_bytes(), prefix)
 }
 
-fn build_change(header: &WriteHeader<'_>, prefix: &str) -> Option<Change> {
-    is_change(header, prefix).then(|| Change {
-        key: header.key.to_owned(),
+fn build_change(header: &WriteHeader<'_>, prefix: &str, scope: Scope) -> Option<Change> {
+    Some(Change {
+        key: scope.decode_key(is_change(header, prefix).then_some(header.key)?)?,
         version: header.version,
         device: header.device,
         is_delete: header.operation == Operation::Delete,

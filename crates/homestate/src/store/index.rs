@@ -16,6 +16,7 @@ use homestate_core::{
     Position, Version,
     batch::{Operation, WriteHeader},
     limits::WRITE_OVERHEAD_BYTES,
+    scope_id::FIRST_DEFAULT_KEY,
 };
 use rusqlite::Connection;
 use rustc_hash::{FxBuildHasher, FxHashSet};
@@ -330,9 +331,9 @@ impl KeyRange {
         Self(Vec::new(), vec![0xff])
     }
 
-    /// The keys under `prefix` that are greater than `after_key`. The empty prefix excludes system keys.
+    /// The keys under `prefix` that are greater than `after_key`. The empty prefix has only those of the default scope.
     pub fn for_prefix(prefix: &str, after_key: Option<&str>) -> Self {
-        let start = if prefix.is_empty() { vec![1] } else { prefix.as_bytes().to_vec() };
+        let start = if prefix.is_empty() { FIRST_DEFAULT_KEY } else { prefix }.as_bytes().to_vec();
         let after = after_key.map(|key| [key.as_bytes(), &[0]].concat()).unwrap_or_default();
         Self(start.max(after), [prefix.as_bytes(), &[0xff]].concat())
     }

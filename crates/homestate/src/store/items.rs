@@ -154,6 +154,11 @@ impl StoreTransaction<'_> {
     /// As [`Store::get`].
     pub fn get(&mut self, key: &str) -> Result<ItemRead> {
         limits::validate_key(key)?;
+        self.get_stored_item(key)
+    }
+
+    /// As [`Self::get`], for the stored form of a key of any scope.
+    pub(crate) fn get_stored_item(&mut self, key: &str) -> Result<ItemRead> {
         self.check_subscribed(key)?;
         let mut item = self.get_item(key)?;
         let token = ReadToken::for_item(&item, self.get_read_point()?);
@@ -173,6 +178,13 @@ impl StoreTransaction<'_> {
 
     /// As [`Self::save_transaction`], but `writes` replicate together with the writes that follow them.
     pub fn add_writes(&mut self, writes: &[Write]) -> Result<Vec<Version>> {
+        writes.iter().try_for_each(|write| limits::validate_key(&write.key))?;
+        self.add_stored_writes(writes)
+    }
+
+    /// As [`Self::add_writes`], for the stored form of writes of any scope.
+    #[doc(hidden)]
+    pub fn add_stored_writes(&mut self, writes: &[Write]) -> Result<Vec<Version>> {
         limits::validate_transaction(writes.iter().map(|write| (write.key.as_str(), write.value.as_deref())))?;
         self.run_mutation(|this| {
             let versions = writes.iter().map(|write| {
@@ -252,7 +264,20 @@ impl StoreTransaction<'_> {
         Ok(ItemPage { items, token: self.get_prefix_token(prefix)?.with_coverage(coverage), next_after_key })
     }
 
-    pub(super) fn get_prefix_token(&mut self, prefix: &str) -> Result<ReadToken> {
+    /// Returns a page of stored items in the stored order, and whether no item follows it.
+    pub(crate) fn find_stored_items(
+        &mut self,
+        prefix: &str,
+        after_key: Option<&str>,
+        limit: usize,
+        max_value_bytes: usize,
+        only_conflicts: bool,
+    ) -> Result<(Vec<Item>, bool)> {
+        let filter = if only_conflicts { RowFilter::Conflicts } else { RowFilter::All };
+        find_items(self, prefix, after_key, limit, max_value_bytes, filter)
+    }
+
+    pub(crate) fn get_prefix_token(&mut self, prefix: &str) -> Result<ReadToken> {
         self.flush_index()?;
         let is_flagged = index::count_conflicts(self.connection, &KeyRange::for_prefix(prefix, None), 1)? > 0;
         Ok(ReadToken::for_prefix(prefix, is_flagged, self.get_read_point()?))

@@ -121,6 +121,7 @@ pub struct Store {
     /// The last write of the rollback guard had a debit, and failed.
     pub(crate) has_unguarded_debit: AtomicBool,
     pub(crate) actions: ActionRuntime,
+    pub(crate) keyring: Arc<crate::scopes::keys::Keyring>,
     /// `None` for a store in memory. Declared last, so that its lock is released after the connections close.
     files: Option<Files>,
 }
@@ -227,6 +228,7 @@ impl Store {
             is_maintenance_due: AtomicBool::new(true),
             commits: CommitCounter::default(),
             actions: ActionRuntime::new(options),
+            keyring: Arc::default(),
             caller: Caller::for_handle(options.max_remembered_reads, &state.unpositioned).into(),
             principal,
             household,
@@ -238,6 +240,7 @@ impl Store {
         if !store.is_repairing() {
             store.upgrade_pending_rows();
             store.initialize_revocations();
+            store.load_keyring();
             crate::action::handle_open(&store);
         }
         if let Some(files) = &store.files {
@@ -254,6 +257,11 @@ impl Store {
     /// Returns the household that this store replicates.
     pub fn get_household_id(&self) -> HouseholdId {
         self.household
+    }
+
+    /// Returns the caller that stands for this handle.
+    pub(crate) fn get_caller(&self) -> &Caller {
+        &self.caller
     }
 
     /// Returns [`Options::clock`].

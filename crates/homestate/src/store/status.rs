@@ -127,7 +127,7 @@ fn list_unconfirmed_actors(transaction: &mut StoreTransaction<'_>) -> Result<Ver
 fn count_unconfirmed_log_writes(transaction: &mut StoreTransaction<'_>) -> Result<u64> {
     let Some(limit) = restore::get_confirmation_limit(transaction)? else { return Ok(0) };
     let (positioned, mut write_count) = (list_unconfirmed_actors(transaction)?, 0);
-    let user_keys = SelectorSet { prefixes: vec![""], ..SelectorSet::default() };
+    let user_keys = SelectorSet::for_user_keys();
     transaction
         .scan_changes(limit, &user_keys, &mut |_, version, _| write_count += u64::from(positioned.contains(version)))?;
     Ok(write_count)

@@ -360,6 +360,14 @@ impl ItemView for StoreTransaction<'_> {
         Ok(old_actions::read_summary(self, request_id, device)?)
     }
 
+    fn get_member(&self) -> Option<&str> {
+        Some(&self.store.get_principal().member)
+    }
+
+    fn read_scope_key(&mut self, id: core::scope::ScopeId) -> core::Result<Option<core::scope::ScopeKey>> {
+        Ok(crate::scopes::keys::read_key(self, id)?)
+    }
+
     fn get_read_point(&mut self) -> core::Result<ReadPoint> {
         check_complete(self)?;
         let (unpositioned, journal_range) = self.state.journal.summarize_versions(&self.state.unpositioned);

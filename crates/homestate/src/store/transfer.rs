@@ -8,7 +8,7 @@
 mod import;
 mod records;
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use base64::{Engine, engine::general_purpose::STANDARD};
 use bytes::Bytes;
@@ -17,13 +17,15 @@ use homestate_core::{
     contract::JsonText,
     item::{Item, LiveVersion},
     limits,
+    scope::{DecodedItem, Scope},
     token::ReadToken,
+    view::ItemView,
 };
 use serde::{Deserialize, Serialize};
 
 pub use self::import::ImportSummary;
-use super::{Caller, Store, Write, index::RowFilter, integrity::SalvagedItems, loader::find_items};
-use crate::{Error, Result, store::integrity::salvaged_items::read_salvaged_items};
+use super::{Caller, Store, StoreTransaction, Write, index::RowFilter, integrity::SalvagedItems, loader::find_items};
+use crate::{Error, Result, ScopedStore, store::integrity::salvaged_items::read_salvaged_items};
 
 /// JSON escapes a control character in six bytes.
 const MAX_LINE_BYTES: usize = 7 * limits::MAX_VALUE_BYTES;
@@ -71,7 +73,6 @@ impl Line {
             (None, None, true) => None,
             _ => return Err("expected exactly one of value, value_base64 and deleted".to_owned()),
         };
-        limits::validate_transaction([(self.key.as_str(), value.as_deref())]).map_err(|error| error.to_string())?;
         Ok(Write { key: self.key, value, replaces: None })
     }
 }
@@ -83,10 +84,8 @@ fn write_lines(item: &Item, replaces_conflict: bool, output: &mut impl io::Write
     })
 }
 
-/// Returns the number of lines. Fails after the last one if a write is known to be missing.
-fn write_salvaged_items(salvaged: &SalvagedItems, output: &mut impl io::Write) -> Result<u64> {
-    salvaged.items.iter().try_for_each(|item| write_lines(item, false, output))?;
-    output.flush()?;
+/// Fails if a write is known to be missing.
+fn check_salvage(salvaged: &SalvagedItems) -> Result<()> {
     if salvaged.damaged_write_count > 0 {
         let count = salvaged.damaged_write_count;
         return Err(Error::Damaged(format!("the export has its intact items, and lacks {count} damaged writes")));
@@ -94,7 +93,7 @@ fn write_salvaged_items(salvaged: &SalvagedItems, output: &mut impl io::Write) -
     if salvaged.is_incomplete {
         tracing::warn!("the store was damaged, so the export of its intact items may lack writes");
     }
-    Ok(salvaged.items.iter().map(|item| item.versions.len() as u64).sum())
+    Ok(())
 }
 
 impl Store {
@@ -108,7 +107,7 @@ impl Store {
         write_lines(item, true, output)
     }
 
-    /// Writes one snapshot of all items to `output`, and returns the number of lines. A slow `output` delays no
+    /// Writes one snapshot of all items of the default scope to `output`, and returns the number of lines. A slow `output` delays no
     /// read or write of the store, but [`Self::compact`], [`Self::verify`] and a repair wait for it.
     pub fn export(&self, output: impl io::Write) -> Result<u64> {
         self.export_as(None, output)
@@ -122,38 +121,83 @@ impl Store {
     }
 
     /// As [`Self::export`], but it is no read until the returned token is passed to [`Caller::record_read`].
+    pub fn export_with_token(&self, output: impl io::Write) -> Result<(u64, ReadToken)> {
+        self.open_scope(None)?.export_with_token(output)
+    }
+}
+
+impl ScopedStore<'_> {
+    /// As [`Store::export`]. It fails after the last line if it has omitted a value that fails authentication.
+    pub fn export(&self, output: impl io::Write) -> Result<u64> {
+        let (line_count, token) = self.export_with_token(output)?;
+        self.store.caller.record_read(&token);
+        Ok(line_count)
+    }
+
+    /// As [`Store::export_with_token`].
     pub fn export_with_token(&self, mut output: impl io::Write) -> Result<(u64, ReadToken)> {
-        self.read_snapshot(|transaction| {
-            if let Some(salvaged) = read_salvaged_items(transaction)? {
-                let token = ReadToken::for_prefix("", false, Knowledge::default());
-                return Ok((write_salvaged_items(&salvaged, &mut output)?, token));
+        let (scope, prefix) = (self.scope, &self.scope.encode_prefix("")?);
+        let (mut line_count, mut unreadable_count) = (0, 0);
+        let mut write_item = |item| {
+            let Some(DecodedItem { mut item, unreadable_versions }) = scope.decode_item(item) else { return Ok(()) };
+            item.versions.retain(|live| !unreadable_versions.contains(&live.version));
+            line_count += item.versions.len() as u64;
+            unreadable_count += unreadable_versions.len();
+            Store::write_export_lines(&item, &mut output)
+        };
+        let (token, salvaged) = self.store.read_snapshot(|transaction| {
+            if let Some(mut salvaged) = read_salvaged_items(transaction)? {
+                salvaged.items.drain(..).try_for_each(&mut write_item)?;
+                return Ok((ReadToken::for_prefix(prefix, false, Knowledge::default()), Some(salvaged)));
             }
             transaction.read_ahead = Some(Default::default());
-            let token = transaction.get_prefix_token("")?;
-            let (leaf, mut after_key, mut line_count) = (super::leaf::LeafState::load(transaction)?, None, 0);
-            loop {
-                let (mut items, is_exhausted) = find_items(
-                    transaction,
-                    "",
-                    after_key.as_deref(),
-                    EXPORT_PAGE_ITEMS,
-                    limits::MAX_PAGE_VALUE_BYTES,
-                    RowFilter::All,
-                )?;
-                // A leaf's own unsent write stays exportable after it has unsubscribed.
-                let is_own = |item: &Item| item.versions.iter().any(|live| live.device == self.principal.device);
-                let is_held = |item: &&Item| leaf.as_ref().is_none_or(|leaf| leaf.holds(&item.key) || is_own(item));
-                for item in items.iter().filter(is_held) {
-                    Self::write_export_lines(item, &mut output)?;
-                    line_count += item.versions.len() as u64;
-                }
-                match items.pop().filter(|_| !is_exhausted) {
-                    Some(last) => after_key = Some(last.key),
-                    None => break,
-                }
-            }
-            output.flush()?;
-            Ok((line_count, token))
-        })
+            let (token, leaf) = (transaction.get_prefix_token(prefix)?, super::leaf::LeafState::load(transaction)?);
+            // A leaf's own unsent write stays exportable after it has unsubscribed.
+            let is_own = |item: &Item| item.versions.iter().any(|live| live.device == self.store.principal.device);
+            visit_sorted_items(transaction, scope, prefix, |item| {
+                let is_held = leaf.as_ref().is_none_or(|leaf| leaf.holds(&item.key) || is_own(&item));
+                if is_held { write_item(item) } else { Ok(()) }
+            })?;
+            Ok((token, None))
+        })?;
+        output.flush()?;
+        salvaged.iter().try_for_each(check_salvage)?;
+        if unreadable_count > 0 {
+            let message = format!("the export lacks {unreadable_count} values that fail authentication");
+            return Err(homestate_core::Error::Malformed(message).into());
+        }
+        Ok((line_count, token))
+    }
+}
+
+/// Calls `visit` with each stored item of `scope`, whose stored prefix is `prefix`, in the order of the caller's keys.
+fn visit_sorted_items(
+    transaction: &mut StoreTransaction<'_>,
+    scope: Scope,
+    prefix: &str,
+    mut visit: impl FnMut(Item) -> io::Result<()>,
+) -> Result<()> {
+    let mut fetch = |after_key: Option<&str>, limit| {
+        find_items(transaction, prefix, after_key, limit, limits::MAX_PAGE_VALUE_BYTES, RowFilter::All)
+    };
+    if scope.is_private() {
+        let mut stored_keys = BTreeMap::new();
+        scope.visit_items(fetch, |key, item| _ = stored_keys.insert(key, item.key))?;
+        let (keys, mut offset) = (Vec::from_iter(stored_keys.into_values()), 0);
+        while offset < keys.len() {
+            let items = transaction.fetch_keys(&keys[offset..keys.len().min(offset + EXPORT_PAGE_ITEMS)])?;
+            offset += items.len();
+            items.into_iter().try_for_each(&mut visit)?;
+        }
+        return Ok(());
+    }
+    let mut after_key = None;
+    loop {
+        let (items, is_exhausted) = fetch(after_key.as_deref(), EXPORT_PAGE_ITEMS)?;
+        after_key = items.last().map(|item| item.key.clone());
+        items.into_iter().try_for_each(&mut visit)?;
+        if is_exhausted {
+            return Ok(());
+        }
     }
 }

@@ -30,7 +30,7 @@ pub(super) fn retire_duplicate_writes(
     if transactions.is_empty() {
         return Ok(true);
     }
-    let (user_keys, mut keys) = (SelectorSet { prefixes: vec![""], ..Default::default() }, BTreeMap::new());
+    let (user_keys, mut keys) = (SelectorSet::for_user_keys(), BTreeMap::new());
     // A repetition may precede the last restore if an earlier hold was overridden.
     let start_positions = transactions.iter().map(|transaction| transaction.start_position);
     let scan_position = start_positions.fold(restore_position.min(upload_position), Position::min);

@@ -29,7 +29,7 @@ pub(super) fn has_rule_after(overlay: &mut Overlay<'_>, fork: Position) -> Resul
 /// Reports whether a live policy or a removal after `fork` precedes a write that it may forbid.
 pub(super) fn may_have_forbidden_write(overlay: &mut Overlay<'_>, fork: Position) -> Result<bool> {
     // The scans below read only the committed log.
-    let (user_keys, mut has_uncommitted_write) = (SelectorSet { prefixes: vec![""], ..Default::default() }, false);
+    let (user_keys, mut has_uncommitted_write) = (SelectorSet::for_user_keys(), false);
     let committed_position = overlay.log.get_head()?.position;
     overlay.scan_changes(committed_position, &user_keys, &mut |_, _, _| has_uncommitted_write = true)?;
     if has_uncommitted_write {

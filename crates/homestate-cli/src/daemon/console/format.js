@@ -75,6 +75,7 @@ export function formatAge(timestampMs) {
 
 export function formatValue(version, maxLength) {
   if (version.deleted) return "(deleted)";
+  if (version.unreadable) return "(unreadable)";
   if (version.value === undefined) return `(${atob(version.value_base64).length} bytes of binary data)`;
   return version.value.length > maxLength ? `${version.value.slice(0, maxLength)}… (shortened)` : version.value;
 }

@@ -59,13 +59,26 @@ async function refreshState() {
 }
 
 async function fetchState() {
-  const [status, { devices }, { items: conflicts }, unsynced, { budgets }, policy, actions] = await Promise.all([
-    ...["status", "device/list", "conflicts", "unsynced", "budget/list", "policy/show"].map((name) => callOperation(name)),
+  const [status, { devices }, conflicts, unsynced, { budgets }, policy, { scopes }, actions] = await Promise.all([
+    ...["status", "device/list", "conflicts", "unsynced", "budget/list", "policy/show", "scope/list"].map((name) => callOperation(name)),
     listActions(),
   ]);
+  conflicts.item_count = status.conflict_count;
+  await addScopedItems(scopes, conflicts, unsynced);
   const hasApprovalRule = Object.values(policy.kinds).some((kind) => kind.approval);
   state = { status, devices, conflicts, unsynced, budgets, hasApprovalRule, actions: markLostCancellations(actions) };
   if (hasApprovalRule && !approvals.isFetching) refreshApprovals(status.connected);
+}
+
+/** Adds the items of each readable scope to those of the default scope, each with its `scope`. */
+async function addScopedItems(scopes, conflicts, unsynced) {
+  for (const { name: scope } of scopes.filter((info) => info.readable)) {
+    for (const [name, list] of [["conflicts", conflicts], ["unsynced", unsynced]]) {
+      const { items, item_count = items.length } = await callOperation(name, { scope });
+      list.items.push(...items.map((item) => ({ ...item, scope })));
+      list.item_count += item_count;
+    }
+  }
 }
 
 async function refreshApprovals(isConnected) {

@@ -44,25 +44,32 @@ function renderConnection({ status, ...state }) {
   return [name, badge, ...cause];
 }
 
+const getItemId = ({ scope, key }) => JSON.stringify([scope, key]);
+const describeScope = (scope) => scope && `in scope ${scope}`;
+
+function renderKey({ scope, key }) {
+  return [createElement("code", "", key), scope && createElement("span", "muted", ` ${describeScope(scope)}`)];
+}
+
 function renderConflicts(state) {
-  const renderVersion = ({ key, token, versions }, { value, value_base64, deleted, ...version }) =>
+  const renderVersion = ({ scope, key, token, versions }, { value, value_base64, deleted, unreadable, ...version }) =>
     createElement(
       "div",
       "version",
       createElement("p", "muted", `${getDeviceName(state, version.device)}, ${formatAge(version.timestamp_ms)}`),
-      createElement("pre", "", formatConflictValue({ value, value_base64, deleted }, versions, 10000)),
-      !isDeviceRemoved(state) && createButton(state, deleted ? "Delete it" : "Keep this", [version.version, versions.map((live) => live.version)], () =>
-        callOperation("write", { writes: [{ key, value, value_base64, deleted, replaces: token }] }),
+      createElement("pre", "", formatConflictValue({ value, value_base64, deleted, unreadable }, versions, 10000)),
+      !isDeviceRemoved(state) && !unreadable && createButton(state, deleted ? "Delete it" : "Keep this", [version.version, versions.map((live) => live.version)], () =>
+        callOperation("write", { scope, writes: [{ key, value, value_base64, deleted, replaces: token }] }),
       ),
     );
   const renderItem = (item) =>
     createElement(
       "article",
       "",
-      createElement("h3", "", createElement("code", "", item.key)),
+      createElement("h3", "", ...renderKey(item)),
       createElement("div", "versions", ...item.versions.map((version) => renderVersion(item, version))),
     );
-  return renderRows(state.conflicts, (item) => item.key, renderItem, "No conflicts.", state.status.conflict_count);
+  return renderRows(state.conflicts.items, getItemId, renderItem, "No conflicts.", state.conflicts.item_count);
 }
 
 function renderActionButtons(state, action) {
@@ -91,6 +98,7 @@ function renderActions(state) {
     const currency = state.budgets.find((budget) => budget.name === action.spend?.budget)?.currency;
     const facts = [
       action.request_id,
+      describeScope(action.scope),
       `from ${getDeviceName(state, action.device)}`,
       action.spend && formatAmount(action.spend.amount, currency),
       action.decided_at_ms && formatAge(action.decided_at_ms),
@@ -121,7 +129,7 @@ function renderApprovals(state) {
     );
   const renderApproval = (approval) => {
     const { request_id, device, content_hash, spend } = approval;
-    const facts = [request_id, `from ${approval.member} on ${getDeviceName(state, device)}`, `expires ${formatAge(approval.expires_at_ms)}`];
+    const facts = [request_id, describeScope(approval.scope), `from ${approval.member} on ${getDeviceName(state, device)}`, `expires ${formatAge(approval.expires_at_ms)}`];
     const createAnswer = (label, name) =>
       createButton(state, label, [device, content_hash], () => callOperation(name, { request_id: `${device}:${request_id}`, content_hash }));
     return createElement(
@@ -179,9 +187,9 @@ function renderDevices({ devices, status }) {
 }
 
 function renderUnsynced({ unsynced, status }) {
-  const renderItem = ({ key, versions }) => {
+  const renderItem = ({ versions, ...item }) => {
     const version = versions.find((live) => !live.synced) ?? versions[0] ?? { deleted: true };
-    return createElement("article", "", createElement("code", "", key), createElement("p", "muted", formatValue(version, 120)));
+    return createElement("article", "", ...renderKey(item), createElement("p", "muted", formatValue(version, 120)));
   };
   // Spends, outcomes and other records of the store itself are writes too, but no items.
   const unsent = [
@@ -189,7 +197,7 @@ function renderUnsynced({ unsynced, status }) {
     status.held_actions > 0 && `Actions that the cloud has not decided: ${status.held_actions}.`,
   ].filter(Boolean);
   const summary = unsent.join(" ") || "Everything saved here is in the cloud.";
-  const rows = renderRows(unsynced.items, (item) => item.key, renderItem, summary, unsynced.item_count);
+  const rows = renderRows(unsynced.items, getItemId, renderItem, summary, unsynced.item_count);
   return unsynced.item_count > 0 && unsent.length > 0 ? [...rows, createElement("p", "muted", summary)] : rows;
 }
 

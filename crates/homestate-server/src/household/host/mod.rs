@@ -151,6 +151,12 @@ impl<Connection: OutputBuffer, Caller, Charge> Host<Connection, Caller, Charge> 
         self
     }
 
+    /// See [`Authority::set_key_seed`].
+    pub fn with_key_seed(mut self, seed: [u8; 32]) -> Self {
+        self.authority.set_key_seed(seed);
+        self
+    }
+
     /// Returns a lower bound of the end of the log.
     pub fn get_head(&self) -> Position {
         self.head

@@ -67,8 +67,9 @@ pub(super) fn rewind_unwatched_position(transaction: &StoreTransaction<'_>, fork
     }
 }
 
-fn build_universal_read() -> Read {
-    Read::for_prefix("", false)
+/// Returns reads of every key of every scope.
+fn build_universal_reads() -> [Read; 2] {
+    ["", homestate_core::scope_id::KEY_MARKER].map(|prefix| Read::for_prefix(prefix, false))
 }
 
 impl Watches {
@@ -148,7 +149,7 @@ impl Watches {
                 decision => matches!(decision, Decision::Held(_)),
             });
             if may_be_contested {
-                let reads = ReadSet { groups: vec![(Knowledge::default(), vec![build_universal_read()])] };
+                let reads = ReadSet { groups: vec![(Knowledge::default(), build_universal_reads().into())] };
                 watches.push(Watch { request_id, reads, position, kind: WatchKind::WithoutReads, committed_at: now });
             }
         }
@@ -186,7 +187,7 @@ impl Watches {
 
     /// Removes the watch of `request_id` if it has no reads.
     fn remove_watch_without_reads(&mut self, transaction: &mut StoreTransaction<'_>, request_id: &str) -> Result<()> {
-        match find_watch(transaction, request_id, &build_universal_read())? {
+        match find_watch(transaction, request_id, &build_universal_reads()[0])? {
             Some((id, watch)) if watch.kind == WatchKind::WithoutReads => {
                 self.index.remove_watch(transaction, id, &watch)
             }

@@ -6,11 +6,12 @@ use bytes::Bytes;
 use homestate_core::{
     item::{CausalContext, LiveVersion, PreparedWrite},
     limits::{self, MAX_TRANSACTION_BYTES},
+    scope::Scope,
     view::ItemView,
 };
 
 use super::{Line, MAX_LINE_BYTES, records::RecordReader};
-use crate::{Caller, Error, Result, Store, StoreTransaction, Write};
+use crate::{Caller, Error, Result, ScopedStore, Store, StoreTransaction, Write};
 
 /// What an import has saved.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -23,6 +24,8 @@ pub struct ImportSummary {
 
 /// The lines of one item: one, or several for a conflict.
 struct ItemImport {
+    scope: Scope,
+    /// In its stored form, like the values.
     key: String,
     is_conflict: bool,
     /// The first line takes its `supersedes`.
@@ -43,7 +46,19 @@ impl Store {
 
     /// As [`Self::import`]. The writes are those of `caller`, or of this handle if it is `None`.
     pub fn import_as(&self, caller: Option<Arc<Caller>>, input: impl BufRead) -> Result<ImportSummary> {
-        self.write(|transaction| {
+        self.open_scope(None)?.import_as(caller, input)
+    }
+}
+
+impl ScopedStore<'_> {
+    /// As [`Store::import`].
+    pub fn import(&self, input: impl BufRead) -> Result<u64> {
+        Ok(self.import_as(None, input)?.write_count)
+    }
+
+    /// As [`Store::import_as`].
+    pub fn import_as(&self, caller: Option<Arc<Caller>>, input: impl BufRead) -> Result<ImportSummary> {
+        self.store.write(|transaction| {
             transaction.caller = caller;
             let (mut records, mut summary) = (RecordReader::new(input, MAX_LINE_BYTES), ImportSummary::default());
             let mut current: Option<ItemImport> = None;
@@ -51,12 +66,13 @@ impl Store {
                 let (is_conflict, replaces_conflict) = (line.conflict, line.replaces_conflict);
                 let write = line
                     .into_write()
+                    .and_then(|write| self.encode_write(write).map_err(|error| error.to_string()))
                     .map_err(|cause| Error::from_invalid_input(format!("line {line_number}: {cause}")))?;
                 let mut item = match current.take() {
                     Some(item) if is_conflict && item.is_conflict && item.key == write.key => item,
                     previous => {
                         previous.map_or(Ok(()), |mut item| item.save_values(transaction, &mut summary))?;
-                        ItemImport::new(transaction, &write, is_conflict, replaces_conflict)?
+                        ItemImport::new(transaction, self.scope, &write, is_conflict, replaces_conflict)?
                     }
                 };
                 let write_bytes = limits::count_write_bytes(&write.key, write.value.as_deref());
@@ -76,6 +92,7 @@ impl Store {
 impl ItemImport {
     fn new(
         transaction: &mut StoreTransaction<'_>,
+        scope: Scope,
         write: &Write,
         is_conflict: bool,
         replaces_conflict: bool,
@@ -94,6 +111,7 @@ impl ItemImport {
             }
         }
         Ok(Self {
+            scope,
             key: write.key.clone(),
             is_conflict,
             basis,
@@ -113,8 +131,9 @@ impl ItemImport {
         }
         for value in self.unsaved_values.drain(..) {
             let mut supersedes = std::mem::take(&mut self.basis.supersedes);
-            supersedes
-                .extend(self.remaining_versions.extract_if(.., |live| live.value == value).map(|live| live.version));
+            let decode = |value: &Option<Bytes>| value.as_ref().map(|value| self.scope.decode_value(&self.key, value));
+            let repeated = self.remaining_versions.extract_if(.., |live| decode(&live.value) == decode(&value));
+            supersedes.extend(repeated.map(|live| live.version));
             supersedes.sort_unstable();
             let basis = CausalContext { supersedes, read_position: self.basis.read_position };
             transaction.add_permitted_write(PreparedWrite { key: self.key.clone(), value, basis })?;

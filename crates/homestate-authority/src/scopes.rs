@@ -1,0 +1,82 @@
+//! Creates scopes, and hands the keys of private ones to their audiences.
+//!
+//! No device can report a key, because it is an item of the authority alone. So a private scope's record is logged only
+//! once its key is archived: otherwise a restore could leave ciphertext that nobody can get the key of.
+
+use homestate_core::{
+    Error, Principal, Result,
+    limits::validate_size,
+    membership,
+    scope::{self, MAX_SCOPES, Request, Response, ScopeKey, ScopeRecord, StoredScopeKey},
+    system::{self, SystemKey},
+    view::ItemView,
+};
+
+use super::round::Evaluator;
+
+/// Bounds the keys of scopes and of creations that their senders have abandoned.
+const MAX_STORED_KEYS: usize = 4 * MAX_SCOPES;
+
+impl Evaluator<'_> {
+    pub fn evaluate_scope_request(&mut self, principal: &Principal, request: Request) -> Result<Response> {
+        match request {
+            Request::Create(record) => self.create_scope(principal, record),
+            Request::GetKeys(ids) => {
+                validate_size("the list of scope ids", ids.len(), MAX_STORED_KEYS)?;
+                let mut keys = Vec::new();
+                for id in ids {
+                    let stored = StoredScopeKey::load(&mut self.overlay, id)?;
+                    let stored = stored.filter(|stored| stored.record.includes_principal(principal));
+                    keys.extend(stored.map(|stored| (id, stored.key)));
+                }
+                Ok(Response::Keys(keys))
+            }
+        }
+    }
+
+    fn create_scope(&mut self, principal: &Principal, record: ScopeRecord) -> Result<Response> {
+        record.validate()?;
+        let scopes = scope::list_scopes(&mut self.overlay)?;
+        let has_name = |known: &&ScopeRecord| known.name.split('~').next() == Some(&record.name);
+        if let Some(known) = scopes.iter().find(|known| known.id == record.id || has_name(known)) {
+            return match *known == (ScopeRecord { id: known.id, ..record }) {
+                true => Ok(Response::Created(known.clone())),
+                false => Err(Error::InvalidInput(format!("scope {:?} exists with another audience", known.name))),
+            };
+        }
+        if scopes.len() >= MAX_SCOPES {
+            return Err(Error::InvalidInput(format!("the household has {MAX_SCOPES} scopes, the limit")));
+        }
+        if record.id.is_private() {
+            match StoredScopeKey::load(&mut self.overlay, record.id)? {
+                None => self.store_scope_key(&record)?,
+                Some(stored) if stored.record == record => {}
+                Some(_) => return Err(Error::InvalidInput(format!("scope id {} is in use", record.id))),
+            }
+            let position = StoredScopeKey::find_position(&mut self.overlay, record.id)?;
+            if position.is_none_or(|position| position > self.archive_progress.get_position()) {
+                return Ok(Response::KeyStored);
+            }
+        }
+        let key = ScopeRecord::build_key(record.id);
+        self.run_step(principal, |context| system::write_value(context.transaction, &key, &record))?;
+        Ok(Response::Created(record))
+    }
+
+    fn store_scope_key(&mut self, record: &ScopeRecord) -> Result<()> {
+        let view = &mut self.overlay;
+        let devices = membership::list_devices(view)?.into_iter().filter(|device| !device.is_removed());
+        let mut known_members = Vec::from_iter(devices.map(|device| device.member));
+        known_members.extend(membership::list_invites(view)?.into_iter().map(|invite| invite.member));
+        if let Some(member) = record.members.iter().find(|member| !known_members.contains(member)) {
+            return Err(Error::InvalidInput(format!("member {member:?} has no device and no invite in the household")));
+        }
+        if view.list_items(SystemKey::ScopeKey.get_prefix(), None, MAX_STORED_KEYS)?.len() == MAX_STORED_KEYS {
+            return Err(Error::InvalidInput(format!("the household has {MAX_STORED_KEYS} scope keys, the limit")));
+        }
+        // The creator may be outside the audience, so the key comes from the node.
+        let seed = self.key_seed.ok_or_else(|| Error::Protocol("the authority has no seed for keys".to_owned()))?;
+        let stored = StoredScopeKey { record: record.clone(), key: ScopeKey::derive(&seed, record.id) };
+        view.replace_authority_only_item(&StoredScopeKey::build_key(record.id), Some(system::encode_value(&stored)?))
+    }
+}

@@ -1,0 +1,58 @@
+//! `scope create` and `scope list`, and the `--scope` option of other commands.
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use homestate_api::{CreateScope, ListScopes, ScopeInfo};
+
+use crate::{output::Output, target::Target};
+
+#[derive(Args)]
+pub struct ScopeArgs {
+    /// Use this scope instead of the default one
+    #[arg(long, value_name = "NAME")]
+    pub scope: Option<String>,
+}
+
+#[derive(Subcommand)]
+pub enum ScopeCommand {
+    /// Create a scope; online
+    #[command(after_help = "Examples:\n  homestate scope create gifts --member gisela\n  \
+        homestate scope create shopping --member cloud")]
+    Create {
+        name: String,
+        /// Make the scope private, with a fixed audience; may be repeated. `cloud` admits the cloud service and the
+        /// webhooks, and does not make it private. By default every member may read the scope
+        #[arg(long = "member", value_name = "MEMBER")]
+        members: Vec<String>,
+    },
+    /// List the household's scopes
+    List,
+}
+
+pub async fn run_command(command: ScopeCommand, target: &Target) -> Result<Output> {
+    match command {
+        ScopeCommand::Create { name, members } => {
+            let scope = target.call(CreateScope { name, members }).await?;
+            Ok(Output::new(&scope, format_scope(&scope)))
+        }
+        ScopeCommand::List => {
+            let list = target.call(ListScopes {}).await?;
+            let text: String = list.scopes.iter().map(format_scope).collect();
+            Ok(Output::new(&list, if text.is_empty() { "No scopes." } else { &text }))
+        }
+    }
+}
+
+fn format_scope(scope: &ScopeInfo) -> String {
+    let audience = match (scope.private, scope.members.is_empty()) {
+        (true, _) => format!("private to {}", scope.members.join(", ")),
+        (false, true) => "every member".to_owned(),
+        (false, false) => "every member, and the cloud".to_owned(),
+    };
+    let state = match (scope.subscribed, scope.readable) {
+        (false, _) => " (not subscribed)",
+        (true, false) => " (not readable on this device)",
+        (true, true) => "",
+    };
+    format!("{}: {audience}{state}\n", scope.name)
+}

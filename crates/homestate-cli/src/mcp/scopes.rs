@@ -1,0 +1,95 @@
+//! The scopes that the model may use, and the stored forms of the keys that it has named in them.
+
+use std::collections::HashMap;
+
+use anyhow::{Result, ensure};
+use homestate_api::{ActionStatus, Get, Item, ListScopes, ScopeList};
+use serde_json::{Value, json};
+
+use crate::target::Target;
+
+/// The named scopes of `--scopes`. `None` allows every scope that the device can read.
+#[derive(Clone, Default)]
+pub struct ScopeLimit(pub Option<Vec<String>>);
+
+impl ScopeLimit {
+    pub fn allows(&self, scope: Option<&str>) -> bool {
+        self.0.as_ref().zip(scope).is_none_or(|(names, scope)| names.iter().any(|name| name == scope))
+    }
+
+    pub fn check_scope(&self, scope: &Option<String>) -> Result<()> {
+        let name = scope.as_deref().unwrap_or_default();
+        ensure!(self.allows(scope.as_deref()), "scope {name:?} is not among the --scopes of this server");
+        Ok(())
+    }
+
+    pub fn check_status(&self, status: ActionStatus) -> Result<ActionStatus> {
+        ensure!(self.allows(status.scope.as_deref()), "the action is outside the --scopes of this server");
+        Ok(status)
+    }
+
+    pub async fn list_scopes(&self, target: &Target) -> Result<ScopeList> {
+        let mut list = target.call(ListScopes {}).await?;
+        list.scopes.retain(|scope| scope.readable && self.allows(Some(&scope.name)));
+        Ok(list)
+    }
+}
+
+/// A key or a prefix as the model names it.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct ScopedName {
+    pub scope: Option<String>,
+    pub text: String,
+}
+
+impl ScopedName {
+    /// Returns the arguments of the `recall` call that reads it.
+    pub fn build_recall(&self, is_prefix: bool) -> Value {
+        let mut arguments = json!({ if is_prefix { "prefix" } else { "key" }: self.text });
+        self.scope.iter().for_each(|scope| arguments["scope"] = json!(scope));
+        arguments
+    }
+}
+
+/// Tokens have stored names, which are unique across scopes. One of the default scope is its own stored form.
+#[derive(Default)]
+pub struct NameTable {
+    names: HashMap<String, ScopedName>,
+    stored_names: HashMap<ScopedName, String>,
+}
+
+impl NameTable {
+    pub fn insert(&mut self, name: ScopedName, stored: &str) {
+        if name.scope.is_some() {
+            self.names.insert(stored.to_owned(), name.clone());
+            self.stored_names.insert(name, stored.to_owned());
+        }
+    }
+
+    /// Returns the stored form of `key`, and remembers it.
+    pub async fn encode_key(&mut self, target: &Target, scope: &Option<String>, key: &str) -> Result<String> {
+        let name = ScopedName { scope: scope.clone(), text: key.to_owned() };
+        if scope.is_none() {
+            homestate_core::limits::validate_key(key)?;
+        } else if !self.stored_names.contains_key(&name) {
+            let item = target.call(Get { key: key.to_owned(), scope: scope.clone() }).await?;
+            self.insert(name, item.token.read.get_name());
+        }
+        Ok(self.get_stored_key(scope, key))
+    }
+
+    /// `key` has gone through [`Self::encode_key`].
+    pub fn get_stored_key(&self, scope: &Option<String>, key: &str) -> String {
+        let name = ScopedName { scope: scope.clone(), text: key.to_owned() };
+        self.stored_names.get(&name).cloned().unwrap_or(name.text)
+    }
+
+    pub fn get_name(&self, stored: &str) -> ScopedName {
+        self.names.get(stored).cloned().unwrap_or_else(|| ScopedName { scope: None, text: stored.to_owned() })
+    }
+
+    pub async fn get_item(&self, target: &Target, stored_key: &str) -> Result<Item> {
+        let ScopedName { scope, text } = self.get_name(stored_key);
+        Ok(target.call(Get { key: text, scope }).await?)
+    }
+}

@@ -1,0 +1,293 @@
+//! The scopes that one reader may read, for what spans scopes: request ids, statuses and messages.
+
+use super::{Scope, ScopeId, list_scopes};
+use crate::{
+    DeviceId, Error, Result,
+    model::{
+        Action, ActionGroup, ActionId, ActionStatus, ActionWrite, PendingApproval, get_record_or_hold,
+        record::build_unknown_action_error, resolve_action,
+    },
+    scope_id::{KEY_MARKER, NAME_MARKER},
+    view::ItemView,
+};
+
+/// How `{:?}` shows the markers, which messages use for keys and names.
+const ESCAPED_MARKERS: [(&str, &str); 2] = [("\\u{1}", KEY_MARKER), ("\\u{2}", NAME_MARKER)];
+const UNREADABLE_TEXT: &str = "(private)";
+
+/// Reports whether `message` may quote a stored key or name of a named scope.
+pub fn has_stored_form(message: &str) -> bool {
+    ESCAPED_MARKERS.iter().any(|(escaped, _)| message.contains(escaped))
+}
+
+impl ActionStatus {
+    /// Reports whether [`Scopes::decode_status`] could change the status.
+    pub fn has_stored_form(&self) -> bool {
+        self.request_id.starts_with(NAME_MARKER)
+            || self.changed_keys.iter().any(|key| key.starts_with(KEY_MARKER))
+            || self.detail.as_deref().is_some_and(has_stored_form)
+    }
+}
+
+impl ActionGroup {
+    /// Returns the scope's name, or fails if the actions have several.
+    pub fn get_scope(&self) -> Result<Option<&str>> {
+        let name = self.actions.first().and_then(|action| action.scope.as_deref());
+        match self.actions.iter().all(|action| action.scope.as_deref() == name) {
+            true => Ok(name),
+            false => Err(Error::InvalidInput(format!("the actions of group {:?} have several scopes", self.group_id))),
+        }
+    }
+}
+
+/// The named scopes that a device, or else the cloud service, can read now.
+#[derive(Clone, Debug, Default)]
+pub struct Scopes(Vec<(String, Scope)>);
+
+impl Scopes {
+    pub fn load(view: &mut dyn ItemView) -> Result<Self> {
+        let mut scopes = Vec::new();
+        for record in list_scopes(view)? {
+            if record.includes(view.get_member()) {
+                scopes.extend(Scope::load(view, record.id)?.map(|scope| (record.name, scope)));
+            }
+        }
+        Ok(Self(scopes))
+    }
+
+    /// Returns the scope `id`, or the default scope for `None`.
+    pub fn find_scope(&self, id: Option<ScopeId>) -> Option<Scope> {
+        let find = |_| self.0.iter().map(|(_, scope)| *scope).find(|scope| scope.id == id);
+        id.map_or(Some(Scope::default()), find)
+    }
+
+    fn find_name(&self, id: Option<ScopeId>) -> Option<String> {
+        self.0.iter().find(|(_, scope)| scope.id == id).map(|(name, _)| name.clone())
+    }
+
+    /// Returns the scope of a stored `REQUEST_ID` or `DEVICE:REQUEST_ID`, and that request id.
+    pub fn find_action_scope<'a>(&self, name: &'a str) -> Result<(Scope, &'a str)> {
+        let stored_id = &name[name.find(NAME_MARKER).unwrap_or(0)..];
+        let scope = self.find_scope(ScopeId::from_name(stored_id));
+        Ok((scope.ok_or_else(|| build_unknown_action_error(name))?, stored_id))
+    }
+
+    pub fn decode_key(&self, stored: &str) -> Option<String> {
+        self.find_scope(ScopeId::from_key(stored))?.decode_key(stored)
+    }
+
+    pub fn decode_name(&self, stored: &str) -> Option<String> {
+        self.find_scope(ScopeId::from_name(stored))?.decode_name(stored)
+    }
+
+    /// Returns the stored forms of `request_id` in the default scope and in each other.
+    fn iter_forms(&self, request_id: &str) -> impl Iterator<Item = String> {
+        let named = self.0.iter().filter_map(move |(_, scope)| scope.encode_name("request_id", request_id).ok());
+        std::iter::once(request_id.to_owned()).chain(named)
+    }
+
+    /// Returns the stored form of the `REQUEST_ID` or `DEVICE:REQUEST_ID` by which `device` names an action: its own, or else
+    /// the only one. `find_submitter` looks a stored form up. A `name` that is unknown or already stored stays as it is.
+    pub fn resolve_request_id<E: From<Error>>(
+        &self,
+        name: &str,
+        device: DeviceId,
+        mut find_submitter: impl FnMut(&str) -> Result<Option<DeviceId>, E>,
+    ) -> Result<String, E> {
+        self.find_action_scope(name)?;
+        if self.0.is_empty() || name.contains(NAME_MARKER) {
+            return Ok(name.to_owned());
+        }
+        let mut others = Vec::new();
+        for form in self.iter_forms(name) {
+            match find_submitter(&form)? {
+                Some(submitter) if submitter == device => return Ok(form),
+                submitter => others.extend(submitter.map(|_| form)),
+            }
+        }
+        if let Some((prefix, request_id)) = name.split_once(':').filter(|_| others.is_empty())
+            && prefix.parse::<DeviceId>().is_ok()
+        {
+            for form in self.iter_forms(request_id).skip(1).map(|form| format!("{prefix}:{form}")) {
+                others.extend(find_submitter(&form)?.map(|_| form));
+            }
+        }
+        if others.len() > 1 {
+            let message = format!("several other devices have an action with request_id {name:?}; pass DEVICE:{name}");
+            return Err(Error::InvalidInput(message).into());
+        }
+        Ok(others.pop().unwrap_or_else(|| name.to_owned()))
+    }
+
+    /// As [`Self::resolve_request_id`], among the records of `view`.
+    pub fn resolve_recorded_id(&self, view: &mut dyn ItemView, name: &str, device: DeviceId) -> Result<String> {
+        self.resolve_request_id(name, device, |form| {
+            Self::convert_lookup(resolve_action(view, form, device).map(|(id, _)| id.device))
+        })
+    }
+
+    /// Converts the result of a lookup for [`Self::resolve_request_id`]. A form that is ambiguous counts as another device's.
+    pub fn convert_lookup(submitter: Result<DeviceId>) -> Result<Option<DeviceId>> {
+        match submitter {
+            Ok(submitter) => Ok(Some(submitter)),
+            Err(Error::NotFound(_)) => Ok(None),
+            Err(Error::InvalidInput(_)) => Ok(Some(DeviceId::PRIVATE)),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Returns the stored form of `id`: the first that has a record or that `is_known` accepts, or else the default scope's.
+    pub fn find_stored_id(
+        &self,
+        view: &mut dyn ItemView,
+        id: &ActionId,
+        is_known: impl Fn(&str) -> bool,
+    ) -> Result<ActionId> {
+        for form in self.iter_forms(&id.request_id).map(|form| ActionId::new(&form, id.device)) {
+            if self.0.is_empty() || is_known(&form.request_id) || get_record_or_hold(view, &form)?.is_some() {
+                return Ok(form);
+            }
+        }
+        Ok(id.clone())
+    }
+
+    /// Fails if the submitter of the stored `id` has used that request id in another scope. `is_known` reports the stored ids
+    /// that it has used and that `view` does not record.
+    pub fn check_unique_id(view: &mut dyn ItemView, id: &ActionId, is_known: impl Fn(&str) -> bool) -> Result<()> {
+        let scopes = Self::load(view)?;
+        let Some(request_id) = scopes.decode_name(&id.request_id) else { return Ok(()) };
+        for form in scopes.iter_forms(&request_id).filter(|form| *form != id.request_id) {
+            if is_known(&form) || get_record_or_hold(view, &ActionId::new(&form, id.device))?.is_some() {
+                return Err(ActionId::new(&request_id, id.device).build_content_error());
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the stored form of an action of `device`. `is_known` is that of [`Self::check_unique_id`].
+    pub fn encode_action(
+        view: &mut dyn ItemView,
+        mut action: Action,
+        device: DeviceId,
+        is_known: impl Fn(&str) -> bool,
+    ) -> Result<Action> {
+        let scopes = Self::load(view)?;
+        for dependency in &mut action.depends_on {
+            let id = ActionId::new(&Scope::default().encode_name("an id in depends_on", dependency)?, device);
+            *dependency = scopes.find_stored_id(view, &id, &is_known)?.request_id;
+        }
+        Scope::open(view, action.scope.as_deref())?.encode_action(action)
+    }
+
+    /// As [`Self::encode_action`].
+    pub fn encode_group(
+        view: &mut dyn ItemView,
+        group: ActionGroup,
+        device: DeviceId,
+        is_known: impl Fn(&str) -> bool,
+    ) -> Result<ActionGroup> {
+        let group_id = Scope::open(view, group.get_scope()?)?.encode_name("group_id", &group.group_id)?;
+        let actions = group.actions.into_iter().map(|action| Self::encode_action(view, action, device, &is_known));
+        Ok(ActionGroup { group_id, actions: actions.collect::<Result<_>>()? })
+    }
+
+    /// Returns `None` for an action of an unreadable scope. It omits the `changed_keys` of such scopes.
+    pub fn decode_status(&self, status: ActionStatus) -> Option<ActionStatus> {
+        let scope = self.find_scope(ScopeId::from_name(&status.request_id))?;
+        Some(ActionStatus {
+            scope: self.find_name(scope.id),
+            detail: status.detail.map(|detail| self.decode_message(&detail)),
+            changed_keys: status.changed_keys.iter().filter_map(|key| self.decode_key(key)).collect(),
+            result: status.result.map(|result| scope.decode_document("result", &status.request_id, result)),
+            request_id: scope.decode_name(&status.request_id)?,
+            ..status
+        })
+    }
+
+    /// As [`Self::decode_status`], for an action that the reader has named.
+    pub fn require_status(&self, status: ActionStatus) -> Result<ActionStatus> {
+        self.decode_status(status).ok_or_else(|| build_unknown_action_error(UNREADABLE_TEXT))
+    }
+
+    /// Returns the first `limit` readable statuses after the stored id `after`. `list` pages through the stored ones.
+    pub fn list_statuses<E>(
+        &self,
+        mut after: Option<ActionId>,
+        limit: usize,
+        mut list: impl FnMut(Option<&ActionId>, usize) -> Result<Vec<ActionStatus>, E>,
+    ) -> Result<Vec<ActionStatus>, E> {
+        let mut statuses = Vec::new();
+        loop {
+            let page = list(after.as_ref(), limit)?;
+            let is_exhausted = page.len() < limit;
+            after = page.last().map(|last| ActionId::new(&last.request_id, last.device));
+            let decode = |status: ActionStatus| match status.has_stored_form() {
+                true => self.decode_status(status),
+                false => Some(status),
+            };
+            statuses.extend(page.into_iter().filter_map(decode));
+            if is_exhausted || statuses.len() >= limit {
+                statuses.truncate(limit);
+                return Ok(statuses);
+            }
+        }
+    }
+
+    /// Returns `None` if a part of `approval` is unreadable, because nobody should approve what they cannot see.
+    pub fn decode_approval(&self, approval: PendingApproval) -> Option<PendingApproval> {
+        let scope = self.find_scope(ScopeId::from_name(&approval.request_id))?;
+        let decode_write = |ActionWrite { key, value }| {
+            let value = value.map_or(Some(None), |value| scope.decode_value(&key, &value).map(Some))?;
+            Some(ActionWrite { key: scope.decode_key(&key)?, value })
+        };
+        Some(PendingApproval {
+            scope: self.find_name(scope.id),
+            payload: approval.payload.map(|payload| scope.decode_document("payload", &approval.request_id, payload)),
+            writes: approval.writes.into_iter().map(decode_write).collect::<Option<_>>()?,
+            writes_on_success: approval.writes_on_success.into_iter().map(decode_write).collect::<Option<_>>()?,
+            group_id: approval.group_id.and_then(|group_id| scope.decode_name(&group_id)),
+            request_id: scope.decode_name(&approval.request_id)?,
+            ..approval
+        })
+    }
+
+    /// Replaces each stored key and name that `message` quotes with the caller's form.
+    pub fn decode_message(&self, message: &str) -> String {
+        let mut message = message.to_owned();
+        for (escaped, marker) in ESCAPED_MARKERS {
+            let mut parts = message.split(escaped);
+            let mut decoded = parts.next().unwrap_or_default().to_owned();
+            for part in parts {
+                if ScopeId::split_text(part).is_none() {
+                    decoded.extend([escaped, part]);
+                    continue;
+                }
+                let (text, rest) = part.split_at(find_closing_quote(part));
+                let stored = format!("{marker}{text}");
+                let plaintext = if marker == KEY_MARKER { self.decode_key(&stored) } else { self.decode_name(&stored) };
+                decoded.extend([plaintext.as_deref().unwrap_or(UNREADABLE_TEXT), rest]);
+            }
+            message = decoded;
+        }
+        message
+    }
+
+    /// As [`Self::decode_message`], for the errors that quote keys and names.
+    pub fn decode_error(&self, mut error: Error) -> Error {
+        if let Error::InvalidInput(message) | Error::PermissionDenied(message) | Error::NotFound(message) = &mut error {
+            *message = self.decode_message(message);
+        }
+        error
+    }
+}
+
+/// Returns the index of the first quote that no backslash escapes, or the length of `text`.
+fn find_closing_quote(text: &str) -> usize {
+    let mut is_escaped = false;
+    let is_closing = |byte: u8| {
+        let was_escaped = std::mem::replace(&mut is_escaped, false);
+        is_escaped = byte == b'\\' && !was_escaped;
+        byte == b'"' && !was_escaped
+    };
+    text.bytes().position(is_closing).unwrap_or(text.len())
+}

@@ -1,0 +1,125 @@
+//! Converts the cloud service's actions to their stored form and back. It reads only the scopes whose audience has `cloud`.
+//!
+//! A submission or a response that involves no scope is converted without a read of the household.
+
+use homestate_api::{Action, ActionStatus, CreateScope, GroupStatus, Request, Response, Result, ScopeInfo};
+use homestate_core::{
+    DeviceId, request,
+    scope::{self, Scope, ScopeRecord, Scopes},
+    view::ItemView,
+};
+
+use super::backend::{HouseholdBackend, get_principal};
+use crate::NodeError;
+
+/// Returns the stored form of a `REQUEST_ID` or `DEVICE:REQUEST_ID`.
+pub(super) fn resolve_request_id(view: &mut dyn ItemView, name: &str) -> Result<String> {
+    Ok(Scopes::load(view)?.resolve_recorded_id(view, name, DeviceId::CLOUD)?)
+}
+
+fn list_statuses(response: &mut Response) -> &mut [ActionStatus] {
+    match response {
+        Response::SubmitAction(status)
+        | Response::ExplainAction(status)
+        | Response::GetActionStatus(status)
+        | Response::CancelAction(status)
+        | Response::ReportOutcome(status)
+        | Response::RefundAction(status) => std::slice::from_mut(status),
+        Response::SubmitGroup(GroupStatus { actions, .. }) => actions,
+        _ => &mut [],
+    }
+}
+
+impl HouseholdBackend {
+    pub(super) async fn create_scope(&self, CreateScope { name, members }: CreateScope) -> Result<ScopeInfo> {
+        let request =
+            request::Request::Scope(scope::Request::Create(ScopeRecord::new(rand::random(), &name, &members)?));
+        loop {
+            self.node.check_archive_available(self.household).await?;
+            match self.node.submit_request(self.household, get_principal(), request.clone()).await? {
+                request::Response::Scope(scope::Response::KeyStored) => {}
+                request::Response::Scope(scope::Response::Created(record)) => {
+                    return self.read_view(|view| ScopeInfo::read(view, &record)).await;
+                }
+                other => return Err(NodeError::from_unexpected(other).into()),
+            }
+        }
+    }
+
+    pub(super) async fn open_scope(&self, name: Option<&str>) -> Result<Scope> {
+        match name {
+            None => Ok(Scope::default()),
+            name => self.read_view(|view| Ok(Scope::open(view, name)?)).await,
+        }
+    }
+
+    pub(super) async fn load_scopes(&self) -> Result<Scopes> {
+        self.read_view(|view| Ok(Scopes::load(view)?)).await
+    }
+
+    async fn encode_action(&self, action: Action) -> Result<Action> {
+        if action.scope.is_none() && action.depends_on.is_empty() {
+            return Ok(Scope::default().encode_action(action)?);
+        }
+        self.read_view(|view| Ok(Scopes::encode_action(view, action, DeviceId::CLOUD, |_| false)?)).await
+    }
+
+    /// Replaces `name` with its stored form. Returns the action's scope and its stored request id.
+    async fn resolve_action(&self, name: &mut String) -> Result<(Scope, String)> {
+        self.read_view(|view| {
+            *name = resolve_request_id(view, name)?;
+            let (scope, stored_id) = Scopes::load(view)?.find_action_scope(name)?;
+            Ok((scope, stored_id.to_owned()))
+        })
+        .await
+    }
+
+    /// Converts a request that submits or settles an action. Any other is converted where it reads the household.
+    pub(super) async fn encode_request(&self, mut request: Request) -> Result<Request> {
+        match &mut request {
+            Request::SubmitAction(submit) => {
+                submit.action = self.encode_action(std::mem::take(&mut submit.action)).await?
+            }
+            Request::ExplainAction(explain) => {
+                explain.action = self.encode_action(std::mem::take(&mut explain.action)).await?
+            }
+            Request::SubmitGroup(submit) => {
+                let group = &mut submit.group;
+                group.group_id = self.open_scope(group.get_scope()?).await?.encode_name("group_id", &group.group_id)?;
+                for action in &mut group.actions {
+                    *action = self.encode_action(std::mem::take(action)).await?;
+                }
+            }
+            Request::CancelAction(cancel) => _ = self.resolve_action(&mut cancel.request_id).await?,
+            Request::ReportOutcome(outcome) => {
+                let (scope, stored_id) = self.resolve_action(&mut outcome.request_id).await?;
+                outcome.report = scope.encode_report(&stored_id, outcome.report.clone())?;
+            }
+            Request::RefundAction(refund) => {
+                let (scope, _) = self.resolve_action(&mut refund.request_id).await?;
+                refund.refund_id = scope.encode_name("refund_id", &refund.refund_id)?;
+            }
+            _ => {}
+        }
+        Ok(request)
+    }
+
+    pub(super) async fn decode_response(&self, result: Result<Response>) -> Result<Response> {
+        let mut response = match result {
+            Err(error) if error.has_stored_form() => {
+                return Err(error.decode(&self.load_scopes().await.unwrap_or_default()));
+            }
+            result => result?,
+        };
+        if list_statuses(&mut response).iter().any(ActionStatus::has_stored_form) {
+            let scopes = self.load_scopes().await?;
+            for status in list_statuses(&mut response) {
+                *status = scopes.require_status(status.clone())?;
+            }
+            if let Response::SubmitGroup(group) = &mut response {
+                group.group_id = scopes.decode_name(&group.group_id).unwrap_or_default();
+            }
+        }
+        Ok(response)
+    }
+}

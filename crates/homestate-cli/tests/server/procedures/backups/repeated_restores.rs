@@ -94,11 +94,9 @@ async fn creation_does_not_replace_a_skipped_household() {
     let (older_backup, data) = (location.back_up(&cluster).await, location.path.join("homestate-v2/shards/0/data"));
     let older_paths = list_files(&data);
     expect_success(&format!("cluster backup {} --full", location.option), cluster.get_path()).await;
-    // The objects of the external ids' directory are smaller.
-    for path in
-        list_files(&data).iter().filter(|path| !older_paths.contains(path) && path.metadata().unwrap().len() > 4096)
-    {
-        fs::write(path, "damaged").unwrap();
+    // The external ids' directory is the start of the pack, and smaller than this.
+    for path in list_files(&data).iter().filter(|path| !older_paths.contains(path)) {
+        fs::File::options().write(true).open(path).unwrap().set_len(4096).unwrap();
     }
     // The second restore starts from a backup that lacks both households.
     for _ in 0..2 {

@@ -97,7 +97,7 @@ impl Default for Options {
             max_message_bytes: 256 << 10,
             checkpoint_bytes: 256 << 20,
             retained_log_bytes: 1 << 30,
-            snapshot_bytes_per_second: 64 << 20,
+            snapshot_bytes_per_second: 512 << 20,
             max_snapshot_count: 4,
             slow_sync_ms: 15,
             slow_round_trip_ms: 50,

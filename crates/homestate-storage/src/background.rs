@@ -201,6 +201,7 @@ impl Node {
         let signals = &self.signals;
         let (mut checkpoint_time, mut sweep_time) = (Instant::now() + interval, Instant::now() + SWEEP_INTERVAL);
         let (mut state, mut interval_count) = (signals.state.lock(), 0);
+        let (mut seen_change_count, mut trimmed_change_count) = (0, 0);
         loop {
             let is_flush_due = || signals.get_buffered_bytes() > self.options.write_buffer_bytes;
             if state.has_write_failure && !state.is_stopping {
@@ -224,6 +225,12 @@ impl Node {
                 self.run_write_step(false);
             }
             if has_interval_ended {
+                let change_count = self.change_count.load(Relaxed);
+                let is_idle = change_count == std::mem::replace(&mut seen_change_count, change_count)
+                    && change_count == self.committed_change_count.load(Relaxed);
+                if is_idle && std::mem::replace(&mut trimmed_change_count, change_count) != change_count {
+                    release_free_memory();
+                }
                 checkpoint_time = Instant::now() + interval;
             }
             if Instant::now() >= sweep_time {
@@ -316,6 +323,16 @@ fn lower_thread_priority() {
     // SAFETY: the call takes no pointers. If it fails, the thread keeps its priority.
     unsafe {
         libc::setpriority(libc::PRIO_PROCESS, 0, 10);
+    }
+}
+
+/// Returns the free pages of the heap to the system. The buffered records of a burst or a replay leave hundreds of
+/// megabytes between longer-lived blocks, which glibc keeps. It locks each arena meanwhile, so call it only when idle.
+fn release_free_memory() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: the call takes no pointers, and changes no allocated block.
+    unsafe {
+        libc::malloc_trim(0);
     }
 }
 

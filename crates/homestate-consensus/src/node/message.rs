@@ -220,6 +220,8 @@ pub enum SnapshotProgress {
     RebuildNeeded,
     /// The recipient is still storing the last chunk that it got.
     Busy,
+    /// The recipient had no slot for the transfer, and may have one now.
+    SlotFree,
 }
 
 /// Asks for the bytes from `offset` of a copy of one part that includes the entries through `min_index`.

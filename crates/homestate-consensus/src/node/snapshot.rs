@@ -1,6 +1,8 @@
 //! Receives snapshots. The last chunk replaces the state machine's shard, and then the replica's log.
+//!
+//! Any other chunk changes no state, so it is queued while earlier ones are still being stored.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 
@@ -12,12 +14,18 @@ use crate::{METADATA_SHARD, NodeId, ReplicaId, ShardId};
 
 /// A transfer with no progress for this long is abandoned, and its staged data is dropped.
 pub(super) const TRANSFER_TIMEOUT_MS: u64 = 60_000;
+/// The chunks that are unacknowledged at once: one is read, one travels and one is stored.
+pub(super) const WINDOW_CHUNK_COUNT: usize = 3;
+
 pub(super) struct Incoming {
     sender: NodeId,
     header: SnapshotHeader,
     /// The end of the chunks that were handed to the state machine.
     offset: u64,
-    is_task_running: bool,
+    /// The ends of those that it has not stored yet.
+    running_ends: VecDeque<u64>,
+    /// By offset: the chunks that have overtaken an earlier one. None is the last.
+    early_chunks: BTreeMap<u64, Bytes>,
     /// The snapshot has replaced the shard, and a checkpoint must make that durable. The task counts as running.
     is_awaiting_durability: bool,
     progress_ms: u64,
@@ -26,6 +34,35 @@ pub(super) struct Incoming {
 #[derive(Default)]
 pub(super) struct SnapshotReceiver {
     incoming: BTreeMap<ShardId, Incoming>,
+    /// The sender and the id of each shard's last transfer that has found no slot.
+    waiting: BTreeMap<ShardId, (NodeId, u64)>,
+}
+
+impl Incoming {
+    fn is_task_running(&self) -> bool {
+        !self.running_ends.is_empty()
+    }
+
+    /// Hands `data` to the state machine, and then each early chunk that follows it.
+    fn write_chunks(&mut self, data: Bytes, replicas: &Replicas, context: &mut Context) {
+        let SnapshotHeader { shard, transfer_id, recipient, length, .. } = self.header;
+        // A member's copy may have been repaired since it told the sender that it was damaged.
+        let keeps_intact_parts = replicas.get(&shard).is_some_and(|local| local.id == recipient && !local.is_damaged);
+        let mut next_data = Some(data);
+        while let Some(data) = next_data {
+            let offset = self.offset;
+            self.offset += data.len() as u64;
+            self.running_ends.push_back(self.offset);
+            if shard != METADATA_SHARD {
+                let is_last = self.offset == length;
+                let task = Task::WriteChunk { transfer_id, shard, offset, data, is_last, keeps_intact_parts };
+                context.outputs.push(Output::Task(task));
+            }
+            self.early_chunks = self.early_chunks.split_off(&self.offset);
+            next_data = self.early_chunks.remove(&self.offset);
+        }
+        self.progress_ms = context.get_now_ms();
+    }
 }
 
 impl SnapshotReceiver {
@@ -40,7 +77,7 @@ impl SnapshotReceiver {
     pub fn expire_incoming(&mut self, context: &mut Context) {
         let now_ms = context.get_now_ms();
         let is_expired =
-            |incoming: &Incoming| !incoming.is_task_running && now_ms - incoming.progress_ms > TRANSFER_TIMEOUT_MS;
+            |incoming: &Incoming| !incoming.is_task_running() && now_ms - incoming.progress_ms > TRANSFER_TIMEOUT_MS;
         for (_, incoming) in self.incoming.extract_if(.., |_, incoming| is_expired(incoming)) {
             context.outputs.push(Output::Task(Task::CloseTransfer { transfer_id: incoming.header.transfer_id }));
         }
@@ -107,9 +144,9 @@ impl Node {
                 self.snapshot_sender.record_opening(transfer_id, index, length, &mut self.replicas, &mut self.context)
             }
             TaskResult::ChunkRead { transfer_id, offset, data } => {
-                self.snapshot_sender.send_chunk(transfer_id, offset, data, &mut self.context)
+                self.snapshot_sender.complete_read(transfer_id, offset, data, &mut self.replicas, &mut self.context)
             }
-            TaskResult::ChunkWritten { transfer_id } => self.complete_chunk(transfer_id),
+            TaskResult::ChunkWritten { transfer_id, end_offset } => self.complete_chunk(transfer_id, end_offset),
             TaskResult::TransferFailed { transfer_id } => {
                 self.snapshot_sender.close_outgoing(transfer_id, &mut self.replicas, &mut self.context);
                 self.snapshot_receiver.fail_incoming(transfer_id, &mut self.replicas, &mut self.context);
@@ -142,12 +179,23 @@ impl Node {
             return;
         }
         let build_reply = |progress| Message::SnapshotReply { shard, transfer_id, progress };
-        if let Some(incoming) = self.snapshot_receiver.incoming.get(&shard).filter(|incoming| incoming.is_task_running)
-        {
-            if incoming.header.transfer_id == transfer_id {
-                self.context.send(sender, build_reply(SnapshotProgress::Busy));
+        let is_last = offset + data.len() as u64 == header.length;
+        if let Some(incoming) = self.snapshot_receiver.incoming.get_mut(&shard) {
+            let is_current = incoming.header.transfer_id == transfer_id;
+            if is_current && !is_last && incoming.running_ends.len() + incoming.early_chunks.len() < WINDOW_CHUNK_COUNT
+            {
+                if offset > incoming.offset {
+                    incoming.early_chunks.insert(offset, data.clone());
+                } else if offset == incoming.offset && incoming.is_task_running() {
+                    return incoming.write_chunks(data, &self.replicas, &mut self.context);
+                }
             }
-            return;
+            if incoming.is_task_running() {
+                if is_current {
+                    self.context.send(sender, build_reply(SnapshotProgress::Busy));
+                }
+                return;
+            }
         }
         if !may_install(&header, sender, &self.context)
             || self.bootstraps.awaits_initial_replica(shard, header.recipient, &self.replicas, &mut self.context)
@@ -168,7 +216,7 @@ impl Node {
             Some(true) => {}
         }
         let is_running = |incoming: &&Incoming| {
-            incoming.is_task_running || now_ms - incoming.progress_ms < 4 * self.context.options.peer_timeout_ms
+            incoming.is_task_running() || now_ms - incoming.progress_ms < 4 * self.context.options.peer_timeout_ms
         };
         let has_slot = self.snapshot_receiver.incoming.values().filter(is_running).count()
             < self.context.options.max_snapshot_count;
@@ -179,22 +227,11 @@ impl Node {
         let may_fit = !self.context.health.is_disk_full || self.context.disk_allowance_bytes.is_some();
         let can_start = has_slot && !self.snapshot_receiver.is_receiving(shard) && may_fit;
         if offset != expected_offset || current.is_none() && !can_start {
+            if current.is_none() && !has_slot {
+                self.snapshot_receiver.waiting.insert(shard, (sender, transfer_id));
+            }
             return self.context.send(sender, build_reply(SnapshotProgress::Offset(expected_offset)));
         }
-        let end = offset + data.len() as u64;
-        let is_last = end == header.length;
-        // A member's copy may have been repaired since it told the sender that it was damaged.
-        let keeps_intact_parts =
-            self.replicas.get(&shard).is_some_and(|local| local.id == header.recipient && !local.is_damaged);
-        let incoming = Incoming {
-            sender,
-            header,
-            offset: end,
-            is_task_running: true,
-            is_awaiting_durability: false,
-            progress_ms: now_ms,
-        };
-        self.snapshot_receiver.incoming.insert(shard, incoming);
         self.repairs.close_shard_repairs(shard, &mut self.context);
         if is_last {
             self.replicas.update(shard, &mut self.context, |replica, context| {
@@ -202,18 +239,25 @@ impl Node {
                 replica.is_frozen = true;
             });
         }
+        let incoming = self.snapshot_receiver.incoming.entry(shard).or_insert_with(|| Incoming {
+            sender,
+            header,
+            offset,
+            running_ends: VecDeque::new(),
+            early_chunks: BTreeMap::new(),
+            is_awaiting_durability: false,
+            progress_ms: now_ms,
+        });
+        incoming.write_chunks(data, &self.replicas, &mut self.context);
         if shard == METADATA_SHARD {
-            self.complete_chunk(transfer_id);
-        } else {
-            let task = Task::WriteChunk { transfer_id, shard, offset, data, is_last, keeps_intact_parts };
-            self.context.outputs.push(Output::Task(task));
+            let end_offset = incoming.offset;
+            self.complete_chunk(transfer_id, end_offset);
         }
     }
 
     /// A witness has no state to transfer, so it takes no slot.
     pub(super) fn receive_witness_start(&mut self, sender: NodeId, header: SnapshotHeader) {
-        let is_writing =
-            self.snapshot_receiver.incoming.get(&header.shard).is_some_and(|incoming| incoming.is_task_running);
+        let is_writing = self.snapshot_receiver.incoming.get(&header.shard).is_some_and(Incoming::is_task_running);
         if is_writing || !header.membership.is_witness(header.recipient) || !may_install(&header, sender, &self.context)
         {
             return;
@@ -237,26 +281,34 @@ impl Node {
     /// Completes each installation whose own checkpoint failed, once a later one has succeeded.
     pub(super) fn complete_durable_installations(&mut self, get_durable_index: &dyn Fn(ShardId) -> u64) {
         let awaiting = self.snapshot_receiver.incoming.values().filter(|incoming| incoming.is_awaiting_durability);
-        let transfer_ids: Vec<_> = awaiting
+        let transfers: Vec<_> = awaiting
             .filter(|incoming| get_durable_index(incoming.header.shard) == incoming.header.position.index)
-            .map(|incoming| incoming.header.transfer_id)
+            .map(|incoming| (incoming.header.transfer_id, incoming.offset))
             .collect();
-        for transfer_id in transfer_ids {
-            self.complete_chunk(transfer_id);
+        for (transfer_id, end_offset) in transfers {
+            self.complete_chunk(transfer_id, end_offset);
         }
     }
 
-    fn complete_chunk(&mut self, transfer_id: u64) {
+    fn complete_chunk(&mut self, transfer_id: u64, end_offset: u64) {
         let Some((shard, incoming)) = self.snapshot_receiver.find_incoming(transfer_id) else { return };
-        let (sender, is_last) = (incoming.sender, incoming.offset == incoming.header.length);
-        (incoming.is_task_running, incoming.progress_ms) = (false, self.context.get_now_ms());
+        // The result may be from before the transfer was closed and started again.
+        if incoming.running_ends.pop_front_if(|end| *end == end_offset).is_none() {
+            return;
+        }
+        let (sender, is_last) = (incoming.sender, end_offset == incoming.header.length);
+        incoming.progress_ms = self.context.get_now_ms();
         let progress = if is_last {
             let header = self.snapshot_receiver.close_incoming(shard, &mut self.context).header;
             tracing::info!(shard, sender, length = header.length, "installed a snapshot");
             self.install_replica(header);
+            for (shard, (sender, transfer_id)) in std::mem::take(&mut self.snapshot_receiver.waiting) {
+                let progress = SnapshotProgress::SlotFree;
+                self.context.send(sender, Message::SnapshotReply { shard, transfer_id, progress });
+            }
             SnapshotProgress::Installed
         } else {
-            SnapshotProgress::Offset(incoming.offset)
+            SnapshotProgress::Offset(end_offset)
         };
         self.context.send(sender, Message::SnapshotReply { shard, transfer_id, progress });
     }

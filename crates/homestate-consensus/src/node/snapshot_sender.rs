@@ -1,13 +1,14 @@
 //! Sends snapshots to the replicas that are new, rebuilt, or behind the truncated log.
 //!
-//! The leader streams one chunk at a time on the background lane, within a node-wide rate limit. Each reply names
-//! the next offset, so a transfer resumes after lost packets.
+//! The leader streams a window of chunks on the background lane, within a node-wide rate limit. Each reply names the
+//! stored offset, from which the transfer resumes after lost packets. The first chunk, which the recipient may refuse,
+//! and the last, which installs the snapshot, travel alone.
 //!
 //! A follower that has no room for the log may have room for a snapshot, which lacks what was deleted since. So the
 //! leader offers it one at intervals, and it refuses those that do not fit. If only its outdated copy is in the way, the
 //! leader removes it from the group, which deletes that copy, and adds it again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 
@@ -19,7 +20,7 @@ use super::{
     repair::Repairs,
     replica::Replica,
     replicas::Replicas,
-    snapshot::TRANSFER_TIMEOUT_MS,
+    snapshot::{TRANSFER_TIMEOUT_MS, WINDOW_CHUNK_COUNT},
 };
 use crate::{METADATA_SHARD, ReplicaId, ShardId};
 
@@ -32,10 +33,22 @@ struct Outgoing {
     term: u64,
     /// `None` until the snapshot is open.
     header: Option<SnapshotHeader>,
+    /// What the recipient has stored.
     offset: u64,
+    /// The ends of the chunks that were sent after `offset`.
+    sent_ends: VecDeque<u64>,
+    /// `offset` has advanced since the start or the last timeout, so several chunks may be sent.
+    is_window_open: bool,
     is_task_running: bool,
+    /// The time from which the chunk at `offset` is due, for the first time or again.
     next_send_ms: u64,
     progress_ms: u64,
+}
+
+impl Outgoing {
+    fn get_read_offset(&self) -> u64 {
+        self.sent_ends.back().copied().unwrap_or(self.offset)
+    }
 }
 
 #[derive(Default)]
@@ -66,6 +79,10 @@ fn find_snapshot_recipient(leader: &Replica, sender: &SnapshotSender, context: &
             && offer_ms.is_none_or(|offer_ms| context.get_now_ms() >= offer_ms)
     };
     leader.iter_followers().find(needs_snapshot).map(|(id, _, _)| id)
+}
+
+fn generate_resend_time_ms(context: &mut Context) -> u64 {
+    context.generate_deadline_ms(2 * context.options.peer_timeout_ms)
 }
 
 fn is_sending_snapshot(leader: &Replica, recipient: ReplicaId, term: u64) -> bool {
@@ -135,6 +152,8 @@ impl SnapshotSender {
             term,
             header: None,
             offset: 0,
+            sent_ends: VecDeque::new(),
+            is_window_open: false,
             is_task_running: true,
             next_send_ms: now_ms,
             progress_ms: now_ms,
@@ -156,17 +175,24 @@ impl SnapshotSender {
             tracing::warn!(shard = outgoing.shard, recipient = outgoing.recipient.get_node(), "abandoning a snapshot");
             return self.close_outgoing(transfer_id, replicas, context);
         }
-        let is_due = !outgoing.is_task_running
-            && now_ms >= outgoing.next_send_ms
-            && context.peers.is_reachable(outgoing.recipient.get_node());
-        let offset = outgoing.offset;
+        if outgoing.is_task_running || !context.peers.is_reachable(outgoing.recipient.get_node()) {
+            return;
+        }
+        let outgoing = self.outgoing.get_mut(&transfer_id).expect("indexed above");
+        if now_ms >= outgoing.next_send_ms && !outgoing.sent_ends.is_empty() {
+            (outgoing.sent_ends, outgoing.is_window_open) = (VecDeque::new(), false);
+        }
+        let (offset, max_length) = (outgoing.get_read_offset(), 4 * context.options.max_message_bytes);
+        let remaining_bytes = outgoing.header.as_ref().map_or(0, |header| header.length).saturating_sub(offset);
+        let is_due = outgoing.sent_ends.is_empty()
+            || outgoing.is_window_open
+                && outgoing.sent_ends.len() < WINDOW_CHUNK_COUNT
+                && remaining_bytes > max_length as u64;
         if is_due && outgoing.shard == METADATA_SHARD {
-            self.send_chunk(transfer_id, offset, Bytes::new(), context);
+            self.send_chunk(transfer_id, Bytes::new(), context);
         } else if is_due && self.credit_bytes > 0 {
-            let max_length = 4 * context.options.max_message_bytes;
-            let length = outgoing.header.as_ref().map_or(0, |header| header.length);
-            self.credit_bytes -= length.saturating_sub(offset).min(max_length as u64) as i64;
-            self.outgoing.get_mut(&transfer_id).expect("indexed above").is_task_running = true;
+            self.credit_bytes -= remaining_bytes.min(max_length as u64) as i64;
+            outgoing.is_task_running = true;
             context.outputs.push(Output::Task(Task::ReadChunk { transfer_id, offset, max_length }));
         }
     }
@@ -204,13 +230,26 @@ impl SnapshotSender {
                         .update(shard, context, |replica, context| replica.remove_outdated_member(recipient, context));
                 }
             }
-            SnapshotProgress::Offset(offset) if offset != outgoing.offset => {
-                let now_ms = context.get_now_ms();
-                (outgoing.offset, outgoing.next_send_ms, outgoing.progress_ms) = (offset, now_ms, now_ms);
+            // While the window is open, a lower offset other than 0 is that of an overtaken reply.
+            SnapshotProgress::Offset(offset)
+                if offset > outgoing.offset
+                    || offset < outgoing.offset && (offset == 0 || !outgoing.is_window_open) =>
+            {
+                outgoing.is_window_open = offset > outgoing.offset;
+                outgoing.sent_ends.retain(|end| outgoing.is_window_open && *end > offset);
+                (outgoing.offset, outgoing.progress_ms) = (offset, context.get_now_ms());
+                outgoing.next_send_ms = match outgoing.sent_ends.is_empty() {
+                    true => context.get_now_ms(),
+                    false => generate_resend_time_ms(context),
+                };
+                self.advance_outgoing(transfer_id, replicas, context);
+            }
+            SnapshotProgress::SlotFree if outgoing.offset == 0 => {
+                outgoing.next_send_ms = context.get_now_ms();
                 self.advance_outgoing(transfer_id, replicas, context);
             }
             SnapshotProgress::Busy => outgoing.progress_ms = context.get_now_ms(),
-            SnapshotProgress::Offset(_) => {}
+            SnapshotProgress::Offset(_) | SnapshotProgress::SlotFree => {}
         }
     }
 
@@ -229,10 +268,29 @@ impl SnapshotSender {
         self.advance_outgoing(transfer_id, replicas, context);
     }
 
-    pub fn send_chunk(&mut self, transfer_id: u64, offset: u64, data: Bytes, context: &mut Context) {
+    pub fn complete_read(
+        &mut self,
+        transfer_id: u64,
+        offset: u64,
+        data: Bytes,
+        replicas: &mut Replicas,
+        context: &mut Context,
+    ) {
         let Some(outgoing) = self.outgoing.get_mut(&transfer_id) else { return };
         outgoing.is_task_running = false;
-        outgoing.next_send_ms = context.generate_deadline_ms(2 * context.options.peer_timeout_ms);
+        if offset == outgoing.get_read_offset() {
+            self.send_chunk(transfer_id, data, context);
+        }
+        self.advance_outgoing(transfer_id, replicas, context);
+    }
+
+    fn send_chunk(&mut self, transfer_id: u64, data: Bytes, context: &mut Context) {
+        let outgoing = self.outgoing.get_mut(&transfer_id).expect("checked by the caller");
+        if outgoing.sent_ends.is_empty() {
+            outgoing.next_send_ms = generate_resend_time_ms(context);
+        }
+        let offset = outgoing.get_read_offset();
+        outgoing.sent_ends.push_back(offset + data.len() as u64);
         let header = Box::new(outgoing.header.clone().expect("chunks are read from an open snapshot"));
         let message = Message::SnapshotChunk { header, offset, data };
         context.send_on_lane(outgoing.recipient.get_node(), Lane::Background, message);

@@ -1,9 +1,6 @@
 //! Blocking work on the state machine, which the node requests and a driver runs off its event loop.
 
-use std::{
-    collections::{BTreeMap, btree_map::Entry},
-    io,
-};
+use std::{collections::BTreeMap, io};
 
 use bytes::Bytes;
 
@@ -103,6 +100,7 @@ pub enum TaskResult {
     },
     ChunkWritten {
         transfer_id: u64,
+        end_offset: u64,
     },
     RepairBegun {
         transfer_id: u64,
@@ -132,7 +130,7 @@ impl TaskResult {
             Self::CheckpointEnded => None,
             Self::SnapshotOpened { transfer_id, .. }
             | Self::ChunkRead { transfer_id, .. }
-            | Self::ChunkWritten { transfer_id }
+            | Self::ChunkWritten { transfer_id, .. }
             | Self::RepairBegun { transfer_id }
             | Self::PartAbsent { transfer_id }
             | Self::TransferFailed { transfer_id }
@@ -201,28 +199,32 @@ impl TaskRunner {
                 Some(TaskResult::ChunkRead { transfer_id, offset, data })
             }
             Task::WriteChunk { transfer_id, shard, offset, data, is_last, keeps_intact_parts } => {
-                let mut sink = match self.sinks.entry(transfer_id) {
-                    Entry::Occupied(entry) => entry,
-                    Entry::Vacant(entry) => entry.insert_entry(state_machine.receive_snapshot(shard)?),
+                // A sink that fails is dropped, so the chunks that are queued behind this one fail too.
+                let mut sink = match self.sinks.remove(&transfer_id) {
+                    Some(sink) => sink,
+                    None if offset == 0 => state_machine.receive_snapshot(shard)?,
+                    None => return Err(format!("an earlier chunk of shard {shard} has failed").into()),
                 };
-                let result = sink.get_mut().write_chunk(offset, &data);
-                if keeps_intact_parts && sink.get().would_replace_intact_part() {
+                let result = sink.write_chunk(offset, &data);
+                if keeps_intact_parts && sink.would_replace_intact_part() {
                     *failure = Some(TaskResult::TransferRefused { transfer_id, would_fit_alone: false });
                     return Err(format!("a snapshot of shard {shard} has damage in a part that is intact here").into());
                 }
                 result.inspect_err(|error| {
                     if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::StorageFull)
                     {
-                        let would_fit_alone = sink.get().would_fit_alone();
+                        let would_fit_alone = sink.would_fit_alone();
                         *failure = Some(TaskResult::TransferRefused { transfer_id, would_fit_alone });
                     }
                 })?;
                 if is_last {
-                    sink.get_mut().verify()?;
+                    sink.verify()?;
                     *failure = Some(TaskResult::InstallationFailed { transfer_id });
-                    sink.remove().finish()?;
+                    sink.finish()?;
+                } else {
+                    self.sinks.insert(transfer_id, sink);
                 }
-                Some(TaskResult::ChunkWritten { transfer_id })
+                Some(TaskResult::ChunkWritten { transfer_id, end_offset: offset + data.len() as u64 })
             }
             Task::CloseTransfer { transfer_id } => {
                 self.sources.remove(&transfer_id);

@@ -217,3 +217,21 @@ fn snapshot_whose_installation_outlasts_the_transfer_timeout_is_sent_once() {
     });
     assert_eq!(std::collections::BTreeSet::from_iter(transfer_ids).len(), 1);
 }
+
+#[test]
+fn snapshot_has_several_chunks_in_flight_and_sends_none_twice_although_packets_overtake_each_other() {
+    const CHUNK_COUNT: u64 = 100;
+    let mut world = World::start(1, 3, 1, Options { max_message_bytes: 1 << 10, ..Options::default() });
+    (0..CHUNK_COUNT).for_each(|_| _ = world.commit_entry(0, 4 << 10));
+    let follower = world.get_leader(0).node % 3 + 1;
+    (world.network.node_delays_ms, world.network.max_extra_delay_ms) = ([(1, 15), (2, 15), (3, 15)].into(), 8);
+    world.restart_with_disk(follower, &Disk::default());
+    world.wait_until("the first chunk", 1, |world| world.snapshot_bytes > 0);
+    let started_ms = world.now_ms;
+    world.wait_until("the installation", 1, |world| world.get_replica(follower, 0).is_some());
+    // A round trip takes about 40 ms.
+    assert!(world.now_ms - started_ms < CHUNK_COUNT * 40 / 2, "{} ms", world.now_ms - started_ms);
+    assert!(world.snapshot_bytes < (CHUNK_COUNT + 1) * (4 << 10), "{} bytes", world.snapshot_bytes);
+    world.wait_until_settled();
+    world.check_convergence();
+}

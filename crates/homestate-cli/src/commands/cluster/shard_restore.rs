@@ -189,6 +189,7 @@ mod tests {
                 let status = json!({
                     "shard": 0, "role": ReplicaRole::Follower, "term": 3, "last_index": last_index,
                     "applied_index": applied_index, "log_bytes": 0, "voters": [], "learners": [], "previous_voters": [],
+                    "stored_bytes": 0, "request_count": 0,
                     "ready_voters": [], "is_changing_membership": false, "damaged_part_count": 0, "is_restoring": false,
                     "is_moving_leadership": false, "witnesses": [], "is_witness": false, "target_count": 3,
                     "last_term": last_term,

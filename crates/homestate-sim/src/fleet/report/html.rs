@@ -96,5 +96,6 @@ pub fn render_page(workload: &Workload, report: &Report, result: &RunResult) -> 
 
     let mut counts = vec![["operation", "count"].map(String::from).to_vec()];
     counts.extend(report.counts.iter().map(|(name, count)| vec![name.clone(), count.to_string()]));
+    page += &render_table(&report.build_waves_table());
     page + "<h2>All samples</h2>" + &render_table(&report.build_metrics_table()) + &render_table(&counts)
 }

@@ -155,7 +155,7 @@ fn build_report(workload: &Workload, result: &RunResult) -> Report {
         resident_bytes_per_device: result.device_resident_bytes / workload.count_devices().max(1) as u64,
         metrics: statistics::summarize_metrics(&result.samples),
         production_metrics: statistics::summarize_metrics(result.samples.iter().filter(is_production_latency)),
-        waves: statistics::summarize_waves(workload, &result.samples),
+        waves: statistics::summarize_waves(workload, result),
         counts: result.counts.clone(),
         faults: result.faults.clone(),
         phase_durations_s: find_longest_phases(result),

@@ -4,6 +4,7 @@ use serde::Serialize;
 
 use crate::fleet::{
     measure::{AFTER_VERIFICATION_S, Sample},
+    results::{RunResult, ServerResult},
     workload::{Cohort, Criterion, Metric, Statistic, Workload},
 };
 
@@ -48,23 +49,38 @@ pub struct Wave {
     /// The rates are those of the reconnects from the 10th to the 90th percentile of their starts, and of their ends.
     pub offered_per_s: f64,
     pub completed_per_s: f64,
+    /// Of all servers between those two ends, whatever they worked on.
+    pub server_cpu_ms_per_reconnect: f64,
     pub excess_ms: Distribution,
 }
 
-pub fn summarize_waves(workload: &Workload, samples: &[Sample]) -> Vec<Wave> {
+/// Interpolates the CPU seconds that a server had used at `time_s`. The result is NaN after the measured phase.
+fn interpolate_cpu_s(server: &ServerResult, time_s: f64) -> f64 {
+    let pair = server.cpu_series.windows(2).find(|pair| time_s <= pair[1][0]);
+    let Some(&[[start_s, start_cpu_s], [end_s, end_cpu_s]]) = pair else { return f64::NAN };
+    start_cpu_s + (end_cpu_s - start_cpu_s) * (time_s - start_s) / (end_s - start_s)
+}
+
+pub fn summarize_waves(workload: &Workload, RunResult { samples, servers, .. }: &RunResult) -> Vec<Wave> {
     let summarize = |(index, cohort): (usize, &Cohort)| {
         let is_selected =
             |sample: &&Sample| sample.metric == Metric::ReconnectExcessMs && sample.cohort_index == Some(index);
         let reconnects: Vec<&Sample> = samples.iter().filter(is_selected).collect();
-        let compute_rate = |get_time_s: fn(&Sample) -> f64| {
+        let find_interval = |get_time_s: fn(&Sample) -> f64| {
             let times = sort_values(reconnects.iter().map(|sample| get_time_s(sample)));
-            Some(0.8 * times.len() as f64 / (get_percentile(&times, 90.0)? - get_percentile(&times, 10.0)?))
+            Some([get_percentile(&times, 10.0)?, get_percentile(&times, 90.0)?])
         };
+        let starts = find_interval(|sample| sample.start_s)?;
+        let ends = find_interval(|sample| sample.start_s + sample.raw_ms.unwrap_or(0.0) / 1e3)?;
+        let [first_cpu_s, last_cpu_s] =
+            ends.map(|time_s| servers.iter().map(|server| interpolate_cpu_s(server, time_s)).sum::<f64>());
+        let count = 0.8 * reconnects.len() as f64;
         Some(Wave {
             cohort: cohort.name.clone(),
             reconnect_count: reconnects.len(),
-            offered_per_s: compute_rate(|sample| sample.start_s)?,
-            completed_per_s: compute_rate(|sample| sample.start_s + sample.raw_ms.unwrap_or(0.0) / 1e3)?,
+            offered_per_s: count / (starts[1] - starts[0]),
+            completed_per_s: count / (ends[1] - ends[0]),
+            server_cpu_ms_per_reconnect: (last_cpu_s - first_cpu_s) * 1e3 / count,
             excess_ms: compute_distribution(reconnects.iter().map(|sample| sample.get_value()))?,
         })
     };

@@ -2,10 +2,7 @@
 
 use std::fmt;
 
-use super::{
-    Report, list_pass_fields,
-    statistics::{CriterionResult, Wave},
-};
+use super::{Report, list_pass_fields, statistics::CriterionResult};
 use crate::fleet::workload::{Metric, format_name};
 
 const PRINTED_MESSAGE_COUNT: usize = 8;
@@ -50,6 +47,17 @@ impl Report {
         table
     }
 
+    pub(super) fn build_waves_table(&self) -> Table {
+        let header = ["cohort", "reconnects", "offered/s", "completed/s", "server CPU ms", "p99 ms"];
+        let mut table = vec![header.map(String::from).to_vec()];
+        for wave in &self.waves {
+            let (count, cpu_ms) = (wave.reconnect_count as f64, wave.server_cpu_ms_per_reconnect);
+            let numbers = [count, wave.offered_per_s, wave.completed_per_s, cpu_ms, wave.excess_ms.p99];
+            table.push([wave.cohort.clone()].into_iter().chain(numbers.map(format_number)).collect());
+        }
+        table
+    }
+
     /// Returns each kind of message with its label.
     pub(super) fn list_messages(&self) -> [(&'static str, &[String]); 5] {
         [
@@ -90,12 +98,8 @@ impl fmt::Display for Report {
         let counts = self.counts.iter().filter(|(name, _)| !name.starts_with("checked."));
         writeln!(formatter, "counts: {}", join_pairs(counts.map(|(name, &count)| (name, count as f64))))?;
         write_table(formatter, &self.build_metrics_table())?;
-        for Wave { cohort, reconnect_count, offered_per_s, completed_per_s, excess_ms } in &self.waves {
-            writeln!(
-                formatter,
-                "{cohort}: {reconnect_count} reconnects, {offered_per_s:.0}/s offered, {completed_per_s:.0}/s completed, p99 {:.0} ms",
-                excess_ms.p99
-            )?;
+        if !self.waves.is_empty() {
+            write_table(formatter, &self.build_waves_table())?;
         }
         for (label, messages) in self.list_messages() {
             messages

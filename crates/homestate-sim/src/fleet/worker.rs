@@ -29,8 +29,8 @@ use super::{
 
 /// The households that connect at once before the start.
 const CONNECT_CONCURRENCY: usize = 96;
-/// The light households that are set up at once, for each thread. They mostly wait for the servers.
-const LIGHT_CONCURRENCY_PER_THREAD: usize = 16;
+/// The light households that all workers together set up or verify at once. Each has one HTTP connection to a server.
+const LIGHT_CONCURRENCY_PER_SERVER: usize = 32;
 /// For stores on a disk. In memory they never wait, and more threads would only take turns with cold caches.
 const BLOCKING_THREADS_PER_THREAD: usize = 8;
 /// A thread starts only if all others are busy.
@@ -226,12 +226,16 @@ impl Worker<'_> {
         results.into_iter().for_each(|result| self.result.merge(result));
         if !self.light_households.is_empty() {
             let topology = Arc::new(Topology::fetch(&context).await?);
-            let (households, concurrency) = (std::mem::take(&mut self.light_households), 4 * self.thread_count);
+            let (households, concurrency) = (std::mem::take(&mut self.light_households), self.get_light_concurrency());
             let results = run_jobs(households, concurrency, |household| household.verify(topology.clone())).await;
             results.context("verification")?.into_iter().for_each(|result| self.result.merge(result));
         }
         self.record_phase("6_verify", verify_start);
         Ok(())
+    }
+
+    fn get_light_concurrency(&self) -> usize {
+        (LIGHT_CONCURRENCY_PER_SERVER * self.context.node_ids.len()).div_ceil(self.arguments.worker_count)
     }
 
     /// Does nothing in a child of `run`, which times the phases itself.
@@ -251,8 +255,7 @@ impl Worker<'_> {
         if !light_plans.is_empty() {
             let topology = Arc::new(Topology::fetch(&context).await?);
             let create = |plan| LightHousehold::create(context.clone(), topology.clone(), plan);
-            self.light_households =
-                run_jobs(light_plans, LIGHT_CONCURRENCY_PER_THREAD * self.thread_count, create).await?;
+            self.light_households = run_jobs(light_plans, self.get_light_concurrency(), create).await?;
         }
         self.households = run_jobs(plans, concurrency, |plan| Household::create(context.clone(), plan)).await?;
         // The busiest households start first, so that none finishes a step long after the others.

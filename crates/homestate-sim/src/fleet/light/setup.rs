@@ -15,7 +15,6 @@ use homestate_net::{
     Connector, Credentials, DeviceKey, Invite,
     enrollment::{self, Refusal, derive_device_id},
 };
-use homestate_server::admin::AdminClient;
 use parking_lot::Mutex;
 use rand::Rng as _;
 use serde::{Deserialize, Serialize};
@@ -76,11 +75,11 @@ impl Topology {
 
 async fn enroll_device(
     context: &Context,
-    (admin, address): (&AdminClient, &str),
-    household: HouseholdId,
+    address: &str,
     index: usize,
+    invite: Invite,
 ) -> Result<(DeviceId, Enrollment)> {
-    let invite: Invite = admin.create_invite(household, "owner", Role::Owner).await?.parse()?;
+    let household = invite.household;
     let private_key = DeviceKey::generate()?;
     let signing_request = private_key.build_signing_request()?;
     let (id, device_name) = (derive_device_id(&signing_request)?, format!("device-{index}"));
@@ -113,13 +112,17 @@ impl LightHousehold {
         let mut rng = derive_rng(workload.seed, "light household", index as u64);
         let id = HouseholdId { shard: rng.random_range(0..topology.shards.len() as u32), suffix: rng.random() };
         let leader_index = topology.shards[id.shard as usize][0];
-        let leader = (&context.node_admins[leader_index], context.server_addresses[leader_index].as_str());
+        let (admin, address) = (&context.node_admins[leader_index], &context.server_addresses[leader_index]);
         let mut request = build_request(workload, index);
         request.external_id = None;
         request.budgets.iter_mut().for_each(|budget| budget.escrow = 0);
-        leader.0.create_household_with_id(id, &request).await.context("cannot create a light household")?;
-        let enrolled =
-            try_join_all((0..plan.devices.len()).map(|index| enroll_device(&context, leader, id, index))).await;
+        admin.create_household_with_id(id, &request).await.context("cannot create a light household")?;
+        let mut enrollments = Vec::new();
+        for index in 0..plan.devices.len() {
+            let invite = admin.create_invite(id, "owner", Role::Owner).await?.parse()?;
+            enrollments.push(enroll_device(&context, address, index, invite));
+        }
+        let enrolled = try_join_all(enrollments).await;
         let (actors, enrollments): (Vec<_>, _) = enrolled
             .with_context(|| format!("enrollment in light household {id}"))?
             .into_iter()

@@ -216,3 +216,21 @@ fn seed_reproduces_its_trace_in_another_process() {
     assert_eq!(summary, simulate("0", "2"));
     assert_ne!(summary["trace_hash"], simulate("1", "1")["trace_hash"]);
 }
+
+#[test]
+fn private_scopes_reach_no_outsider() {
+    use Kind::{
+        CloudRestore, DeviceCopy, DeviceRestore, Enrollment, Removal, RestoreCycle, Scopes, ServerDamage, ShardRestore,
+    };
+    for kinds in [
+        vec![Scopes, Enrollment, Removal, DeviceRestore, DeviceCopy, ServerDamage],
+        vec![Scopes, Enrollment, CloudRestore, ShardRestore],
+        vec![Scopes, RestoreCycle],
+    ] {
+        let summary = run_seeds(0, 15, 2, &Options { kinds: Some(kinds), ..Options::default() });
+        assert_eq!((summary.seed_count, summary.violation_count), (15, 0), "{:#?}", summary.failures);
+        for name in ["checked.privacy", "scope.action", "scope.put", "sync.peer"] {
+            assert!(summary.counts.contains_key(name), "no seed has {name}");
+        }
+    }
+}

@@ -33,6 +33,7 @@ mod node_environment;
 mod overwrites;
 #[cfg(target_os = "linux")]
 mod power_loss;
+mod privacy;
 mod quota;
 mod restore;
 mod scopes;

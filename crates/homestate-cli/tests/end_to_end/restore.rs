@@ -16,7 +16,7 @@ const HELD: i32 = 3;
 const REFUSED: i32 = 4;
 
 /// Runs `cluster backup` or `cluster restore`.
-fn run_backup_command(fixture: &Fixture, command: &str) {
+pub fn run_backup_command(fixture: &Fixture, command: &str) {
     let location = fixture.get_path("archive");
     fs::create_dir_all(&location).unwrap();
     fixture.run_admin_command(&["cluster", command, "--location", location.to_str().unwrap()]);
@@ -33,7 +33,7 @@ fn interrupt_archive(fixture: &Fixture) {
 }
 
 /// Makes the restore lose whatever follows. The service's writes are still confirmed, unlike in an outage.
-fn save_archive_for_rollback(fixture: &Fixture) {
+pub fn save_archive_for_rollback(fixture: &Fixture) {
     let (archive, copy) = (fixture.get_path("archive"), fixture.get_path("unreachable"));
     wait_until("the copy is consistent", || {
         let _ = fs::remove_dir_all(&copy);
@@ -43,7 +43,7 @@ fn save_archive_for_rollback(fixture: &Fixture) {
     });
 }
 
-fn erase_disks_and_restore(fixture: &mut Fixture) {
+pub fn erase_disks_and_restore(fixture: &mut Fixture) {
     (1..=3).for_each(|node| fixture.cluster.kill_node(node).unwrap());
     if fixture.get_path("unreachable").exists() {
         fs::remove_file(fixture.get_path("archive"))

@@ -24,6 +24,9 @@ impl Household {
     /// Runs the clients, and injects at most one fault.
     pub fn inject_events(&mut self, cloud: &mut Cloud) -> Result<()> {
         if self.kinds.contains(Kind::Policy) { self.run_policy_clients(cloud) } else { self.run_clients(cloud) }?;
+        if self.kinds.contains(Kind::Scopes) {
+            self.run_scope_client(cloud)?;
+        }
         if self.kinds.contains(Kind::Leaves) {
             self.change_subscription()?;
         }

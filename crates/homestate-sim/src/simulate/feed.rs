@@ -103,6 +103,10 @@ impl Cluster {
                 contract::list_actions(&mut log.log, None, usize::MAX)?.iter().filter(|_| self.generation == 0)
             {
                 let id = ActionId::new(&status.request_id, status.device);
+                if homestate_core::scope::ScopeId::from_name(&id.request_id).is_some() {
+                    ensure!(!last_events.contains_key(&id), "the feed shows the private action {id:?}");
+                    continue;
+                }
                 let record = contract::get_record_or_hold(&mut log.log, &id)?.context("it was listed")?;
                 let summarize = |progress: &ActionProgress| (progress.state, progress.outcome, progress.contested);
                 let (actual, expected) =

@@ -18,6 +18,7 @@ pub struct History {
     time_ns: u64,
     pub trace: DefaultHasher,
     pub outcomes: OutcomeChecker,
+    pub scopes: super::scopes::ScopeChecker,
     /// By the version of a copy in any log, that of its original.
     pub original_versions: BTreeMap<Version, Version>,
     /// By the version that its author's repair has given a write, its earlier one.
@@ -58,6 +59,7 @@ impl History {
         Self {
             writer,
             outcomes,
+            scopes: Default::default(),
             time_ns: 0,
             trace,
             original_versions,

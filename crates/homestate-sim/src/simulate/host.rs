@@ -200,7 +200,8 @@ pub struct HostDriver {
 
 impl HostDriver {
     pub fn new(household: HouseholdId, node: NodeId, term: u64, epoch: EpochId) -> Self {
-        let (host, waker) = (Host::new(household, epoch), Waker::default());
+        let key_seed = std::array::from_fn(|index| epoch.0.to_le_bytes()[index % 8]);
+        let (host, waker) = (Host::new(household, epoch).with_key_seed(key_seed), Waker::default());
         Self {
             household,
             node,

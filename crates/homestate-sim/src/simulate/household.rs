@@ -287,6 +287,9 @@ impl Household {
         self.service.record_repetitions(self.id, cloud, &mut self.history)?;
         self.record_final_states()?;
         self.check_servers(cloud)?;
+        if self.history.scopes.is_enabled {
+            self.check_scopes(cloud)?;
+        }
         self.check_surviving_writes(cloud)?;
         self.record_copies(cloud)?;
         self.check_protected_writes(cloud)?;

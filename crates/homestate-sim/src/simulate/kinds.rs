@@ -65,6 +65,8 @@ pub enum Kind {
     Leaves,
     /// Devices also submit groups, sequences and actions that need an approval, with `writes_on_success`. No seed draws it.
     Family,
+    /// Half of the devices write and submit actions in private scopes, and the others must not learn of it. No seed draws it.
+    Scopes,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -23,6 +23,7 @@ pub type DecisionId = (ActionId, Option<i64>, Option<Position>);
 
 pub fn list_decisions(outcomes: &OutcomeChecker, log: &mut MemoryLog) -> Result<BTreeMap<DecisionId, ActionStatus>> {
     let mut statuses = contract::list_actions(log, None, usize::MAX)?;
+    statuses.retain(|status| homestate_core::scope::ScopeId::from_name(&status.request_id).is_none());
     outcomes.add_summarized(log, &mut statuses)?;
     let decided = statuses.into_iter().filter(|status| status.state != ActionState::Held);
     let get_id =

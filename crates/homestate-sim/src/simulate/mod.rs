@@ -35,6 +35,7 @@ mod repair_restarts;
 mod requests;
 mod restores;
 mod scenario;
+mod scopes;
 mod service;
 mod socket;
 mod storage;

@@ -146,7 +146,9 @@ impl Endpoint {
             self.is_old_cluster && !device.store.is_repairing() && device.get_generation()? > self.generation;
         device.session_generation = device.session_generation.max(self.generation);
         self.exchange.limit_batch_raw_bytes(context.max_batch_bytes);
+        context.history.scopes.record_messages(&device.store, &messages)?;
         let step = self.exchange.run_step(&device.store, messages, max_output_bytes);
+        context.history.scopes.record_messages(&device.store, &step.messages)?;
         let is_answer = |event: &Event| matches!(event, Event::Rewound { .. } | Event::Response { .. });
         ensure!(
             !is_fenced || !step.events.iter().any(is_answer),

@@ -115,6 +115,7 @@ impl OutcomeChecker {
     /// Returns every action that `store` knows, and the number of summarized ones.
     pub fn list_statuses(&self, store: &Store) -> Result<(Vec<ActionStatus>, usize)> {
         let mut statuses = store.list_actions()?;
+        statuses.retain(|status| status.scope.is_none());
         let summarized_count = store.read(|view| Ok(self.add_summarized(view, &mut statuses)?))?;
         Ok((statuses, summarized_count))
     }

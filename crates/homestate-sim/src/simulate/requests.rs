@@ -28,7 +28,7 @@ use crate::fleet::household::parse_action_id;
 const BUDGET_LIMIT: u64 = 1_000;
 const ESCROW_CAP: u64 = 600;
 const INVITE_LIFETIME_MS: i64 = 30 * 86_400_000;
-const MEMBER: &str = "member";
+pub(super) const MEMBER: &str = "member";
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Purpose {
@@ -41,6 +41,7 @@ pub(super) enum Purpose {
     Removal(DeviceId),
     Refund { action: ActionId, amount: u64 },
     Verdict(ActionId),
+    Scope { index: usize, sender: Option<usize> },
 }
 
 enum Sender {
@@ -85,6 +86,7 @@ impl Household {
     }
 
     pub fn request_creation(&mut self, cloud: &mut Cloud) -> Result<()> {
+        self.history.scopes.is_enabled = self.kinds.contains(Kind::Scopes);
         let mut policy = serde_json::from_str(POLICY)?;
         if self.kinds.contains(Kind::Family) {
             super::family::add_approval_rule(&mut policy);
@@ -113,7 +115,7 @@ impl Household {
     }
 
     fn request_invite(&mut self, cloud: &mut Cloud, device: DeviceId) {
-        let (secret_hash, member) = ([device.0 as u8; 32], MEMBER.to_owned());
+        let (secret_hash, member) = ([device.0 as u8; 32], self.history.scopes.get_member(device).to_owned());
         let request = membership::Request::CreateInvite {
             secret_hash,
             member,
@@ -253,6 +255,7 @@ impl Household {
         }
         match (request.purpose, result) {
             (Purpose::Creation | Purpose::Split, Ok(_)) => {}
+            (Purpose::Scope { index, sender }, result) => self.handle_scope_result(cloud, (index, sender), result)?,
             (Purpose::Verdict(_), Ok(_)) => self.history.count_event("gate.verdict"),
             // The action may be decided or wait for something else by now. One that still needs an answer gets another.
             (Purpose::Verdict(_), Err(Error::InvalidInput(_))) => {}
@@ -316,8 +319,10 @@ impl Household {
             self.history.count_event("device.late_enrollment");
         }
         let wall_ms = cloud.get_wall_time_ms() + choose(&mut self.random, &[0, 0, 30_000, -YEAR_MS, YEAR_MS]);
-        let (principal, history_index) =
-            (Principal { device, member: MEMBER.to_owned(), role: Role::Owner }, self.take_history_index());
+        let (principal, history_index) = (
+            Principal { device, member: self.history.scopes.get_member(device).to_owned(), role: Role::Owner },
+            self.take_history_index(),
+        );
         self.history.log(format_args!("device {device} has the history index {history_index}"));
         let leaf = self.choose_subscription(device);
         self.devices.push(SimulatedDevice::create(principal, history_index, wall_ms, self.random.random(), leaf)?);

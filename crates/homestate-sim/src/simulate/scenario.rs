@@ -100,6 +100,10 @@ impl Scenario {
         self.run_until("the households' creation", |household, _| Ok(!household.has_requests()))?;
         self.households.iter_mut().for_each(|household| household.request_devices(&mut self.cloud));
         self.run_until("the devices' enrollment", |household, _| Ok(!household.has_requests()))?;
+        for household in self.households.iter_mut().filter(|household| household.history.scopes.is_enabled) {
+            household.request_scope(&mut self.cloud, None)?;
+            household.save_control_value()?;
+        }
         self.households.iter_mut().for_each(|household| household.request_split(&mut self.cloud));
         self.run_until("the first sync", Household::poll_full_sync)?;
         // A restore returns to no earlier state than this.

@@ -30,6 +30,7 @@ mod repeated_puts;
 mod reports;
 mod restore_rules;
 mod restores;
+mod scopes;
 mod sequences;
 mod slow_links;
 mod summaries;

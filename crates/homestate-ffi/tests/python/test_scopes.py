@@ -1,0 +1,34 @@
+"""Scopes and private actions."""
+
+import pytest
+
+import homestate
+from homestate import Action, ActionState, Effect, Executor
+
+
+def test_only_the_audience_sees_a_private_scope(laptop: homestate.Device, phone: homestate.Device) -> None:
+    assert laptop.create_scope("gifts", ["owner"]).is_private
+    gifts = laptop.open_scope("gifts")
+    changes = gifts.watch("idea/", timeout_s=0)
+    with gifts.begin_transaction() as transaction:
+        transaction.put("idea/b", "hat")
+        transaction.put("idea/a", "scarf")
+    assert [(item.key, item.text) for item in gifts.list("idea/")] == [("idea/a", "scarf"), ("idea/b", "hat")]
+    assert [item.key for item in changes] == ["idea/b", "idea/a"]
+    assert not laptop.list().items
+
+    effects: list[Effect] = []
+    laptop.set_effect_handler(effects.append)
+    plan = laptop.begin_plan()
+    plan.list("idea/", scope="gifts")
+    order = Action("order", "buy", scope="gifts", executor=Executor.DEVICE, payload=[7], writes={"idea/b": None})
+    status = plan.submit_action(order)
+    assert (status.state, status.scope) == (ActionState.COMMITTED, "gifts")
+    assert [(effect.request_id, effect.payload) for effect in effects] == [("order", [7])]
+    assert not gifts.get("idea/b")
+
+    phone.sync()
+    assert [(scope.name, scope.readable) for scope in phone.list_scopes()] == [("gifts", False)]
+    assert not phone.list_actions()
+    with pytest.raises(homestate.PermissionDeniedError):
+        phone.open_scope("gifts")

@@ -1,0 +1,257 @@
+//! Private scopes, and the promise that neither their plaintext nor their keys reach a device outside their audience.
+//!
+//! The devices with an odd id are the audience. Every plaintext has [`MARKER`]. The check searches what each device has sent,
+//! received and stored, decompressed, and it must find the marker and the keys where they belong.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, bail, ensure};
+use homestate::{
+    DeviceId, Store,
+    action::{Action, ActionState, ActionWrite},
+};
+use homestate_core::{
+    Error,
+    request::{Request, Response},
+    scope::{self, ScopeKey, ScopeRecord, StoredScopeKey},
+    view::ItemView,
+    wire::Message,
+};
+use memchr::memmem;
+use rand::{Rng as _, seq::IndexedRandom};
+
+use super::{
+    cloud::Cloud,
+    household::Household,
+    kinds::Kind,
+    requests::{MEMBER, Purpose},
+};
+
+const OUTSIDER: &str = "outsider";
+const MARKER: &str = "marked-plaintext";
+/// Is in a value that every device receives. It is large enough to be compressed.
+const CONTROL_MARKER: &str = "control-plaintext";
+const MAX_SCOPE_COUNT: usize = 3;
+const ZSTD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
+/// With these, a saved write may be lost.
+const LOSSY_KINDS: [Kind; 6] =
+    [Kind::DeviceRestore, Kind::DeviceDamage, Kind::Removal, Kind::Override, Kind::Deletion, Kind::Leaves];
+
+#[derive(Default)]
+pub struct ScopeChecker {
+    pub is_enabled: bool,
+    records: Vec<ScopeRecord>,
+    /// The messages of the outsiders and of the audience, in that order.
+    traffic: [Vec<u8>; 2],
+    /// By scope and key, each value that was written there.
+    values: BTreeMap<(String, String), BTreeSet<String>>,
+    /// The scopes and keys that one saved put has written.
+    unique_keys: Vec<(String, String)>,
+}
+
+impl ScopeChecker {
+    pub fn get_member(&self, device: DeviceId) -> &'static str {
+        if self.is_enabled && device.0.is_multiple_of(2) { OUTSIDER } else { MEMBER }
+    }
+
+    pub fn record_messages(&mut self, store: &Store, messages: &[Message]) -> Result<()> {
+        for message in messages.iter().filter(|_| self.is_enabled) {
+            append_expanded(&mut self.traffic[usize::from(is_audience(store))], &postcard::to_stdvec(message)?);
+        }
+        Ok(())
+    }
+}
+
+fn is_audience(store: &Store) -> bool {
+    store.get_principal().member == MEMBER
+}
+
+/// Appends `bytes`, and the content of each zstd frame in them.
+fn append_expanded(output: &mut Vec<u8>, bytes: &[u8]) {
+    output.extend(bytes);
+    for frame in memmem::find_iter(bytes, &ZSTD_MAGIC).map(|offset| &bytes[offset..]) {
+        // A fragment has only the start of a frame.
+        _ = zstd::Decoder::with_buffer(frame).and_then(|decoder| std::io::copy(&mut decoder.single_frame(), output));
+    }
+}
+
+/// Returns every column of every table, expanded.
+fn dump_store(store: &Store) -> Result<Vec<u8>> {
+    Ok(store.read(|transaction| {
+        let (connection, mut output) = (transaction.get_connection(), Vec::new());
+        let mut tables = connection.prepare("SELECT name FROM sqlite_schema WHERE type = 'table'")?;
+        for table in tables.query_map([], |row| row.get::<_, String>(0))? {
+            let mut statement = connection.prepare(&format!("SELECT * FROM {}", table?))?;
+            let (column_count, mut rows) = (statement.column_count(), statement.query([])?);
+            while let Some(row) = rows.next()? {
+                for index in 0..column_count {
+                    append_expanded(&mut output, row.get_ref(index)?.as_bytes().unwrap_or_default());
+                }
+            }
+        }
+        Ok(output)
+    })?)
+}
+
+fn contains(bytes: &[u8], pattern: impl AsRef<[u8]>) -> bool {
+    memmem::find(bytes, pattern.as_ref()).is_some()
+}
+
+impl Household {
+    /// Requests a new private scope, from the store `sender` or else from the operator.
+    pub fn request_scope(&mut self, cloud: &mut Cloud, sender: Option<usize>) -> Result<()> {
+        let records = &mut self.history.scopes.records;
+        let index = records.len();
+        records.push(ScopeRecord::new(self.random.random(), &format!("private-{index}"), &[MEMBER.to_owned()])?);
+        self.send_scope_request(cloud, index, sender);
+        Ok(())
+    }
+
+    fn send_scope_request(&mut self, cloud: &mut Cloud, index: usize, sender: Option<usize>) {
+        let request = Request::Scope(scope::Request::Create(self.history.scopes.records[index].clone()));
+        self.send_request(cloud, Purpose::Scope { index, sender }, sender, request);
+    }
+
+    pub(super) fn handle_scope_result(
+        &mut self,
+        cloud: &mut Cloud,
+        (index, sender): (usize, Option<usize>),
+        result: homestate_core::Result<Response>,
+    ) -> Result<()> {
+        match result {
+            Ok(Response::Scope(scope::Response::Created(_))) => self.history.count_event("scope.created"),
+            Ok(Response::Scope(scope::Response::KeyStored)) => {
+                self.history.count_event("scope.key_archived");
+                self.send_scope_request(cloud, index, sender);
+            }
+            Err(Error::PermissionDenied(_) | Error::Unavailable(_)) if cloud.was_restored() => {
+                self.send_scope_request(cloud, index, sender)
+            }
+            // The audience's only device is gone.
+            Err(Error::InvalidInput(_)) if !self.history.outcomes.removed_devices.is_empty() => {}
+            other => bail!("the creation of scope {index} returned {other:?}"),
+        }
+        Ok(())
+    }
+
+    /// Lets any device create a scope, or write, or submit an action in one.
+    pub fn run_scope_client(&mut self, cloud: &mut Cloud) -> Result<()> {
+        let index = self.random.random_range(0..self.devices.len());
+        if self.devices[index].store.is_repairing() || !self.random.random_bool(0.3) {
+            return Ok(());
+        }
+        if self.history.scopes.records.len() < MAX_SCOPE_COUNT && self.random.random_bool(0.03) {
+            return self.request_scope(cloud, Some(index));
+        }
+        let (device, checker) = (&mut self.devices[index], &mut self.history.scopes);
+        let name = checker.records.choose(&mut self.random).expect("the setup creates one").name.clone();
+        let Ok(scoped) = device.store.open_scope(name.as_str()) else { return Ok(()) };
+        ensure!(is_audience(&device.store), "an outsider has opened {name}");
+        if device.store.read(|view| Ok(view.check_subscribed(&scoped.get_scope().encode_prefix("")?).is_err()))? {
+            return Ok(());
+        }
+        device.revision += 1;
+        let (id, is_unique) = (self.workload.generate_id(), self.random.random_bool(0.4));
+        let key = format!("{MARKER}/{}", if is_unique { id } else { 0 });
+        let value = format!("{MARKER}-{id} ").repeat(*[1, 200].choose(&mut self.random).expect("not empty"));
+        checker.values.entry((name.clone(), key.clone())).or_default().insert(value.clone());
+        if is_unique || self.random.random() {
+            scoped.put(&key, &value)?;
+            checker.unique_keys.extend(is_unique.then_some((name, key)));
+            self.history.count_event("scope.put");
+            return Ok(());
+        }
+        let is_local = device.has_synchronized && self.random.random();
+        device.store.submit_action(Action {
+            scope: Some(name),
+            reads: vec![scoped.list(&format!("{MARKER}/"))?.token],
+            writes: vec![ActionWrite { key, value: Some(value.into()) }],
+            payload: Some(serde_json::Value::from(MARKER).into()),
+            idempotency_key: (!is_local).then(|| format!("{MARKER}-{id}")),
+            accept_conflicts: true,
+            ..Action::new(format!("{MARKER}-{id}"), if is_local { "timer" } else { "book" })
+        })?;
+        self.history.count_event("scope.action");
+        Ok(())
+    }
+
+    /// Saves [`CONTROL_MARKER`] in a scope that is not private, whose record need not exist for that.
+    pub fn save_control_value(&mut self) -> Result<()> {
+        let scope = scope::Scope::new(scope::ScopeId::new(0, false), None).expect("it is not private");
+        let (key, value) = scope.encode_write("control", Some(CONTROL_MARKER.repeat(500).into()), &[])?;
+        let device = self.devices.iter_mut().find(|device| is_audience(&device.store)).expect("device 1 has enrolled");
+        device.revision += 1;
+        let write = homestate_core::item::PreparedWrite { key, value, basis: Default::default() };
+        device.store.write(|transaction| Ok(homestate_core::view::Transaction::write(transaction, write)?))?;
+        Ok(())
+    }
+
+    /// Call it after a full sync.
+    pub fn check_scopes(&mut self, cloud: &mut Cloud) -> Result<()> {
+        let log = cloud.cluster.reference.get_log(self.id);
+        let mut keys = Vec::new();
+        for record in scope::list_scopes(log)? {
+            let Some(stored) = StoredScopeKey::load(log, record.id)? else {
+                bail!("the cloud has lost the key of {record:?}")
+            };
+            keys.push(stored.key);
+            self.check_scope_items(&record.name)?;
+        }
+        let [outsider_traffic, audience_traffic] = &self.history.scopes.traffic;
+        let count_keys = |bytes: &[u8]| keys.iter().filter(|ScopeKey(key)| contains(bytes, key)).count();
+        let check_outsider = |bytes: &[u8], source: &str| {
+            ensure!(!contains(bytes, MARKER), "a private scope's plaintext is in an outsider's {source}");
+            ensure!(count_keys(bytes) == 0, "a private scope's key is in an outsider's {source}");
+            Ok(())
+        };
+        check_outsider(outsider_traffic, "traffic")?;
+        // Only decompression shows the marker twice in a row.
+        ensure!(
+            contains(outsider_traffic, CONTROL_MARKER.repeat(2)) || self.kinds.contains(Kind::Leaves),
+            "the search misses the control"
+        );
+        for store in self.devices.iter().map(|device| &device.store) {
+            let bytes = dump_store(store)?;
+            if is_audience(store) {
+                ensure!(count_keys(&bytes) == keys.len(), "a store of the audience lacks a key");
+                ensure!(
+                    count_keys(audience_traffic) == keys.len(),
+                    "the search misses a key in the audience's traffic"
+                );
+            } else {
+                check_outsider(&bytes, "store")?;
+            }
+        }
+        self.history.count_event("checked.privacy");
+        Ok(())
+    }
+
+    /// The audience must agree on the items, which have only values that were written under their keys.
+    fn check_scope_items(&mut self, name: &str) -> Result<()> {
+        let (checker, mut first_items) = (&self.history.scopes, None);
+        let may_lose_writes = LOSSY_KINDS.iter().any(|kind| self.kinds.contains(*kind));
+        for store in self.devices.iter().map(|device| &device.store).filter(|store| is_audience(store)) {
+            let scoped = store.open_scope(name)?;
+            if store.read(|view| Ok(view.check_subscribed(&scoped.get_scope().encode_prefix("")?).is_err()))? {
+                continue;
+            }
+            let items = Vec::from_iter(scoped.list("")?.items.into_iter().map(|scoped| scoped.item));
+            for item in &items {
+                let written = checker.values.get(&(name.to_owned(), item.key.clone()));
+                let is_written =
+                    |value: &[u8]| written.is_some_and(|values| values.contains(&*String::from_utf8_lossy(value)));
+                ensure!(item.iter_values().all(|value| is_written(value)), "{name} has an unwritten value: {item:?}");
+            }
+            for (_, key) in checker.unique_keys.iter().filter(|(scope, _)| scope == name && !may_lose_writes) {
+                ensure!(items.iter().any(|item| item.key == *key), "{name} has lost the saved put of {key}");
+            }
+            ensure!(*first_items.get_or_insert_with(|| items.clone()) == items, "the audience disagrees on {name}");
+            let held = store
+                .list_actions()?
+                .into_iter()
+                .find(|status| status.scope.is_some() && status.state == ActionState::Held);
+            ensure!(held.is_none() || may_lose_writes, "a private action is still held: {held:?}");
+        }
+        Ok(())
+    }
+}

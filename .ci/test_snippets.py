@@ -58,6 +58,7 @@ SETUP_SCRIPTS = {
     + 'for name in watch phone; do homestate join --dir $name --name $name "$(create_invite)"; done',
     "docs/family.md": QUICK_START,
     "docs/http-api.md": QUICK_START,
+    "docs/scopes.md": QUICK_START,
 }
 EXPECTED_OUTPUTS = {
     "README.md": "XY456",

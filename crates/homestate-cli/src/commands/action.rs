@@ -208,7 +208,7 @@ impl Page for ActionList {
 pub(super) fn format_status(status: &ActionStatus) -> String {
     let parts = [
         Some(format!("{} ({}): {}", status.request_id, status.kind, status.state)),
-        status.scope.as_ref().map(|scope| format!("in scope {scope}")),
+        status.scope.as_ref().map(|scope| format!(" in scope {scope}")),
         status.reason.map(|reason| format!(", {reason}")),
         status.outcome.map(|outcome| format!(", outcome {outcome}")),
         status.charged.map(|amount| format!(", charged {amount}")),

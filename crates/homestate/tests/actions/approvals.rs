@@ -258,3 +258,31 @@ fn removal_of_the_approvers_device_voids_an_approval_that_has_not_committed() {
     answer_action(&mut world, LAPTOP, "first", Verdict::Approved).unwrap();
     assert_committed(&get_logged_status(&mut world, "second"));
 }
+
+#[test]
+fn large_payload_follows_although_the_session_that_learned_of_the_approval_has_ended() {
+    for is_grouped in [false, true] {
+        let mut world = create_world();
+        let payload = Some(format!("{:?}", "x".repeat(10_000)).parse().unwrap());
+        let order = Action { kind: "rent".into(), payload, ..build_order("order", 90) };
+        if is_grouped {
+            let actions = vec![build_booking("first", 1), order];
+            world.get_store(WATCH).submit_group(contract::ActionGroup { group_id: "both".into(), actions }).unwrap();
+        } else {
+            world.submit(WATCH, order);
+        }
+        let policy = serde_json::from_str(r#"{"kinds": {"*": {}, "rent": {"approval": {}}}}"#).unwrap();
+        world.send_request(Request::SetPolicy(policy)).unwrap();
+        world.open_link(WATCH);
+        while contract::get_action_status(&mut world.log, "order", DeviceId::CLOUD).is_err() {
+            world.run_round_trip();
+            world.run_rounds();
+        }
+        world.disconnect(WATCH);
+        world.sync(PHONE);
+        world.sync_peers(PHONE, WATCH);
+        world.restart_device(WATCH);
+        world.sync(WATCH);
+        assert_eq!(list_approvals(&mut world, PHONE).len(), 1, "{is_grouped}");
+    }
+}

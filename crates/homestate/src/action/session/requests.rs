@@ -188,13 +188,12 @@ impl ActionSession {
                 if matches!(entry.progress.phase, Phase::Unsent(_)) && self.connection_token.is_none() {
                     self.first_sent.insert(request_id.to_owned());
                 }
-                let is_lookup = entry.encoded_bytes >= MIN_LOOKUP_BYTES
+                let encoded_bytes = groups.get_request_bytes(request_id).unwrap_or(entry.encoded_bytes);
+                let is_lookup = encoded_bytes >= MIN_LOOKUP_BYTES
                     && self.large_action_ids.insert(request_id.to_owned())
                     && matches!(entry.progress.phase, Phase::Sent(_))
-                    && !must_send
-                    && entry.get_held_group_id().is_none();
-                let request_bytes =
-                    if is_lookup { 0 } else { groups.get_request_bytes(request_id).unwrap_or(entry.encoded_bytes) };
+                    && !must_send;
+                let request_bytes = if is_lookup { 0 } else { encoded_bytes };
                 let (request_id, is_cancellation) = (Some(request_id.to_owned()), entry.progress.phase.is_cancelling());
                 let lacks_handler =
                     !is_cancellation && (!step.can_submit(entry) || entry.get_held_group_id().is_some());

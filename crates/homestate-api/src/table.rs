@@ -158,6 +158,9 @@ define_operations! {
     Read "device/list" ListDevices -> DeviceList, DeviceAndCloud, "List the household's devices.";
     Write "device/remove" RemoveDevice -> DeviceList, Device, "Remove a device. Online, owner only.";
     Read "scope/list" ListScopes -> ScopeList, DeviceAndCloud, "List the household's scopes.";
+    Read "scope/subscription" ShowSubscription -> SubscriptionInfo, Device, "Report whether this device is a leaf, and what it subscribes to.";
+    Write "scope/subscribe" Subscribe -> SubscriptionInfo, Device, "Make a leaf store a scope or a prefix from its next sync on.";
+    Write "scope/unsubscribe" Unsubscribe -> SubscriptionInfo, Device, "Make a leaf drop a scope or a prefix. Unsent writes stay.";
     Write "scope/create" CreateScope -> ScopeInfo, DeviceAndCloud, "Create a scope. Online. A retry returns the same scope.";
     Read "policy/show" ShowPolicy -> Policy, DeviceAndCloud, "Read the household's policy.";
     Write "policy/set" SetPolicy -> Policy, Device, "Replace the household's policy. Online, owner only.";

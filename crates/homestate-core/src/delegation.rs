@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// Starts with a Unicode noncharacter, because the gate accepts no read of a system key.
-const READ_PREFIX: &str = "\u{10FFFF}delegation";
+pub const READ_PREFIX: &str = "\u{10FFFF}delegation";
 /// Followed by the transaction's id, of [`ID_DIGITS`], so that no later declaration supersedes it. Then
 /// follows, in [`COUNT_DIGITS`], how many later writes of its actor it covers, because a relay may merge transactions.
 const WRITE_PREFIX: &str = SystemKey::Delegation.get_prefix();

@@ -125,11 +125,11 @@ pub fn find_actor_horizon(positions: impl IntoIterator<Item = Position>) -> Posi
     }
 }
 
-/// Returns the error of a read or a write of `name`, a key or a prefix, that a leaf does not hold.
-pub fn build_unsubscribed_error(name: &str, is_requested: bool) -> Error {
+/// Returns the error of a read or a write of `subject`, a key, a prefix or a scope that a leaf does not hold.
+pub fn build_unsubscribed_error(subject: &str, is_requested: bool) -> Error {
     Error::InvalidInput(match is_requested {
-        true => format!("this leaf holds {name:?} only after its next sync, with which the subscription takes effect"),
-        false => format!("{name:?} is not wholly within this leaf's subscription; subscribe to it, and sync"),
+        true => format!("this leaf holds {subject} only after its next sync, with which the subscription takes effect"),
+        false => format!("{subject} is not wholly within this leaf's subscription; subscribe to it, and sync"),
     })
 }
 

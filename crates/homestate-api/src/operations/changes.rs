@@ -59,6 +59,7 @@ pub struct ChangePage {
 pub fn list_changes(log: &mut dyn LogSource, request: &Changes) -> Result<ChangePage> {
     let scope = Scope::open(log, request.scope.as_deref())?;
     let prefix = &scope.encode_prefix(&request.prefix)?;
+    log.check_subscribed(prefix)?;
     let (limit, point) = (resolve_limit(request.limit)?, log.get_read_point()?);
     let format_cursor =
         |point| ReadToken::for_prefix(prefix, false, point).with_coverage(Coverage::NoItems).to_string();

@@ -14,6 +14,7 @@ mod overwrites;
 mod read;
 mod scopes;
 mod store;
+mod subscriptions;
 mod sync;
 mod write;
 
@@ -32,6 +33,7 @@ pub use self::{
     read::*,
     scopes::*,
     store::*,
+    subscriptions::*,
     sync::*,
     write::*,
 };

@@ -3,6 +3,7 @@
 mod actions;
 mod budgets;
 mod files;
+mod leaves;
 mod membership;
 mod model_store;
 mod relations;

@@ -1,8 +1,8 @@
-//! `scope create` and `scope list`, and the `--scope` option of other commands.
+//! `scope ...`, and the `--scope` option of other commands.
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use homestate_api::{CreateScope, ListScopes, ScopeInfo};
+use homestate_api::{CreateScope, ListScopes, ScopeInfo, ShowSubscription, Subscribe, SubscriptionInfo, Unsubscribe};
 
 use crate::{output::Output, target::Target};
 
@@ -27,6 +27,22 @@ pub enum ScopeCommand {
     },
     /// List the household's scopes
     List,
+    /// Make this leaf store a scope or a prefix, from its next sync on
+    Subscribe(SubscriptionArgs),
+    /// Make this leaf drop a scope or a prefix; its unsent writes are still uploaded
+    Unsubscribe(SubscriptionArgs),
+    /// Show what this leaf subscribes to
+    Subscription,
+}
+
+#[derive(Args)]
+#[group(required = true, multiple = false)]
+pub struct SubscriptionArgs {
+    /// A scope
+    name: Option<String>,
+    /// A prefix of the default scope; "" is all of it
+    #[arg(long)]
+    prefix: Option<String>,
 }
 
 pub async fn run_command(command: ScopeCommand, target: &Target) -> Result<Output> {
@@ -35,11 +51,26 @@ pub async fn run_command(command: ScopeCommand, target: &Target) -> Result<Outpu
             let scope = target.call(CreateScope { name, members }).await?;
             Ok(Output::new(&scope, format_scope(&scope)))
         }
+        ScopeCommand::Subscribe(SubscriptionArgs { name, prefix }) => {
+            Ok(format_subscription(&target.call(Subscribe { name, prefix }).await?))
+        }
+        ScopeCommand::Unsubscribe(SubscriptionArgs { name, prefix }) => {
+            Ok(format_subscription(&target.call(Unsubscribe { name, prefix }).await?))
+        }
+        ScopeCommand::Subscription => Ok(format_subscription(&target.call(ShowSubscription {}).await?)),
         ScopeCommand::List => {
             let list = target.call(ListScopes {}).await?;
             let text: String = list.scopes.iter().map(format_scope).collect();
             Ok(Output::new(&list, if text.is_empty() { "No scopes." } else { &text }))
         }
+    }
+}
+
+fn format_subscription(info: &SubscriptionInfo) -> Output {
+    let (scopes, prefixes) = (Vec::from_iter(&info.scopes), Vec::from_iter(&info.prefixes));
+    match info.leaf {
+        true => Output::new(info, format!("Scopes: {scopes:?}\nPrefixes of the default scope: {prefixes:?}")),
+        false => Output::new(info, "This device is not a leaf, and stores everything."),
     }
 }
 

@@ -43,6 +43,12 @@ pub struct JoinArgs {
     /// [default: under XDG_STATE_HOME]
     #[arg(long, value_name = "DIRECTORY")]
     guard_directory: Option<PathBuf>,
+    /// Make the device a leaf, which stores only these scopes and the default one; "" is the default one alone
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    scopes: Option<Vec<String>>,
+    /// Make the device a leaf, which stores only these prefixes of the default scope
+    #[arg(long, value_name = "PREFIXES", value_delimiter = ',')]
+    prefixes: Option<Vec<String>>,
 }
 
 #[derive(Args)]
@@ -98,6 +104,10 @@ pub enum PolicyCommand {
 pub async fn run_join(arguments: JoinArgs, directory: &DirectoryArgs) -> Result<Output> {
     let invite = if arguments.invite == "-" { read_text("-".as_ref())? } else { arguments.invite };
     let options = build_join_options(directory.get_path(), arguments.guard_directory.as_deref())?;
+    let options = Options {
+        leaf: homestate::LeafSubscription::from_join_options(arguments.scopes, arguments.prefixes),
+        ..options
+    };
     let backend = LocalBackend::new(Device::join(directory.get_path(), &arguments.name, &invite, options).await?);
     reserve_files(directory.get_path());
     let Status { device, household, .. } = Target::Local(backend).call(GetStatus {}).await?;

@@ -324,6 +324,27 @@ impl Server {
         self.run_tool(call, async |session, target, input| session.cancel_action(target, input).await).await
     }
 
+    /// On a device that stores only a part of the household: store the scope `name`, or a `prefix` of the default scope,
+    /// too. It is readable after the next sync.
+    #[tool(annotations(idempotent_hint = true))]
+    async fn subscribe(&self, call: Parameters<homestate_api::Subscribe>) -> CallToolResult {
+        self.run_tool(call, async |session, target, input| {
+            session.scopes.check_scope(&input.name)?;
+            Ok(session.scopes.filter_subscription(target.call(input).await?))
+        })
+        .await
+    }
+
+    /// Undo subscribe. The household's other devices keep the items.
+    #[tool(annotations(idempotent_hint = true))]
+    async fn unsubscribe(&self, call: Parameters<homestate_api::Unsubscribe>) -> CallToolResult {
+        self.run_tool(call, async |session, target, input| {
+            session.scopes.check_scope(&input.name)?;
+            Ok(session.scopes.filter_subscription(target.call(input).await?))
+        })
+        .await
+    }
+
     /// Exchange changes with the cloud now, and get held actions decided.
     #[tool(annotations(idempotent_hint = true))]
     async fn sync(&self, call: Parameters<Empty>) -> CallToolResult {

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use anyhow::{Result, ensure};
-use homestate_api::{ActionStatus, Get, Item, ListScopes, ScopeList};
+use homestate_api::{ActionStatus, Get, Item, ListScopes, ScopeList, SubscriptionInfo};
 use serde_json::{Value, json};
 
 use crate::target::Target;
@@ -26,6 +26,11 @@ impl ScopeLimit {
     pub fn check_status(&self, status: ActionStatus) -> Result<ActionStatus> {
         ensure!(self.allows(status.scope.as_deref()), "the action is outside the --scopes of this server");
         Ok(status)
+    }
+
+    pub fn filter_subscription(&self, mut info: SubscriptionInfo) -> SubscriptionInfo {
+        info.scopes.retain(|name| self.allows(Some(name)));
+        info
     }
 
     pub async fn list_scopes(&self, target: &Target) -> Result<ScopeList> {

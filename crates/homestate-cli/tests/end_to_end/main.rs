@@ -26,6 +26,7 @@ mod items;
 mod join;
 mod large_results;
 mod latency;
+mod leaves;
 mod life_cycle;
 mod mcp;
 mod migration;

@@ -364,7 +364,15 @@ impl LogSender {
         let scan =
             leaf.scan_log(log, (self.sent_position, end.unwrap_or(head.position)), live_filter, end.is_none())?;
         let is_oversized = scan.records.iter().any(Record::is_oversized);
-        let chunk = leaf.build_chunk(log, scan, &self.held, is_oversized.then_some(MAX_PART_RAW_BYTES))?;
+        // `held` also covers the earlier writes of its actors, which a reload drops with the rest of the leaf's log.
+        let (is_reload, no_writes) =
+            (self.staging.as_ref().is_some_and(|staging| staging.visible_position == 0), VersionVector::default());
+        let chunk = leaf.build_chunk(
+            log,
+            scan,
+            if is_reload { &no_writes } else { &self.held },
+            is_oversized.then_some(MAX_PART_RAW_BYTES),
+        )?;
         if is_oversized {
             self.get_or_start_staging();
         }

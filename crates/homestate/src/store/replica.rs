@@ -204,7 +204,8 @@ impl Replica for StoreTransaction<'_> {
             } else if summary.has_purge_horizon {
                 reapply_pending_writes(this)?;
             }
-            own_records.keep_removed(this)
+            own_records.keep_removed(this)?;
+            LeafState::resolve_scopes(this)
         })?)
     }
 
@@ -301,22 +302,12 @@ impl Replica for StoreTransaction<'_> {
         }
         Ok(self.run_mutation(|this| {
             let own_records = OwnRecords::read(this, None)?;
-            if reload::is_reloading(this)? {
-                reload::finish_reload(this, end, live_positions)?;
-                return own_records.keep_removed(this);
+            match reload::is_reloading(this)? {
+                true => reload::finish_reload(this, end, live_positions)?,
+                false => reveal_catch_up(this, end, live_positions, has_parts)?,
             }
-            this.flush_index()?;
-            let mut required = this.get_staged_required_writes()?;
-            required.extend(end.required_writes.iter());
-            record_catch_up_start(this, &end.actors)?;
-            (this.state.head, this.state.compaction_horizon, this.state.staged) = (end.head, end.head.position, None);
-            this.state.is_reuploading = false;
-            let dropped_writes = read_dropped_writes(this, &end.actors)?;
-            record_positioned_actors(this, &end.actors, Deletion::default())?;
-            rebuild_overlay(this, Some(live_positions))?;
-            add_catch_up_writes(this, has_parts, end.writes.as_ref(), &required)?;
-            add_copies(this, &dropped_writes)?;
-            own_records.keep_removed(this)
+            own_records.keep_removed(this)?;
+            LeafState::resolve_scopes(this)
         })?)
     }
 
@@ -354,6 +345,27 @@ impl Replica for StoreTransaction<'_> {
     fn write_archived_cursor(&mut self, cursor: Cursor) -> core::Result<()> {
         Ok(self.write_document(ARCHIVED_CURSOR_DOCUMENT, &cursor)?)
     }
+}
+
+/// See [`Replica::finish_catch_up`].
+pub(super) fn reveal_catch_up(
+    transaction: &mut StoreTransaction<'_>,
+    end: &CatchUpEnd,
+    live_positions: &RoaringTreemap,
+    has_parts: bool,
+) -> Result<()> {
+    transaction.flush_index()?;
+    let mut required = transaction.get_staged_required_writes()?;
+    required.extend(end.required_writes.iter());
+    record_catch_up_start(transaction, &end.actors)?;
+    (transaction.state.head, transaction.state.compaction_horizon, transaction.state.staged) =
+        (end.head, end.head.position, None);
+    transaction.state.is_reuploading = false;
+    let dropped_writes = read_dropped_writes(transaction, &end.actors)?;
+    record_positioned_actors(transaction, &end.actors, Deletion::default())?;
+    rebuild_overlay(transaction, Some(live_positions))?;
+    add_catch_up_writes(transaction, has_parts, end.writes.as_ref(), &required)?;
+    add_copies(transaction, &dropped_writes)
 }
 
 /// Updates the actor table and finishes `deletion`. Returns whether that dropped pending writes, which happens if the log

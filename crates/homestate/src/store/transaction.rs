@@ -353,7 +353,7 @@ impl ItemView for StoreTransaction<'_> {
     }
 
     fn check_subscribed(&mut self, name: &str) -> core::Result<()> {
-        LeafState::load(self)?.map_or(Ok(()), |state| state.check_name(name))
+        LeafState::load(self)?.map_or(Ok(()), |state| state.check_name(self, name))
     }
 
     fn read_own_summary(&mut self, request_id: &str, device: core::DeviceId) -> core::Result<Option<Vec<u8>>> {

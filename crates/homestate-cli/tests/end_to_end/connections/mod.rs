@@ -1,6 +1,7 @@
 //! Devices on slow and unreliable links, and how they find their cloud.
 
 mod addresses;
+mod leaf_costs;
 mod proxy;
 mod refusing_proxies;
 mod slow_links;

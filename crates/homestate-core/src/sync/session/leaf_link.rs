@@ -39,7 +39,13 @@ impl LeafLink {
         message: Message,
     ) -> Result<Option<Message>> {
         match &message {
-            Message::Writes(_) | Message::BacklogEnd | Message::Ping { .. } | Message::Pong { .. }
+            // The peer's log would omit the values of the writes that were not taken.
+            Message::Log(_)
+            | Message::CatchUpEnd(_)
+            | Message::Writes(_)
+            | Message::BacklogEnd
+            | Message::Ping { .. }
+            | Message::Pong { .. }
                 if matches!(self.inbound, Inbound::Stopped(_)) =>
             {
                 return Ok(None);

@@ -92,7 +92,7 @@ impl Session<'_> {
         let mut reads = Vec::<RecordedRead>::new();
         for _ in 0..read_count * DRAWS_PER_READ {
             let Some(class_index) =
-                self.household.draw_item_class(rng, &class.read_mix).filter(|_| reads.len() < read_count)
+                self.household.draw_item_class(rng, self.device, &class.read_mix).filter(|_| reads.len() < read_count)
             else {
                 break;
             };

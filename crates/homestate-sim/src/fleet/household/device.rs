@@ -86,6 +86,7 @@ impl Household {
             request_timeout: REQUEST_TIMEOUT,
             // Each recorded write names its read by its token.
             max_remembered_reads: 0,
+            leaf: self.build_subscription(plan.kind),
             // A ticket ends with its process, and only a hub's process is sure to outlast an outage.
             resume_tls_sessions: plan.kind == DeviceKind::Hub,
             ..Options::default()
@@ -99,7 +100,7 @@ impl Household {
     pub(super) async fn enroll_device(&self, plan: DevicePlan) -> Result<Arc<FleetDevice>> {
         let clock = DeviceClock::new(self.get_workload(), self.clock.clone(), &mut self.fork_rng());
         let equipment = self.build_equipment(&plan, clock, MemoryGuard::default());
-        let invite = self.context.admin.create_invite(self.id, "owner", Role::Owner).await?;
+        let invite = self.context.admin.create_invite(self.id, super::leaves::MEMBER, Role::Owner).await?;
         equipment.link.set_state(LinkState::Up);
         let name = format!("device-{}", equipment.index);
         let handle =

@@ -85,9 +85,11 @@ impl Household {
         format_key(&self.get_workload().item_classes[item_id.class_index].name, item_id.key_index)
     }
 
-    pub(super) fn draw_item_class(&self, rng: &mut Rng, mix: &Mix) -> Option<usize> {
-        let get_share = |class: &crate::fleet::workload::ItemClass| mix.get(&class.name).copied().unwrap_or(0.0);
-        draw_weighted_index(rng, self.get_workload().item_classes.iter().map(get_share))
+    pub(super) fn draw_item_class(&self, rng: &mut Rng, device: &FleetDevice, mix: &Mix) -> Option<usize> {
+        let get_share = |(index, class): (usize, &crate::fleet::workload::ItemClass)| {
+            mix.get(&class.name).copied().filter(|_| self.holds_class(device, index)).unwrap_or(0.0)
+        };
+        draw_weighted_index(rng, self.get_workload().item_classes.iter().enumerate().map(get_share))
     }
 
     /// Performs one write of the cohort's mix. `scheduled_s` is `None` in the history.
@@ -194,7 +196,7 @@ impl Session<'_> {
     /// Returns `None` if the item is flagged and this write does not resolve it.
     fn draw_write(&self, rng: &mut Rng) -> Option<PlannedWrite> {
         let workload = self.household.get_workload();
-        let class_index = self.household.draw_item_class(rng, &self.household.get_cohort().write_mix)?;
+        let class_index = self.household.draw_item_class(rng, self.device, &self.household.get_cohort().write_mix)?;
         let (class, type_draw) = (&workload.item_classes[class_index], rng.random::<f64>());
         let draws = std::iter::from_fn(|| self.draw_item(rng, class_index)).take(if type_draw < class.insert_share {
             0

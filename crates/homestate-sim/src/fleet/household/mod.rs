@@ -9,6 +9,7 @@ mod device;
 mod events;
 mod items;
 mod keys;
+mod leaves;
 mod measured;
 mod observe;
 mod saved;

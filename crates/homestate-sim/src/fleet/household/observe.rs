@@ -78,7 +78,12 @@ impl Session<'_> {
         if self.record_snapshot().is_some_and(|snapshot| snapshot.is_connected && !snapshot.is_caught_up) {
             // Reads during a catch-up let the checker see a write shown ahead of its dependencies.
             let latest_items = self.household.state.lock().insertions.list_latest();
-            latest_items.into_iter().rev().take(2).for_each(|item_id| drop(self.read_item(item_id)));
+            latest_items
+                .into_iter()
+                .rev()
+                .filter(|item_id| self.household.holds_class(self.device, item_id.class_index))
+                .take(2)
+                .for_each(|item_id| drop(self.read_item(item_id)));
         }
     }
 

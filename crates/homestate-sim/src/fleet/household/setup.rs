@@ -117,6 +117,10 @@ impl Household {
             devices[0].set_links(LinkState::Up, false);
             self.split_escrow(&devices[0], targets, true).await?;
         }
+        if self.get_cohort().private_scope_count > 0 {
+            devices[0].set_links(LinkState::Up, false);
+            self.create_private_scopes(&devices[0]).await?;
+        }
         let (household, writer) = (self.clone(), devices[0].clone());
         let insert_items = move || {
             let rng = &mut household.fork_rng();
@@ -165,7 +169,8 @@ impl Household {
     /// Returns the device with which `device` synchronizes while it is offline.
     pub(super) fn find_peer(&self, device: &FleetDevice) -> Option<Arc<FleetDevice>> {
         let peer = self.list_devices().into_iter().find(|peer| Some(peer.plan.kind) == device.plan.peer_kind);
-        peer.filter(|peer| peer.index != device.index)
+        // Days of a peer's pending writes exceed what a leaf takes.
+        peer.filter(|peer| peer.index != device.index && !self.is_leaf(peer) && !self.is_leaf(device))
     }
 
     /// Synchronizes `reachable` with the cloud and `offline` with their peers, until they agree.

@@ -86,6 +86,10 @@ impl Household {
 
     fn record_device_states(&self) -> Result<()> {
         for device in self.list_devices() {
+            if let Some(subscription) = self.build_subscription(device.plan.kind) {
+                self.record_leaf_state(&device, subscription)?;
+                continue;
+            }
             let items = device.require_handle()?.list("")?.items.iter().map(convert_item).collect();
             self.history.record_final_state(read_clock_ns(), device.get_replica(), items);
         }

@@ -260,6 +260,11 @@ pub struct Cohort {
     pub action_mix: Mix,
     pub history_actions_per_day: f64,
     pub actions_per_minute: f64,
+    /// The kinds of device that are leaves, each with the item classes that it subscribes to.
+    pub leaves: BTreeMap<DeviceKind, Vec<String>>,
+    pub private_scope_count: usize,
+    /// Preloaded into each private scope.
+    pub private_item_count: u32,
 }
 
 impl Cohort {

@@ -36,6 +36,9 @@ pub fn validate_workload(workload: &Workload) -> Result<()> {
     for cohort in &workload.cohorts {
         validate_cohort(cohort, &item_classes, &action_classes).with_context(|| format!("cohort `{}`", cohort.name))?;
     }
+    for cohort in workload.cohorts.iter().filter(|cohort| !cohort.leaves.is_empty() || cohort.private_scope_count > 0) {
+        validate_leaves(cohort, workload, &item_classes).with_context(|| format!("cohort `{}`", cohort.name))?;
+    }
     for (index, offline) in workload.offline.iter().enumerate() {
         validate_offline(offline, &cohorts).with_context(|| format!("offline[{index}]"))?;
     }
@@ -200,6 +203,24 @@ fn validate_action_class(class: &ActionClass, item_classes: &Names) -> Result<()
         ("prefix_read_share", class.prefix_read_share),
         ("duplicate_share", class.duplicate_share),
     ])
+}
+
+fn validate_leaves(cohort: &Cohort, workload: &Workload, item_classes: &Names) -> Result<()> {
+    ensure!(
+        workload.light_devices.is_none() && workload.events.is_empty(),
+        "leaves and private scopes do not combine with light_devices or events"
+    );
+    let first_kind = cohort.devices.iter().find(|(_, count)| **count > 0).map(|(kind, _)| kind);
+    ensure!(first_kind.is_none_or(|kind| !cohort.leaves.contains_key(kind)), "the first kind of device is a leaf");
+    let reads_rules = workload.action_classes.iter().any(|class| class.prefix_read_share > 0.0);
+    for classes in cohort.leaves.values() {
+        check_references("leaves", classes.iter(), item_classes)?;
+        ensure!(
+            !reads_rules || classes.iter().any(|name| name == "rule"),
+            "prefix_read_share needs leaves with `rule`"
+        );
+    }
+    Ok(())
 }
 
 fn validate_cohort(cohort: &Cohort, item_classes: &Names, action_classes: &Names) -> Result<()> {

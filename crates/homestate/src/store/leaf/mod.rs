@@ -15,6 +15,7 @@ use homestate_core::{
     leaf::{LeafFilter, LeafMode, LeafRequest, MAX_PREFIX_COUNT, PrefixSet, build_unsubscribed_error},
     limits,
     log::Replica,
+    scope::{self, ScopeId, ScopeRecord},
     system::is_system_key,
 };
 use serde::{Deserialize, Serialize};
@@ -30,20 +31,35 @@ pub(super) const DOCUMENT_NAME: &str = "leaf";
 pub struct LeafSubscription {
     /// Prefixes of the default scope. The empty prefix is the whole scope.
     pub prefixes: BTreeSet<String>,
+    /// The names of scopes, each of which is stored whole once the leaf has learned of it.
+    pub scopes: BTreeSet<String>,
 }
 
 impl LeafSubscription {
     /// Subscribes to `prefixes` of the default scope.
     pub fn for_prefixes(prefixes: impl IntoIterator<Item = impl Into<String>>) -> Self {
-        Self { prefixes: prefixes.into_iter().map(Into::into).collect() }
+        Self { prefixes: prefixes.into_iter().map(Into::into).collect(), scopes: BTreeSet::new() }
+    }
+
+    /// Returns the subscription of a join that names `scopes` or `prefixes`, or `None` if it names neither. Without
+    /// `prefixes` it has the whole default scope. An empty name is ignored.
+    pub fn from_join_options(scopes: Option<Vec<String>>, prefixes: Option<Vec<String>>) -> Option<Self> {
+        (scopes.is_some() || prefixes.is_some()).then(|| Self {
+            scopes: scopes.into_iter().flatten().filter(|name| !name.is_empty()).collect(),
+            ..Self::for_prefixes(prefixes.unwrap_or_else(|| vec![String::new()]))
+        })
     }
 
     pub(crate) fn validate(&self) -> Result<()> {
-        if self.prefixes.len() > MAX_PREFIX_COUNT {
-            let count = self.prefixes.len();
-            return Err(Error::from_invalid_input(format!(
-                "a leaf has at most {MAX_PREFIX_COUNT} prefixes, not {count}"
-            )));
+        let count = self.prefixes.len() + self.scopes.len();
+        if count > MAX_PREFIX_COUNT {
+            let cause = format!("a leaf subscribes to at most {MAX_PREFIX_COUNT} prefixes and scopes, not {count}");
+            return Err(Error::from_invalid_input(cause));
+        }
+        let is_invalid =
+            |name: &&String| name.is_empty() || name.len() > limits::MAX_NAME_BYTES || name.contains(char::is_control);
+        if let Some(name) = self.scopes.iter().find(is_invalid) {
+            return Err(Error::from_invalid_input(format!("{name:?} is not a valid name of a scope")));
         }
         Ok(self.prefixes.iter().try_for_each(|prefix| limits::validate_prefix(prefix))?)
     }
@@ -60,13 +76,16 @@ pub(super) struct LeafState {
     revision: u64,
     /// Present if the cloud has lost the log after this position.
     fork: Option<Position>,
+    /// The leaf has yet to learn the ids of its scopes. Its first download has only system items, and a reload follows.
+    awaits_scope_ids: bool,
 }
 
 impl LeafState {
     pub fn new(subscription: &LeafSubscription) -> Result<Self> {
         subscription.validate()?;
         let requested: PrefixSet = subscription.prefixes.iter().cloned().collect();
-        Ok(Self { subscription: subscription.clone(), active: requested.clone(), requested, ..Self::default() })
+        let (subscription, awaits_scope_ids) = (subscription.clone(), !subscription.scopes.is_empty());
+        Ok(Self { subscription, active: requested.clone(), requested, awaits_scope_ids, ..Self::default() })
     }
 
     /// Returns `None` unless the store is a leaf.
@@ -93,21 +112,41 @@ impl LeafState {
     }
 
     pub fn build_request(self, transaction: &StoreTransaction<'_>) -> LeafRequest {
+        let prefixes = if self.awaits_scope_ids { PrefixSet::default() } else { self.requested.clone() };
         LeafRequest {
             mode: self.get_mode(),
             needs_all_actors: self.fork.is_some() || transaction.state.is_repairing,
             revision: self.revision,
-            filter: LeafFilter { device: transaction.store.get_principal().device, prefixes: self.requested },
+            filter: LeafFilter { device: transaction.store.get_principal().device, prefixes },
         }
     }
 
-    /// Reports whether the log is complete for the key or the prefix `name`.
+    /// Reports whether the log is complete for the key or the prefix `name`. A read that declares rights names no item.
     pub fn holds(&self, name: &str) -> bool {
-        is_system_key(name) || self.active.covers(name)
+        is_system_key(name) || name.starts_with(core::delegation::READ_PREFIX) || self.active.covers(name)
     }
 
-    pub fn check_name(&self, name: &str) -> core::Result<()> {
-        if self.holds(name) { Ok(()) } else { Err(build_unsubscribed_error(name, self.requested.covers(name))) }
+    pub fn check_name(&self, transaction: &mut StoreTransaction<'_>, name: &str) -> core::Result<()> {
+        if self.holds(name) {
+            return Ok(());
+        }
+        let scope = ScopeId::from_key(name).map(|id| scope::get_scope(transaction, id)).transpose()?.flatten();
+        let subject = scope.map_or_else(|| format!("{name:?}"), |record| format!("scope {:?}", record.name));
+        Err(build_unsubscribed_error(&subject, self.requested.covers(name)))
+    }
+
+    /// Call it after a download, which may have brought the record of a subscribed scope.
+    pub fn resolve_scopes(transaction: &mut StoreTransaction<'_>) -> Result<()> {
+        let state =
+            Self::load(transaction)?.filter(|state| state.awaits_scope_ids || !state.subscription.scopes.is_empty());
+        let Some(mut state) = state else { return Ok(()) };
+        if std::mem::take(&mut state.awaits_scope_ids) {
+            (state.requested, state.active) = Default::default();
+        } else if resolve_prefixes(transaction, &state.subscription)? == state.requested {
+            return Ok(());
+        }
+        let subscription = state.subscription.clone();
+        state.set_subscription(transaction, subscription)
     }
 
     /// Begins [`LeafMode::Diverged`]. The store shows its former log until the reload ends.
@@ -125,7 +164,7 @@ impl LeafState {
         subscription: LeafSubscription,
     ) -> Result<()> {
         subscription.validate()?;
-        let requested: PrefixSet = subscription.prefixes.iter().cloned().collect();
+        let requested = resolve_prefixes(transaction, &subscription)?;
         if requested != self.requested {
             transaction.discard_staged()?;
             let active = self.active.intersect(&requested);
@@ -143,6 +182,14 @@ impl LeafState {
         self.subscription = subscription;
         self.save(transaction)
     }
+}
+
+/// Returns the stored prefixes of `subscription`, without the scopes that are unknown or whose audience lacks the leaf.
+fn resolve_prefixes(transaction: &mut StoreTransaction<'_>, subscription: &LeafSubscription) -> Result<PrefixSet> {
+    let mut records = scope::list_scopes(transaction)?;
+    let principal = transaction.store.get_principal();
+    records.retain(|record| subscription.scopes.contains(&record.name) && record.includes_principal(principal));
+    Ok(records.iter().map(|record| record.id.build_prefix()).chain(subscription.prefixes.iter().cloned()).collect())
 }
 
 impl Store {
@@ -175,6 +222,29 @@ impl Store {
                 ))),
                 None => Ok(()),
             }
+        })
+    }
+
+    /// Adds the scope `name` to a leaf's subscription. It is readable after the next sync at which it exists.
+    pub fn subscribe_scope(&self, name: &str) -> Result<()> {
+        let is_excluded = |record: &ScopeRecord| record.name == name && !record.includes_principal(&self.principal);
+        if self.list_scopes()?.iter().any(is_excluded) {
+            let member = &self.principal.member;
+            let cause = format!("member {member:?} is not in the audience of scope {name:?}");
+            return Err(core::Error::PermissionDenied(cause).into());
+        }
+        self.change_subscription(|subscription| {
+            subscription.scopes.insert(name.to_owned());
+            Ok(())
+        })
+    }
+
+    /// As [`Self::unsubscribe_prefix`], for the scope `name`.
+    pub fn unsubscribe_scope(&self, name: &str) -> Result<()> {
+        let is_known = self.list_scopes()?.iter().any(|record| record.name == name);
+        self.change_subscription(|subscription| match subscription.scopes.remove(name) || is_known {
+            true => Ok(()),
+            false => Err(core::Error::NotFound(format!("scope {name:?}")).into()),
         })
     }
 

@@ -17,7 +17,11 @@ use serde::{Deserialize, Serialize};
 use super::{LeafState, resave::FormerWrites};
 use crate::{
     Result, StoreTransaction,
-    store::{catch_up_start::record_catch_up_start, history, replica::rewrite_index},
+    store::{
+        catch_up_start::record_catch_up_start,
+        history,
+        replica::{reveal_catch_up, rewrite_index},
+    },
 };
 
 const PROGRESS_DOCUMENT: &str = "leaf/reload";
@@ -80,7 +84,7 @@ pub fn finish_reload(transaction: &mut StoreTransaction<'_>, end: &CatchUpEnd, l
         transaction.stage_chunk(&chunk, StagedCatchUp { through: chunk.through, ..progress.staged })?;
     }
     discard_chunks(transaction)?;
-    transaction.finish_catch_up(end, live, false)?;
+    reveal_catch_up(transaction, end, live, false)?;
     match former_writes {
         Some(writes) => writes.save_missing(transaction)?,
         None if !transaction.contains_cursor(former_head)? => return Err(build_error("does not contain its cursor")),

@@ -64,6 +64,18 @@ fn an_action_that_writes_outside_the_subscription_is_an_error() {
 }
 
 #[test]
+fn a_report_that_writes_outside_the_subscription_is_an_error() {
+    let world = create_world();
+    assert_committed(&world.get_store(WATCH).submit_action(Action::new("tea", "timer")).unwrap());
+    let report_write = |key: &str| {
+        let writes = vec![ActionWrite { key: key.into(), value: Some("1".into()) }];
+        world.get_store(WATCH).report_outcome("tea", contract::Report { writes, ..Outcome::Succeeded.into() })
+    };
+    assert!(report_write("note/a").unwrap_err().to_string().contains("not wholly within"));
+    report_write("rule/a").unwrap();
+}
+
+#[test]
 fn unsubscribing_sends_an_earlier_read_to_the_gate_and_makes_a_watched_commit_unverifiable() {
     let mut world = create_world();
     assert_committed(&world.submit(WATCH, declare_rules(&world, Action::new("tea", "timer"))));

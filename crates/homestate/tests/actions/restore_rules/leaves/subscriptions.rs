@@ -72,6 +72,17 @@ fn a_new_prefix_is_readable_only_with_its_earlier_writes() {
 }
 
 #[test]
+fn a_reload_keeps_the_confirmed_writes_of_an_actor_that_has_pending_ones() {
+    let mut world = create_world();
+    put(&world, WATCH, "rule/confirmed", "watch");
+    world.sync(WATCH);
+    put(&world, WATCH, "rule/pending", "watch");
+    world.get_store(WATCH).subscribe_prefix("note/").unwrap();
+    world.sync(WATCH);
+    assert_eq!(world.get_store(WATCH).list("rule/").unwrap().items.len(), 2);
+}
+
+#[test]
 fn a_peer_that_is_behind_a_leaf_does_not_serve_its_new_prefix() {
     let mut world = create_world();
     put(&world, WATCH, "rule/a", "watch");

@@ -95,11 +95,6 @@ pub trait ItemView {
         Ok(())
     }
 
-    /// Returns the value that a leaf keeps in place of the summary of its own action. It receives no summaries.
-    fn read_own_summary(&mut self, _request_id: &str, _device: DeviceId) -> Result<Option<Vec<u8>>> {
-        Ok(None)
-    }
-
     /// Returns the member of the device that has this view, or `None` in the cloud.
     fn get_member(&self) -> Option<&str> {
         None

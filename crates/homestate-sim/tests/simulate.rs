@@ -111,6 +111,16 @@ fn batches_of_one_transaction_violate_no_promise_and_keep_entries_small() {
 }
 
 #[test]
+fn leaves_violate_no_promise() {
+    let summary = run_seeds(0, 60, 2, &Options { add_kinds: vec![Kind::Leaves], ..Options::default() });
+    assert_eq!((summary.seed_count, summary.violation_count), (60, 0), "{:#?}", summary.failures);
+    let leaf_events = ["checked.leaf_count", "leaf.peer_obstacle", "leaf.subscription", "leaf.unsubscription"];
+    for name in leaf_events.into_iter().chain(["cloud.purge", "cloud.restore", "device.damage"]) {
+        assert!(summary.counts.get(name) > Some(&0), "no seed reached {name}: {:#?}", summary.counts);
+    }
+}
+
+#[test]
 fn spent_is_exact_after_write_offs_and_changes_of_the_period() {
     let kinds = Some(vec![Kind::Ledger, Kind::Removal, Kind::Refund, Kind::CloudRestore]);
     let summary = run_seeds(0, 40, 2, &Options { kinds, ..Options::default() });

@@ -129,7 +129,7 @@ pub fn is_gated(view: &mut dyn ItemView, principal: &Principal, submission: &Sub
 fn find_leaf_gap(view: &mut dyn ItemView, terms: &PolicyEvaluation, submission: &Submission) -> Result<Option<String>> {
     for name in submission.reads.iter().map(Read::get_name).chain(terms.policy.grant.as_deref()) {
         match view.check_subscribed(name) {
-            Err(Error::InvalidInput(_)) => return Ok(Some(format!("this leaf does not hold {name:?}"))),
+            Err(Error::InvalidInput(_)) => return Ok(Some("this leaf lacks a read or the grant".to_owned())),
             result => result?,
         }
     }

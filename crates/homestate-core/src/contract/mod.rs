@@ -79,7 +79,7 @@ pub use crate::model::{
     Request, Response, Spend, StoredPolicy, Submission, SummaryPass, Transition, Verdict, WriteId, Writers,
     apply_transition, check_write_permission, get_kind_policy, get_lost_commit, get_policy, get_record,
     get_record_or_hold, get_record_position, has_lost_fingerprint, is_same_content, list_actions, list_policies,
-    list_unrefused_actions, record_lost_commits, resolve_action, summarize_record, validate_group_size, write_record,
+    list_unrefused_actions, record_lost_commits, resolve_action, validate_group_size, write_record,
 };
 use crate::{
     DeviceId, Error, Result, Role, Version,

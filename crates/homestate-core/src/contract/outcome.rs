@@ -84,6 +84,7 @@ pub struct PreparedReport {
 impl Report {
     /// Fixes what the writes supersede, as `device` sees them in `view`.
     pub fn prepare(&self, view: &mut dyn ItemView, device: DeviceId) -> Result<PreparedReport> {
+        self.writes.iter().try_for_each(|write| view.check_subscribed(&write.key))?;
         Ok(PreparedReport {
             result: EffectResult { outcome: self.outcome, charged: self.charged, result: self.result.clone() },
             report_hash: hash_report(self)?,

@@ -50,7 +50,7 @@ pub use self::{
         get_record_position, list_actions, resolve_action, write_record,
     },
     status::{ActionState, ActionStatus, Cause, Outcome, Reason},
-    summary::{SummaryPass, summarize_record},
+    summary::SummaryPass,
     version_1::ActionRecordV1,
     write::{RepeatedTransaction, WriteId},
 };

@@ -32,11 +32,35 @@ pub struct Archive {
     upload: Option<Upload>,
     max_upload_duration_ms: u64,
     pub is_available: bool,
+    /// The `logs` and the `time_ms` to which [`Self::lose_uploads`] returns.
+    checkpoint: Option<(Reference, u64)>,
+    /// Uploads have been lost, so a leaf's cursor may be missing.
+    pub has_gap: bool,
 }
 
 impl Archive {
     pub fn new(logs: Reference, time_ms: u64, max_upload_duration_ms: u64) -> Self {
-        Self { logs, time_ms, is_from_earlier_cluster: false, upload: None, max_upload_duration_ms, is_available: true }
+        Self {
+            logs,
+            time_ms,
+            is_from_earlier_cluster: false,
+            upload: None,
+            max_upload_duration_ms,
+            is_available: true,
+            checkpoint: None,
+            has_gap: false,
+        }
+    }
+
+    pub fn save_checkpoint(&mut self) {
+        self.checkpoint = (!self.is_from_earlier_cluster).then(|| (self.logs.clone(), self.time_ms));
+    }
+
+    /// Returns to the checkpoint, if there is one. A restore must follow.
+    pub fn lose_uploads(&mut self) -> bool {
+        let Some(checkpoint) = self.checkpoint.take() else { return false };
+        ((self.logs, self.time_ms), self.has_gap) = (checkpoint, true);
+        true
     }
 
     /// Starts the archive of a restored cluster. The previous cluster's upload fails.

@@ -329,7 +329,9 @@ impl Household {
         let awaited = restore::get_awaited_devices(&mut log.log)?.unwrap_or_default();
         for device in &self.devices {
             let (id, is_listed) = (device.get_id(), awaited.contains(&device.get_id()));
-            let has_lost_position = device.last_download > (generation, kept_position);
+            // Only a gap in the archive loses a leaf's position, and no hold awaits it.
+            let has_lost_position = device.last_download > (generation, kept_position)
+                && !(device.store.is_leaf() && self.kinds.contains(Kind::ArchiveGap));
             let is_exempt = log.is_deleted || self.history.outcomes.removed_devices.contains(&id);
             ensure!(
                 is_listed || !has_lost_position || is_exempt,

@@ -63,6 +63,8 @@ pub enum Kind {
     Ledger,
     /// Every second device is a leaf, whose subscription changes. No seed draws it, and it does not combine with `policy`.
     Leaves,
+    /// A restore of the cluster lacks the last uploads of the archive, and with them the cursors of leaves. It needs `restore-cycle`.
+    ArchiveGap,
     /// Devices also submit groups, sequences and actions that need an approval, with `writes_on_success`. No seed draws it.
     Family,
     /// Half of the devices write and submit actions in private scopes, and the others must not learn of it. No seed draws it.

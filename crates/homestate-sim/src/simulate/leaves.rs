@@ -7,8 +7,8 @@ use homestate_core::{HouseholdId, view::ItemView as _};
 use rand::{Rng as _, rngs::SmallRng};
 
 use super::{
-    archive::Archive, choose, device::SimulatedDevice, household::Household, kinds::Kind, policies::PROTECTED_PREFIX,
-    workload::PREFIXES,
+    archive::Archive, choose, cloud::Cloud, device::SimulatedDevice, household::Household, kinds::Kind,
+    policies::PROTECTED_PREFIX, workload::PREFIXES,
 };
 use crate::fleet::household::convert_item;
 
@@ -35,13 +35,19 @@ pub fn classify_leaf_error(error: &homestate::Error) -> Option<&'static str> {
     if error.is_transient() && text.contains("the leaf's subscription has changed") {
         return Some("leaf.session_restart");
     }
+    if text.contains("a leaf whose log it has lost") {
+        return Some("leaf.waits_for_hold");
+    }
     LEAF_OBSTACLES.iter().any(|cause| text.contains(cause)).then_some("leaf.peer_obstacle")
 }
 
 /// Every later restore has the cursor of a leaf.
 pub fn check_leaf_cursor(store: &Store, household: HouseholdId, archive: &mut Archive) -> Result<()> {
     let cursor = store.read(|view| Ok(view.get_knowledge()?))?.cursor;
-    ensure!(archive.logs.get_log(household).contains_cursor(cursor)?, "a leaf has the unarchived cursor {cursor:?}");
+    ensure!(
+        archive.has_gap || archive.logs.get_log(household).contains_cursor(cursor)?,
+        "a leaf has the unarchived cursor {cursor:?}"
+    );
     Ok(())
 }
 
@@ -67,11 +73,22 @@ impl Household {
             self.history.count_event("leaf.subscription");
             return Ok(device.store.subscribe_prefix(OPTIONAL_PREFIX)?);
         }
+        // A store that has lost an action takes its resubmission for a new one, which must not write outside.
+        let may_lose_actions = self.kinds.contains(Kind::DeviceDamage) || self.kinds.contains(Kind::DeviceRestore);
+        let mut writes = device.submitted.iter().flat_map(|(action, _)| &action.writes);
+        if may_lose_actions && writes.any(|write| write.key.starts_with(OPTIONAL_PREFIX)) {
+            return Ok(());
+        }
         self.history.count_event("leaf.unsubscription");
         self.history.record(Operation::Unsubscribed { device: device.history_index });
         // The checker would take the hold of a local action with such a read for unjustified.
         device.reads.retain(|read| !read.token.read.get_name().starts_with(OPTIONAL_PREFIX));
         Ok(device.store.unsubscribe_prefix(OPTIONAL_PREFIX)?)
+    }
+
+    pub(super) fn waive_leaf_reports(&mut self, cloud: &mut Cloud) -> Result<()> {
+        let leaves = self.devices.iter().filter(|device| device.store.is_leaf()).map(SimulatedDevice::get_id);
+        Vec::from_iter(leaves).into_iter().try_for_each(|device| self.waive_reports(cloud, Some(device)))
     }
 
     /// Reports whether the household has a full replica besides `device`.

@@ -65,6 +65,7 @@ struct Endpoint {
     exchange: Exchange,
     /// The device at the other end, or the cloud.
     remote_id: DeviceId,
+    is_remote_leaf: bool,
     incoming: Stream,
     /// The device's revision at the last step, or `None` if a step is due anyway.
     revision: Option<u64>,
@@ -92,6 +93,7 @@ impl Endpoint {
             device,
             exchange: exchange.with_round_trip(round_trip),
             remote_id,
+            is_remote_leaf: false,
             incoming: Stream::default(),
             revision: None,
             opened_ms: now_ms,
@@ -109,10 +111,14 @@ impl Endpoint {
     fn record_sync(&mut self, device: &mut SimulatedDevice, peer: Replica, history: &mut History) {
         if let Some(start_ns) = self.sync_start_ns.take().filter(|_| !self.is_old_cluster) {
             device.has_synchronized |= peer == Replica::Cloud;
-            history.record_since(
-                start_ns,
-                Operation::Sync { device: device.history_index, peer, direction: SyncDirection::Both },
-            );
+            // A leaf gives a peer only its pending writes.
+            let direction = match (device.store.is_leaf() && peer != Replica::Cloud, self.is_remote_leaf) {
+                (false, false) => SyncDirection::Both,
+                (true, false) => SyncDirection::Download,
+                (false, true) => SyncDirection::Upload,
+                (true, true) => return,
+            };
+            history.record_since(start_ns, Operation::Sync { device: device.history_index, peer, direction });
             history.count_event(if peer == Replica::Cloud { "sync.cloud" } else { "sync.peer" });
         }
     }
@@ -291,7 +297,8 @@ impl Connection {
 
     pub fn to_peer(device: usize, peer: usize, devices: &[SimulatedDevice], now_ms: u64) -> Self {
         let create_endpoint = |own: usize, other: usize| {
-            Endpoint::new(own, devices[other].store.get_principal().device, Duration::ZERO, now_ms)
+            let endpoint = Endpoint::new(own, devices[other].store.get_principal().device, Duration::ZERO, now_ms);
+            Endpoint { is_remote_leaf: devices[other].store.is_leaf(), ..endpoint }
         };
         Self {
             local: create_endpoint(device, peer),

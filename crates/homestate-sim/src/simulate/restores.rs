@@ -9,7 +9,7 @@ use homestate_core::{
 use homestate_server::state_machine::Entry;
 use rand::Rng as _;
 
-use super::{choose, cloud::Cloud, kinds::Kind, reference::Reference, scenario::Scenario};
+use super::{archive::Archive, choose, cloud::Cloud, kinds::Kind, reference::Reference, scenario::Scenario};
 
 const DELETION_REPEAT_INTERVAL_MS: u64 = 500;
 
@@ -130,6 +130,15 @@ impl Scenario {
                 self.households.iter_mut().for_each(|household| household.connect_devices());
                 self.random.random_range(300..1_500)
             }
+            // The archive keeps running, and the restore loses what it uploads from now on.
+            1 if self.kinds.contains(Kind::ArchiveGap) => {
+                self.cloud.archive.iter_mut().for_each(Archive::save_checkpoint);
+                self.random.random_range(300..1_500)
+            }
+            2 if self.kinds.contains(Kind::ArchiveGap) => {
+                self.restore_with_gap()?;
+                self.random.random_range(300..1_500)
+            }
             1 => {
                 self.set_archive_available(false);
                 self.random.random_range(300..1_500)
@@ -143,6 +152,16 @@ impl Scenario {
         let step_index = self.restore_cycle.step_index + 1;
         self.restore_cycle = RestoreCycle { step_index, due_ms: self.cloud.now_ms + duration_ms };
         Ok(())
+    }
+
+    /// No hold awaits a leaf, so what only a leaf has seen may be lost.
+    fn restore_with_gap(&mut self) -> Result<()> {
+        if !self.cloud.archive.as_mut().is_some_and(Archive::lose_uploads) {
+            return Ok(());
+        }
+        self.count_event("archive.gap");
+        self.restore_scope(RestoreScope::Cluster)?;
+        self.households.iter_mut().try_for_each(|household| household.waive_leaf_reports(&mut self.cloud))
     }
 
     pub(super) fn restore_cloud(&mut self) -> Result<()> {
@@ -162,7 +181,8 @@ impl Scenario {
     fn restore_scope(&mut self, scope: RestoreScope) -> Result<()> {
         let archive_ms = self.cloud.archive.as_ref().context("the seed has no archive")?.time_ms;
         // A snapshot promises less than the archive's end, so the restore must also be safe as one.
-        let source = if self.random.random_bool(0.8) { ArchiveEnd } else { Snapshot };
+        let source =
+            if self.random.random_bool(0.8) && !self.kinds.contains(Kind::ArchiveGap) { ArchiveEnd } else { Snapshot };
         let (event_name, source, kept_ms) = match scope {
             RestoreScope::Cluster if self.cloud.was_restored() => ("cloud.repeated_restore", source, archive_ms),
             RestoreScope::Cluster => ("cloud.restore", source, archive_ms),

@@ -156,7 +156,7 @@ impl Scenario {
                 self.cloud.set_escrow_revoked(self.random.random());
             }
             4..7 if !self.kinds.contains(Kind::RestoreCycle) => self.toggle_archive(),
-            7 | 8 if self.cloud.archive.is_some() => self.restore_cloud()?,
+            7 | 8 if self.cloud.archive.is_some() && !self.kinds.contains(Kind::ArchiveGap) => self.restore_cloud()?,
             9 if self.cloud.has_old_cluster() => self.stop_old_clusters()?,
             10 | 11 if self.kinds.contains(Kind::ServerDamage) => {
                 self.count_event("cloud.damaged_file");

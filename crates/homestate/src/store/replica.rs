@@ -25,7 +25,7 @@ use super::{
     chunk::ChunkWriter,
     history,
     index::{self, IndexRow, KeyRange, Location, Placement, RowFilter, RowWriter},
-    leaf::{LeafState, old_actions::OwnRecords, relay, reload},
+    leaf::{LeafState, relay, reload},
     pending::{self, Deletion},
     records::{self, RecordBuilder},
     required_parts::{delete_required_parts, read_part_writes, store_required_part},
@@ -187,7 +187,6 @@ impl Replica for StoreTransaction<'_> {
                 None => {}
             }
             let lacks_values = !this.state.unpositioned.is_empty() && !read_pending_required_writes(this)?.is_empty();
-            let own_records = OwnRecords::read(this, Some(chunk))?;
             let start = std::mem::replace(&mut this.state.head, chunk.through).position;
             let summary = ChunkWriter::store_chunk(this, chunk, start)?;
             let actors = summary.actors.values().chain(&chunk.actors);
@@ -204,7 +203,6 @@ impl Replica for StoreTransaction<'_> {
             } else if summary.has_purge_horizon {
                 reapply_pending_writes(this)?;
             }
-            own_records.keep_removed(this)?;
             LeafState::resolve_scopes(this)
         })?)
     }
@@ -301,12 +299,10 @@ impl Replica for StoreTransaction<'_> {
             relay::check_required_writes(self, writes)?;
         }
         Ok(self.run_mutation(|this| {
-            let own_records = OwnRecords::read(this, None)?;
             match reload::is_reloading(this)? {
                 true => reload::finish_reload(this, end, live_positions)?,
                 false => reveal_catch_up(this, end, live_positions, has_parts)?,
             }
-            own_records.keep_removed(this)?;
             LeafState::resolve_scopes(this)
         })?)
     }
@@ -358,6 +354,9 @@ pub(super) fn reveal_catch_up(
     let mut required = transaction.get_staged_required_writes()?;
     required.extend(end.required_writes.iter());
     record_catch_up_start(transaction, &end.actors)?;
+    if transaction.store.is_leaf && transaction.state.head.position == 0 {
+        transaction.state.request_erasure();
+    }
     (transaction.state.head, transaction.state.compaction_horizon, transaction.state.staged) =
         (end.head, end.head.position, None);
     transaction.state.is_reuploading = false;

@@ -58,6 +58,11 @@ impl State {
         !is_recent && self.staged.is_none()
     }
 
+    /// Makes the next maintenance remove every dropped value from the files, and shrink them and the WAL.
+    pub fn request_erasure(&mut self) {
+        self.erased_at_ms = i64::MIN;
+    }
+
     /// Returns what counts against the quota.
     pub fn get_used_bytes(&self) -> u64 {
         self.live_bytes.saturating_sub(self.shadowed_bytes)

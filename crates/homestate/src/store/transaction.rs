@@ -21,7 +21,7 @@ use super::{
     index::{self, Placement, RowFilter, UpdateBuffer},
     item_cache::ItemCache,
     journal,
-    leaf::{LeafState, old_actions},
+    leaf::LeafState,
     loader::{find_items, load_items},
     pending,
     read_ahead::ReadAhead,
@@ -354,10 +354,6 @@ impl ItemView for StoreTransaction<'_> {
 
     fn check_subscribed(&mut self, name: &str) -> core::Result<()> {
         LeafState::load(self)?.map_or(Ok(()), |state| state.check_name(self, name))
-    }
-
-    fn read_own_summary(&mut self, request_id: &str, device: core::DeviceId) -> core::Result<Option<Vec<u8>>> {
-        Ok(old_actions::read_summary(self, request_id, device)?)
     }
 
     fn get_member(&self) -> Option<&str> {

@@ -1,6 +1,6 @@
-//! Measures what a leaf stores and moves in a large household.
+//! Measures what a leaf stores and moves in a large household, at 3 Mbit/s without a delay.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use homestate::{RandomSource, SeededRandom};
 use serde_json::json;
@@ -41,9 +41,8 @@ fn measure_leaf() {
     let subscribed_bytes: usize =
         (0..200).map(|part| import_items(&phone, part as u64, part * 1000..(part + 1) * 1000)).sum();
     phone.call(&["sync", "--timeout=300"]);
-    let (targets, reply_delay) = (list_node_addresses(&fixture), Some(Duration::from_millis(120)));
-    let proxy =
-        Proxy::start(Behavior { targets, reply_delay, bytes_per_second: Some(375_000.0), ..Behavior::default() });
+    let targets = list_node_addresses(&fixture);
+    let proxy = Proxy::start(Behavior { targets, bytes_per_second: Some(375_000.0), ..Behavior::default() });
     let measure_sync = |description: &str, watch: &Device, changed_bytes: usize| {
         let start = Instant::now();
         let report = watch.call(&["sync"]);

@@ -20,7 +20,7 @@ use super::{
     ActionId, ActionRecord, Cause, Commit, Consistency, ContentHash, Decision, Outcome, content_hash::shorten_hash,
 };
 use crate::{
-    DeviceId, Result, Version, system,
+    DeviceId, Result, Version,
     view::{ItemView, Transaction},
 };
 
@@ -88,11 +88,6 @@ impl Summary {
     }
 }
 
-/// Returns what the summary of an action of `device` keeps of its `record`.
-pub fn summarize_record(device: DeviceId, record: ActionRecord) -> ActionRecord {
-    Summary::for_action(device, record).into_record().expect("it is an action's summary").1
-}
-
 /// Reports whether nothing waits for a change to `record`. An `unknown` outcome waits for a report.
 fn is_settled(record: &ActionRecord) -> bool {
     let is_open = |commit: &Commit| {
@@ -137,9 +132,6 @@ pub(crate) fn merge_summary(
     stored: Option<ActionRecord>,
 ) -> Result<Option<ActionRecord>> {
     let summarized = find_summarized_records(view, || hash_request_id(&id.request_id))?.remove(&id.device);
-    if stored.is_none() && summarized.is_none() {
-        return view.read_own_summary(&id.request_id, id.device)?.map(|value| system::decode_value(&value)).transpose();
-    }
     let stored = stored.map(|stored| summarized.iter().fold(stored, ActionRecord::discard_contradicting_report));
     Ok(stored.into_iter().chain(summarized).reduce(ActionRecord::merge))
 }

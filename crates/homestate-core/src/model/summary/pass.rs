@@ -8,6 +8,8 @@ use super::{
 use crate::{
     DeviceId, Error, Position, Result,
     item::Item,
+    leaf::read_leaves,
+    membership::list_removed_devices,
     model::{ACTION_PREFIX, ActionId, idempotency::IDEMPOTENCY_PREFIX, record::decode_entry, write::RECEIPT_PREFIX},
     system,
     view::{ItemView, Transaction},
@@ -52,8 +54,17 @@ impl SummaryPass {
         self.after_key = items.get(STEP_ITEM_COUNT - 1).map(|item| item.key.clone());
         self.phase_index += usize::from(self.after_key.is_none());
         let (mut entries, mut replaced_items) = (Vec::new(), Vec::new());
+        let mut leaves = read_leaves(transaction)?.0;
+        if !leaves.is_empty() {
+            list_removed_devices(transaction)?.iter().for_each(|device| _ = leaves.remove(device));
+        }
         for item in items {
-            if item.versions.iter().any(|live| live.position > Some(self.position)) {
+            // A leaf receives no summaries, so its own records and receipts stay.
+            let is_leaf_item = match ActionId::parse_key(&item.key) {
+                Some(id) => leaves.contains(&id.device),
+                None => prefix == RECEIPT_PREFIX && item.versions.iter().any(|live| leaves.contains(&live.device)),
+            };
+            if is_leaf_item || item.versions.iter().any(|live| live.position > Some(self.position)) {
                 continue;
             }
             match summarize(transaction, &item) {

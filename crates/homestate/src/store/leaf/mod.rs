@@ -3,7 +3,6 @@
 //! The log has only the keys of the *active* prefixes. The index also has pending writes to other keys, which no read
 //! reaches. A larger subscription becomes active with the end of a [`reload`].
 
-pub(super) mod old_actions;
 pub(super) mod relay;
 pub(super) mod reload;
 pub(super) mod resave;
@@ -175,8 +174,7 @@ impl LeafState {
                 rewrite_keyed_index(transaction, |key, row| {
                     row.entries.retain(|entry| entry.get_position().is_none() || self.holds(key))
                 })?;
-                // The next maintenance removes the values from the files.
-                transaction.state.erased_at_ms = i64::MIN;
+                transaction.state.request_erasure();
             }
         }
         self.subscription = subscription;

@@ -87,18 +87,18 @@ fn unsubscribing_sends_an_earlier_read_to_the_gate_and_makes_a_watched_commit_un
 }
 
 #[test]
-fn a_leaf_does_not_repeat_an_action_whose_record_has_become_a_summary() {
+fn a_leafs_record_never_becomes_a_summary_which_it_would_not_receive() {
     let mut world = create_world();
     let action = Action { executor: Executor::Device, ..Action::new("tea", "timer") };
-    assert_committed(&world.submit_and_sync(WATCH, action.clone()));
+    [PHONE, WATCH].into_iter().for_each(|index| assert_committed(&world.submit_and_sync(index, action.clone())));
     for _ in 0..4 {
         world.advance_time(50 * DAY_MS);
         world.put_from_cloud("note/time", "later");
         world.sync_all();
     }
-    let key = ActionId::new("tea", get_device_id(WATCH)).build_key(contract::ACTION_PREFIX);
-    assert!(world.get_store(WATCH).read(|view| Ok(view.get_item(&key)?)).unwrap().is_absent());
+    let build_key = |index| ActionId::new("tea", get_device_id(index)).build_key(contract::ACTION_PREFIX);
+    assert_eq!([PHONE, WATCH].map(|index| world.log.get_item(&build_key(index)).unwrap().is_absent()), [true, false]);
     assert_eq!(world.submit_and_sync(WATCH, action).outcome, Some(Outcome::Succeeded));
     assert!(world.get_store(WATCH).submit_action(Action::new("tea", "buy")).is_err());
-    assert_eq!((world.effects.len(), world.get_store(WATCH).get_status().unwrap().held_actions), (1, 0));
+    assert_eq!((world.effects.len(), world.get_store(WATCH).get_status().unwrap().held_actions), (2, 0));
 }

@@ -42,3 +42,19 @@ half (an estimate), and cost every read a lookup.
 
 The cloud's `list` of 1,100,000 items took 123 s in one run and did not finish in 200 s in a later one. It is the worst
 remaining growth. The cloud's `changes` loads its keys one at a time, at 65 to 80 µs each.
+
+## The cloud's list
+
+The node's read-ahead held 16 MiB, so a list made a pass over the log for each 16 MiB, and above 256 MiB it had none. It now copies
+each window into a file without a name, as a device does. The window grows 64 times, so both sizes below take two passes. With
+a factor of 8 the larger would take more passes than the smaller, and the ratio would exceed 12 by design.
+
+CPU seconds of all nodes, for pages of 1,000 items with 400-byte values, on a loaded machine:
+
+| | 110,000 items | 1,100,000 | Ratio | Longest page, s |
+|---|---|---|---|---|
+| 0.3.0, release build | 1.09 | 69 for half of the pages, in 200 s | About 130 | 2.8 |
+| Now, development build | 1.41 | 16.7 | 11.8 | 2.3 |
+| The same, again | 1.46 | 14.6 | 10.0 | 2.7 |
+
+The pass blocks the household's other service reads, and never its gate.

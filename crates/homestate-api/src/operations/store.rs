@@ -82,7 +82,10 @@ pub struct Verify {}
 
 impl ExecuteOnDevice for Verify {
     async fn execute(self, backend: &LocalBackend) -> Result<Verification> {
-        Ok(block_in_place(|| backend.get_device().verify())?)
+        block_in_place(|| {
+            let verification = backend.get_device().verify()?;
+            Ok(Verification { lost: backend.get_device().decode_losses(verification.lost), ..verification })
+        })
     }
 }
 

@@ -412,3 +412,29 @@ fn console_shows_an_approvals_content_and_answers_it() {
         teenager.run(&["action", "status", request_id]).expect_json(exit_code);
     }
 }
+
+#[test]
+#[ignore = "needs Chromium and chromedriver"]
+fn console_shows_a_private_scope_only_to_its_audience() {
+    let fixture = Fixture::start();
+    let [laptop, phone] = fixture.join_owners(["laptop", "phone"]);
+    let outsider = fixture.join_household(&fixture.household, "outsider", "member");
+    laptop.call(&["scope", "create", "gifts", "--member=gisela"]);
+    phone.call(&["sync"]);
+    laptop.call(&["put", "idea", "scarf", "--scope=gifts"]);
+    phone.call(&["put", "idea", "gloves", "--scope=gifts"]);
+    let action = json!({ "request_id": "surprise", "kind": "order", "scope": "gifts", "executor": "cloud" });
+    laptop.submit_action(&action, &[]).expect_json(4);
+    sync_devices(&[&laptop, &phone, &laptop, &outsider]);
+    let _daemons = [&laptop, &outsider].map(|device| device.start_daemon(&["--offline"]));
+
+    let browser = Browser::open_console(&laptop);
+    browser.wait_for_text("actions", "surprise · in scope gifts");
+    browser.wait_for_text("conflicts", "idea in scope gifts");
+    browser.click_element("//div[pre='gloves']/button");
+    browser.wait_for_text("conflicts", "No conflicts.");
+    browser.wait_for_text("unsynced", "gloves");
+    let browser = Browser::open_console(&outsider);
+    browser.wait_for_text("conflicts", "No conflicts.");
+    browser.wait_for_text("actions", "Nothing is held");
+}

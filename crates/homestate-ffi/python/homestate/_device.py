@@ -19,7 +19,18 @@ from ._errors import ResetError, translate_errors
 from ._exit import register_shutdown
 from ._ffi import homestate_ffi as ffi
 from ._json import decode_json, encode_json
-from ._types import Action, Item, ItemList, Read, Value, convert_action, convert_item, convert_list, encode_value, get_token
+from ._types import (
+    Action,
+    Item,
+    ItemList,
+    Read,
+    Value,
+    convert_action,
+    convert_item,
+    convert_list,
+    encode_value,
+    get_token,
+)
 
 install_buffer_writer()
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use homestate::{Losses, Store, Version};
 use homestate_check::history::ActionId;
-use homestate_core::{contract, view::ItemView as _};
+use homestate_core::{contract, scope::ScopeId, view::ItemView as _};
 
 use crate::fleet::household::parse_action_id;
 
@@ -27,6 +27,10 @@ impl ActionParts {
         let (mut parts, is_repairing) = (Self::default(), store.is_repairing());
         store.read(|transaction| {
             for (name, submission) in transaction.list_documents::<contract::Submission>(CONTENT_PREFIX)? {
+                // The history omits the actions of scopes.
+                if ScopeId::from_name(&submission.request_id).is_some() {
+                    continue;
+                }
                 for prefix in PROGRESS_PREFIXES.into_iter().chain([CONTENT_PREFIX]) {
                     let name = name.replace(CONTENT_PREFIX, prefix);
                     if transaction.read_document::<()>(&name)?.is_some() {
@@ -37,8 +41,9 @@ impl ActionParts {
             let items =
                 if is_repairing { Vec::new() } else { transaction.list_items(RECORD_PREFIX, None, usize::MAX)? };
             for item in items {
-                let id =
-                    contract::ActionId::parse_key(&item.key).filter(|id| id.device == store.get_principal().device);
+                let id = contract::ActionId::parse_key(&item.key)
+                    .filter(|id| id.device == store.get_principal().device)
+                    .filter(|id| ScopeId::from_name(&id.request_id).is_none());
                 let Some(id) = id.map(|id| parse_action_id(&id.request_id)) else { continue };
                 parts.records.extend(item.get_version_ids().into_iter().map(|version| (version, id)));
             }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use homestate_core::{
     self as core,
+    damage::Losses,
     request::{Request, Response},
     scope::{self, Scope, ScopeId, ScopeKey},
     sync::Session,
@@ -39,6 +40,18 @@ pub(crate) fn read_key(transaction: &StoreTransaction<'_>, id: ScopeId) -> Resul
 }
 
 impl Store {
+    /// Replaces the stored keys of named scopes in `losses` with the caller's, and removes those that it cannot read.
+    pub fn decode_losses(&self, mut losses: Losses) -> Losses {
+        for write in &mut losses.writes {
+            if let Some((stored, id)) = write.key.as_deref().and_then(|key| Some((key, ScopeId::from_key(key)?))) {
+                // A store under repair shows no scope records, and still has its documents.
+                let key = self.read(|transaction| read_key(transaction, id)).ok().flatten();
+                write.key = Scope::new(id, key).and_then(|scope| scope.decode_key(stored));
+            }
+        }
+        losses
+    }
+
     /// Fills the keyring of a newly opened store. After a failure, each key is added when it is next read.
     pub(crate) fn load_keyring(&self) {
         match self.read(|transaction| transaction.list_documents::<(ScopeId, ScopeKey)>(DOCUMENT_PREFIX)) {

@@ -278,3 +278,15 @@ fn name_that_a_restore_leaves_twice_opens_neither_scope() {
     assert!(store.open_scope("gifts").err().unwrap().to_string().contains("several scopes"));
     assert!(store.open_scope("gifts~0000000000000005").unwrap().get_scope().is_private());
 }
+
+#[test]
+fn lost_write_shows_its_key_only_to_the_audience() {
+    let world = create_world();
+    let stored_key = world.get_store(LAPTOP).open_scope("gifts").unwrap().get_scope().encode_key("idea").unwrap();
+    let mut losses = homestate::Losses::default();
+    [stored_key.as_str(), "default"].into_iter().for_each(|key| losses.add_write(Default::default(), Some(key)));
+    for (index, expected) in [(LAPTOP, Some("idea")), (WATCH, None)] {
+        let writes = world.get_store(index).decode_losses(losses.clone()).writes;
+        assert_eq!([writes[0].key.as_deref(), writes[1].key.as_deref()], [expected, Some("default")]);
+    }
+}

@@ -121,6 +121,14 @@ fn leaves_violate_no_promise() {
 }
 
 #[test]
+fn leaves_recover_from_gaps_in_the_archive() {
+    let kinds = Some(vec![Kind::Leaves, Kind::RestoreCycle, Kind::ArchiveGap]);
+    let summary = run_seeds(0, 30, 2, &Options { kinds, ..Options::default() });
+    assert_eq!((summary.seed_count, summary.violation_count), (30, 0), "{:#?}", summary.failures);
+    assert!(summary.counts["archive.gap"] > 0 && summary.counts["leaf.waits_for_hold"] > 0);
+}
+
+#[test]
 fn spent_is_exact_after_write_offs_and_changes_of_the_period() {
     let kinds = Some(vec![Kind::Ledger, Kind::Removal, Kind::Refund, Kind::CloudRestore]);
     let summary = run_seeds(0, 40, 2, &Options { kinds, ..Options::default() });

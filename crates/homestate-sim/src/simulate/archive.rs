@@ -79,8 +79,12 @@ impl Archive {
         Ok(())
     }
 
-    /// The current cluster's `log` lets no holder spend a grant that the archive lacks.
+    /// The current cluster's `log` lets no holder spend a grant that the archive lacks. After a gap, a report brings back
+    /// grants that were archived once.
     pub fn check_grants(&mut self, household: HouseholdId, log: &mut MemoryLog) -> Result<()> {
+        if self.has_gap {
+            return Ok(());
+        }
         let archived_log = self.logs.get_log(household);
         for (ledger, archived) in escrow::list_ledgers(log)?.into_iter().zip(escrow::list_ledgers(archived_log)?) {
             for Account { holder, granted, pending_grant, .. } in ledger.accounts {

@@ -145,6 +145,7 @@ impl Household {
             device.set_links(LinkState::Down, false);
         }
         let mut log = DeviceLog::new(device.plan.kind, workload.get_cloud_link(device.plan.kind));
+        log.is_leaf = self.is_leaf(&device);
         log.outages.push([f64::NEG_INFINITY, f64::INFINITY]);
         self.state.lock().log.devices.push(log);
         self.devices.write().push(device.clone());

@@ -100,8 +100,12 @@ impl Household {
     fn find_unsettled_device(&self) -> Option<String> {
         let (devices, state) = (self.list_devices(), self.state.lock());
         let snapshots = devices.iter().map(|device| state.log.devices[device.index].snapshots.last());
-        let (device, _) = devices.iter().zip(snapshots.clone()).find(|(_, snapshot)| {
+        let (device, _) = devices.iter().zip(snapshots.clone()).find(|(device, snapshot)| {
             snapshot.is_none_or(|own| {
+                // A leaf does not hear of the writes outside its subscription.
+                if self.is_leaf(device) {
+                    return !own.is_caught_up || !contains_all(&own.confirmed, &own.visible);
+                }
                 !own.is_caught_up
                     || snapshots.clone().flatten().any(|other| !contains_all(&own.confirmed, &other.visible))
             })

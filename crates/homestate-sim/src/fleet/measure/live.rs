@@ -35,7 +35,7 @@ pub fn append_samples(
         for (reader_index, reader) in log.devices.iter().enumerate().filter(|&(index, _)| index != save.device_index) {
             let interval =
                 [save.time_s, reader.find_time(save.time_s, |snapshot| snapshot.visible.contains(save.version))];
-            if is_online(save.device_index, interval) && is_online(reader_index, interval) {
+            if !reader.is_leaf && is_online(save.device_index, interval) && is_online(reader_index, interval) {
                 let delay_s = (writer.link.get_round_trip_s() + reader.link.get_round_trip_s()) / 2.0;
                 let loss_s = measure_overlap(writer.loss_stalls.iter().chain(&reader.loss_stalls), interval);
                 samples.push(

@@ -99,6 +99,8 @@ pub struct Restoration {
 #[derive(Clone, Debug)]
 pub struct DeviceLog {
     pub kind: DeviceKind,
+    /// It gives no samples of propagation, because most writes never reach it.
+    pub is_leaf: bool,
     pub link: LinkProfile,
     /// In time order. The first is from before 0 s, unless the device was added later.
     pub snapshots: Vec<Snapshot>,
@@ -170,6 +172,7 @@ impl DeviceLog {
     pub fn new(kind: DeviceKind, link: LinkProfile) -> Self {
         Self {
             kind,
+            is_leaf: false,
             link,
             snapshots: Vec::new(),
             restorations: Vec::new(),

@@ -107,6 +107,8 @@ impl Household {
             let status = device.store.get_status()?;
             ensure!(status.unsynced_writes == 0, "a leaf still has pending writes: {status:?}");
             self.history.count_event("checked.leaf_count");
+            // The history omits these keys from every final state.
+            let items = Vec::from_iter(items.into_iter().filter(|item| !item.key.starts_with(PROTECTED_PREFIX)));
             let (device, prefixes) = (device.history_index, Vec::from_iter(prefixes));
             self.history.record(Operation::LeafFinalState {
                 device,

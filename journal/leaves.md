@@ -43,11 +43,11 @@ watch's round trip of 120 ms was not emulated. Three for the enrollment and thre
 
 | | Full replica | Leaf |
 |---|---|---|
-| Server CPU per reconnect | 23.6, 23.5 ms | 33.3, 32.5 ms |
-| The watch's gate excess, p50 | 16, 17 ms | 60, 47 ms |
+| Server CPU per reconnect | 23.6, 23.5, 25.7 ms | 33.3, 32.5, 34.8 ms |
+| The watch's gate excess, p50 | 16, 17, 12 ms | 60, 47, 35 ms |
 | The same with `--archive s3` (100 ms a request), 40 households | 25 ms | 267 ms |
 
-So the archive adds 30 to 45 ms to a leaf's decision on a directory, and about 240 ms on the slow store. Server CPU is 40%
+So the archive adds 25 to 45 ms to a leaf's decision on a directory, and about 240 ms on the slow store. Server CPU is 40%
 higher, against a target of 10%. It was not profiled. The suspect is that each push to a full replica now makes the archive's
 flush urgent, up to 40 a second for each node in place of one, which a small run does not amortize. The cost to a household
 without leaves was not measured.
@@ -57,4 +57,5 @@ without leaves was not measured.
 No seed fails of 300 with `--add-kinds leaves`, or of 100 with `--kinds leaves,restore-cycle,archive-gap`. With
 `service,enrollment,device-damage` added to the latter, 13 of 100 fail, and none is diagnosed. Eight say that a full replica
 is not awaited (37, 50, 51, 66, 76, 84, 92, 94), probably because the gap lost its enrollment. Four are P1 (3, 8, 56, 64),
-and in 81 the ledger shows more than the actions were charged.
+and in 81 the ledger shows more than the actions were charged. Without `leaves`, 2 of 60 fail, one in each of the first
+two ways, so the checks do not yet model every loss of a gap.

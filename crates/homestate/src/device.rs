@@ -66,8 +66,7 @@ impl Device {
     /// Ends all connections, waits for their tasks and completes a due compaction. The store is released with the last handle.
     pub async fn close(self) {
         self.context.shutdown.cancel();
-        self.context.tasks.close();
-        self.context.tasks.wait().await;
+        self.context.tasks.join_all().await;
         network::run_blocking(move || {
             // A cancelled step may have outlived its link.
             self.refuse_unsent_actions();

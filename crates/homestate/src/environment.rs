@@ -3,10 +3,11 @@
 use std::{
     fmt::Debug,
     sync::OnceLock,
-    time::{SystemTime, UNIX_EPOCH},
 };
 
 use serde::{Deserialize, Serialize};
+
+use crate::platform;
 
 /// A reading of a monotonic clock that counts suspend. It is comparable only within one boot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -51,20 +52,10 @@ pub struct SystemClock;
 
 impl Clock for SystemClock {
     fn get_wall_time_ms(&self) -> i64 {
-        match SystemTime::now().duration_since(UNIX_EPOCH) {
-            Ok(elapsed) => elapsed.as_millis() as i64,
-            Err(error) => -(error.duration().as_millis() as i64),
-        }
-    }
+ platform::read_wall_time_ms()   }
 
     fn get_boot_time(&self) -> BootTime {
-        #[cfg(any(target_os = "linux", target_os = "android"))]
-        let clock_id = rustix::time::ClockId::Boottime;
-        // On Apple platforms CLOCK_MONOTONIC counts suspend.
-        #[cfg(not(any(target_os = "linux", target_os = "android")))]
-        let clock_id = rustix::time::ClockId::Monotonic;
-        let uptime = rustix::time::clock_gettime(clock_id);
-        BootTime { boot_id: get_boot_id(), uptime_ms: uptime.tv_sec as u64 * 1000 + uptime.tv_nsec as u64 / 1_000_000 }
+        BootTime { boot_id: get_boot_id(), uptime_ms: platform::read_uptime_ms() }
     }
 }
 
@@ -72,19 +63,7 @@ impl Clock for SystemClock {
 fn get_boot_id() -> u128 {
     static BOOT_ID: OnceLock<u128> = OnceLock::new();
     let parse_uuid = |text: String| u128::from_str_radix(&text.trim().replace('-', ""), 16).ok();
-    *BOOT_ID.get_or_init(|| read_boot_uuid().and_then(parse_uuid).unwrap_or_else(rand::random))
-}
-
-#[cfg(any(target_os = "macos", target_os = "ios"))]
-fn read_boot_uuid() -> Option<String> {
-    use sysctl::{Ctl, CtlType, Sysctl};
-    // With the type given, the crate does not ask the kernel for it, which a sandbox may refuse.
-    Ctl::new_with_type("kern.bootsessionuuid", CtlType::String, "A").and_then(|control| control.value_string()).ok()
-}
-
-#[cfg(not(any(target_os = "macos", target_os = "ios")))]
-fn read_boot_uuid() -> Option<String> {
-    std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()
+    *BOOT_ID.get_or_init(|| platform::read_boot_uuid().and_then(parse_uuid).unwrap_or_else(rand::random))
 }
 
 /// The default [`RandomSource`], seeded by the operating system.

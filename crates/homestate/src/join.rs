@@ -4,16 +4,15 @@
 //! key is durable, in a file of its own, before the first request leaves. The file is removed once the store has it.
 
 use std::{
-    fs::{self, File},
+    fs,
     io::{self, Write},
-    os::unix::fs::OpenOptionsExt,
     path::Path,
 };
 
 use homestate_core as core;
 use homestate_net::{DeviceKey, Invite};
 
-use crate::{
+use crate::{platform::{build_private_options, sync_directory}, 
     Device, Error, LeafSubscription, Options, Result, Store,
     network::{self, Enrollment, build_credentials_error},
 };
@@ -93,12 +92,12 @@ fn read_pending_keys(path: &Path) -> Result<PendingKeys> {
 /// Also syncs the directories above the store, any of which this join may have created.
 fn write_pending_keys(path: &Path, keys: &PendingKeys) -> Result<()> {
     let temporary_path = path.with_extension("tmp");
-    let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&temporary_path)?;
+    let mut file = build_private_options().truncate(true).open(&temporary_path)?;
     file.write_all(&postcard::to_stdvec(keys)?)?;
     file.sync_all()?;
     fs::rename(temporary_path, path)?;
     for directory in fs::canonicalize(path)?.ancestors().skip(1) {
-        match File::open(directory).and_then(|directory| directory.sync_all()) {
+        match sync_directory(directory) {
             // This join has created no entry in a directory that it cannot read or that is read-only.
             Err(error) if is_foreign_directory(&error) => break,
             result => result?,

@@ -34,7 +34,7 @@ use std::sync::Arc;
 use homestate_core::HouseholdId;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio_util::{sync::CancellationToken, task::TaskTracker};
+use tokio_util::sync::CancellationToken;
 
 pub use self::{
     application_state::ApplicationState,
@@ -43,13 +43,16 @@ pub use self::{
     peer::PeerListener,
     state::{ConnectionPhase, SyncReport, SyncState},
     timed_sync::{RemainingWork, SyncOutcome},
-    transport::{BoxedStream, ByteStream, Dialer, ProxyDialer, TcpDialer},
+    transport::{BoxedStream, ByteStream, Dialer},
 };
 pub(crate) use self::{
     demand::{send_request, set_background_sync},
     enrollment::{Enrollment, build_credentials_error, enroll},
+ transport::ProxyRefusal,
 };
-use crate::{Options, Result, Store};
+pub(crate) use crate::platform::run_blocking;
+pub use crate::platform::{ProxyDialer, TcpDialer};
+use crate::{Options, Result, Store, platform::Tasks};
 
 /// The decisions of a connection to the cloud, without I/O, for the simulator.
 #[doc(hidden)]
@@ -74,7 +77,7 @@ pub(crate) struct Context {
     pub network_changes: watch::Sender<()>,
     application_state: watch::Sender<ApplicationState>,
     pub shutdown: CancellationToken,
-    pub tasks: TaskTracker,
+    pub tasks: Tasks,
     /// When the message that the cloud's slow download is in is expected to be complete.
     pub download_end_time: Mutex<Option<tokio::time::Instant>>,
     enrollment: Mutex<Enrollment>,
@@ -103,7 +106,7 @@ impl Context {
             network_changes: watch::Sender::default(),
             application_state: watch::Sender::default(),
             shutdown: CancellationToken::new(),
-            tasks: TaskTracker::new(),
+            tasks: Tasks::default(),
             demand: Arc::default(),
             step_lock: Arc::default(),
         })
@@ -122,7 +125,7 @@ impl Context {
         work: F,
     ) -> impl Future<Output = T> + use<T, F> {
         let context = self.clone();
-        join_blocking(self.tasks.spawn_blocking(move || work(&context)))
+        self.tasks.spawn_blocking(move || work(&context))
     }
 
     fn update_sync_state(&self, update: impl FnOnce(&mut SyncState)) {
@@ -147,14 +150,3 @@ impl From<CancellationToken> for TaskGuard {
     }
 }
 
-pub(crate) async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    join_blocking(tokio::task::spawn_blocking(work)).await
-}
-
-async fn join_blocking<T>(handle: impl Future<Output = std::result::Result<T, tokio::task::JoinError>>) -> T {
-    if let Ok(result) = handle.await.map_err(|error| error.try_into_panic().map(std::panic::resume_unwind)) {
-        return result;
-    }
-    // The runtime is shutting down, and is about to drop this future.
-    std::future::pending().await
-}

@@ -6,7 +6,6 @@ use futures::FutureExt;
 use homestate_core::membership::{self, DeviceRecord};
 use homestate_net::{Acceptor, Connector, Identity, TlsStream};
 use tokio::{
-    net::TcpListener,
     sync::Semaphore,
     time::{Duration, Instant},
 };
@@ -19,7 +18,7 @@ use super::{
     timed_sync::CallProgress,
     transport::{run_dial, run_handshake},
 };
-use crate::{Device, Error, Exchange, Result, exchange::Event};
+use crate::{platform::{Listener}, Device, Error, Exchange, Result, exchange::Event};
 
 /// Twice the devices of a household, so that each can reconnect before its old session times out.
 const MAX_ACCEPTED_CONNECTIONS: usize = 2 * homestate_core::limits::MAX_DEVICES_PER_HOUSEHOLD;
@@ -76,10 +75,10 @@ impl Device {
 
     /// Accepts the household's other devices on `address`. A hub is a device that does this.
     pub async fn listen_for_peers(&self, address: &str) -> Result<PeerListener> {
-        let listener = TcpListener::bind(address)
+        let listener = Listener::bind(address)
             .await
             .map_err(|error| std::io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))?;
-        let local_address = listener.local_addr()?;
+        let local_address = listener.get_address()?;
         Ok(PeerListener {
             local_address,
             _task: self.context.spawn_task(accept_peers(self.context.clone(), listener)).into(),
@@ -107,16 +106,16 @@ pub(super) async fn stay_connected(context: Arc<Context>, addresses: Vec<String>
     }
 }
 
-async fn accept_peers(context: Arc<Context>, listener: TcpListener) {
+async fn accept_peers(context: Arc<Context>, listener: Listener) {
     let (permits, cancellation) = (Arc::new(Semaphore::new(MAX_ACCEPTED_CONNECTIONS)), context.shutdown.child_token());
     let _sessions = TaskGuard::from(cancellation.clone());
     while let Ok(permit) = permits.clone().acquire_owned().await {
-        match listener.accept().await.and_then(|(stream, address)| stream.set_nodelay(true).map(|()| (stream, address)))
+        match listener.accept().await
         {
             Ok((stream, address)) => {
                 let session_context = context.clone();
                 context.tasks.spawn(cancellation.clone().run_until_cancelled_owned(async move {
-                    if let Err(error) = serve_stream(&session_context, &address.to_string(), Box::new(stream)).await {
+                    if let Err(error) = serve_stream(&session_context, &address.to_string(), stream).await {
                         tracing::info!(%error, "a peer session failed");
                     }
                     drop(permit);

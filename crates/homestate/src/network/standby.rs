@@ -8,9 +8,8 @@ use std::sync::Arc;
 use futures::{FutureExt, future::BoxFuture, stream::FuturesUnordered};
 use homestate_net::Priority;
 use tokio::time::{Duration, Instant};
-use tokio_util::task::AbortOnDropHandle;
 
-use super::{Context, backoff::apply_jitter, connect::connect_node, join_blocking, link::Link};
+use super::{Context, backoff::apply_jitter, connect::connect_node, link::Link};
 use crate::{Error, Exchange, Result};
 
 const MAX_STANDBY_COUNT: usize = 2;
@@ -116,7 +115,7 @@ fn spawn_attempt(context: &Arc<Context>, address: String, priority: Priority) ->
         link.wait_for_welcome().await?;
         Ok(link)
     };
-    join_blocking(AbortOnDropHandle::new(context.tasks.spawn(attempt))).boxed()
+    context.tasks.spawn_attached(attempt).boxed()
 }
 
 #[cfg(test)]

@@ -3,7 +3,6 @@
 use std::{io, time::Duration};
 
 use futures::future::BoxFuture;
-use homestate_net::{HttpProxy, MAX_DIAL_DURATION};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::{Error, Result};
@@ -11,7 +10,6 @@ use crate::{Error, Result};
 /// Bounds the TLS handshake, and by default the dial before it.
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) const CLOUD_ADVICE: &str = "check the network, or use `homestate cloud set` if the cloud has moved";
-const PROXY_VARIABLE: &str = "HOMESTATE_PROXY";
 
 /// A reliable, ordered connection, over which the library runs TLS.
 pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -38,72 +36,10 @@ pub trait Dialer: Send + Sync {
     }
 }
 
-/// Connects over TCP, and to the cloud through the HTTP proxy in `HOMESTATE_PROXY` if that is set.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct TcpDialer;
-
-impl Dialer for TcpDialer {
-    fn dial<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<BoxedStream>> {
-        let Some(url) = std::env::var_os(PROXY_VARIABLE).filter(|url| !url.is_empty()) else {
-            return Box::pin(async move { Ok(Box::new(homestate_net::connect_tcp(address).await?) as BoxedStream) });
-        };
-        Box::pin(async move {
-            let build_error = |error| io::Error::other(ProxyRefusal(format!("{PROXY_VARIABLE} is invalid: {error}")));
-            ProxyDialer::new(&url.to_string_lossy()).map_err(build_error)?.dial(address).await
-        })
-    }
-
-    fn dial_peer<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<BoxedStream>> {
-        Box::pin(async move {
-            // A peer sends no heartbeats.
-            let stream = homestate_net::connect_tcp(address).await?;
-            homestate_net::enable_keepalive(&stream)?;
-            Ok(Box::new(stream) as BoxedStream)
-        })
-    }
-
-    fn get_timeout(&self) -> Duration {
-        MAX_DIAL_DURATION
-    }
-}
-
 /// A proxy's setting is malformed, or the proxy has refused it. A retry would fail alike.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-struct ProxyRefusal(String);
-
-/// Connects to the cloud through an HTTP proxy, and to peers directly.
-#[derive(Clone, Debug)]
-pub struct ProxyDialer(HttpProxy);
-
-impl ProxyDialer {
-    /// `url` is `http://[user:password@]host[:port]`.
-    pub fn new(url: &str) -> Result<Self> {
-        url.parse().map(Self).map_err(|error| Error::from_invalid_input(error.to_string()))
-    }
-}
-
-impl Dialer for ProxyDialer {
-    fn dial<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<BoxedStream>> {
-        Box::pin(async move {
-            match self.0.connect(address).await {
-                Ok(stream) => Ok(Box::new(stream) as BoxedStream),
-                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
-                    Err(io::Error::other(ProxyRefusal(error.to_string())))
-                }
-                Err(error) => Err(error),
-            }
-        })
-    }
-
-    fn dial_peer<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<BoxedStream>> {
-        TcpDialer.dial_peer(address)
-    }
-
-    fn get_timeout(&self) -> Duration {
-        MAX_DIAL_DURATION
-    }
-}
+pub struct ProxyRefusal(pub String);
 
 /// Awaits `dial`, which is from `dialer`, within that dialer's timeout.
 pub(super) async fn run_dial(

@@ -3,7 +3,6 @@
 use std::{
     fs::{self, File},
     io,
-    os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -25,7 +24,7 @@ use super::{
     migration,
     state::State,
 };
-use crate::{Error, Options, Result};
+use crate::{platform::{self, FileExt, FreeSpace}, Error, Options, Result};
 
 pub(super) const DATABASE_FILE: &str = "store.sqlite";
 pub(super) const WAL_FILE: &str = "store.sqlite-wal";
@@ -63,7 +62,7 @@ impl Files {
 
     /// Returns an empty database in `directory`, which is created if necessary.
     pub fn create(directory: &Path, options: &Options) -> Result<(Connection, Self)> {
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+        platform::create_private_directory(directory)?;
         let files = Self::lock(directory, options)?;
         match files.open_store() {
             Err(Error::NotJoined { .. }) => {}
@@ -87,7 +86,7 @@ impl Files {
         }
         let files = Self::lock(directory, options)?;
         let has_no_free_inode =
-            || rustix::fs::statvfs(directory).is_ok_and(|disk| disk.f_files > 0 && disk.f_favail == 0);
+            || FreeSpace::read_for_path(directory).is_ok_and(|space| !space.has_inode);
         let connection = match files.open_store() {
             Err(_) if has_no_free_inode() && files.monitor.remove_copy() => files.open_store(),
             result => result,
@@ -282,7 +281,7 @@ fn has_damaged_version(first_page: page::Page) -> bool {
 
 /// Creates or empties a file that only the user can read, as it will hold a private key.
 pub(super) fn create_private_file(path: &Path) -> io::Result<File> {
-    File::options().create(true).truncate(true).read(true).write(true).mode(0o600).open(path)
+    platform::build_private_options().truncate(true).read(true).open(path)
 }
 
 fn remove_files(directory: &Path, names: impl IntoIterator<Item = impl AsRef<Path>>) -> io::Result<()> {
@@ -327,7 +326,7 @@ pub(super) fn replace_database(
 fn install_replacement(directory: &Path, monitor: &Monitor) -> Result<()> {
     let replacement = directory.join(REPLACEMENT_FILE);
     if replacement.exists() {
-        let sync_directory = || File::open(directory)?.sync_all();
+        let sync_directory = || platform::sync_directory(directory);
         sync_directory()?;
         remove_files(directory, [WAL_FILE])?;
         monitor.reset_files()?;

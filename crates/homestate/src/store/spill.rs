@@ -3,11 +3,12 @@
 use std::{
     fs::File,
     io::{self, BufWriter, Write},
-    os::unix::fs::FileExt,
     path::Path,
 };
 
 use bytes::Bytes;
+
+use crate::platform::{FileExt, FreeSpace};
 
 const CHECKSUM_BYTES: usize = size_of::<u32>();
 /// A file takes at most one part in this many of the free disk space, so that writes keep their room.
@@ -34,7 +35,7 @@ impl Default for Spill {
 
 /// Returns how many bytes a file in `directory` may take.
 pub(super) fn get_file_capacity(directory: &Path) -> usize {
-    let free_bytes = rustix::fs::statvfs(directory).map_or(0, |status| status.f_bavail.saturating_mul(status.f_frsize));
+    let free_bytes = FreeSpace::read_for_path(directory).map_or(0, |space| space.byte_count);
     usize::try_from(free_bytes / FREE_SPACE_DIVISOR).unwrap_or(usize::MAX)
 }
 

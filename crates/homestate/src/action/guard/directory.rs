@@ -8,13 +8,12 @@ use std::{
     fs::{self, File},
     io::{self, ErrorKind},
     ops::Deref,
-    os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
 };
 
 use homestate_core::escrow::HolderId;
 
-use crate::lock_file::LockFile;
+use crate::platform::{self, LockFile};
 
 const HOLDER_DIRECTORY_SUFFIX: &str = ".d";
 const CACHE_TAG_NAME: &str = "CACHEDIR.TAG";
@@ -48,7 +47,7 @@ impl GuardFile {
             Some(number) => open_optional(&holder_directory.join(number.to_string()), true)?,
             None => unnumbered,
         };
-        let file = file.ok_or(rustix::io::Errno::NOENT)?;
+        let file = file.ok_or_else(platform::build_not_found_error)?;
         file.lock()?;
         Ok(Self { file, holder_directory, number, _directory_lock: directory_lock })
     }
@@ -62,7 +61,7 @@ impl GuardFile {
         let holder_directory = build_holder_directory(directory, holder);
         create_holder_directory(&holder_directory)?;
         File::options().append(true).create(true).open(holder_directory.join("0"))?;
-        File::open(&holder_directory)?.sync_all()?;
+        platform::sync_directory(&holder_directory)?;
         Self::open(directory, holder)
     }
 
@@ -114,7 +113,7 @@ fn find_highest_number(holder_directory: &Path) -> io::Result<Option<u64>> {
 }
 
 fn create_holder_directory(holder_directory: &Path) -> io::Result<()> {
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(holder_directory)?;
+    platform::create_private_directory(holder_directory)?;
     // A restored guard is detected without the marks.
     if let Err(error) = exclude_from_backups(holder_directory) {
         tracing::debug!(%error, "the rollback guard is not marked as excluded from backups");
@@ -124,8 +123,8 @@ fn create_holder_directory(holder_directory: &Path) -> io::Result<()> {
 
 /// The guard directory and up to two of its parents may be new too.
 fn sync_ancestors(holder_directory: &Path) -> io::Result<()> {
-    let mut directories = holder_directory.ancestors().take(5).filter_map(|path| File::open(path).ok());
-    directories.try_for_each(|directory| directory.sync_all())
+    let mut directories = holder_directory.ancestors().take(5).filter(|path| fs::read_dir(path).is_ok());
+    directories.try_for_each(platform::sync_directory)
 }
 
 /// Marks the guard directory, or only `holder_directory` if the guard directory also has files that are no guards.
@@ -139,11 +138,5 @@ fn exclude_from_backups(holder_directory: &Path) -> io::Result<()> {
         .all(|entry| entry.is_ok_and(|entry| entry.file_name().to_str().is_some_and(is_guard)));
     let directory = if has_only_guards { guard_directory } else { holder_directory };
     fs::write(directory.join(CACHE_TAG_NAME), CACHE_TAG)?;
-    #[cfg(any(target_os = "linux", target_os = "android"))]
-    for path in [holder_directory, directory] {
-        use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
-        let directory = File::open(path)?;
-        ioctl_setflags(&directory, ioctl_getflags(&directory)? | IFlags::NODUMP)?;
-    }
-    Ok(())
+    [holder_directory, directory].into_iter().try_for_each(platform::set_no_backup_flag)
 }

@@ -2,7 +2,6 @@
 
 use std::{
     io,
-    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
@@ -15,6 +14,7 @@ use super::{
     slots::{Contents, Slot, has_download_count, read_contents, read_download_count, write_download_count, write_slot},
     submission_log,
 };
+use crate::platform::{decode_path, get_file_id};
 
 /// One small file per holder. It records its store's path and its own identity, so that neither a copy of
 /// the store nor a copy of the file is mistaken for the original.
@@ -116,7 +116,7 @@ fn encode_directory(directory: Option<&Path>) -> io::Result<Option<Vec<u8>>> {
 
 /// Returns the device and inode numbers of `path`.
 fn get_inode(path: &Path) -> Option<(u64, u64)> {
-    path.metadata().ok().map(|metadata| (metadata.dev(), metadata.ino()))
+    path.metadata().ok().map(|metadata| get_file_id(&metadata))
 }
 
 fn accept_missing_file(error: io::Error) -> io::Result<Option<GuardState>> {
@@ -125,7 +125,6 @@ fn accept_missing_file(error: io::Error) -> io::Result<Option<GuardState>> {
 
 impl RollbackGuard for FileGuard {
     fn load_state(&self, holder: HolderId, directory: Option<&Path>) -> io::Result<Option<GuardState>> {
-        use std::os::unix::ffi::OsStrExt;
         let (path, directory) = (directory, encode_directory(directory)?);
         let result = self.access_file(holder, false, |file, Contents { slot, is_damaged }| match slot {
             Some(Slot { identity: Some(identity), .. })
@@ -134,9 +133,9 @@ impl RollbackGuard for FileGuard {
                 Ok(None)
             }
             Some(slot) if slot.directory != directory => {
-                let owner = slot.directory.as_deref().map(|bytes| Path::new(std::ffi::OsStr::from_bytes(bytes)));
+                let owner = slot.directory.as_deref().map(decode_path);
                 let is_other_store = |owner: &Path| owner.exists() && get_inode(owner) != path.and_then(get_inode);
-                if is_damaged || owner.is_none_or(is_other_store) {
+                if is_damaged || owner.as_deref().is_none_or(is_other_store) {
                     return Ok(None);
                 }
                 // The owner is gone, or is this directory behind a link or a bind mount, so this store is no copy.

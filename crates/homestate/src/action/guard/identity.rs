@@ -1,8 +1,10 @@
 //! Tells a file from a copy of it.
 
-use std::{fs::Metadata, os::unix::fs::MetadataExt, time::SystemTime};
+use std::{fs::Metadata, time::SystemTime};
 
 use serde::{Deserialize, Serialize};
+
+use crate::platform::{IS_BIRTH_TIME_IMMUTABLE, get_file_id};
 
 /// What a copy of a file does not preserve. It omits the change time, which `chown` and SELinux labels alter, and the
 /// device number, which a reboot may alter.
@@ -16,14 +18,13 @@ pub(in crate::action) struct FileIdentity {
 impl FileIdentity {
     pub fn from_metadata(metadata: &Metadata) -> Self {
         let birth_time = metadata.created().ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
-        Self { inode: metadata.ino(), birth_time_ns: birth_time.map(|time| time.as_nanos()).filter(|&ns| ns > 0) }
+        Self { inode: get_file_id(metadata).1, birth_time_ns: birth_time.map(|time| time.as_nanos()).filter(|&ns| ns > 0) }
     }
 
-    /// On Linux no program can set a birth time, whereas ext4 reuses inode numbers and FAT assigns them at each mount.
-    /// On Apple's systems a copy can preserve the birth time.
+    /// It prefers the birth time, because ext4 reuses inode numbers and FAT assigns them at each mount.
     pub fn is_same_file(self, other: Self) -> bool {
         match self.birth_time_ns.zip(other.birth_time_ns) {
-            Some((left, right)) => left == right && (cfg!(target_os = "linux") || self.inode == other.inode),
+            Some((left, right)) => left == right && (IS_BIRTH_TIME_IMMUTABLE || self.inode == other.inode),
             None => self.inode == other.inode,
         }
     }

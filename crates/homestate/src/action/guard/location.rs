@@ -1,11 +1,11 @@
 //! Where a store's guard is, and what it proves.
 
-use std::{ffi::OsString, io, os::unix::ffi::OsStringExt, path::PathBuf};
+use std::{io, path::PathBuf};
 
 use homestate_core::escrow::{GuardState, HolderId};
 
 use super::{FileGuard, RollbackGuard};
-use crate::{Result, Store, StoreTransaction};
+use crate::{platform::{decode_path}, Result, Store, StoreTransaction};
 
 const DOCUMENT_NAME: &str = "guard_directory";
 /// The previous value of [`DOCUMENT_NAME`]. The original of a copied store may still use that directory.
@@ -17,7 +17,7 @@ pub(in crate::action) struct GuardLocation(pub Option<PathBuf>);
 
 impl GuardLocation {
     fn read_document(transaction: &StoreTransaction<'_>, name: &str) -> Result<Self> {
-        Ok(Self(transaction.read_document(name)?.map(|bytes| OsString::from_vec(bytes).into())))
+        Ok(Self(transaction.read_document(name)?.map(|bytes: Vec<u8>| decode_path(&bytes))))
     }
 
     fn write_document(&self, transaction: &StoreTransaction<'_>, name: &str) -> Result<()> {

@@ -5,13 +5,13 @@
 //! Release 0.1.0 wrote only the first copies. The space between the copies is a hole.
 //! Two copies of the download count follow, which 0.3.0 added.
 
-use std::{io, os::unix::fs::FileExt};
+use std::io;
 
 use homestate_core::escrow::GuardState;
-use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use super::identity::FileIdentity;
+use crate::platform::{FileExt, is_block_error};
 
 const FORMAT_VERSION: u8 = 3;
 const MAX_SLOT_BYTES: usize = 256 << 10;
@@ -71,10 +71,6 @@ fn read_slots(file: &impl FileExt) -> io::Result<(Contents, Option<io::Error>)> 
     let is_unused = newest.as_ref().is_some_and(|slot| slot.generation == 0)
         && matches!(read_bytes(file, HEADER_BYTES, STRIDE), Ok(Some(header)) if header == [0; HEADER_BYTES]);
     Ok((Contents { slot: newest, is_damaged: intact_slot_count < 2 && !is_unused }, read_error))
-}
-
-fn is_block_error(error: &io::Error) -> bool {
-    Errno::from_io_error(error) == Some(Errno::IO)
 }
 
 /// One copy may fail, because a write of part of a block first reads it.
@@ -161,7 +157,7 @@ mod tests {
 
     impl BadBlocks<'_> {
         fn check_offset(&self, offset: u64) -> io::Result<()> {
-            if self.1.contains(&(offset / 4096 * 4096)) { Err(Errno::IO.into()) } else { Ok(()) }
+            if self.1.contains(&(offset / 4096 * 4096)) { Err(crate::platform::build_block_error()) } else { Ok(()) }
         }
     }
 

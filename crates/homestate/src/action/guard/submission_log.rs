@@ -5,10 +5,10 @@
 use std::{
     fs::File,
     io::{self, Read, Seek, SeekFrom},
-    os::unix::fs::FileExt,
 };
 
 use super::slots::DOWNLOAD_COUNT_OFFSETS;
+use crate::platform::{FileExt, FreeSpace};
 
 const START_OFFSET: u64 = DOWNLOAD_COUNT_OFFSETS[1] + 4096;
 /// The last byte is the format version.
@@ -52,8 +52,7 @@ pub(super) fn read_log(mut file: &File) -> io::Result<Vec<u8>> {
 
 /// The next write of a slot syncs the file.
 pub(super) fn append_entry(file: &File, entry: &[u8]) -> io::Result<()> {
-    let volume = rustix::fs::fstatvfs(file)?;
-    if volume.f_bavail.saturating_mul(volume.f_frsize) < MIN_FREE_BYTES {
+    if FreeSpace::read_for_file(file)?.byte_count < MIN_FREE_BYTES {
         return Err(io::ErrorKind::StorageFull.into());
     }
     let (mut offset, mut log) = (file.metadata()?.len().max(START_OFFSET), Vec::new());

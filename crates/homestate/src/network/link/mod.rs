@@ -35,7 +35,7 @@ use super::{
     liveness::{IdleMode, Liveness, TimeoutAction},
     transport::translate_error,
 };
-use crate::{CloseReason, Error, Exchange, Result, StoreTransaction, exchange::Event, partial_messages};
+use crate::{platform::{Tasks}, CloseReason, Error, Exchange, Result, StoreTransaction, exchange::Event, partial_messages};
 
 const MAX_OUTPUT_BYTES: usize = 512 << 10;
 /// A catch-up is checkpointed after this much input, and otherwise at its end.
@@ -107,7 +107,7 @@ struct DisconnectGuard(Arc<Context>);
 
 impl Drop for DisconnectGuard {
     fn drop(&mut self) {
-        if tokio::runtime::Handle::try_current().is_ok() {
+        if Tasks::can_spawn() {
             self.0.tasks.spawn(enforce_send_deadlines(self.0.clone()));
         }
     }

@@ -15,7 +15,7 @@ use super::{
     wal_frames::WalFrames,
     witness::{COPY_FILE, CommitRecord, WalStatus, Witness},
 };
-use crate::{Error, Result, lock_file::LockFile};
+use crate::{Error, Result, platform::LockFile};
 
 pub const LOCK_FILE: &str = "store.lock";
 

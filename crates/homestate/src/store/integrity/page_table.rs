@@ -7,13 +7,13 @@ use std::{
     collections::BTreeSet,
     fs::{self, File},
     io,
-    os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
 };
 
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::page::{self, Condition, PAGE_BYTES, Page, USABLE_BYTES};
+use crate::platform::{FileExt, build_private_options};
 
 const TABLE_FILE: &str = "store.pages";
 /// A checksum of the rest of the file, and the commit count.
@@ -96,7 +96,7 @@ impl PageTable {
         self.bytes[8..HEADER_BYTES].copy_from_slice(&commit_count.to_le_bytes());
         let checksum = xxh3_64(&self.bytes[8..]);
         self.bytes[..8].copy_from_slice(&checksum.to_le_bytes());
-        let file = File::options().create(true).truncate(false).write(true).mode(0o600).open(&self.path)?;
+        let file = build_private_options().open(&self.path)?;
         let stored_length = file.metadata()?.len();
         let changed_blocks = self.changed_blocks.replace(BTreeSet::new()).filter(|_| stored_length > 0);
         for (index, block) in self.bytes.chunks(PAGE_BYTES).enumerate() {

@@ -3,19 +3,15 @@
 #[cfg(test)]
 pub(super) mod tests;
 
-use std::{cell::RefCell, collections::BTreeMap, fs::File, io, os::unix::fs::FileExt, time::Duration};
-
-use rustix::io::Errno;
+use std::{cell::RefCell, collections::BTreeMap, fs::File, io, time::Duration};
 
 use super::page::PAGE_BYTES;
+use crate::platform::{FileExt, build_block_error, sleep_blocking};
+pub(in crate::store) use crate::platform::is_block_error as is_read_error;
 
 const READ_ATTEMPT_COUNT: usize = 3;
 /// A rebuild discards a range only if it still fails after this time.
 pub(super) const CONFIRMATION_DELAY: Duration = Duration::from_secs(2);
-
-pub fn is_read_error(error: &io::Error) -> bool {
-    Errno::from_io_error(error) == Some(Errno::IO)
-}
 
 /// Repeats a read that fails with `EIO`. Bytes past the end of the file read as zeros.
 pub(super) fn read_bytes_at(file: &File, bytes: &mut [u8], offset: u64) -> io::Result<()> {
@@ -31,7 +27,7 @@ pub(super) fn read_bytes_at(file: &File, bytes: &mut [u8], offset: u64) -> io::R
             _ => return Ok(()),
         }
     }
-    Err(Errno::IO.into())
+    Err(build_block_error())
 }
 
 pub(super) fn build_unreadable_error(file_name: &str) -> io::Error {
@@ -66,7 +62,7 @@ impl FailedReads {
     /// Fails unless each recorded range of `file` still fails while another part of it can be read.
     pub fn confirm_damage(&self, file: Option<&File>, name: &str) -> io::Result<()> {
         let Some(file) = file.filter(|_| !self.is_empty()) else { return Ok(()) };
-        std::thread::sleep(CONFIRMATION_DELAY);
+        sleep_blocking(CONFIRMATION_DELAY);
         let is_readable = |offset, length| read_bytes_at(file, &mut vec![0; length], offset).is_ok();
         if !(0..file.metadata()?.len()).step_by(PAGE_BYTES).any(|offset| is_readable(offset, 1)) {
             return Err(build_unreadable_error(name));

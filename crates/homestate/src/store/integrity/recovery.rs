@@ -3,7 +3,7 @@
 //! The frames of a failed or rolled-back transaction pass their checksums too, and stay in the file until later commits
 //! overwrite them. A WAL may also be left over from a store that a backup has replaced.
 
-use std::{fs::File, os::unix::fs::FileExt, path::Path};
+use std::{fs::File, path::Path};
 
 use super::{
     Monitor, cells,
@@ -13,7 +13,7 @@ use super::{
     wal_frames::compute_page_digest,
     witness::{COPY_FILE, CommitRecord, WalStatus},
 };
-use crate::{
+use crate::{platform::{FileExt, build_block_error}, 
     Error, Result,
     store::{
         files::{DATABASE_FILE, WAL_FILE},
@@ -142,7 +142,7 @@ pub fn prepare_wal(directory: &Path, monitor: &Monitor) -> Result<Option<WalEnd>
     monitor.page_table.write().clear_entries();
     let mut image = Image::load(database.as_ref(), &directory.join(WAL_FILE), monitor)?;
     if image.has_failed_read() {
-        return Err(Error::Io(rustix::io::Errno::IO.into()));
+        return Err(Error::Io(build_block_error()));
     }
     if image.is_wal_damaged {
         return Err(Error::from_corruption(format!("{WAL_FILE} is damaged, missing or not that of {DATABASE_FILE}")));

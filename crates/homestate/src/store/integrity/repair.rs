@@ -3,7 +3,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeSet, os::unix::fs::FileExt, sync::atomic::Ordering::SeqCst};
+use std::{collections::BTreeSet, sync::atomic::Ordering::SeqCst};
 
 use homestate_core::{
     Knowledge, Position, Version,
@@ -20,7 +20,7 @@ use super::{
     replay,
     salvage::{self, Scope},
 };
-use crate::{
+use crate::{platform::{FileExt}, 
     Error, Options, Result, Store, StoreTransaction,
     store::{
         database, documents,

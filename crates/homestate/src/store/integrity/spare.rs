@@ -9,7 +9,7 @@ use homestate_core::{DeviceId, Principal};
 use rusqlite::Connection;
 
 use super::read_errors::{CONFIRMATION_DELAY, is_read_error, read_bytes_at};
-use crate::{
+use crate::{platform::{sleep_blocking, sync_directory}, 
     Result,
     network::Enrollment,
     store::{documents::PRINCIPAL, files, leaf, revocations},
@@ -38,7 +38,7 @@ pub(super) fn read_spare_with_retry(directory: &Path) -> Result<Option<Documents
     if let Some(documents) = read_spare(directory)? {
         return Ok(Some(documents));
     }
-    std::thread::sleep(CONFIRMATION_DELAY);
+    sleep_blocking(CONFIRMATION_DELAY);
     read_spare(directory)
 }
 
@@ -70,7 +70,7 @@ pub fn update_spare(connection: &Connection, directory: &Path, sync_to_disk: boo
     }
     fs::rename(directory.join(TEMPORARY_FILE), directory.join(SPARE_FILE))?;
     if sync_to_disk {
-        fs::File::open(directory)?.sync_all()?;
+        sync_directory(directory)?;
     }
     Ok(())
 }

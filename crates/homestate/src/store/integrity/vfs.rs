@@ -2,7 +2,7 @@
 //!
 //! A page of the database file ends with its checksum. The WAL keeps SQLite's format, which SQLite
 //! checks only when it opens the file, so the checksums of its pages are in the [`Monitor`]. The VFS
-//! wraps `unix-excl`, which keeps the WAL index on the heap and so saves a descriptor and a file.
+//! wraps that of the platform.
 //!
 //! The sync that ends a commit or a checkpoint also stores the [witness](super::witness), so SQLite shows
 //! no commit that is not confirmed. SQLite therefore always requests its syncs, and the VFS omits them.
@@ -24,10 +24,10 @@ use super::{
     page::{self, Condition, PAGE_BYTES, Page, RESERVED_BYTES, RESERVED_BYTES_OFFSET},
     wal::{self, WalEnd},
 };
-use crate::Result;
+use crate::{Result, platform};
 
 const NAME: &CStr = c"homestate-checksums";
-const PARENT_NAME: &CStr = c"unix-excl";
+const PARENT_NAME: &CStr = platform::SQLITE_VFS_NAME;
 const OPEN_FLAGS: OpenFlags = OpenFlags::SQLITE_OPEN_READ_WRITE.union(OpenFlags::SQLITE_OPEN_NO_MUTEX);
 
 /// A database file or a WAL. The parent's file follows it in the same allocation.

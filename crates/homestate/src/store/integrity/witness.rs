@@ -9,7 +9,6 @@
 use std::{
     fs::{self, File},
     io,
-    os::unix::fs::{FileExt, OpenOptionsExt},
     path::Path,
 };
 
@@ -21,6 +20,7 @@ use super::{
     wal::{Salt, WalEnd},
     wal_frames::PageHashes,
 };
+use crate::platform::{FileExt, build_private_options};
 
 pub(super) const COPY_FILE: &str = "store.commit";
 /// One sector, which is written whole or not at all.
@@ -136,7 +136,7 @@ impl CommitRecord {
 
     /// The store works without the copy, so a failure only removes it. Returns whether the copy has the record.
     pub fn write_copy(&self, path: &Path, page_hashes: &PageHashes, sync_to_disk: bool) -> bool {
-        let file = File::options().create(true).truncate(false).write(true).mode(0o600).open(path);
+        let file = build_private_options().open(path);
         let result = file.and_then(|file| self.write_file(&file, sync_to_disk).map(|()| file));
         let result = result.inspect_err(|_| drop(fs::remove_file(path)));
         let has_record = result.is_ok();

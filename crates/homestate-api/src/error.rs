@@ -81,6 +81,7 @@ impl From<homestate::Error> for Error {
             DeviceError::Connection { .. }
             | DeviceError::Closed(_)
             | DeviceError::Timeout { .. }
+            | DeviceError::Suspended
             | DeviceError::CertificateExpired => ErrorCode::Unavailable,
             _ => ErrorCode::Internal,
         };

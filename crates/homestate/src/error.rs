@@ -79,6 +79,9 @@ pub enum Error {
     /// The call followed the closing of the device.
     #[error("the device was closed")]
     DeviceClosed,
+    /// The call needs the store or a connection, which [`crate::Device::suspend`] has released.
+    #[error("the device is suspended; resume it first")]
+    Suspended,
     /// The other side ended the session.
     #[error(transparent)]
     Closed(#[from] CloseReason),
@@ -123,6 +126,7 @@ impl Error {
             Self::Damaged(cause) => Self::Damaged(cause.clone()),
             Self::LossNotAccepted(cause) => Self::LossNotAccepted(cause.clone()),
             Self::DiskFull => Self::DiskFull,
+            Self::Suspended => Self::Suspended,
             other => homestate_core::Error::Storage(other.to_string()).into(),
         }
     }

@@ -60,6 +60,8 @@ mod version_1;
 mod version_2;
 mod watch_index;
 
+use std::sync::Arc;
+
 pub use homestate_core::{
     contract::{
         Action, ActionGroup, ActionId, ActionState, ActionStatus, ActionWrite, ApprovalRule, Consistency,
@@ -80,6 +82,19 @@ pub use self::{
     session::PERMIT_LIFETIME_MS,
 };
 use crate::Store;
+
+impl Store {
+    /// Removes the effect handler, so that later actions which need it are held.
+    pub(crate) fn take_effect_handler(&self) -> Option<Arc<dyn EffectHandler>> {
+        self.actions.lock().handler.take()
+    }
+
+    /// Undoes [`Self::take_effect_handler`], unless another handler was set meanwhile.
+    pub(crate) fn restore_effect_handler(&self, handler: Arc<dyn EffectHandler>) {
+        self.actions.lock().handler.get_or_insert(handler);
+        self.actions.changes.send_replace(());
+    }
+}
 
 /// Compares a newly opened store with its guard, and ends the effects of earlier processes. Reads
 /// and writes work even if this fails; each operation on an action then tries again.

@@ -91,13 +91,20 @@ fn acquire(context: &Arc<Context>, update: impl FnOnce(&mut DemandState)) {
 
 async fn run_task(context: Arc<Context>, cancellation: CancellationToken) {
     let _exclusive = context.demand.task_lock.lock().await;
-    tokio::select! {
-        biased;
-        () = cancellation.cancelled() => {}
-        never = cloud::stay_connected(&context, &cancellation) => match never {},
+    while cancellation.run_until_cancelled(context.wait_for_suspension(false)).await.is_some() {
+        let connection = async { Ok(Box::pin(cloud::stay_connected(&context, &cancellation)).await) };
+        tokio::select! {
+            biased;
+            () = cancellation.cancelled() => {}
+            _ = context.run_unless_suspended(connection) => {}
+        }
+        // A step of the ended connection may still be running, and must not overlap the next one's.
+        drop(context.step_lock.lock().await);
+        set_offline(&context);
     }
-    // A step of the cancelled connection may still be running, and must not overlap the next one's.
-    drop(context.step_lock.lock().await);
+}
+
+fn set_offline(context: &Context) {
     context.update_sync_state(|state| {
         state.address = None;
         if state.phase != ConnectionPhase::Removed {
@@ -169,7 +176,8 @@ async fn run_call(
     });
     let _guard = ConnectionGuard(context.demand.clone());
     context.demand.call_added.notify_one();
-    let result = match context.shutdown.run_until_cancelled(tokio::time::timeout(timeout, receiver)).await {
+    let reply = async { Ok(context.shutdown.run_until_cancelled(tokio::time::timeout(timeout, receiver)).await) };
+    let result = match context.run_unless_suspended(reply).await? {
         Some(Ok(Ok(result))) => result,
         None | Some(Ok(Err(_))) => return Err(Error::DeviceClosed),
         Some(Err(_)) => {

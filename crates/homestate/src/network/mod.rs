@@ -26,6 +26,7 @@ mod route;
 mod routing;
 mod standby;
 mod state;
+mod suspension;
 mod timed_sync;
 mod transport;
 
@@ -85,6 +86,7 @@ pub(crate) struct Context {
     routing: Mutex<routing::Routing>,
     unsaved_changes: persistence::UnsavedChanges,
     demand: Arc<demand::Demand>,
+    suspension: suspension::Suspension,
     /// Held by each running step, so that sessions wait for their turn without occupying a thread.
     step_lock: Arc<tokio::sync::Mutex<()>>,
 }
@@ -108,6 +110,7 @@ impl Context {
             shutdown: CancellationToken::new(),
             tasks: Tasks::default(),
             demand: Arc::default(),
+            suspension: Default::default(),
             step_lock: Arc::default(),
         })
     }

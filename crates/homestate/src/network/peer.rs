@@ -91,12 +91,16 @@ pub(super) async fn stay_connected(context: Arc<Context>, addresses: Vec<String>
     let (mut backoff, mut network_changes) =
         (Backoff::new(context.options.max_backoff), context.network_changes.subscribe());
     for address in addresses.iter().cycle() {
+        context.wait_for_suspension(false).await;
         let session =
             async { stay_synchronized(&context, connect_peer(&context, address, None).await?, &mut backoff).await };
         let error = tokio::select! {
-            Err(error) = session => error,
+            Err(error) = context.run_unless_suspended(session) => error,
             _ = network_changes.changed() => continue,
         };
+        if matches!(error, Error::Suspended) {
+            continue;
+        }
         tracing::debug!(%error, "the peer connection failed");
         context.update_sync_state(|state| state.last_peer_error = Some(describe_peer_error(&error)));
         let delay = backoff.take_delay(&error, &*context.options.random);
@@ -153,6 +157,10 @@ async fn connect_peer(context: &Arc<Context>, address: &str, stream: Option<Boxe
 }
 
 async fn serve_stream(context: &Arc<Context>, address: &str, stream: BoxedStream) -> Result<()> {
+    context.run_unless_suspended(run_accepted_session(context, address, stream).boxed()).await
+}
+
+async fn run_accepted_session(context: &Arc<Context>, address: &str, stream: BoxedStream) -> Result<()> {
     let devices = list_devices(context).await?;
     let acceptor =
         Acceptor::for_peer(&context.enrollment.lock().credentials, devices).map_err(build_credentials_error)?;
@@ -216,7 +224,7 @@ pub(super) async fn sync_once(
         let result = run_until_completed(context, &mut link, &mut progress).await;
         Ok::<_, Error>((link, result))
     };
-    let result = match tokio::time::timeout(timeout, exchange).await {
+    let result = match tokio::time::timeout(timeout, context.run_unless_suspended(exchange.boxed())).await {
         Ok(Ok((link, result))) => {
             link.close(result.as_ref().err()).await;
             result

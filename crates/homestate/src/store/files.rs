@@ -1,5 +1,7 @@
 //! The store's directory: creating, opening and atomically replacing its database.
 
+mod suspension;
+
 use std::{
     fs::{self, File},
     io,
@@ -42,8 +44,10 @@ pub(super) struct Files {
     /// Closing any descriptor of the database would release SQLite's POSIX locks on it.
     database: Mutex<Option<File>>,
     pub monitor: Arc<Monitor>,
-    /// A failed rebuild has left no connection open, so the files need the checks of an open.
+    /// A failed rebuild or a suspension has left no connection open, so the files need the checks of an open.
     pub is_closed: AtomicBool,
+    /// The directory is not locked. It implies `is_closed`.
+    is_suspended: AtomicBool,
 }
 
 impl Files {
@@ -53,6 +57,7 @@ impl Files {
             cache_kib: options.cache_kib,
             database: Mutex::new(None),
             is_closed: false.into(),
+            is_suspended: false.into(),
             monitor: Arc::new(Monitor::lock_directory(directory, options.sync_to_disk)?),
         };
         files.monitor.accepts_loss.store(options.accept_loss, SeqCst);
@@ -198,6 +203,7 @@ impl Files {
 
     /// Opens the database that a failed rebuild has left. No connection may be open.
     pub fn reopen_database(&self) -> Result<Connection> {
+        self.check_resumed()?;
         install_replacement(&self.directory, &self.monitor)?;
         self.open_store()
     }
@@ -225,8 +231,13 @@ impl Files {
         })
     }
 
+    pub fn check_resumed(&self) -> Result<()> {
+        if self.is_suspended.load(SeqCst) { Err(Error::Suspended) } else { Ok(()) }
+    }
+
     /// Opens another connection.
     pub fn connect(&self, cache_kib: u32) -> Result<Connection> {
+        self.check_resumed()?;
         if self.is_closed.load(SeqCst) {
             return Err(io::Error::other("the store could not be opened after a failed repair; try again").into());
         }

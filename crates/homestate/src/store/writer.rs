@@ -70,7 +70,15 @@ impl Writer {
         Ok(())
     }
 
+    /// Closes the connection with a checkpoint. `files` stay closed until [`Self::replace_connection`] succeeds.
+    pub fn close_connection(&mut self, files: &Files) -> Result<()> {
+        *self = Self::new(Connection::open_in_memory()?, std::mem::take(&mut self.item_cache))?;
+        files.is_closed.store(true, Ordering::SeqCst);
+        Ok(())
+    }
+
     pub fn reopen_closed_files(&mut self, store: &Store) -> Result<()> {
+        store.files.iter().try_for_each(Files::check_resumed)?;
         let files = store.files.as_ref().filter(|files| files.is_closed.load(Ordering::SeqCst));
         files.map_or(Ok(()), |files| self.replace_connection(store, files, Files::reopen_database))
     }

@@ -35,8 +35,15 @@ struct Commits {
     next_witness: Option<Witness>,
 }
 
+impl Commits {
+    fn is_damaged(&self) -> bool {
+        self.confirmed.as_ref().is_some_and(|record| record.is_damaged)
+    }
+}
+
 pub struct Monitor {
-    lock_file: LockFile,
+    /// Its mutex is taken after that of `commits`.
+    lock_file: Mutex<LockFile>,
     copy_path: PathBuf,
     sync_to_disk: AtomicBool,
     commits: Mutex<Commits>,
@@ -53,30 +60,45 @@ pub struct Monitor {
 impl Monitor {
     /// Takes the store's advisory lock. The kernel releases it when the file closes or the process dies.
     pub fn lock_directory(directory: &Path, sync_to_disk: bool) -> Result<Self> {
-        let path = directory.join(LOCK_FILE);
-        let lock_file = LockFile::open(&path, File::options().create(true).truncate(false).read(true).write(true))?;
-        match lock_file.try_lock() {
-            Ok(()) => {}
-            Err(TryLockError::WouldBlock) => return Err(Error::Locked { directory: directory.to_owned() }),
-            Err(TryLockError::Error(error)) => return Err(error.into()),
-        }
         let copy_path = std::path::absolute(directory.join(COPY_FILE))?;
-        let confirmed = CommitRecord::load(&lock_file, &copy_path)?;
-        let is_file_unsynced = sync_to_disk
-            && confirmed.as_ref().is_some_and(|record| !record.is_copied(&copy_path))
-            && lock_file.sync_data().is_err();
+        let (lock_file, commits) = load_commits(directory, &copy_path, sync_to_disk)?;
         Ok(Self {
-            lock_file,
+            lock_file: Mutex::new(lock_file),
             copy_path,
             sync_to_disk: sync_to_disk.into(),
-            is_damaged: confirmed.as_ref().is_some_and(|record| record.is_damaged).into(),
-            commits: Mutex::new(Commits { confirmed, is_file_unsynced, ..Commits::default() }),
+            is_damaged: commits.is_damaged().into(),
+            commits: Mutex::new(commits),
             has_failed_read: false.into(),
             accepts_loss: false.into(),
             wal_frames: Mutex::default(),
             first_page_lock: Mutex::new(()),
             page_table: RwLock::new(PageTable::new(&std::path::absolute(directory)?)),
         })
+    }
+
+    /// Releases the lock and forgets the record, so that nothing writes it. No connection may be open.
+    pub fn unlock_directory(&self) -> io::Result<()> {
+        let mut commits = self.commits.lock();
+        if let Some(record) = commits.confirmed.as_ref().filter(|_| commits.is_copy_removed) {
+            record.write_copy(&self.copy_path, &Default::default(), false);
+        }
+        if let Err(error) = self.discard_outdated_file(&mut commits) {
+            tracing::warn!(%error, "{LOCK_FILE} may name a failed commit");
+        }
+        *commits = Commits::default();
+        self.lock_file.lock().unlock()
+    }
+
+    /// Undoes [`Self::unlock_directory`]. Another process may have changed or replaced any file.
+    pub fn relock_directory(&self, directory: &Path) -> Result<()> {
+        let (lock_file, commits) = load_commits(directory, &self.copy_path, self.is_sync_enabled())?;
+        *self.wal_frames.lock() = WalFrames::default();
+        self.page_table.write().clear_entries();
+        self.has_failed_read.store(false, SeqCst);
+        self.is_damaged.store(commits.is_damaged(), SeqCst);
+        *self.lock_file.lock() = lock_file;
+        *self.commits.lock() = commits;
+        Ok(())
     }
 
     pub fn is_sync_enabled(&self) -> bool {
@@ -101,7 +123,7 @@ impl Monitor {
     pub fn sync_loaded_record(&self) -> io::Result<()> {
         let mut commits = self.commits.lock();
         if let Some(record) = commits.confirmed.as_ref().filter(|_| commits.is_file_unsynced) {
-            record.write_file(&self.lock_file, true)?;
+            record.write_file(&self.lock_file.lock(), true)?;
             commits.is_file_unsynced = false;
         }
         Ok(())
@@ -170,7 +192,7 @@ impl Monitor {
             has_end_marker,
             obsolete_document_hash: previous.obsolete_document_hash,
         };
-        if let Err(error) = record.write_file(&self.lock_file, self.is_sync_enabled()) {
+        if let Err(error) = record.write_file(&self.lock_file.lock(), self.is_sync_enabled()) {
             commits.is_file_outdated = true;
             let _ = self.rewrite_outdated_file(commits);
             return Err(error);
@@ -194,7 +216,7 @@ impl Monitor {
 
     fn rewrite_outdated_file(&self, commits: &mut Commits) -> io::Result<()> {
         if let Some(record) = commits.confirmed.as_ref().filter(|_| commits.is_file_outdated) {
-            record.write_file(&self.lock_file, self.is_sync_enabled())?;
+            record.write_file(&self.lock_file.lock(), self.is_sync_enabled())?;
             commits.is_file_outdated = false;
         }
         Ok(())
@@ -208,7 +230,7 @@ impl Monitor {
             Err(_) if CommitRecord::read_copy(&self.copy_path).is_ok_and(|copy| copy.is_none()) => {
                 Err(io::Error::other(format!("it cannot be written, and {COPY_FILE} is missing or damaged")))
             }
-            result => result.or_else(|_| self.lock_file.set_len(0)).or_else(|_| fs::remove_file(path)),
+            result => result.or_else(|_| self.lock_file.lock().set_len(0)).or_else(|_| fs::remove_file(path)),
         }
     }
 
@@ -248,7 +270,7 @@ impl Monitor {
             && let Some(record) = &mut self.commits.lock().confirmed
         {
             record.is_damaged = self.is_damaged();
-            if let Err(error) = record.write_file(&self.lock_file, false) {
+            if let Err(error) = record.write_file(&self.lock_file.lock(), false) {
                 tracing::debug!(%error, "cannot store the damage flag in {LOCK_FILE}");
             }
         }
@@ -262,7 +284,7 @@ impl Monitor {
     pub(super) fn set_obsolete_document_hash(&self, hash: [u8; 8]) -> bool {
         self.commits.lock().confirmed.as_mut().is_some_and(|record| {
             record.obsolete_document_hash = hash;
-            record.write_file(&self.lock_file, false).is_ok()
+            record.write_file(&self.lock_file.lock(), false).is_ok()
         })
     }
 
@@ -301,14 +323,25 @@ impl Monitor {
 
 impl Drop for Monitor {
     fn drop(&mut self) {
-        let mut commits = self.commits.lock();
-        if let Some(record) = commits.confirmed.as_ref().filter(|_| commits.is_copy_removed) {
-            record.write_copy(&self.copy_path, &Default::default(), false);
-        }
-        if let Err(error) = self.discard_outdated_file(&mut commits) {
-            tracing::warn!(%error, "{LOCK_FILE} may name a failed commit");
-        }
+        // Closing the file releases the lock too.
+        let _ = self.unlock_directory();
     }
+}
+
+/// Takes the lock of `directory`, and reads its record.
+fn load_commits(directory: &Path, copy_path: &Path, sync_to_disk: bool) -> Result<(LockFile, Commits)> {
+    let path = directory.join(LOCK_FILE);
+    let lock_file = LockFile::open(&path, File::options().create(true).truncate(false).read(true).write(true))?;
+    match lock_file.try_lock() {
+        Ok(()) => {}
+        Err(TryLockError::WouldBlock) => return Err(Error::Locked { directory: directory.to_owned() }),
+        Err(TryLockError::Error(error)) => return Err(error.into()),
+    }
+    let confirmed = CommitRecord::load(&lock_file, copy_path)?;
+    let is_file_unsynced = sync_to_disk
+        && confirmed.as_ref().is_some_and(|record| !record.is_copied(copy_path))
+        && lock_file.sync_data().is_err();
+    Ok((lock_file, Commits { confirmed, is_file_unsynced, ..Commits::default() }))
 }
 
 #[cfg(all(test, target_os = "linux"))]
@@ -336,12 +369,12 @@ mod tests {
                 assert_eq!(Vec::from_iter(store.list("").unwrap().items.into_iter().map(|item| item.key)), expected);
             }
         };
-        let lock_file = &store.files.as_ref().unwrap().monitor.lock_file;
+        let lock_file = || store.files.as_ref().unwrap().monitor.lock_file.lock();
         // SAFETY: the descriptor is open until the end of the test, and only `lock_file` closes it.
-        let mut descriptor = ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(lock_file.as_raw_fd()) });
+        let mut descriptor = ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(lock_file().as_raw_fd()) });
         let mut redirect = |file: &File| rustix::io::dup2(file, &mut descriptor).unwrap();
         store.put("before", "saved").unwrap();
-        let original = lock_file.try_clone().unwrap();
+        let original = lock_file().try_clone().unwrap();
         // It accepts writes, and fails every sync.
         redirect(&File::create("/dev/null").unwrap());
         store.put("failed", "unsaved").unwrap_err();
@@ -364,12 +397,12 @@ mod tests {
         let store = Store::open(&directory, &options).unwrap();
         assert_eq!(store.list("").unwrap().items.len(), 1);
         assert!(matches!(store.write(|_| Ok(())), Err(crate::Error::Io(_))));
-        let lock_file = &store.files.as_ref().unwrap().monitor.lock_file;
+        let lock_file = || store.files.as_ref().unwrap().monitor.lock_file.lock();
         // SAFETY: the descriptor is open until the end of the test, and only `lock_file` closes it.
-        let mut descriptor = ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(lock_file.as_raw_fd()) });
+        let mut descriptor = ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(lock_file().as_raw_fd()) });
         rustix::io::dup2(tempfile::tempfile().unwrap(), &mut descriptor).unwrap();
         store.write(|_| Ok(())).unwrap();
-        assert_eq!(lock_file.metadata().unwrap().len(), 512);
+        assert_eq!(lock_file().metadata().unwrap().len(), 512);
     }
 
     #[test]
@@ -383,8 +416,8 @@ mod tests {
         let monitor = &store.files.as_ref().unwrap().monitor;
         std::fs::remove_file(&monitor.copy_path).unwrap();
         // SAFETY: the descriptor is open until the store is dropped, and only `lock_file` closes it.
-        let mut descriptor = ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(monitor.lock_file.as_raw_fd()) });
-        monitor.lock_file.unlock().unwrap();
+        let mut descriptor = ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(monitor.lock_file.lock().as_raw_fd()) });
+        monitor.lock_file.lock().unlock().unwrap();
         rustix::io::dup2(File::create("/dev/full").unwrap(), &mut descriptor).unwrap();
         store.put("failed", "unsaved").unwrap_err();
         drop(store);
@@ -405,10 +438,10 @@ mod tests {
         let monitor = &store.files.as_ref().unwrap().monitor;
         let mut record = monitor.get_record().unwrap();
         record.witness.commit_count += 1;
-        record.write_file(&monitor.lock_file, false).unwrap();
+        record.write_file(&monitor.lock_file.lock(), false).unwrap();
         // SAFETY: the descriptor is open until the store is dropped, and only `lock_file` closes it.
-        let mut descriptor = ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(monitor.lock_file.as_raw_fd()) });
-        monitor.lock_file.unlock().unwrap();
+        let mut descriptor = ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(monitor.lock_file.lock().as_raw_fd()) });
+        monitor.lock_file.lock().unlock().unwrap();
         rustix::io::dup2(File::create("/dev/full").unwrap(), &mut descriptor).unwrap();
         store.put("failed", "unsaved").unwrap_err();
         drop(store);

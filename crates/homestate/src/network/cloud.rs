@@ -92,7 +92,7 @@ impl Driver<'_> {
             self.backoff.record_session(link.get_result(), was_synchronized);
             if let Ok(SessionEnd::Replaced(mut replacement)) = result {
                 self.context.routing.lock().route.record_failed_session(&link.address);
-                replacement.liveness.inherit_delays(&link.liveness, Instant::now());
+                replacement.connection.liveness.inherit_delays(&link.connection.liveness, Instant::now());
                 link = *replacement;
                 link.modify_exchange().activate();
                 continue;
@@ -101,7 +101,7 @@ impl Driver<'_> {
                 // Closing first frees the link for the handshake.
                 drop(link);
                 link = self.connect().await?;
-                link.pace_download();
+                link.connection.pace_download();
                 continue;
             }
             if was_synchronized {
@@ -111,7 +111,7 @@ impl Driver<'_> {
                 self.context.routing.lock().route.record_failed_session(&link.address);
                 return Err(error);
             }
-            if link.liveness.is_transfer_slow {
+            if link.connection.liveness.is_transfer_slow {
                 // The next session would wait behind this one's buffered bytes.
                 return Err(CloseReason::Unavailable.into());
             }
@@ -167,7 +167,7 @@ impl Driver<'_> {
         let mut standbys = Standbys::new(self.context, &link.address);
         link.set_application_state(*self.application_states.borrow_and_update());
         loop {
-            (link.liveness.priority, standbys.is_synchronized) = (self.priority.get_priority(), self.is_synchronized);
+            (link.connection.liveness.priority, standbys.is_synchronized) = (self.priority.get_priority(), self.is_synchronized);
             // A move costs a handshake, which is an hour of a background connection's packets.
             let move_time = standbys.move_time.filter(|_| !self.is_in_background());
             tokio::select! {
@@ -201,7 +201,7 @@ impl Driver<'_> {
                 // The connection may belong to the previous network.
                 _ = self.network_changes.changed() => {
                     self.priority.enter_foreground();
-                    link.liveness.priority = Priority::Foreground;
+                    link.connection.liveness.priority = Priority::Foreground;
                     link.modify_exchange().send_probe();
                     standbys.start_attempt(link.address.clone(), link, false);
                 }

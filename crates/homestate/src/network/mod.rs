@@ -11,6 +11,8 @@ mod cloud;
 #[allow(missing_docs, reason = "only the simulator uses it")]
 mod congestion;
 mod connect;
+#[allow(missing_docs, reason = "only the simulator uses it")]
+mod connection;
 mod demand;
 mod discovery;
 mod enrollment;
@@ -63,7 +65,7 @@ pub mod connection_policy {
     pub use super::{
         addresses::AddressBook,
         backoff::{Backoff, SessionResult},
-        congestion::CongestionDetector,
+        connection::{Connection, Input},
         liveness::{IdleMode, Liveness, TimeoutAction},
         route::{DialPlan, Route},
     };

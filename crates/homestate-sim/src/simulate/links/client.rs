@@ -148,7 +148,7 @@ impl Client {
         let now_ms = environment.cloud.now_ms;
         let byte_counts = session.count_bytes(now_ms);
         self.closed_bytes = [0, 1].map(|direction| self.closed_bytes[direction] + byte_counts[direction]);
-        let result = session.get_result(now_ms);
+        let result = session.connection.get_result(environment.get_instant());
         self.empty_session_count = if result.has_made_progress { 0 } else { self.empty_session_count + 1 };
         self.backoff.record_session(result, session.is_synchronized);
         if !matches!(end, SessionEnd::Congested) {
@@ -157,7 +157,7 @@ impl Client {
         session.close();
         match end {
             SessionEnd::Congested => self.start_dial(Purpose::Paced, environment),
-            SessionEnd::Hedged => self.start_dial(Purpose::Hedge(Box::new(session.liveness)), environment),
+            SessionEnd::Hedged => self.start_dial(Purpose::Hedge(Box::new(session.connection.liveness)), environment),
             SessionEnd::Failed(error) => self.wait_after_failure(&error, now_ms),
         }
     }
@@ -214,7 +214,7 @@ impl Client {
                 return self.wait_after_failure(&CloseReason::Unavailable.into(), now_ms);
             };
             if let Purpose::Hedge(replaced) = &dial.purpose {
-                session.liveness.inherit_delays(replaced, environment.get_instant());
+                session.connection.liveness.inherit_delays(replaced, environment.get_instant());
             }
             return self.state = State::Connected(Box::new(session));
         }

@@ -1,11 +1,11 @@
-//! One connection of a device: its exchange, the two channels, and the node's end.
+//! Drives a device's [`Connection`] over two simulated channels, to the node's end.
 
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use homestate::{
     CloseReason, Error, Exchange, Options,
-    connection_policy::{CongestionDetector, IdleMode, Liveness, Route, SessionResult, TimeoutAction},
+    connection_policy::{Connection, IdleMode, Input, Route, TimeoutAction},
     exchange::Event,
 };
 use homestate_core::wire::{AddressList, Message};
@@ -29,9 +29,7 @@ pub struct Session {
     pub address: String,
     pub is_synchronized: bool,
     profile: Profile,
-    exchange: Exchange,
-    pub liveness: Liveness,
-    congestion: CongestionDetector,
+    pub connection: Connection,
     socket: Socket,
     channels: [Channel; 2],
     /// The last list that the node has sent.
@@ -39,7 +37,6 @@ pub struct Session {
     /// Of the second connections that were cancelled, in each direction.
     hedge_bytes: u64,
     opened_ms: u64,
-    welcomed_ms: Option<u64>,
     /// When the link stopped carrying this connection.
     cut_ms: Option<u64>,
     /// The device's revision at the last step, or `None` if a step is due anyway.
@@ -56,28 +53,22 @@ impl Session {
         is_paced: bool,
         environment: &mut Environment<'_>,
     ) -> Option<Self> {
-        let mut exchange = Exchange::for_cloud().with_round_trip(round_trip);
+        let (keepalive_interval, now) = (Options::default().keepalive_interval, environment.get_instant());
+        let mut connection = Connection::new(Exchange::for_cloud(), round_trip, keepalive_interval, now);
         if is_paced {
-            exchange.pace_download();
+            connection.pace_download();
         }
-        let mut liveness = Liveness::new(round_trip, Options::default().keepalive_interval, environment.get_instant());
-        liveness.idle_mode = IdleMode::Heartbeats;
-        let mut channels = [UP, DOWN].map(|direction| Channel::new(&profile, direction));
-        let request = Message::SetHeartbeats { is_enabled: true };
-        channels[UP].send_message(&request, environment.cloud.now_ms).expect("a message is serializable");
+        connection.liveness.idle_mode = IdleMode::Heartbeats;
         Some(Self {
             address: address.to_owned(),
             is_synchronized: false,
             profile,
-            exchange,
-            liveness,
-            congestion: CongestionDetector::new(round_trip, is_paced),
+            connection,
             socket: environment.cloud.open_session(environment.household, device.store.get_principal().clone())?,
-            channels,
+            channels: [UP, DOWN].map(|direction| Channel::new(&profile, direction)),
             sent_list: None,
             hedge_bytes: 0,
             opened_ms: environment.cloud.now_ms,
-            welcomed_ms: None,
             cut_ms: None,
             revision: None,
         })
@@ -87,16 +78,6 @@ impl Session {
         self.channels
             .each_ref()
             .map(|channel| self.hedge_bytes + channel.count_transmitted_bytes(self.cut_ms.unwrap_or(now_ms)))
-    }
-
-    pub fn get_result(&self, now_ms: u64) -> SessionResult {
-        let duration = Duration::from_millis(self.welcomed_ms.map_or(0, |time_ms| now_ms - time_ms));
-        let has_awaited_request = self.exchange.find_awaited_request().is_some();
-        SessionResult {
-            has_made_progress: self.exchange.get_statistics().has_made_progress,
-            duration,
-            has_awaited_request,
-        }
     }
 
     /// The node does not learn the end of a connection that was cut silently.
@@ -128,7 +109,7 @@ impl Session {
             .into_iter()
             .for_each(|frame| self.socket.deliver_message(frame.message));
         if self.channels[DOWN].is_active(now_ms) {
-            self.liveness.record_input(environment.get_instant());
+            self.connection.liveness.record_input(environment.get_instant());
         }
         self.channels[DOWN].receive_frames(now_ms, is_reset)
     }
@@ -144,44 +125,38 @@ impl Session {
         let mut messages = Vec::new();
         for Received { message, frame_bytes, missing_bytes } in frames {
             environment.log_message(device, "receives", &message);
-            if message == Message::Heartbeat {
-                environment.history.count_event("link.heartbeat");
-                self.liveness.record_heartbeat(now);
-                continue;
-            }
-            self.congestion.record_message(&message, frame_bytes, missing_bytes, now);
-            self.liveness.record_message(&message, now);
-            match message {
-                Message::Addresses(list) => route.accept_from_cloud(list),
-                message => messages.push(message),
+            match self.connection.receive_message(message, frame_bytes, missing_bytes, now) {
+                Input::Heartbeat => environment.history.count_event("link.heartbeat"),
+                Input::Keepalive => {}
+                Input::Restart => bail!("the node at {} restarted the session, which only a relay does", self.address),
+                Input::Addresses(list) => route.accept_from_cloud(list),
+                Input::Message(message) => messages.push(message),
             }
         }
-        if !messages.is_empty() || self.revision.replace(device.revision) != Some(device.revision) {
-            let step = self.exchange.run_step(&device.store, messages, usize::MAX);
-            let mut sent_bytes = 0;
-            for message in step.messages.iter().filter(|_| self.cut_ms.is_none()) {
+        let has_input = !messages.is_empty();
+        if has_input || self.revision.replace(device.revision) != Some(device.revision) {
+            let mut exchange = self.connection.begin_step();
+            let mut step = exchange.run_step(&device.store, messages, usize::MAX);
+            let queue_message = |message: &Message| {
+                if self.cut_ms.is_some() {
+                    return Ok(0);
+                }
                 environment.log_message(device, "sends", message);
                 environment.record_message(message);
-                sent_bytes += self.channels[UP].send_message(message, now_ms)?;
+                Ok(self.channels[UP].send_message(message, now_ms).expect("a message is serializable"))
+            };
+            if let Err(error) = self.connection.finish_step(exchange, &mut step, has_input, queue_message, now) {
+                bail!("the session at {} failed: {error}", self.address);
             }
-            if !self.exchange.has_unacknowledged_writes() {
-                self.liveness.record_upload_acknowledged(now);
-            }
-            self.liveness.record_step(sent_bytes, self.exchange.is_awaiting_reply(), now);
-            self.congestion.record_step(self.exchange.find_awaited_request(), now);
             self.is_synchronized |= step.events.contains(&Event::Synchronized);
             if step.events.iter().any(|event| matches!(event, Event::Welcomed { .. })) {
-                self.welcomed_ms = Some(now_ms);
                 route.record_welcome(&self.address, None);
-            }
-            if let Some(error) = step.error {
-                bail!("the session at {} failed: {error}", self.address);
             }
         }
         if self.cut_ms.is_some() && !self.profile.ends_silently {
             return Ok(Some(SessionEnd::Failed(CloseReason::Unavailable.into())));
         }
-        if self.congestion.is_reply_blocked(now) {
+        if self.connection.congestion.is_reply_blocked(now) {
             environment.history.count_event("link.paced");
             return Ok(Some(SessionEnd::Congested));
         }
@@ -189,12 +164,8 @@ impl Session {
     }
 
     fn handle_timeout(&mut self, environment: &mut Environment<'_>) -> Option<SessionEnd> {
-        let now = environment.get_instant();
-        let (_, action) = Some(self.liveness.get_timeout()).filter(|(time, _)| *time <= now)?;
-        self.liveness.acknowledge_timeout(now);
-        match action {
+        match self.connection.poll_timeout(environment.get_instant())? {
             TimeoutAction::Probe => {
-                self.exchange.send_probe();
                 self.revision = None;
                 None
             }

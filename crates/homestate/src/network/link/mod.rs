@@ -1,4 +1,4 @@
-//! One authenticated connection and its exchange.
+//! Drives a [`Connection`] over TLS.
 //!
 //! The socket is read and written while a step runs on the blocking pool, so the next step finds
 //! all that arrived meanwhile and applies it under one disk sync.
@@ -30,9 +30,9 @@ use super::{
     ApplicationState, BoxedStream, Context, SyncReport,
     application_state::draw_background_interval,
     backoff::{SessionResult, apply_jitter},
-    congestion::CongestionDetector,
+    connection::Connection,
     inbox::Inbox,
-    liveness::{IdleMode, Liveness, TimeoutAction},
+    liveness::{IdleMode, TimeoutAction},
     transport::translate_error,
 };
 use crate::{platform::{Tasks}, CloseReason, Error, Exchange, Result, StoreTransaction, exchange::Event, partial_messages};
@@ -65,8 +65,6 @@ enum StepDue {
 
 enum Remote {
     Cloud {
-        /// What this session has last sent in [`Message::SetHeartbeats`].
-        has_heartbeats: bool,
         _guard: DisconnectGuard,
     },
     Peer {
@@ -81,12 +79,8 @@ pub(super) struct Link {
     framed: Framed<TlsStream<BoxedStream>>,
     read_state: ReadState,
     write_state: WriteState,
-    /// `None` only while a step runs.
-    exchange: Option<Exchange>,
+    pub connection: Connection,
     step_due: StepDue,
-    round_trip: Duration,
-    pub liveness: Liveness,
-    congestion: CongestionDetector,
     commits: watch::Receiver<u64>,
     action_changes: watch::Receiver<()>,
     inbox: Arc<Inbox>,
@@ -95,10 +89,7 @@ pub(super) struct Link {
     maintained_input_bytes: u64,
     reported: SyncReport,
     pub position: Position,
-    /// When the other side accepted the session.
-    welcome_time: Option<Instant>,
-    has_made_progress: bool,
-    /// Is dropped after `exchange`.
+    /// Is dropped after `connection`.
     remote: Remote,
 }
 
@@ -132,7 +123,7 @@ impl Link {
     ) -> Self {
         let keepalive_interval = apply_jitter(context.options.keepalive_interval, &*context.options.random);
         let remote = if exchange.is_cloud() {
-            Remote::Cloud { has_heartbeats: false, _guard: DisconnectGuard(context.clone()) }
+            Remote::Cloud { _guard: DisconnectGuard(context.clone()) }
         } else {
             let mut address_lists = context.routing.lock().shared_list.subscribe();
             address_lists.mark_changed();
@@ -144,11 +135,8 @@ impl Link {
             framed: Framed::new(stream, MAX_MESSAGE_BYTES).with_previews(),
             read_state: ReadState::Open,
             write_state: WriteState::Flushed,
-            exchange: Some(exchange.with_round_trip(round_trip)),
+            connection: Connection::new(exchange, round_trip, keepalive_interval, Instant::now()),
             step_due: StepDue::Now,
-            round_trip,
-            liveness: Liveness::new(round_trip, keepalive_interval, Instant::now()),
-            congestion: CongestionDetector::new(round_trip, false),
             commits: context.store.watch_commits(),
             action_changes: context.store.watch_actions(),
             inbox: Arc::default(),
@@ -156,19 +144,13 @@ impl Link {
             maintained_input_bytes: 0,
             reported: SyncReport::default(),
             position: 0,
-            welcome_time: None,
-            has_made_progress: false,
             remote,
         }
     }
 
-    fn is_cloud(&self) -> bool {
-        matches!(self.remote, Remote::Cloud { .. })
-    }
-
     /// Sets what the idle cloud connection sends and expects, from the next step on.
     pub fn set_application_state(&mut self, state: ApplicationState) {
-        self.liveness.idle_mode = match state {
+        self.connection.liveness.idle_mode = match state {
             ApplicationState::Foreground => IdleMode::Heartbeats,
             ApplicationState::Background => {
                 IdleMode::Background(draw_background_interval(&*self.context.options.random))
@@ -180,35 +162,19 @@ impl Link {
     /// Returns the exchange for queueing something, and schedules the step that sends it.
     pub fn modify_exchange(&mut self) -> &mut Exchange {
         self.step_due = StepDue::Now;
-        self.exchange.as_mut().expect("no step is running")
-    }
-
-    /// Makes the cloud send the whole download under a window. Call it before the first step.
-    pub fn pace_download(&mut self) {
-        self.congestion = CongestionDetector::new(self.round_trip, true);
-        self.modify_exchange().pace_download();
+        self.connection.modify_exchange()
     }
 
     /// Answers [`Work::Restart`] with a new exchange. The next step sends `Hello`.
     pub fn restart_session(&mut self) -> Result<()> {
-        self.exchange = Some(Exchange::for_cloud().with_round_trip(self.round_trip));
+        self.connection.restart_session(Instant::now());
         (self.reported.sent_writes, self.reported.received_writes) = (0, 0);
         (self.read_state, self.step_due) = (ReadState::Open, StepDue::Now);
-        if let Remote::Cloud { has_heartbeats, .. } = &mut self.remote {
-            *has_heartbeats = false;
-        }
-        (self.welcome_time, self.has_made_progress) = (None, false);
-        self.liveness.restart(Instant::now());
-        if self.congestion.is_paced() {
-            self.pace_download();
-        } else {
-            self.congestion = CongestionDetector::new(self.round_trip, false);
-        }
         self.framed.queue(&Message::Restart).map_err(|error| translate_error(&self.address, error))
     }
 
     fn get_exchange(&self) -> &Exchange {
-        self.exchange.as_ref().expect("no step is running")
+        self.connection.get_exchange()
     }
 
     pub fn is_awaiting_reply(&self) -> bool {
@@ -223,15 +189,12 @@ impl Link {
 
     /// Returns what the session has achieved, which is nothing if a step has failed.
     pub fn get_result(&self) -> SessionResult {
-        let duration = self.welcome_time.map_or(Duration::ZERO, |time| time.elapsed());
-        let has_awaited_request = self.exchange.as_ref().and_then(Exchange::find_awaited_request).is_some();
-        SessionResult { has_made_progress: self.has_made_progress, duration, has_awaited_request }
+        self.connection.get_result(Instant::now())
     }
 
     /// Call it when a cloud session has ended. Without `Welcome`, the next one would send the same batch from its first byte.
     pub fn store_unanswered_upload(&self) -> impl Future<Output = Option<()>> + use<> {
-        let is_unanswered =
-            self.welcome_time.is_none() && self.exchange.as_ref().is_some_and(Exchange::has_unacknowledged_writes);
+        let is_unanswered = self.connection.has_unanswered_upload();
         OptionFuture::from((is_unanswered && self.framed.sent_bytes() >= MIN_PREVIEWED_BYTES as u64).then(|| {
             self.context.spawn_blocking(|context| {
                 let now_ms = context.options.clock.get_wall_time_ms();
@@ -262,7 +225,7 @@ impl Link {
         let store = &self.context.store;
         let deadline = self.get_exchange().get_deadline_ms().map(|deadline_ms| {
             let delay_ms = deadline_ms.saturating_sub(store.get_clock().get_boot_time().uptime_ms);
-            Instant::now() + Duration::from_millis(delay_ms).min(self.liveness.get_keepalive_interval())
+            Instant::now() + Duration::from_millis(delay_ms).min(self.connection.liveness.get_keepalive_interval())
         });
         let (mut commits, mut action_changes) = (self.commits.clone(), self.action_changes.clone());
         let mut address_lists = match &self.remote {
@@ -287,7 +250,7 @@ impl Link {
             if self.inbox.is_empty() && matches!(self.read_state, ReadState::RestartRequested) {
                 return Poll::Ready(Ok(Work::Restart));
             }
-            if self.inbox.is_empty() && self.congestion.is_reply_blocked(Instant::now()) {
+            if self.inbox.is_empty() && self.connection.congestion.is_reply_blocked(Instant::now()) {
                 return Poll::Ready(Ok(Work::Pace));
             }
             let can_continue =
@@ -299,23 +262,22 @@ impl Link {
             {
                 return Poll::Ready(Ok(Work::Step));
             }
-            let (timeout_time, action) = self.liveness.get_timeout();
+            let (timeout_time, _) = self.connection.liveness.get_timeout();
             timer.as_mut().reset(deadline.map_or(timeout_time, |deadline| deadline.min(timeout_time)));
             task::ready!(timer.as_mut().poll(task_context));
-            Poll::Ready(if Instant::now() < timeout_time { Ok(Work::Step) } else { self.handle_timeout(action) })
+            Poll::Ready(self.handle_timeout())
         })
         .await
     }
 
-    fn handle_timeout(&mut self, action: TimeoutAction) -> Result<Work> {
-        self.liveness.acknowledge_timeout(Instant::now());
-        match action {
-            TimeoutAction::Probe => {
-                self.modify_exchange().send_probe();
+    fn handle_timeout(&mut self) -> Result<Work> {
+        match self.connection.poll_timeout(Instant::now()) {
+            None | Some(TimeoutAction::Probe) => {
+                self.step_due = StepDue::Now;
                 Ok(Work::Step)
             }
-            TimeoutAction::Hedge => Ok(Work::Hedge),
-            TimeoutAction::Abandon => {
+            Some(TimeoutAction::Hedge) => Ok(Work::Hedge),
+            Some(TimeoutAction::Abandon) => {
                 Err(Error::Connection { address: self.address.clone(), cause: "it stopped answering".to_owned() })
             }
         }
@@ -325,7 +287,7 @@ impl Link {
     /// returned and the next [`Self::wait_for_work`] fails. Drop the link if this is cancelled.
     pub async fn run_step(&mut self) -> Vec<Event> {
         let step_lock = self.context.step_lock.clone().lock_owned().await;
-        let mut exchange = self.exchange.take().expect("no step is running");
+        let mut exchange = self.connection.begin_step();
         let ((incoming, was_full), inbox) = (self.inbox.take_messages(), self.inbox.clone());
         let has_input = !incoming.is_empty();
         let max_output_bytes = MAX_OUTPUT_BYTES.saturating_sub(self.framed.queued_bytes());
@@ -359,37 +321,18 @@ impl Link {
         if let Some(action_changes) = step.action_changes.take() {
             self.action_changes = action_changes;
         }
-        step.messages.extend(self.take_link_message().filter(|_| step.error.is_none()));
-        if step.events.iter().any(|event| matches!(event, Event::Welcomed { .. })) {
-            self.welcome_time = Some(Instant::now());
-        }
-        self.has_made_progress = exchange.get_statistics().has_made_progress;
-        let initial_bytes = self.framed.queued_bytes();
-        let queued = step.messages.iter().try_for_each(|message| self.framed.queue(message));
-        if !exchange.has_unacknowledged_writes() {
-            self.liveness.record_upload_acknowledged(Instant::now());
-        }
-        if has_input || self.framed.sent_bytes() == 0 {
-            // The time of this side's own work is not silence.
-            self.liveness.record_input(Instant::now());
-        }
-        self.liveness.record_step(
-            self.framed.queued_bytes() - initial_bytes,
-            exchange.is_awaiting_reply(),
-            Instant::now(),
-        );
-        self.congestion.record_step(exchange.find_awaited_request(), Instant::now());
-        self.exchange = Some(exchange);
-        match step.error.or(queued.err().map(|error| translate_error(&self.address, error))) {
-            Some(error) => {
-                // The same failure is likely to follow the same transfer in the next session.
-                if !matches!(error, Error::Closed(CloseReason::Unavailable)) {
-                    (self.welcome_time, self.has_made_progress) = (None, false);
-                }
+        step.messages.extend(self.take_address_list().filter(|_| step.error.is_none()));
+        let queue_message = |message: &Message| {
+            let initial_bytes = self.framed.queued_bytes();
+            self.framed.queue(message).map_err(|error| translate_error(&self.address, error))?;
+            Ok(self.framed.queued_bytes() - initial_bytes)
+        };
+        match self.connection.finish_step(exchange, &mut step, has_input, queue_message, Instant::now()) {
+            Ok(()) => self.position = step.position,
+            Err(error) => {
                 self.read_state = ReadState::Failed(error);
                 self.inbox.take_messages();
             }
-            None => self.position = step.position,
         }
         if has_input {
             self.schedule_maintenance();
@@ -397,17 +340,10 @@ impl Link {
         step.events
     }
 
-    /// Returns what the link itself has to tell the other side.
-    fn take_link_message(&mut self) -> Option<Message> {
-        match &mut self.remote {
-            Remote::Cloud { has_heartbeats, .. } => {
-                let is_enabled = self.liveness.idle_mode == IdleMode::Heartbeats;
-                (std::mem::replace(has_heartbeats, is_enabled) != is_enabled)
-                    .then_some(Message::SetHeartbeats { is_enabled })
-            }
-            Remote::Peer { address_lists } => (address_lists.has_changed().unwrap_or(false))
-                .then(|| Message::Addresses(address_lists.borrow_and_update().clone())),
-        }
+    /// Returns the cloud's addresses, if a peer lacks them.
+    fn take_address_list(&mut self) -> Option<Message> {
+        let Remote::Peer { address_lists } = &mut self.remote else { return None };
+        (address_lists.has_changed().unwrap_or(false)).then(|| Message::Addresses(address_lists.borrow_and_update().clone()))
     }
 
     /// Sends `Hello` and waits for the cloud's verdict on it, without applying anything.

@@ -7,7 +7,7 @@ use homestate_net::decode_frame;
 use tokio::time::Instant;
 
 use super::{Link, StepDue};
-use crate::{Error, network::transport::translate_error};
+use crate::{Error, network::{connection::Input, transport::translate_error}};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum WriteState {
@@ -44,22 +44,18 @@ impl Link {
             let Poll::Ready(frame) = self.framed.poll_receive_frame(task_context) else { break };
             frame_count += 1;
             match frame.and_then(|frame| Ok((decode_frame(&frame)?, frame.len()))) {
-                Ok((Message::Heartbeat, _)) => {
-                    heartbeat_count += 1;
-                    self.liveness.record_heartbeat(Instant::now());
-                }
-                Ok((message, frame_bytes)) => self.receive_message(message, frame_bytes),
+                Ok((message, frame_bytes)) => heartbeat_count += usize::from(self.receive_message(message, frame_bytes)),
                 Err(error) => self.read_state = ReadState::Failed(translate_error(&self.address, error)),
             }
         }
         // A heartbeat does not show that the node receives anything.
         let has_only_heartbeats = heartbeat_count > 0 && heartbeat_count == frame_count;
         if self.framed.get_ref().get_received_bytes() != initial_bytes && !has_only_heartbeats {
-            if self.liveness.has_hedged() {
+            if self.connection.liveness.has_hedged() {
                 // After the step, the caller cancels its hedge.
                 self.step_due = StepDue::Now;
             }
-            self.liveness.record_input(Instant::now());
+            self.connection.liveness.record_input(Instant::now());
             self.input_count += 1;
         }
     }
@@ -71,7 +67,7 @@ impl Link {
         let initial_bytes = self.framed.sent_bytes();
         let result = self.framed.poll_flush(task_context);
         if self.write_state == WriteState::Blocked && self.framed.sent_bytes() != initial_bytes {
-            self.liveness.record_output(Instant::now());
+            self.connection.liveness.record_output(Instant::now());
         }
         self.write_state = match result {
             Poll::Ready(Ok(())) => WriteState::Flushed,
@@ -80,23 +76,25 @@ impl Link {
         };
     }
 
-    fn receive_message(&mut self, message: Message, frame_bytes: usize) {
-        let (now, is_cloud) = (Instant::now(), self.is_cloud());
-        self.liveness.record_message(&message, now);
-        self.congestion.record_message(&message, frame_bytes, self.framed.get_missing_bytes(), now);
+    /// Returns whether `message` is a heartbeat.
+    fn receive_message(&mut self, message: Message, frame_bytes: usize) -> bool {
+        let is_cloud = self.connection.is_cloud();
+        if is_cloud && matches!(message, Message::AwaitingArchive | Message::Welcome(_) | Message::Response { .. }) {
+            self.set_archive_wait(matches!(message, Message::AwaitingArchive));
+        }
+        let input = self.connection.receive_message(message, frame_bytes, self.framed.get_missing_bytes(), Instant::now());
         if is_cloud {
-            *self.context.download_end_time.lock() = self.congestion.estimate_download_end();
-            if matches!(message, Message::AwaitingArchive | Message::Welcome(_) | Message::Response { .. }) {
-                self.set_archive_wait(matches!(message, Message::AwaitingArchive));
-            }
+            *self.context.download_end_time.lock() = self.connection.congestion.estimate_download_end();
         }
-        match message {
-            Message::Restart if is_cloud => self.read_state = ReadState::RestartRequested,
-            message if is_cloud && message.is_keepalive() => {}
-            Message::Addresses(list) if is_cloud => self.context.update_route(|route| route.accept_from_cloud(list)),
-            Message::Addresses(list) => self.context.update_route(|route| route.book.accept_from_peer(list)),
-            message => self.inbox.push_message(message, frame_bytes),
+        match input {
+            Input::Heartbeat => return true,
+            Input::Keepalive => {}
+            Input::Restart => self.read_state = ReadState::RestartRequested,
+            Input::Addresses(list) if is_cloud => self.context.update_route(|route| route.accept_from_cloud(list)),
+            Input::Addresses(list) => self.context.update_route(|route| route.book.accept_from_peer(list)),
+            Input::Message(message) => self.inbox.push_message(message, frame_bytes),
         }
+        false
     }
 
     fn set_archive_wait(&self, is_waiting: bool) {

@@ -2,6 +2,7 @@
 
 mod commands;
 mod daemon;
+#[cfg(feature = "server")]
 mod demo;
 mod exec;
 mod input;
@@ -19,12 +20,13 @@ use std::{
 
 use clap::{CommandFactory, FromArgMatches, Parser};
 
-const AFTER_HELP: &str = "Start with `homestate demo`. Device commands take --dir or HOMESTATE_DIR.\n\
+const FIRST_COMMAND: &str = if cfg!(feature = "server") { "demo" } else { "join" };
+const AFTER_HELP: &str = "Device commands take --dir or HOMESTATE_DIR.\n\
     Exit codes: 0 success or committed, 1 error, 2 usage, 3 held, 4 refused.";
 
 /// A replicated state store for assistants that work offline and act on current state.
 #[derive(Parser)]
-#[command(name = "homestate", version, after_help = AFTER_HELP)]
+#[command(name = "homestate", version, after_help = format!("Start with `homestate {FIRST_COMMAND}`. {AFTER_HELP}"))]
 struct Cli {
     /// Print one JSON object on stdout
     #[arg(long, global = true)]
@@ -44,7 +46,7 @@ fn main() -> ExitCode {
     }
     let matches = input::expand_path_arguments(Cli::command()).get_matches();
     let cli = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
-    logging::init_logging(matches!(cli.command, commands::Command::Server(_)));
+    logging::init_logging(cli.command.is_server());
     let result = commands::run_command(cli.command, cli.json);
     logging::flush_log();
     let result = result.and_then(|output| match output.print(cli.json) {

@@ -131,7 +131,7 @@ pub async fn run_daemon(arguments: ServeArgs, directory: &Path, is_json: bool) -
     let description = describe_endpoint(&endpoint, directory);
     std::thread::spawn(move || description.print(is_json));
     // The default limit of 1,024 is too low for a hub, and a lower one still works.
-    let _ = homestate_server::raise_descriptor_limit();
+    let _ = rlimit::increase_nofile_limit(u64::MAX);
     let max_connections = get_max_connections(arguments.exec.build_command(directory).is_some());
     let run_until_stopped = async {
         tokio::select! {

@@ -131,6 +131,27 @@ impl Device {
         }
     }
 
+    /// Waits for running effects, ends the connections and releases the store's lock, as iOS requires before it suspends
+    /// an application. Other calls then fail as unavailable. An effect handler cannot call it.
+    pub fn suspend_device(&self) -> Result<()> {
+        if Handle::try_current().is_ok() {
+            return Err(HomestateError::InvalidInput("an effect handler cannot suspend the device".to_owned()));
+        }
+        self.run_online(async |device| device.suspend().await)
+    }
+
+    /// Ends a suspension. It fails as locked while another process has the store open, and may be repeated.
+    pub fn resume_device(&self) -> Result<()> {
+        self.run_online(async |device| device.resume().await)
+    }
+
+    /// Saves every line of a JSON Lines file in UTF-8, or none if one is invalid, and returns their number.
+    pub fn import_file(&self, path: String) -> Result<u64> {
+        let file = std::fs::File::open(expand_directory(&path)?)
+            .map_err(|error| HomestateError::InvalidInput(format!("cannot open {path}: {error}")))?;
+        Ok(self.get_handle()?.import(std::io::BufReader::new(file))?)
+    }
+
     /// Executes an operation of the HTTP API, such as `budget/transfer`, and returns its result as JSON.
     pub fn call(&self, operation: String, parameters_json: String) -> Result<String> {
         let request = (find_operation(Availability::Device, &operation)?.parse_body)(parameters_json.as_bytes())?;

@@ -1,4 +1,4 @@
-//! Reads whose result is MessagePack, for the Python package.
+//! Reads whose result is MessagePack, and transactions in that form, for the Python package.
 //!
 //! UniFFI's generated Python decodes a record field by field in the interpreter, and `msgpack` decodes
 //! it in C (see `journal/interfaces.md`). A record is an array of the fields of its type in [`crate::item`].
@@ -6,7 +6,10 @@
 use std::fmt::{Display, Write};
 
 use homestate::{Item, ItemPage, PageRequest, ReadToken};
-use rmp::encode::{self, ByteBuf};
+use rmp::{
+    decode,
+    encode::{self, ByteBuf},
+};
 use uniffi::{Lower, MetadataBuffer, RustBuffer, TypeId};
 
 use crate::{Device, HomestateError, error::Result};
@@ -97,6 +100,29 @@ fn pack_page(page: &ItemPage) -> Result<PackedRecord> {
     packer.finish()
 }
 
+/// Returns a string or a byte array from the start of `input`, or `Some(None)` for nil.
+fn unpack_bytes<'a>(input: &mut &'a [u8]) -> Option<Option<&'a [u8]>> {
+    let length = match rmp::Marker::from_u8(*input.first()?) {
+        rmp::Marker::Null => return decode::read_nil(input).ok().map(|()| None),
+        rmp::Marker::Bin8 | rmp::Marker::Bin16 | rmp::Marker::Bin32 => decode::read_bin_len(input).ok()?,
+        _ => decode::read_str_len(input).ok()?,
+    };
+    input.split_off(..length as usize).map(Some)
+}
+
+/// `input` is an array of [`crate::Write`] records.
+fn unpack_writes(mut input: &[u8]) -> Option<Vec<crate::Write>> {
+    let write_count = decode::read_array_len(&mut input).ok()?;
+    let unpack_write = |_| {
+        decode::read_array_len(&mut input).ok().filter(|field_count| *field_count == 3)?;
+        let mut unpack_field = || unpack_bytes(&mut input).map(|bytes| bytes.map(<[u8]>::to_vec));
+        let (key, value, replaces) = (unpack_field()??, unpack_field()?, unpack_field()?);
+        let replaces = replaces.map(String::from_utf8).transpose().ok()?;
+        Some(crate::Write { key: String::from_utf8(key).ok()?, value, replaces })
+    };
+    (0..write_count).map(unpack_write).collect()
+}
+
 /// A page whose items count as read only once they are passed to `record_page_read`.
 #[derive(uniffi::Object)]
 pub struct PrefetchedPage {
@@ -119,6 +145,14 @@ impl Device {
         let mut packer = Packer::for_items(std::slice::from_ref(&read.item));
         packer.write_item(&read.item, &read.token);
         packer.finish()
+    }
+
+    /// `save_transaction` for MessagePack. It returns no versions.
+    pub fn save_packed_transaction(&self, packed_writes: Vec<u8>) -> Result<()> {
+        let build_error = || HomestateError::InvalidInput("a write is not a key, a value and a read token".to_owned());
+        let writes = unpack_writes(&packed_writes).ok_or_else(build_error)?;
+        let writes = writes.into_iter().map(crate::Write::convert).collect::<Result<Vec<_>>>()?;
+        Ok(self.get_handle()?.save_transaction(&writes).map(drop)?)
     }
 
     /// `list_items` as MessagePack.

@@ -1,9 +1,6 @@
 //! The clock and the randomness of a device, which tests and simulators replace.
 
-use std::{
-    fmt::Debug,
-    sync::OnceLock,
-};
+use std::{fmt::Debug, sync::OnceLock};
 
 use serde::{Deserialize, Serialize};
 
@@ -52,7 +49,8 @@ pub struct SystemClock;
 
 impl Clock for SystemClock {
     fn get_wall_time_ms(&self) -> i64 {
- platform::read_wall_time_ms()   }
+        platform::read_wall_time_ms()
+    }
 
     fn get_boot_time(&self) -> BootTime {
         BootTime { boot_id: get_boot_id(), uptime_ms: platform::read_uptime_ms() }

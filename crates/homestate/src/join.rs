@@ -12,9 +12,10 @@ use std::{
 use homestate_core as core;
 use homestate_net::{DeviceKey, Invite};
 
-use crate::{platform::{build_private_options, sync_directory}, 
+use crate::{
     Device, Error, LeafSubscription, Options, Result, Store,
     network::{self, Enrollment, build_credentials_error},
+    platform::{build_private_options, sync_directory},
 };
 
 /// The keys that an unfinished join has sent, each with the hash of the invite for which it was generated.

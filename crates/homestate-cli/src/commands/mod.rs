@@ -27,20 +27,20 @@ use crate::{Cli, exec, output::Output};
 #[derive(Subcommand)]
 pub enum Command {
     /// Run Gisela's story and a small storm on a real cluster in a temporary directory
-#[cfg(feature = "server")]
+    #[cfg(feature = "server")]
     Demo,
     #[command(flatten)]
     OnDevice(Box<device::DeviceCommand>),
     /// Create, run and operate a cluster
-#[cfg(feature = "server")]
+    #[cfg(feature = "server")]
     #[command(subcommand)]
     Cluster(cluster::Command),
     /// Create, inspect and delete households, as the operator
-#[cfg(feature = "server")]
+    #[cfg(feature = "server")]
     #[command(subcommand)]
     Household(household::Command),
     /// Run one cloud node
-#[cfg(feature = "server")]
+    #[cfg(feature = "server")]
     Server(server::Args),
     /// Print a shell completion script
     Completions { shell: clap_complete::Shell },
@@ -59,14 +59,14 @@ impl Command {
 /// Runs outside any runtime, so that each command builds the one it needs.
 pub fn run_command(command: Command, is_json: bool) -> Result<Output> {
     match command {
-#[cfg(feature = "server")]
+        #[cfg(feature = "server")]
         Command::Demo => run_on_runtime(crate::demo::run_demo(is_json)),
         Command::OnDevice(command) => run_on_runtime(device::run_command(*command, is_json)),
-#[cfg(feature = "server")]
+        #[cfg(feature = "server")]
         Command::Cluster(command) => cluster::run_command(command),
-#[cfg(feature = "server")]
+        #[cfg(feature = "server")]
         Command::Household(command) => household::run_command(command),
-#[cfg(feature = "server")]
+        #[cfg(feature = "server")]
         Command::Server(args) => server::run_command(args),
         Command::Completions { shell } => {
             let mut script = Vec::new();

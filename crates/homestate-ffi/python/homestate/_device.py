@@ -13,9 +13,9 @@ from typing import Any, Literal
 
 import msgpack
 
-from ._buffer import install_buffer_writer
+from ._buffer import install_fast_paths
 from ._effects import Effect, EffectHandler, is_in_handler
-from ._errors import ResetError, translate_errors
+from ._errors import InvalidInputError, ResetError, translate_errors
 from ._exit import register_shutdown
 from ._ffi import homestate_ffi as ffi
 from ._json import decode_json, encode_json
@@ -32,7 +32,7 @@ from ._types import (
     get_token,
 )
 
-install_buffer_writer()
+install_fast_paths()
 
 Path = str | os.PathLike[str]
 
@@ -83,14 +83,19 @@ class Transaction:
     """Collects writes that become visible together on every replica."""
 
     def __init__(self) -> None:
-        self._writes: list[ffi.Write] = []
+        self._writes: list[tuple[str, bytes | None, str | None]] = []
 
     @translate_errors
     def put(self, key: str, value: Value, *, replaces: Read | None = None) -> None:
-        self._writes.append(_build_write(key, _encode_put_value(value), replaces))
+        self._add_write(key, _encode_put_value(value), replaces)
 
     def delete(self, key: str, *, replaces: Read | None = None) -> None:
-        self._writes.append(_build_write(key, None, replaces))
+        self._add_write(key, None, replaces)
+
+    def _add_write(self, key: str, value: bytes | None, replaces: Read | None) -> None:
+        if not isinstance(key, str):
+            raise TypeError(f"key must be str, not {type(key).__name__}")
+        self._writes.append((key, value, None if replaces is None else get_token(replaces)))
 
 
 class Scope:
@@ -124,7 +129,7 @@ class Scope:
     def begin_transaction(self) -> Iterator[Transaction]:
         transaction = Transaction()
         yield transaction
-        translate_errors(self._scope.save_transaction)(transaction._writes)
+        translate_errors(self._scope.save_transaction)([_build_write(*write) for write in transaction._writes])
 
     @translate_errors
     def watch(self, source: str | ItemList = "", *, timeout_s: float | None = None) -> Iterator[Item]:
@@ -189,6 +194,18 @@ class Device:
         else:
             self._device.shut_down()
 
+    @translate_errors
+    def suspend(self) -> None:
+        """Waits for running effects, ends the connections and releases the store's lock until `resume`."""
+        if is_in_handler(id(self)):
+            raise InvalidInputError("an effect handler cannot suspend the device")
+        self._device.suspend_device()
+
+    @translate_errors
+    def resume(self) -> None:
+        """Raises LockedError while another process has the store open, and may be repeated."""
+        self._device.resume_device()
+
     def __enter__(self) -> Device:
         return self
 
@@ -237,7 +254,13 @@ class Device:
         """Saves the writes when the block ends, and none if it raises."""
         transaction = Transaction()
         yield transaction
-        translate_errors(self._device.save_transaction)(transaction._writes)
+        packed_writes = translate_errors(msgpack.packb)(transaction._writes)
+        translate_errors(self._device.save_packed_transaction)(packed_writes)
+
+    @translate_errors
+    def import_file(self, path: Path) -> int:
+        """Saves every line of a JSON Lines file in UTF-8, or none if one is invalid, and returns their number."""
+        return self._device.import_file(os.fspath(path))
 
     @translate_errors
     def watch(self, source: str | ItemList = "", *, timeout_s: float | None = None) -> Iterator[Item]:

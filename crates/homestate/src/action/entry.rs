@@ -12,10 +12,12 @@ use homestate_core::{
         has_reported_writes, is_same_content,
     },
     escrow::HolderId,
+    item::PreparedWrite,
     sync::SendDeadline,
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::phase::{EffectPhase, Event, Phase};
 use crate::{
@@ -119,6 +121,10 @@ pub(super) struct Entry {
     /// Grows in order of submission.
     pub id: u64,
     pub submission: Submission,
+    /// With this hash and the next field, a search of thousands of entries reads none of their strings.
+    pub request_id_hash: u64,
+    /// The [`build_key_mask`] of the submission's writes.
+    pub key_mask: u128,
     /// The caller named no executor.
     pub has_default_executor: bool,
     /// `None` also for an action without writes.
@@ -139,6 +145,11 @@ pub(super) struct Entry {
     pub permit_request: Weak<()>,
     /// Created by the first [`Self::watch_progress`].
     pub progress_changes: OnceLock<watch::Sender<()>>,
+}
+
+/// Sets one bit for each key. Two lists of writes share no key if their masks share no bit.
+pub(super) fn build_key_mask(writes: &[PreparedWrite]) -> u128 {
+    writes.iter().fold(0, |mask, write| mask | 1 << (xxh3_64(write.key.as_bytes()) % u64::from(u128::BITS)))
 }
 
 pub(super) fn build_document_name(prefix: &str, id: u64) -> String {
@@ -211,6 +222,8 @@ impl Entry {
         let encoded_bytes = postcard::serialize_with_flavor(&submission, postcard::ser_flavors::Size::default())?;
         Ok(Self {
             id,
+            request_id_hash: xxh3_64(submission.request_id.as_bytes()),
+            key_mask: build_key_mask(&submission.writes),
             submission,
             has_default_executor: false,
             submitter: None,

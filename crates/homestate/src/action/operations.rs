@@ -300,7 +300,8 @@ pub(super) fn get_spending_holder(step: &mut Step<'_, '_>) -> Result<Option<Hold
 }
 
 pub(super) fn find_entry(entries: &[Entry], request_id: &str) -> Option<usize> {
-    entries.iter().rposition(|entry| entry.submission.request_id == request_id)
+    let hash = xxhash_rust::xxh3::xxh3_64(request_id.as_bytes());
+    entries.iter().rposition(|entry| entry.request_id_hash == hash && entry.submission.request_id == request_id)
 }
 
 /// Returns the stored form of `name`, without the device if it names this device's action.

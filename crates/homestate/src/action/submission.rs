@@ -15,7 +15,7 @@ use homestate_core::{
 
 use super::{
     coordinator::Step,
-    entry::{Entry, Progress},
+    entry::{Entry, Progress, build_key_mask},
     lost_cancellations::{has_requested_cancellation, read_lost_status},
     lost_submissions::log_submission,
     operations::find_entry,
@@ -462,7 +462,8 @@ pub(super) fn find_predecessors(
 ) -> Result<(Predecessors, bool)> {
     let mut free_counts = BTreeMap::from_iter(writes.iter().map(|write| (&write.key, MAX_PREDECESSORS)));
     let (mut predecessors, mut is_in_backlog) = (Predecessors::default(), false);
-    for entry in entries.iter().rev().filter(|entry| !entry.submission.writes.is_empty()) {
+    let key_mask = build_key_mask(writes);
+    for entry in entries.iter().rev().filter(|entry| entry.key_mask & key_mask != 0) {
         if entry.is_applied(step.transaction)? {
             continue;
         }

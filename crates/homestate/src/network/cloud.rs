@@ -167,7 +167,8 @@ impl Driver<'_> {
         let mut standbys = Standbys::new(self.context, &link.address);
         link.set_application_state(*self.application_states.borrow_and_update());
         loop {
-            (link.connection.liveness.priority, standbys.is_synchronized) = (self.priority.get_priority(), self.is_synchronized);
+            (link.connection.liveness.priority, standbys.is_synchronized) =
+                (self.priority.get_priority(), self.is_synchronized);
             // A move costs a handshake, which is an hour of a background connection's packets.
             let move_time = standbys.move_time.filter(|_| !self.is_in_background());
             tokio::select! {

@@ -17,6 +17,7 @@ use crate::{
 };
 
 /// What a received message asks of the driver.
+#[allow(clippy::large_enum_variant, reason = "it is consumed at once, and usually has a message")]
 pub enum Input {
     /// It shows that the node runs, but not that it receives anything.
     Heartbeat,
@@ -31,7 +32,9 @@ pub enum Input {
 #[derive(Clone, Copy)]
 enum Remote {
     /// With what this session has last sent in [`Message::SetHeartbeats`].
-    Cloud { has_heartbeats: bool },
+    Cloud {
+        has_heartbeats: bool,
+    },
     Peer,
 }
 
@@ -107,7 +110,13 @@ impl Connection {
     }
 
     /// `missing_bytes` are those that an incomplete frame lacks.
-    pub fn receive_message(&mut self, message: Message, frame_bytes: usize, missing_bytes: usize, now: Instant) -> Input {
+    pub fn receive_message(
+        &mut self,
+        message: Message,
+        frame_bytes: usize,
+        missing_bytes: usize,
+        now: Instant,
+    ) -> Input {
         if matches!(message, Message::Heartbeat) {
             self.liveness.record_heartbeat(now);
             return Input::Heartbeat;

@@ -51,7 +51,7 @@ pub use self::{
 pub(crate) use self::{
     demand::{send_request, set_background_sync},
     enrollment::{Enrollment, build_credentials_error, enroll},
- transport::ProxyRefusal,
+    transport::ProxyRefusal,
 };
 pub(crate) use crate::platform::run_blocking;
 pub use crate::platform::{ProxyDialer, TcpDialer};
@@ -154,4 +154,3 @@ impl From<CancellationToken> for TaskGuard {
         Self { _cancellation: cancellation.drop_guard() }
     }
 }
-

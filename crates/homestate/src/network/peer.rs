@@ -18,7 +18,7 @@ use super::{
     timed_sync::CallProgress,
     transport::{run_dial, run_handshake},
 };
-use crate::{platform::{Listener}, Device, Error, Exchange, Result, exchange::Event};
+use crate::{Device, Error, Exchange, Result, exchange::Event, platform::Listener};
 
 /// Twice the devices of a household, so that each can reconnect before its old session times out.
 const MAX_ACCEPTED_CONNECTIONS: usize = 2 * homestate_core::limits::MAX_DEVICES_PER_HOUSEHOLD;
@@ -114,8 +114,7 @@ async fn accept_peers(context: Arc<Context>, listener: Listener) {
     let (permits, cancellation) = (Arc::new(Semaphore::new(MAX_ACCEPTED_CONNECTIONS)), context.shutdown.child_token());
     let _sessions = TaskGuard::from(cancellation.clone());
     while let Ok(permit) = permits.clone().acquire_owned().await {
-        match listener.accept().await
-        {
+        match listener.accept().await {
             Ok((stream, address)) => {
                 let session_context = context.clone();
                 context.tasks.spawn(cancellation.clone().run_until_cancelled_owned(async move {

@@ -23,8 +23,18 @@ mod tests {
     use std::{fs, path::Path};
 
     const PLATFORM_NAMES: [&str; 12] = [
-        "os::unix", "os::fd", "rustix", "libc::", "target_os", "SystemTime::now", "thread::", "tokio::net", "TcpListener",
-        "tokio::spawn", "task::spawn", "TaskTracker",
+        "os::unix",
+        "os::fd",
+        "rustix",
+        "libc::",
+        "target_os",
+        "SystemTime::now",
+        "thread::",
+        "tokio::net",
+        "TcpListener",
+        "tokio::spawn",
+        "task::spawn",
+        "TaskTracker",
     ];
 
     fn check_directory(directory: &Path) -> usize {

@@ -26,7 +26,10 @@ use super::{
     migration,
     state::State,
 };
-use crate::{platform::{self, FileExt, FreeSpace}, Error, Options, Result};
+use crate::{
+    Error, Options, Result,
+    platform::{self, FileExt, FreeSpace},
+};
 
 pub(super) const DATABASE_FILE: &str = "store.sqlite";
 pub(super) const WAL_FILE: &str = "store.sqlite-wal";
@@ -90,8 +93,7 @@ impl Files {
             return Err(Error::NotJoined { directory: directory.to_owned() });
         }
         let files = Self::lock(directory, options)?;
-        let has_no_free_inode =
-            || FreeSpace::read_for_path(directory).is_ok_and(|space| !space.has_inode);
+        let has_no_free_inode = || FreeSpace::read_for_path(directory).is_ok_and(|space| !space.has_inode);
         let connection = match files.open_store() {
             Err(_) if has_no_free_inode() && files.monitor.remove_copy() => files.open_store(),
             result => result,

@@ -18,7 +18,10 @@ pub(in crate::action) struct FileIdentity {
 impl FileIdentity {
     pub fn from_metadata(metadata: &Metadata) -> Self {
         let birth_time = metadata.created().ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
-        Self { inode: get_file_id(metadata).1, birth_time_ns: birth_time.map(|time| time.as_nanos()).filter(|&ns| ns > 0) }
+        Self {
+            inode: get_file_id(metadata).1,
+            birth_time_ns: birth_time.map(|time| time.as_nanos()).filter(|&ns| ns > 0),
+        }
     }
 
     /// It prefers the birth time, because ext4 reuses inode numbers and FAT assigns them at each mount.

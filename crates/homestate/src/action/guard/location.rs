@@ -5,7 +5,7 @@ use std::{io, path::PathBuf};
 use homestate_core::escrow::{GuardState, HolderId};
 
 use super::{FileGuard, RollbackGuard};
-use crate::{platform::{decode_path}, Result, Store, StoreTransaction};
+use crate::{Result, Store, StoreTransaction, platform::decode_path};
 
 const DOCUMENT_NAME: &str = "guard_directory";
 /// The previous value of [`DOCUMENT_NAME`]. The original of a copied store may still use that directory.

@@ -13,7 +13,7 @@ use super::{
     directory::parse_holder,
     slots::{Slot, has_download_count, read_contents},
 };
-use crate::{platform::{decode_path}, Store, store::find_store_device};
+use crate::{Store, platform::decode_path, store::find_store_device};
 
 /// The guard of a store that was deleted or overwritten, and so may be of any device.
 pub(super) struct Orphan {
@@ -40,7 +40,7 @@ impl UnindexedHolders {
             let Some(Slot { directory: Some(bytes), state, .. }) = read_earlier_slot(&entry.path()) else {
                 continue;
             };
-            let directory = &decode_path(&bytes);
+            let directory = &*decode_path(&bytes);
             match find_store_device(directory).filter(|_| Some(directory) != own_directory.as_deref()) {
                 Some(device) if device == store.get_principal().device => holders.copies.push(holder),
                 Some(_) => {}

@@ -35,7 +35,9 @@ use super::{
     liveness::{IdleMode, TimeoutAction},
     transport::translate_error,
 };
-use crate::{platform::{Tasks}, CloseReason, Error, Exchange, Result, StoreTransaction, exchange::Event, partial_messages};
+use crate::{
+    CloseReason, Error, Exchange, Result, StoreTransaction, exchange::Event, partial_messages, platform::Tasks,
+};
 
 const MAX_OUTPUT_BYTES: usize = 512 << 10;
 /// A catch-up is checkpointed after this much input, and otherwise at its end.
@@ -343,7 +345,8 @@ impl Link {
     /// Returns the cloud's addresses, if a peer lacks them.
     fn take_address_list(&mut self) -> Option<Message> {
         let Remote::Peer { address_lists } = &mut self.remote else { return None };
-        (address_lists.has_changed().unwrap_or(false)).then(|| Message::Addresses(address_lists.borrow_and_update().clone()))
+        (address_lists.has_changed().unwrap_or(false))
+            .then(|| Message::Addresses(address_lists.borrow_and_update().clone()))
     }
 
     /// Sends `Hello` and waits for the cloud's verdict on it, without applying anything.

@@ -7,7 +7,10 @@ use homestate_net::decode_frame;
 use tokio::time::Instant;
 
 use super::{Link, StepDue};
-use crate::{Error, network::{connection::Input, transport::translate_error}};
+use crate::{
+    Error,
+    network::{connection::Input, transport::translate_error},
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum WriteState {
@@ -44,7 +47,9 @@ impl Link {
             let Poll::Ready(frame) = self.framed.poll_receive_frame(task_context) else { break };
             frame_count += 1;
             match frame.and_then(|frame| Ok((decode_frame(&frame)?, frame.len()))) {
-                Ok((message, frame_bytes)) => heartbeat_count += usize::from(self.receive_message(message, frame_bytes)),
+                Ok((message, frame_bytes)) => {
+                    heartbeat_count += usize::from(self.receive_message(message, frame_bytes))
+                }
                 Err(error) => self.read_state = ReadState::Failed(translate_error(&self.address, error)),
             }
         }
@@ -82,7 +87,8 @@ impl Link {
         if is_cloud && matches!(message, Message::AwaitingArchive | Message::Welcome(_) | Message::Response { .. }) {
             self.set_archive_wait(matches!(message, Message::AwaitingArchive));
         }
-        let input = self.connection.receive_message(message, frame_bytes, self.framed.get_missing_bytes(), Instant::now());
+        let input =
+            self.connection.receive_message(message, frame_bytes, self.framed.get_missing_bytes(), Instant::now());
         if is_cloud {
             *self.context.download_end_time.lock() = self.connection.congestion.estimate_download_end();
         }

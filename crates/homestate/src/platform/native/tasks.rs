@@ -20,12 +20,18 @@ impl Tasks {
     }
 
     /// Starts `task`, which runs without being polled, and ends if the result is dropped.
-    pub fn spawn_attached<T: Send + 'static, F: Future<Output = T> + Send + 'static>(&self, task: F) -> impl Future<Output = T> + use<T, F> {
+    pub fn spawn_attached<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &self,
+        task: F,
+    ) -> impl Future<Output = T> + use<T, F> {
         join_task(AbortOnDropHandle::new(self.0.spawn(task)))
     }
 
     /// Starts `work`, which runs to its end even if the result is dropped.
-    pub fn spawn_blocking<T: Send + 'static, F: FnOnce() -> T + Send + 'static>(&self, work: F) -> impl Future<Output = T> + use<T, F> {
+    pub fn spawn_blocking<T: Send + 'static, F: FnOnce() -> T + Send + 'static>(
+        &self,
+        work: F,
+    ) -> impl Future<Output = T> + use<T, F> {
         join_task(self.0.spawn_blocking(work))
     }
 

@@ -76,7 +76,10 @@ impl FreeSpace {
     }
 
     fn from_status(status: &StatVfs) -> Self {
-        Self { byte_count: status.f_bavail.saturating_mul(status.f_frsize), has_inode: status.f_files == 0 || status.f_favail > 0 }
+        Self {
+            byte_count: status.f_bavail.saturating_mul(status.f_frsize),
+            has_inode: status.f_files == 0 || status.f_favail > 0,
+        }
     }
 }
 

@@ -44,6 +44,7 @@ impl Store {
         drop(writer);
         self.is_maintenance_due.store(true, SeqCst);
         if !self.is_repairing() {
+            self.load_keyring();
             crate::action::handle_open(self);
         }
         self.commits.record_commit();

@@ -6,8 +6,8 @@ pub(super) mod tests;
 use std::{cell::RefCell, collections::BTreeMap, fs::File, io, time::Duration};
 
 use super::page::PAGE_BYTES;
-use crate::platform::{FileExt, build_block_error, sleep_blocking};
 pub(in crate::store) use crate::platform::is_block_error as is_read_error;
+use crate::platform::{FileExt, build_block_error, sleep_blocking};
 
 const READ_ATTEMPT_COUNT: usize = 3;
 /// A rebuild discards a range only if it still fails after this time.

@@ -13,8 +13,9 @@ use super::{
     wal_frames::compute_page_digest,
     witness::{COPY_FILE, CommitRecord, WalStatus},
 };
-use crate::{platform::{FileExt, build_block_error}, 
+use crate::{
     Error, Result,
+    platform::{FileExt, build_block_error},
     store::{
         files::{DATABASE_FILE, WAL_FILE},
         state::State,

@@ -20,8 +20,9 @@ use super::{
     replay,
     salvage::{self, Scope},
 };
-use crate::{platform::{FileExt}, 
+use crate::{
     Error, Options, Result, Store, StoreTransaction,
+    platform::FileExt,
     store::{
         database, documents,
         files::{BULK_CACHE_KIB, Files},

@@ -9,9 +9,10 @@ use homestate_core::{DeviceId, Principal};
 use rusqlite::Connection;
 
 use super::read_errors::{CONFIRMATION_DELAY, is_read_error, read_bytes_at};
-use crate::{platform::{sleep_blocking, sync_directory}, 
+use crate::{
     Result,
     network::Enrollment,
+    platform::{sleep_blocking, sync_directory},
     store::{documents::PRINCIPAL, files, leaf, revocations},
 };
 

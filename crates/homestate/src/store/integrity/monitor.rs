@@ -192,7 +192,8 @@ impl Monitor {
             has_end_marker,
             obsolete_document_hash: previous.obsolete_document_hash,
         };
-        if let Err(error) = record.write_file(&self.lock_file.lock(), self.is_sync_enabled()) {
+        let result = record.write_file(&self.lock_file.lock(), self.is_sync_enabled());
+        if let Err(error) = result {
             commits.is_file_outdated = true;
             let _ = self.rewrite_outdated_file(commits);
             return Err(error);

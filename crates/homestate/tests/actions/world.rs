@@ -137,8 +137,11 @@ impl World {
     pub fn enroll_store(&mut self, leaf: Option<LeafSubscription>) -> usize {
         let index = self.devices.len();
         let (member, role) = if index == WATCH { ("kim", Role::Member) } else { ("gisela", Role::Owner) };
-        let (device, secret_hash, member) =
-            (get_device_id(index), std::array::from_fn(|byte| index.to_le_bytes()[byte % 8]), member.to_owned());
+        let (device, secret_hash, member) = (
+            get_device_id(index),
+            std::array::from_fn(|byte| (index as u64).to_le_bytes()[byte % 8]),
+            member.to_owned(),
+        );
         self.change_membership(membership::Request::CreateInvite {
             secret_hash,
             member: member.clone(),

@@ -1,14 +1,14 @@
 # The stages of .ci/run and what each needs. Make starts them in the order of `all`, so the longest chain comes first.
-STAGES := build install releases test known-bugs bindings console clippy release-build fleet s3 deploy benchmarks lint
+STAGES := build install releases test known-bugs arm bindings console clippy release-build fleet s3 deploy benchmarks lint
 .PHONY: all $(STAGES)
 all: $(STAGES)
 
 test known-bugs bindings console fleet s3 deploy: build
-known-bugs bindings console s3 deploy lint: install
+known-bugs arm bindings console s3 deploy lint: install
 # The scripts need the released programs, and the wheel that `bindings` installs.
 known-bugs: releases bindings
 # Its machines follow a schedule by the wall clock, so it must not compete with a compiler.
-fleet: releases bindings clippy release-build benchmarks
+fleet: releases arm bindings clippy release-build benchmarks
 
 $(STAGES):
 	@bash .ci/stage $@

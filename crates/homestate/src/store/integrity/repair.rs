@@ -91,6 +91,7 @@ impl Store {
     /// Checks every stored page. If one is damaged, the next sync repairs the store. Writes wait meanwhile.
     pub fn verify(&self) -> Result<Verification> {
         let mut verification = self.verify_pages()?;
+        verification.lost = self.decode_losses(verification.lost);
         if verification.repair != Some(Repair::Download) {
             let guard = self.get_guard_status()?;
             verification.guard_damage = guard.problem.filter(|_| guard.is_damaged);
@@ -138,7 +139,7 @@ impl Store {
 
     /// Returns what the last repair could not bring back.
     pub fn get_losses(&self) -> Result<Losses> {
-        self.read(|transaction| read_losses(transaction))
+        self.read(|transaction| read_losses(transaction)).map(|losses| self.decode_losses(losses))
     }
 
     /// Reports whether the store was rebuilt, and shows nothing until a sync has fetched its log again.

@@ -86,10 +86,19 @@ impl Device {
 #[uniffi::export]
 impl Device {
     /// Redeems `invite` and creates a store. `guard_directory` holds the rollback guard and must be
-    /// excluded from backups; by default it is under `XDG_STATE_HOME`.
-    #[uniffi::constructor(default(guard_directory = None))]
-    pub fn join(directory: String, name: String, invite: String, guard_directory: Option<String>) -> Result<Self> {
-        let (process, options) = (Process::get_current()?, build_options(guard_directory)?);
+    /// excluded from backups; by default it is under `XDG_STATE_HOME`. With `scopes` or `prefixes` the device is a leaf,
+    /// which stores only those scopes and the default one, or those prefixes of it.
+    #[uniffi::constructor(default(guard_directory = None, scopes = None, prefixes = None))]
+    pub fn join(
+        directory: String,
+        name: String,
+        invite: String,
+        guard_directory: Option<String>,
+        scopes: Option<Vec<String>>,
+        prefixes: Option<Vec<String>>,
+    ) -> Result<Self> {
+        let leaf = homestate::LeafSubscription::from_join_options(scopes, prefixes);
+        let (process, options) = (Process::get_current()?, Options { leaf, ..build_options(guard_directory)? });
         let device = process.runtime.block_on(homestate::Device::join(
             expand_directory(&directory)?,
             &name,

@@ -178,10 +178,26 @@ class Device:
 
     @classmethod
     @translate_errors
-    def join(cls, directory: Path, name: str, invite: str, *, guard_directory: Path | None = None) -> Device:
-        """Redeems `invite` and creates a store. It does not sync."""
+    def join(
+        cls,
+        directory: Path,
+        name: str,
+        invite: str,
+        *,
+        guard_directory: Path | None = None,
+        scopes: Sequence[str] | None = None,
+        prefixes: Sequence[str] | None = None,
+    ) -> Device:
+        """Redeems `invite` and creates a store. It does not sync.
+
+        With `scopes` or `prefixes` the device is a leaf, which stores only those scopes and the default one, or those
+        prefixes of it. The operations "scope/subscribe" and "scope/unsubscribe" of `call` change them.
+        """
+        if isinstance(scopes, str) or isinstance(prefixes, str):
+            raise TypeError("scopes and prefixes must be sequences of str, not one str")
+        lists = [None if names is None else builtins.list(names) for names in (scopes, prefixes)]
         device = cls.__new__(cls)
-        device._device = ffi.Device.join(os.fspath(directory), name, invite, _convert_path(guard_directory))
+        device._device = ffi.Device.join(os.fspath(directory), name, invite, _convert_path(guard_directory), *lists)
         return device
 
     def close(self) -> None:

@@ -36,3 +36,9 @@ the written value alone is cheaper, and wrong: a device's concurrent version may
 
 **Known imprecision.** The pending effect of a removed device reads as `unknown` without a write, so it has no `action.finished`. The events of a
 deleted household stay on disk, unreadable through the API, until its shard has had events on two later days.
+
+## Measurements
+
+One run of a development build on a busy machine, with three nodes, 24 shards, 500 households and no archive. One Python consumer read 60,000 stored events at
+143,000 a second in pages of 1,000, and at 234,000 in pages of 10,000. At 200 actions a second, an event followed its action's answer by 4.6 ms at p50 and 12 ms at
+p99. The gate's CPU time was not compared with a build without the feed.

@@ -48,6 +48,16 @@ If only the authority applied them, an offline escrow purchase would not show th
 by another device would lack them. So the submitter applies them with its own outcome, the authority otherwise, and a receipt tells
 each of the other. Concurrent reports by the submitter and another device leave two equal versions in conflict.
 
+## Allowances
+
+| Option | Result |
+|---|---|
+| Charge and grant in the child and in each ancestor | Not built: every refund, write-off, late spend and merge would have to keep several ledgers in step |
+| A ledger keeps its own amounts, and a level sums its descendants when it is read | Chosen. A ledger has totals by day, week and month, so the periods may differ. A flag spares other budgets the search |
+
+Children divide their parent's escrow before its own holders, whose automatic split would otherwise take all of it. That division
+depends on no share, or two splits could undo each other at every sync. After a restore nothing is granted until all totals are rebuilt.
+
 ## Cost and tests
 
 `valgrind --tool=callgrind --toggle-collect='*contract::begin_request*' gate_cost`, dev profile, 60,000 actions that use none of this:

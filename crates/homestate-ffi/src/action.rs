@@ -194,11 +194,15 @@ pub struct Budget {
     pub escrowed: u64,
     pub available: u64,
     pub local_share: u64,
+    pub parent: Option<String>,
+    pub member: Option<String>,
 }
 
 impl From<BudgetStatus> for Budget {
-    fn from(BudgetStatus { name, currency, limit, spent, escrowed, available, local_share, .. }: BudgetStatus) -> Self {
-        Self { name, currency, limit, spent, escrowed, available, local_share }
+    fn from(
+        BudgetStatus { name, currency, limit, spent, escrowed, available, local_share, parent, member, .. }: BudgetStatus,
+    ) -> Self {
+        Self { name, currency, limit, spent, escrowed, available, local_share, parent, member }
     }
 }
 

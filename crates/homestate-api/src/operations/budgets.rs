@@ -53,14 +53,20 @@ pub struct SetBudget {
     /// Accepts that a longer period counts the amounts for which a release before 0.4.0 stored no day.
     #[serde(default)]
     pub count_undated: bool,
+    /// The budget against which this one's spends and shares count too. Without it, a budget keeps its parent. "" removes it.
+    #[serde(default)]
+    pub parent: Option<String>,
+    /// The only member whose devices may spend. Without it, a budget keeps its member. "" allows every member.
+    #[serde(default)]
+    pub member: Option<String>,
 }
 
 impl ExecuteOnDevice for SetBudget {
     async fn execute(self, backend: &LocalBackend) -> Result<BudgetStatus> {
-        let Self { name, limit, currency, period, escrow, count_undated } = self;
+        let Self { name, limit, currency, period, escrow, count_undated, parent, member } = self;
         backend
             .require_cloud()?
-            .change_budget(&name, BudgetChange { limit, currency, period, escrow, count_undated })
+            .change_allowance(&name, BudgetChange { limit, currency, period, escrow, count_undated }, parent, member)
             .await?;
         ShowBudget { name }.execute(backend).await
     }

@@ -34,6 +34,12 @@ pub enum BudgetCommand {
         /// Let a longer period count the amounts for which a release before 0.4.0 stored no day
         #[arg(long)]
         count_undated: bool,
+        /// Count its spends and shares against this budget too; "" removes the parent [default: unchanged]
+        #[arg(long, value_name = "BUDGET")]
+        parent: Option<String>,
+        /// Let only this member's devices spend it; "" allows every member [default: unchanged]
+        #[arg(long)]
+        member: Option<String>,
     },
     /// Set target shares in place of the automatic split (online, owner only)
     #[command(after_help = "Example:\n  homestate budget split weekly watch=5000 phone=2000")]
@@ -73,8 +79,8 @@ pub enum BudgetCommand {
 
 pub async fn run_command(command: BudgetCommand, target: &Target) -> Result<Output> {
     let status = match command {
-        BudgetCommand::Set { name, limit, currency, period, escrow, count_undated } => {
-            target.call(SetBudget { name, limit, currency, period, escrow, count_undated }).await?
+        BudgetCommand::Set { name, limit, currency, period, escrow, count_undated, parent, member } => {
+            target.call(SetBudget { name, limit, currency, period, escrow, count_undated, parent, member }).await?
         }
         BudgetCommand::Split { name, shares: named_shares, automatic: _ } => {
             let mut shares = BTreeMap::new();
@@ -113,6 +119,9 @@ fn parse_share(text: &str) -> Result<(String, u64)> {
 fn format_status(status: &BudgetStatus) -> String {
     let mut text =
         format!("{}: {} minor units of {} per {}\n", status.name, status.limit, status.currency, status.period);
+    for (label, name) in [("parent", &status.parent), ("member", &status.member)] {
+        name.iter().for_each(|name| _ = writeln!(text, "  {label:<12}{name:>12}"));
+    }
     let rows = [
         ("spent", status.spent),
         ("escrowed", status.escrowed),

@@ -89,3 +89,19 @@ fn only_the_approval_token_approves_or_drops_the_rule() {
     parent.run_with_input(&["policy", "set", "-"], "{}").expect_json(0);
     assistant.post("policy/set", json!({ "policy": {} }));
 }
+
+#[test]
+fn allowance_is_spent_offline_by_its_member_and_counts_against_its_parent() {
+    let fixture = Fixture::start();
+    let [parent, teenager] = join_family(&fixture);
+    let arguments = ["budget", "set", "pocket", "--limit=3000", "--currency=EUR", "--period=week", "--escrow=2000"];
+    parent.run(&[&arguments[..], &["--parent=absent"]].concat()).expect_error("no budget is named");
+    parent.call(&[&arguments[..], &["--parent=weekly", "--member=jonas"]].concat());
+    assert_eq!(parent.call(&arguments)["member"], "jonas");
+    sync_devices(&[&teenager, &parent, &teenager]);
+    let order = json!({ "request_id": "gum", "kind": "order", "spend": { "budget": "pocket", "amount": 500 } });
+    assert_eq!(teenager.submit_action(&order, &["--offline"]).expect_json(0)["consistency"], "escrow");
+    assert_eq!(parent.submit_action(&order, &[]).expect_json(4)["reason"], "policy");
+    sync_devices(&[&teenager, &parent]);
+    assert_eq!(["weekly", "pocket"].map(|name| parent.call(&["budget", "show", name])["spent"].clone()), [500, 500]);
+}

@@ -93,6 +93,9 @@ pub(super) fn await_approval(context: &mut Context<'_>, rule: &ApprovalRule, con
         return Ok(CheckResult::Refuse(Cause::new(Reason::Policy, detail)));
     }
     if let Some(spend) = &submission.spend {
+        if let Some(detail) = escrow::find_member_violation(context.transaction, &spend.budget, &principal.member)? {
+            return Ok(CheckResult::Refuse(Cause::new(Reason::Policy, detail)));
+        }
         match escrow::get_unspent_amount(context.transaction, &spend.budget, context.now_ms)? {
             None => return Ok(CheckResult::for_unknown_budget(spend)),
             Some(unspent) if spend.amount > unspent => return Ok(CheckResult::for_shortfall(spend, unspent)),

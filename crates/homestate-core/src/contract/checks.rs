@@ -7,7 +7,7 @@ use super::{
 use crate::{
     DeviceId, Principal, Result,
     delegation::Delegation,
-    membership,
+    escrow, membership,
     model::policy::find_policy,
     request::Context,
     token::{Coverage, MAX_CHANGED_KEYS, Read, ReadSet, Selector},
@@ -34,7 +34,11 @@ impl PolicyEvaluation {
             Err(cause) => return Ok(Self { policy: KindPolicy::default(), violation: Some(cause) }),
         };
         let household_policy = household_policy.unwrap_or_default();
-        let violation = find_policy_violation(&policy, principal, submission)
+        let is_budget_allowed = match (&submission.spend, &policy.budget) {
+            (Some(spend), Some(budget)) => escrow::counts_against(view, &spend.budget, budget)?,
+            _ => true,
+        };
+        let violation = find_policy_violation(&policy, principal, submission, is_budget_allowed)
             .or_else(|| household_policy.find_forbidden_write(principal, &submission.writes))
             .or_else(|| household_policy.find_forbidden_write(principal, &submission.extension.writes_on_success))
             .or(delegation_violation)
@@ -67,7 +71,11 @@ fn take_kind_policy(policy: &mut Option<Policy>, kind: &str) -> Result<KindPolic
 /// Checks the policy, the reads and the grant against `view`, without side effects.
 pub fn find_refusal(view: &mut dyn ItemView, principal: &Principal, submission: &Submission) -> Result<Option<Cause>> {
     let terms = PolicyEvaluation::evaluate(view, principal, submission)?;
-    match terms.violation.or_else(|| find_flagged_reads(submission)) {
+    match terms
+        .violation
+        .or(find_forbidden_spend(view, principal, submission)?)
+        .or_else(|| find_flagged_reads(submission))
+    {
         Some(cause) => Ok(Some(cause)),
         None => match check_dependencies(view, principal.device, &submission.extension.relations.depends_on)? {
             Readiness::Failed(cause) => Ok(Some(cause)),
@@ -76,7 +84,23 @@ pub fn find_refusal(view: &mut dyn ItemView, principal: &Principal, submission: 
     }
 }
 
-fn find_policy_violation(policy: &KindPolicy, principal: &Principal, submission: &Submission) -> Option<String> {
+/// The gate makes this check with the debit, which has the ledger anyway.
+pub(super) fn find_forbidden_spend(
+    view: &mut dyn ItemView,
+    principal: &Principal,
+    submission: &Submission,
+) -> Result<Option<Cause>> {
+    let Some(spend) = &submission.spend else { return Ok(None) };
+    Ok(escrow::find_member_violation(view, &spend.budget, &principal.member)?
+        .map(|detail| Cause::new(Reason::Policy, detail)))
+}
+
+fn find_policy_violation(
+    policy: &KindPolicy,
+    principal: &Principal,
+    submission: &Submission,
+    is_budget_allowed: bool,
+) -> Option<String> {
     let kind = &submission.kind;
     let class = submission.consistency.unwrap_or(policy.consistency);
     if class < policy.consistency {
@@ -93,7 +117,7 @@ fn find_policy_violation(policy: &KindPolicy, principal: &Principal, submission:
     if is_local && spend.amount > 0 {
         return Some("a local action cannot spend".to_owned());
     }
-    if let Some(budget) = policy.budget.as_ref().filter(|budget| **budget != spend.budget) {
+    if let Some(budget) = policy.budget.as_ref().filter(|_| !is_budget_allowed) {
         return Some(format!("kind {kind:?} spends from budget {budget:?}, not {:?}", spend.budget));
     }
     let max_amount = policy.max_amount.filter(|&max_amount| spend.amount > max_amount)?;

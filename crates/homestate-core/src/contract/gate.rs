@@ -139,7 +139,8 @@ pub(super) fn evaluate_action(context: &mut Context<'_>, input: GateInput) -> Re
         (Some(result), _) => result,
         (None, None) => CheckResult::Commit(None),
         (None, Some(spend)) => {
-            let debit = escrow::debit_budget(context, spend, || ChargeId::for_action(id))?;
+            let debit =
+                escrow::debit_budget(context, spend, &input.content.principal.member, || ChargeId::for_action(id))?;
             CheckResult::for_debit(context, spend, debit)
         }
     };
@@ -339,7 +340,8 @@ impl CheckResult {
                 let deadline_ms = context.now_ms.saturating_add_unsigned(timeout_ms);
                 Self::Hold(Cause::new(Reason::EscrowRecall, detail), Condition::Recall { deadline_ms })
             }
-            Debit::Insufficient { available, .. } => Self::for_shortfall(spend, available),
+            Debit::Insufficient { available } => Self::for_shortfall(spend, available),
+            Debit::Forbidden(detail) => Self::Refuse(Cause::new(Reason::Policy, detail)),
             Debit::UnknownBudget => Self::for_unknown_budget(spend),
         }
     }

@@ -194,31 +194,40 @@ fn check_group(
     if !has_room(&HoldIndex::load(context.transaction)?, effects.map(|input| (&input.id, Condition::Submitter))) {
         return Ok(hold_all(super::build_full_gate_cause(), Condition::Submitter));
     }
-    debit_budgets(context, &members.inputs[0].id, &Vec::from_iter(submissions))
+    debit_budgets(context, &members.inputs[0], &Vec::from_iter(submissions))
 }
 
 /// Charges each budget once, with the sum of its spends, and only if every budget can pay.
-fn debit_budgets(context: &mut Context<'_>, first_id: &ActionId, submissions: &[&Submission]) -> Result<GroupResult> {
+fn debit_budgets(context: &mut Context<'_>, first: &GateInput, submissions: &[&Submission]) -> Result<GroupResult> {
     let spends =
         submissions.iter().enumerate().filter_map(|(index, submission)| Some((index, submission.spend.as_ref()?)));
     let mut totals = BTreeMap::<&str, Spend>::new();
     for (_, Spend { budget, amount }) in spends.clone() {
         totals.entry(budget).or_insert_with(|| Spend { budget: budget.clone(), amount: 0 }).amount += amount;
     }
-    let (charge_id, mut refusals, mut recall) = (ChargeId::for_action(first_id), BTreeMap::new(), None);
+    let member = &first.content.principal.member;
+    let (charge_id, mut refusals, mut recall) = (ChargeId::for_action(&first.id), BTreeMap::new(), None);
     for total in totals.values() {
-        let debit = escrow::reserve_amount(context, total, charge_id)?;
-        let mut remainder = if let Debit::Insufficient { obtainable, .. } = debit { Some(obtainable) } else { None };
+        let debit = escrow::reserve_amount(context, total, member, charge_id)?;
         match CheckResult::for_debit(context, total, debit) {
             CheckResult::Commit(_) => {}
             CheckResult::Hold(cause, condition) => recall = Some((cause, condition)),
             CheckResult::Refuse(cause) => {
-                let own_spends = Vec::from_iter(spends.clone().filter(|(_, spend)| spend.budget == total.budget));
-                let fault_offset = own_spends.iter().position(|(_, spend)| {
-                    remainder = remainder.and_then(|remainder| remainder.checked_sub(spend.amount));
-                    remainder.is_none()
-                });
-                refusals.insert(own_spends[fault_offset.unwrap_or(own_spends.len() - 1)].0, cause);
+                let (indexes, ordered): (Vec<_>, Vec<_>) = spends.clone().unzip();
+                let mut fault_offset = None;
+                // After a recall that has timed out, only the free pool counts.
+                for devices in
+                    [context.connected_devices, &[]].into_iter().filter(|_| cause.reason == Reason::OverBudget)
+                {
+                    fault_offset = fault_offset.or(escrow::find_first_excess(
+                        context.transaction,
+                        &ordered,
+                        devices,
+                        context.now_ms,
+                    )?);
+                }
+                let fault_offset = fault_offset.or(ordered.iter().position(|spend| spend.budget == total.budget));
+                refusals.entry(indexes[fault_offset.unwrap_or(0)]).or_insert(cause);
             }
         }
     }
@@ -232,7 +241,7 @@ fn debit_budgets(context: &mut Context<'_>, first_id: &ActionId, submissions: &[
     }
     let mut charges = vec![None; submissions.len()];
     for total in totals.values() {
-        let Debit::Charged(funding) = escrow::debit_budget(context, total, || charge_id)? else {
+        let Debit::Charged(funding) = escrow::debit_budget(context, total, member, || charge_id)? else {
             return Err(Error::Malformed(format!("budget {:?} lacks the amount that it has reserved", total.budget)));
         };
         for (index, spend) in spends.clone().filter(|(_, spend)| spend.budget == total.budget) {

@@ -3,7 +3,7 @@
 use super::{
     ActionId, ActionRecord, Cause, Charge, Commit, Consistency, ContestState, Decision, Executor, Process, Reason,
     Submission,
-    checks::{PolicyEvaluation, find_changed_state, find_flagged_reads},
+    checks::{PolicyEvaluation, find_changed_state, find_flagged_reads, find_forbidden_spend},
     relations::{Readiness, RelatedWrites, check_dependencies},
     success_writes::store_success_writes,
 };
@@ -64,7 +64,7 @@ pub fn evaluate_locally(
         true => hold(Cause { reason: Reason::NeedsGate, ..cause }),
         false => Ok(LocalDecision::Refuse(cause)),
     };
-    if let Some(cause) = terms.violation.clone() {
+    if let Some(cause) = terms.violation.clone().or(find_forbidden_spend(view, context.principal, submission)?) {
         return refuse_unless_connected(cause);
     }
     if let Some(cause) = find_flagged_reads(submission).filter(|_| !is_grouped) {

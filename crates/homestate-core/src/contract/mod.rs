@@ -180,8 +180,11 @@ fn answer_request(context: &mut Context<'_>, request: Request) -> Result<Respons
         Request::GetOutbox => return get_outbox(context.transaction).map(Response::Outbox),
         Request::Settle { holder, wait_ids } => settle_holder(context, holder, &wait_ids),
         Request::SetPolicy(policy) => set_policy(context, policy),
-        Request::SetBudget { name, definition } => escrow::set_budget(context, &name, definition.into()),
-        Request::ChangeBudget { name, change } => escrow::set_budget(context, &name, change),
+        Request::SetBudget { name, definition } => escrow::set_budget(context, &name, definition.into(), [None, None]),
+        Request::ChangeBudget { name, change } => escrow::set_budget(context, &name, change, [None, None]),
+        Request::ChangeAllowance { name, change, parent, member } => {
+            escrow::set_budget(context, &name, change, [parent, member])
+        }
         Request::SplitBudget { name, targets } => escrow::split_budget(context, &name, &targets),
         Request::RevokeShare { name, device } => escrow::revoke_share(context, &name, device),
         Request::WriteOffShare { name, device, is_forced } => begin_write_off(context, &name, device, is_forced),
@@ -216,6 +219,7 @@ fn check_request_permission(context: &Context<'_>, request: &Request) -> Result<
         Request::SetPolicy(_) => (is_owner, "only an owner may set the policy"),
         Request::SetBudget { .. }
         | Request::ChangeBudget { .. }
+        | Request::ChangeAllowance { .. }
         | Request::SplitBudget { .. }
         | Request::RevokeShare { .. }
         | Request::WriteOffShare { .. } => (is_owner, "only an owner may change a budget"),

@@ -1,7 +1,5 @@
 //! The authority's operations on ledgers: debits, credits and reconciliation.
 
-use std::collections::BTreeSet;
-
 use super::{
     ChargeId, Day, Directive, Funding, HolderId, Ledger,
     account::{Account, close_accounts, find_account, reopen_accounts},
@@ -13,10 +11,11 @@ use super::{
     list_ledgers,
     received::update_received_transfers,
     split::{SplitInputs, rebalance_shares},
+    tree::Relatives,
 };
 use crate::{
     DeviceId, Result, membership,
-    model::{Spend, hold_index::list_held_amounts},
+    model::{Spend, hold_index::list_held_spends},
     request::Context,
     restore,
     system::{self, SystemKey},
@@ -39,19 +38,54 @@ pub(crate) enum Debit {
     },
     Insufficient {
         available: u64,
-        /// The largest amount that a debit could have charged, with a recall.
-        obtainable: u64,
     },
+    /// The budget is another member's.
+    Forbidden(String),
     UnknownBudget,
 }
 
 /// Brings a ledger up to date, applies `change`, rebalances the shares and writes the ledger if it
-/// differs from the stored one.
+/// differs from the stored one. Its relatives then recall or grant what that requires.
 pub(super) fn update_ledger<T>(
+    context: &mut Context<'_>,
+    stored: StoredLedger,
+    change: impl FnOnce(&mut Ledger, &mut dyn Transaction) -> Result<T>,
+) -> Result<T> {
+    // A change may detach the ledger from its parent.
+    let had_relatives = stored.ledger.has_relatives();
+    let (output, mut ledger) = update_one_ledger(context, stored, change)?;
+    ledger.has_had_children |= had_relatives;
+    update_relatives(context, &ledger).map(|()| output)
+}
+
+fn update_relatives(context: &mut Context<'_>, ledger: &Ledger) -> Result<()> {
+    for stored in if ledger.has_relatives() { list_stored_ledgers(context.transaction)? } else { Vec::new() } {
+        if stored.ledger.has_relatives() && stored.ledger.name != ledger.name {
+            update_one_ledger(context, stored, |_, _| Ok(()))?;
+        }
+    }
+    Ok(())
+}
+
+/// Applies `change` to every ledger, and then lets each relative use what a later one has freed.
+fn update_all_ledgers(
+    context: &mut Context<'_>,
+    ledgers: Vec<StoredLedger>,
+    change: impl Fn(&mut Ledger, &mut dyn Transaction) -> Result<()>,
+) -> Result<()> {
+    let mut last_relative = None;
+    for stored in ledgers {
+        let ((), ledger) = update_one_ledger(context, stored, &change)?;
+        last_relative = Some(ledger).filter(Ledger::has_relatives).or(last_relative);
+    }
+    last_relative.map_or(Ok(()), |ledger| update_relatives(context, &ledger))
+}
+
+fn update_one_ledger<T>(
     context: &mut Context<'_>,
     StoredLedger { ledger: mut unchanged, migration }: StoredLedger,
     change: impl FnOnce(&mut Ledger, &mut dyn Transaction) -> Result<T>,
-) -> Result<T> {
+) -> Result<(T, Ledger)> {
     let holders = Holders::load(context.transaction)?;
     // A new day within the period is written only with another change, so that an idle sync writes nothing.
     let is_write_due = migration.is_some() || context.now_ms >= unchanged.period_end_ms;
@@ -76,12 +110,25 @@ pub(super) fn update_ledger<T>(
     let enrolled = list_enrolled_devices(context.transaction)?;
     close_accounts(context.transaction, &mut ledger, &holders, &enrolled)?;
     ledger.revoked.retain(|device| enrolled.contains(device));
+    let (relatives, mut eligible) = (Relatives::load(context.transaction, &ledger, Some(context.now_ms))?, enrolled);
+    if let tree = relatives.build_tree(&ledger)
+        && tree.is_restricted()
+    {
+        let mut records = membership::list_devices(context.transaction)?;
+        records.retain(|record| tree.find_member_violation(&record.member).is_none());
+        eligible.retain(|device| records.iter().any(|record| record.device == *device));
+    }
     let inputs = SplitInputs {
-        enrolled_devices: &enrolled,
-        connected_devices: if context.is_clock_unconfirmed { &[] } else { context.connected_devices },
+        enrolled_devices: &eligible,
+        connected_devices: if context.is_clock_unconfirmed || relatives.has_migration {
+            &[]
+        } else {
+            context.connected_devices
+        },
+        relatives: &relatives,
         is_revoked_fleet_wide: get_directive(context.transaction)?.is_escrow_revoked,
         holders: &holders,
-        held_amounts: list_held_amounts(context.transaction, &ledger.name, context.now_ms)?,
+        held_spends: list_held_spends(context.transaction, context.now_ms)?,
     };
     let is_reconfigured =
         (ledger.configured_at_ms, &ledger.targets) != (unchanged.configured_at_ms, &unchanged.targets);
@@ -92,7 +139,7 @@ pub(super) fn update_ledger<T>(
     if is_write_due || ledger != unchanged {
         store_ledger(context, &ledger)?;
     }
-    Ok(output)
+    Ok((output, ledger))
 }
 
 pub(super) fn store_facts(
@@ -120,55 +167,51 @@ pub fn reconcile_ledgers(context: &mut Context<'_>, settling_holder: Option<Hold
         return Ok(());
     }
     let device = context.principal.device;
-    ledgers.into_iter().try_for_each(|stored| {
-        update_ledger(context, stored, |ledger, view| {
-            let Some(holder) = settling_holder else { return Ok(()) };
-            let is_known = find_account(view, ledger, holder)?.is_some();
-            match ledger.accounts.iter_mut().find(|account| account.holder == holder) {
-                // An account that a transfer opened may have the donor's device.
-                Some(account) if account.granted == 0 => account.device = device,
-                None if !is_known => ledger.accounts.push(Account::new(holder, device)),
-                _ => {}
-            }
-            Ok(())
-        })
+    update_all_ledgers(context, ledgers, |ledger, view| {
+        let Some(holder) = settling_holder else { return Ok(()) };
+        let is_known = find_account(view, ledger, holder)?.is_some();
+        match ledger.accounts.iter_mut().find(|account| account.holder == holder) {
+            // An account that a transfer opened may have the donor's device.
+            Some(account) if account.granted == 0 => account.device = device,
+            None if !is_known => ledger.accounts.push(Account::new(holder, device)),
+            _ => {}
+        }
+        Ok(())
     })
 }
 
 /// Computes the totals of every ledger from its facts. Call it after facts from another log have arrived.
 pub fn rebuild_ledgers(context: &mut Context<'_>) -> Result<()> {
-    list_stored_ledgers(context.transaction)?.into_iter().try_for_each(|mut stored| {
-        stored.migration.get_or_insert_default();
-        update_ledger(context, stored, |_, _| Ok(()))
-    })
+    let mut ledgers = list_stored_ledgers(context.transaction)?;
+    ledgers.iter_mut().for_each(|stored| _ = stored.migration.get_or_insert_default());
+    // A relative's totals may be too low until its turn, so nothing is granted before the second pass.
+    let connected_devices = context.connected_devices;
+    let has_relatives = ledgers.iter().any(|stored| stored.ledger.has_relatives());
+    context.connected_devices = if has_relatives { &[] } else { connected_devices };
+    let result = update_all_ledgers(context, ledgers, |_, _| Ok(()));
+    context.connected_devices = connected_devices;
+    if has_relatives { result.and_then(|()| reconcile_ledgers(context, None)) } else { result }
 }
 
-/// Charges a gated spend to the free pool, or recalls what is missing from connected holders.
+/// Charges a gated spend of `member` to the free pool, or recalls what is missing from connected holders.
 pub(crate) fn debit_budget(
     context: &mut Context<'_>,
     spend: &Spend,
+    member: &str,
     compute_id: impl FnOnce() -> ChargeId,
 ) -> Result<Debit> {
-    request_amount::<true>(context, spend, compute_id)
+    request_amount::<true>(context, spend, member, compute_id)
 }
 
 /// As [`debit_budget`], but in place of a charge it keeps the amount free for a debit with the same id.
-pub(crate) fn reserve_amount(context: &mut Context<'_>, spend: &Spend, id: ChargeId) -> Result<Debit> {
-    request_amount::<false>(context, spend, || id)
-}
-
-/// Returns an upper bound of what a gated spend could be charged now, or `None` for an unknown budget.
-pub(crate) fn get_unspent_amount(view: &mut dyn ItemView, budget: &str, now_ms: i64) -> Result<Option<u64>> {
-    let Some(StoredLedger { mut ledger, migration }) = get_stored_ledger(view, budget)? else { return Ok(None) };
-    ledger.advance_time(now_ms)?;
-    let releasable: u64 = ledger.accounts.iter().map(|account| ledger.get_charged_write_off(account)).sum();
-    let spent = if migration.is_some() { 0 } else { ledger.get_spent().saturating_sub(releasable) };
-    Ok(Some(ledger.definition.limit.saturating_sub(spent)))
+pub(crate) fn reserve_amount(context: &mut Context<'_>, spend: &Spend, member: &str, id: ChargeId) -> Result<Debit> {
+    request_amount::<false>(context, spend, member, || id)
 }
 
 fn request_amount<const CHARGES: bool>(
     context: &mut Context<'_>,
     spend: &Spend,
+    member: &str,
     compute_id: impl FnOnce() -> ChargeId,
 ) -> Result<Debit> {
     let Some(mut stored) = get_stored_ledger(context.transaction, &spend.budget)? else {
@@ -185,24 +228,35 @@ fn request_amount<const CHARGES: bool>(
     // Counters are absorbed as they arrive, so the common case reads and writes only the ledger.
     let is_current =
         stored.migration.is_none() && now_ms < stored.ledger.day_end_ms && stored.ledger.reservations.is_empty();
-    if is_current && spend.amount <= stored.ledger.get_available() {
+    let is_allowance = stored.ledger.has_relatives() || stored.ledger.member.is_some();
+    if is_current && !is_allowance && spend.amount <= stored.ledger.get_available() {
         let debit = charge(&mut stored.ledger);
         return if CHARGES { store_ledger(context, &stored.ledger).map(|()| debit) } else { Ok(debit) };
     }
+    if Relatives::load(context.transaction, &stored.ledger, None)?.has_migration {
+        update_relatives(context, &stored.ledger)?;
+    }
     let id = compute_id();
-    update_ledger(context, stored, |ledger, _| {
+    update_ledger(context, stored, |ledger, view| {
+        let relatives = Relatives::load(view, ledger, Some(now_ms))?;
+        if let Some(detail) = relatives.build_tree(ledger).find_member_violation(member) {
+            return Ok(Debit::Forbidden(detail));
+        }
+        let (mut available, mut unspent, mut reachable) = (u64::MAX, u64::MAX, u64::MAX);
+        for level in relatives.build_tree(ledger).list_levels() {
+            // A group may spend from several budgets of one level.
+            let others =
+                level.members.iter().filter(|other| other.name != ledger.name).flat_map(|other| &other.reservations);
+            let claimed: u64 =
+                others.filter(|reservation| reservation.charge == id).map(|reservation| reservation.amount).sum();
+            let (level_unspent, level_reachable) = level.compute_recall_bounds(connected_devices);
+            available = available.min(level.get_available().saturating_sub(claimed));
+            unspent = unspent.min(level_unspent.saturating_sub(claimed));
+            reachable = reachable.min(level_reachable.saturating_sub(claimed));
+        }
         let index = ledger.reservations.iter().position(|reservation| reservation.charge == id);
         let deadline_ms = index.map_or(now_ms + RECALL_TIMEOUT_MS, |index| ledger.reservations[index].deadline_ms);
-        let available = ledger.get_available();
-        let devices = BTreeSet::from_iter(connected_devices);
-        let connected = devices.iter().filter_map(|device| ledger.get_active_account(**device));
-        let recallable: u64 = connected.clone().map(|account| account.share).sum();
-        let unreachable = ledger.get_outstanding().saturating_sub(recallable);
-        // A holder that has returned is about to release its write-off.
-        let releasable: u64 = connected.map(|account| ledger.get_charged_write_off(account)).sum();
-        let unspent = ledger.definition.limit.saturating_sub(ledger.get_spent().saturating_sub(releasable));
-        let needs_reconnect = spend.amount > unspent.saturating_sub(unreachable);
-        let wait_end_ms = if needs_reconnect { deadline_ms.min(reconnect_deadline_ms) } else { deadline_ms };
+        let wait_end_ms = if spend.amount > reachable { deadline_ms.min(reconnect_deadline_ms) } else { deadline_ms };
         if spend.amount > available && spend.amount <= unspent && now_ms < wait_end_ms {
             // Without capacity the action waits for the other recalls, and its timeout starts with its own.
             if index.is_none() && ledger.reservations.len() < MAX_RESERVATIONS {
@@ -212,8 +266,7 @@ fn request_amount<const CHARGES: bool>(
         }
         ledger.reservations.retain(|reservation| reservation.charge != id);
         if spend.amount > available {
-            let obtainable = if needs_reconnect { unspent.saturating_sub(unreachable) } else { available };
-            return Ok(Debit::Insufficient { available, obtainable });
+            return Ok(Debit::Insufficient { available });
         }
         if !CHARGES {
             ledger.reservations.push(Reservation { charge: id, amount: spend.amount, deadline_ms });

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::{
     BudgetChange, BudgetDefinition, Ledger,
     authority::{store_ledger, update_ledger},
-    count_budgets,
+    count_budgets, counts_against, find_member_violation,
     ledger::{StoredLedger, build_budget_key, build_unknown_budget_error, get_stored_ledger},
     validate_amount, validate_budget_name,
 };
@@ -48,14 +48,28 @@ fn configure_ledger(
     })
 }
 
-/// Creates or changes a budget. A change keeps every fact and every share.
-pub(crate) fn set_budget(context: &mut Context<'_>, name: &str, change: BudgetChange) -> Result<()> {
+/// Creates or changes a budget. A change keeps every fact and every share. `None` keeps the parent or the member, and an
+/// empty name removes it.
+pub(crate) fn set_budget(
+    context: &mut Context<'_>,
+    name: &str,
+    change: BudgetChange,
+    parent_and_member: [Option<String>; 2],
+) -> Result<()> {
     validate_budget_name(name)?;
     let stored = get_stored_ledger(context.transaction, name)?;
     let definition = change.build_definition(stored.as_ref().map_or(0, |stored| stored.ledger.definition.escrow));
     definition.validate()?;
     check_not_held(context)?;
-    let Some(stored) = stored else { return create_budget(context, name, definition) };
+    let [parent, member] = parent_and_member.map(|name| name.map(|name| Some(name).filter(|name| !name.is_empty())));
+    member.iter().flatten().try_for_each(|member| crate::model::validate_name("member", member))?;
+    parent.iter().flatten().try_for_each(|parent| adopt_child(context, parent, name, &definition.currency))?;
+    let stored = match stored {
+        None if parent.is_none() && member.is_none() => return create_budget(context, name, definition),
+        None => create_budget(context, name, definition.clone()).and_then(|()| load_for_owner(context, name, &[]))?,
+        // The update of the parent may have changed it.
+        Some(_) => load_for_owner(context, name, &[])?,
+    };
     configure_ledger(context, stored, |ledger| {
         if definition.currency != ledger.definition.currency {
             let currency = &ledger.definition.currency;
@@ -69,8 +83,28 @@ pub(crate) fn set_budget(context: &mut Context<'_>, name: &str, change: BudgetCh
             )));
         }
         ledger.definition = definition;
+        ledger.parent = parent.unwrap_or(ledger.parent.take());
+        ledger.member = member.unwrap_or(ledger.member.take());
         ledger.update_period()
     })
+}
+
+/// Prepares `parent` for counting the amounts of the budget `child`.
+fn adopt_child(context: &mut Context<'_>, parent: &str, child: &str, currency: &str) -> Result<()> {
+    let stored = load_for_owner(context, parent, &[])?;
+    let problem = match &stored.ledger.definition.currency {
+        own if own != currency => format!("it is in {own}, not {currency}"),
+        _ if counts_against(context.transaction, parent, child)? => {
+            "it is that budget, or one of its descendants".to_owned()
+        }
+        _ => {
+            return update_ledger(context, stored, |ledger, _| {
+                ledger.has_had_children = true;
+                Ok(())
+            });
+        }
+    };
+    Err(Error::InvalidInput(format!("budget {parent:?} cannot be the parent of {child:?}: {problem}")))
 }
 
 fn create_budget(context: &mut Context<'_>, name: &str, definition: BudgetDefinition) -> Result<()> {
@@ -90,6 +124,13 @@ pub(crate) fn split_budget(context: &mut Context<'_>, name: &str, targets: &[(De
     }
     let stored = load_for_owner(context, name, &by_device.keys().copied().collect::<Vec<_>>())?;
     by_device.values().try_for_each(|&target| validate_amount("a target share", target))?;
+    for (&device, _) in by_device.iter().filter(|(_, target)| **target > 0) {
+        let member =
+            membership::get_device(context.transaction, device)?.map(|record| record.member).unwrap_or_default();
+        if let Some(detail) = find_member_violation(context.transaction, name, &member)? {
+            return Err(Error::InvalidInput(format!("device {device} cannot have a share: {detail}")));
+        }
+    }
     let (total, cap) =
         (by_device.values().fold(0, |sum: u64, target| sum.saturating_add(*target)), stored.ledger.definition.escrow);
     if total > cap {

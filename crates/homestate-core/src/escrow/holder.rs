@@ -299,7 +299,13 @@ pub fn compute_transfer(
 ) -> Result<HolderCounters> {
     validate_amount("amount", amount)?;
     let ledger = get_ledger(view, budget)?.ok_or_else(|| super::ledger::build_unknown_budget_error(budget))?;
-    let is_enrolled = crate::membership::get_device(view, recipient)?.is_some_and(|record| !record.is_removed());
+    let record = crate::membership::get_device(view, recipient)?.filter(|record| !record.is_removed());
+    let is_enrolled = record.is_some();
+    if let Some(detail) =
+        record.map_or(Ok(None), |record| super::find_member_violation(view, budget, &record.member))?
+    {
+        return Err(Error::PermissionDenied(detail));
+    }
     let account = ledger.get_active_account(recipient).filter(|_| is_enrolled).ok_or_else(|| {
         Error::NotFound(format!("device {recipient} is removed or has not synchronized budget {budget:?}"))
     })?;

@@ -35,10 +35,12 @@ pub(super) struct Reservation {
 pub struct Ledger {
     pub name: String,
     pub definition: BudgetDefinition,
-    /// The budget against which the spends and shares of an allowance count too. No request sets it yet.
+    /// The budget against which the spends and shares of an allowance count too. See [`super::tree`].
     pub parent: Option<String>,
-    /// The member whose allowance this is. No request sets it yet.
+    /// The member whose allowance this is.
     pub member: Option<String>,
+    /// Spares every other ledger the search for its descendants.
+    pub(super) has_had_children: bool,
     pub time_zone: String,
     /// The authority's clock at the last change by an owner. [`LastChange`] orders the changes in a merge.
     pub configured_at_ms: i64,
@@ -73,6 +75,7 @@ impl Ledger {
             definition,
             parent: None,
             member: None,
+            has_had_children: false,
             totals: Totals::new(Day::find_containing(now_ms, &time_zone)?),
             time_zone,
             configured_at_ms: now_ms,
@@ -113,7 +116,7 @@ impl Ledger {
         self.accounts.iter().fold(0, |sum, account| sum.saturating_add(account.share))
     }
 
-    /// Returns the free pool: what the gate may debit or grant.
+    /// Returns the free pool of a budget without relatives: what the gate may debit or grant.
     pub fn get_available(&self) -> u64 {
         self.definition.limit.saturating_sub(self.get_spent()).saturating_sub(self.get_outstanding())
     }
@@ -191,6 +194,7 @@ impl Ledger {
         merged.totals = merged.totals.combine(older.totals, i128::max);
         let undated_totals = merged.undated_totals.into_iter().chain(older.undated_totals);
         merged.undated_totals = undated_totals.reduce(|left, right| left.combine(right, i128::max));
+        merged.has_had_children |= older.has_had_children;
         merged.undated_before_day = merged.undated_before_day.max(older.undated_before_day);
         if last_change.is_later(older.configured_at_ms, merged.configured_at_ms) {
             (merged.configured_at_ms, merged.definition) = (older.configured_at_ms, older.definition);

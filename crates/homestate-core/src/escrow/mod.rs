@@ -28,6 +28,7 @@ mod recorded_spends;
 mod split;
 mod status;
 mod totals;
+mod tree;
 mod write_off;
 
 use self::facts::HolderFacts;
@@ -48,11 +49,12 @@ pub use self::{
     totals::Totals,
 };
 pub(crate) use self::{
-    authority::{Debit, apply_directive, credit_budget, debit_budget, get_unspent_amount, reserve_amount},
+    authority::{Debit, apply_directive, credit_budget, debit_budget, reserve_amount},
     configuration::{revoke_share, set_budget, split_budget},
     deferral::{Deferral, defer_if_time_lags, delete_deferral},
     holder::spend_share,
     recorded_spends::note_recorded_spend,
+    tree::{counts_against, find_first_excess, find_member_violation, get_unspent_amount},
     write_off::{prepare_write_off, write_off_share},
 };
 use crate::model::budget::{validate_amount, validate_budget_name};

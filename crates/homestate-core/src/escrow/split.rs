@@ -10,8 +10,9 @@ use super::{
     Ledger,
     holders::{Holders, clamp_amount},
     received::ReceivedTransfers,
+    tree::{Level, Relatives},
 };
-use crate::DeviceId;
+use crate::{DeviceId, model::Spend};
 
 /// The automatic split leaves this fraction (1/n) of the unspent limit to the gate.
 const GATE_RESERVE_DIVISOR: u64 = 4;
@@ -19,17 +20,18 @@ const GATE_RESERVE_DIVISOR: u64 = 4;
 const RECALL_TOLERANCE_DIVISOR: u64 = 8;
 
 pub(super) struct SplitInputs<'a> {
-    /// The devices that are not removed.
+    /// The devices that are not removed, and whose members may spend the budget.
     pub enrolled_devices: &'a [DeviceId],
     pub connected_devices: &'a [DeviceId],
     pub is_revoked_fleet_wide: bool,
     pub holders: &'a Holders,
+    pub relatives: &'a Relatives,
     /// Of the gated spends that wait without a reservation, each with its submitter, whose share must make room for it.
-    pub held_amounts: Vec<(DeviceId, u64)>,
+    pub held_spends: Vec<(DeviceId, Spend)>,
 }
 
 impl Ledger {
-    fn get_reserved(&self) -> u64 {
+    pub(super) fn get_reserved(&self) -> u64 {
         self.reservations.iter().fold(0, |sum, reservation| sum.saturating_add(reservation.amount))
     }
 
@@ -38,7 +40,7 @@ impl Ledger {
         self.definition.limit.saturating_sub(self.get_spent()).saturating_sub(self.get_reserved())
     }
 
-    /// Returns what the shares may total.
+    /// Returns what the shares may total by this budget's own limits.
     pub(super) fn get_ceiling(&self, is_revoked_fleet_wide: bool) -> u64 {
         if is_revoked_fleet_wide { 0 } else { self.get_unspent().min(self.definition.escrow) }
     }
@@ -46,8 +48,9 @@ impl Ledger {
 
 /// Recalls the shares that exceed their targets, and grants what is safely available to the rest.
 pub(super) fn rebalance_shares(ledger: &mut Ledger, inputs: &SplitInputs<'_>, transfers: &mut ReceivedTransfers) {
-    let (reserved, unspent) = (ledger.get_reserved(), ledger.get_unspent());
-    let ceiling = ledger.get_ceiling(inputs.is_revoked_fleet_wide);
+    let tree = inputs.relatives.build_tree(ledger);
+    let (levels, ceiling) = (tree.list_levels(), if inputs.is_revoked_fleet_wide { 0 } else { tree.compute_ceiling() });
+    let unspent = levels.iter().map(Level::get_unreserved).fold(u64::MAX, u64::min);
     let mut requests = compute_requests(ledger, inputs, ceiling.min(unspent - unspent / GATE_RESERVE_DIVISOR));
     requests.iter_mut().for_each(|(device, amount)| *amount = amount.saturating_sub(get_stranded(ledger, *device)));
     let is_active = |index: usize| {
@@ -65,11 +68,11 @@ pub(super) fn rebalance_shares(ledger: &mut Ledger, inputs: &SplitInputs<'_>, tr
     let connected_requested: u64 = indexes.clone().filter(|&index| is_connected(index)).map(get_request).sum();
     let unreachable = indexes.clone().filter(|&index| !is_connected(index));
     let reachable_ceiling = unreachable.fold(ceiling, |rest, index| rest.saturating_sub(ledger.accounts[index].share));
-    let is_over_limit = ledger.get_outstanding() > unspent;
+    let is_over_limit = levels.iter().any(|level| level.outstanding > level.get_unreserved());
     // Each connected holder is asked for all that the waiting spends lack, so that the fastest ones decide them.
-    let shortfall = reserved.saturating_sub(ledger.get_available());
+    let shortfall = levels.iter().map(|level| level.reserved.saturating_sub(level.get_available())).fold(0, u64::max);
     let is_over_ceiling = ledger.get_outstanding() > ceiling;
-    let (unclaimed, held_shortfalls) = subtract_held_amounts(inputs, unspent, ledger.get_outstanding());
+    let (grant_room, held_shortfalls) = subtract_held_spends(inputs, &levels);
 
     // For each account: the share to grant up to, the share above which to recall, and what its held spends need of it.
     let bounds: Vec<(u64, u64, u64)> = indexes
@@ -98,7 +101,7 @@ pub(super) fn rebalance_shares(ledger: &mut Ledger, inputs: &SplitInputs<'_>, tr
         .collect();
 
     let is_tolerant = ledger.targets.is_none() && !is_over_ceiling;
-    let mut grantable = ceiling.min(unclaimed).saturating_sub(ledger.get_outstanding());
+    let mut grantable = ceiling.saturating_sub(ledger.get_outstanding()).min(grant_room);
     for (account, (target, kept, shortfall)) in ledger.accounts.iter_mut().zip(bounds) {
         let tolerance = if is_tolerant { kept / RECALL_TOLERANCE_DIVISOR } else { 0 };
         let recall_to = (account.share > kept + tolerance).then_some(kept);
@@ -116,17 +119,26 @@ pub(super) fn rebalance_shares(ledger: &mut Ledger, inputs: &SplitInputs<'_>, tr
     }
 }
 
-/// Returns what the held spends leave of `unspent`, and by submitter what the free pool lacks for them. They count in
-/// their order, as far as the limit covers them.
-fn subtract_held_amounts(inputs: &SplitInputs<'_>, unspent: u64, outstanding: u64) -> (u64, BTreeMap<DeviceId, u64>) {
-    let (mut unclaimed, mut shortfalls) = (unspent, BTreeMap::new());
-    for &(device, amount) in &inputs.held_amounts {
-        if amount <= unclaimed {
-            *shortfalls.entry(device).or_default() += amount.saturating_sub(unclaimed.saturating_sub(outstanding));
-            unclaimed -= amount;
+/// Returns what every level's limit and cap leave for grants beside the held spends, and by submitter what a free pool lacks
+/// for those. They count in their order, as far as the limit covers them.
+fn subtract_held_spends(inputs: &SplitInputs<'_>, levels: &[Level<'_>]) -> (u64, BTreeMap<DeviceId, u64>) {
+    let (mut grantable, mut largest_shortfalls) = (u64::MAX, BTreeMap::<DeviceId, u64>::new());
+    for level in levels {
+        let (mut unclaimed, mut shortfalls) = (level.get_unreserved(), BTreeMap::<DeviceId, u64>::new());
+        for (device, Spend { budget, amount }) in &inputs.held_spends {
+            if level.contains_budget(budget) && *amount <= unclaimed {
+                let shortfall = shortfalls.entry(*device).or_default();
+                *shortfall += amount.saturating_sub(unclaimed.saturating_sub(level.outstanding));
+                largest_shortfalls
+                    .entry(*device)
+                    .and_modify(|largest| *largest = (*shortfall).max(*largest))
+                    .or_insert(*shortfall);
+                unclaimed -= amount;
+            }
         }
+        grantable = grantable.min(unclaimed.min(level.ledger.definition.escrow).saturating_sub(level.outstanding));
     }
-    (unclaimed, shortfalls)
+    (grantable, largest_shortfalls)
 }
 
 /// Returns what the replaced holders of `device` have, which counts against its target. Otherwise a
@@ -161,7 +173,7 @@ fn compute_requests(ledger: &Ledger, inputs: &SplitInputs<'_>, pool: u64) -> Vec
 }
 
 /// Scales `amount` so that a `total` that exceeds `available` fits into it.
-fn scale_down(amount: u64, available: u64, total: u64) -> u64 {
+pub(super) fn scale_down(amount: u64, available: u64, total: u64) -> u64 {
     if total <= available { amount } else { scale_amount(amount, available, total) }
 }
 

@@ -10,6 +10,7 @@ use super::{
     holders::{Holders, clamp_amount},
     ledger::{Ledger, StoredLedger, build_unknown_budget_error, get_stored_ledger, list_stored_ledgers},
     list_ledgers,
+    tree::{Level, Relatives},
 };
 use crate::{DeviceId, Result, model::Spend, view::ItemView};
 
@@ -31,6 +32,12 @@ pub struct BudgetStatus {
     /// What holders spent beyond their shares after a rollback of both store and guard.
     pub overdraft: u64,
     pub currency: String,
+    /// The budget against which this one's spends and shares count too. Its `spent` and `escrowed` include them.
+    #[serde(default)]
+    pub parent: Option<String>,
+    /// The only member whose devices may spend it.
+    #[serde(default)]
+    pub member: Option<String>,
     pub escrow_cap: u64,
     pub period: PeriodLength,
     pub period_start_ms: i64,
@@ -93,6 +100,11 @@ fn build_status(
         ledger.recompute_totals(view, &migration)?;
     }
     ledger.absorb_counters(view, holders)?;
+    let mut relatives = Relatives::load(view, &ledger, None)?;
+    relatives.ledgers.iter_mut().try_for_each(|relative| relative.absorb_counters(view, holders).map(drop))?;
+    let levels = relatives.build_tree(&ledger).list_levels();
+    let (spent, escrowed) = (levels[0].spent, levels[0].outstanding);
+    let available = levels.iter().map(Level::get_available).fold(u64::MAX, u64::min);
     let period = ledger.totals.get_day().find_period(ledger.definition.period, &ledger.time_zone)?;
     let overdrafts = ledger.accounts.iter().flat_map(|account| [account.charged_overdraft, account.covered_overdraft]);
     let get_target = |device| {
@@ -109,11 +121,11 @@ fn build_status(
     });
     Ok(BudgetStatus {
         limit: ledger.definition.limit,
-        spent: ledger.get_spent(),
-        escrowed: ledger.get_outstanding(),
-        available: ledger.get_available(),
+        spent,
+        escrowed,
+        available,
         local_share,
-        exposure: ledger.get_spent().saturating_add(ledger.get_outstanding()).saturating_sub(ledger.definition.limit),
+        exposure: spent.saturating_add(escrowed).saturating_sub(ledger.definition.limit),
         overdraft: overdrafts.fold(0, u64::saturating_add),
         escrow_cap: ledger.definition.escrow,
         period: ledger.definition.period,
@@ -122,6 +134,8 @@ fn build_status(
         is_split_automatic: ledger.targets.is_none(),
         shares: shares.collect(),
         currency: ledger.definition.currency,
+        parent: ledger.parent,
+        member: ledger.member,
         name: ledger.name,
     })
 }

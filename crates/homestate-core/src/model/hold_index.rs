@@ -153,16 +153,15 @@ impl HoldIndex {
     }
 }
 
-/// Returns the amounts that the actions whose condition [`Condition::holds_amount`] will debit from `budget`, each with its
-/// submitter.
-pub(crate) fn list_held_amounts(view: &mut dyn ItemView, budget: &str, now_ms: i64) -> Result<Vec<(DeviceId, u64)>> {
-    let mut amounts = Vec::new();
+/// Returns the spends of the actions whose condition [`Condition::holds_amount`], each with its submitter.
+pub(crate) fn list_held_spends(view: &mut dyn ItemView, now_ms: i64) -> Result<Vec<(DeviceId, super::Spend)>> {
+    let mut spends = Vec::new();
     for (id, entry) in HoldIndex::load(view)?.0.iter().filter(|(_, entry)| now_ms < entry.expires_at_ms) {
         if entry.condition.holds_amount()
             && let Some(Decision::Held(hold)) = get_record_or_hold(view, id)?.map(|record| record.decision)
         {
-            amounts.extend(hold.spend.filter(|spend| spend.budget == budget).map(|spend| (id.device, spend.amount)));
+            spends.extend(hold.spend.map(|spend| (id.device, spend)));
         }
     }
-    Ok(amounts)
+    Ok(spends)
 }

@@ -53,7 +53,7 @@ pub enum Request {
         amount: u64,
     },
 
-    /// Owner only, like the next five.
+    /// Owner only, like the next six.
     SetPolicy(Policy),
     SetBudget {
         name: String,
@@ -63,6 +63,13 @@ pub enum Request {
     ChangeBudget {
         name: String,
         change: BudgetChange,
+    },
+    /// As [`Self::ChangeBudget`]. `None` keeps the parent or the member, and an empty name removes it.
+    ChangeAllowance {
+        name: String,
+        change: BudgetChange,
+        parent: Option<String>,
+        member: Option<String>,
     },
     /// Replaces the target shares. An empty list returns to the automatic split.
     SplitBudget {
@@ -146,6 +153,7 @@ impl Request {
             Self::SetPolicy(_)
                 | Self::SetBudget { .. }
                 | Self::ChangeBudget { .. }
+                | Self::ChangeAllowance { .. }
                 | Self::SplitBudget { .. }
                 | Self::RevokeShare { .. }
                 | Self::WriteOffShare { .. }

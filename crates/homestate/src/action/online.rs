@@ -422,6 +422,20 @@ impl Device {
         self.send_owner_request(contract::Request::ChangeBudget { name: name.to_owned(), change }).await
     }
 
+    /// As [`Self::change_budget`]. The budget's spends and shares count against `parent` too, and only the devices of `member`
+    /// may spend it. `None` keeps either, and an empty name removes it.
+    pub async fn change_allowance(
+        &self,
+        name: &str,
+        change: BudgetChange,
+        parent: Option<String>,
+        member: Option<String>,
+    ) -> Result<()> {
+        change.build_definition(0).validate()?;
+        self.send_owner_request(contract::Request::ChangeAllowance { name: name.to_owned(), change, parent, member })
+            .await
+    }
+
     /// Sets the target shares, and 0 for each device not listed. An empty list selects the automatic split.
     pub async fn split_budget(&self, name: &str, targets: Vec<(DeviceId, u64)>) -> Result<()> {
         self.send_owner_request(contract::Request::SplitBudget { name: name.to_owned(), targets }).await

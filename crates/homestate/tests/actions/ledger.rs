@@ -1,5 +1,6 @@
 //! Write-offs, former holders, changes of a budget, lost guards and rollbacks of a whole machine.
 
+mod allowances;
 mod late_settlements;
 mod missing_transfers;
 

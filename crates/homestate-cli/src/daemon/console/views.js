@@ -160,6 +160,8 @@ function renderBudgets({ budgets }) {
       "article",
       "",
       createElement("div", "row", createElement("h3", "", budget.name), `${format(budget.limit)} per ${budget.period}`),
+      (budget.member || budget.parent) &&
+        createElement("p", "muted", [budget.member && `For ${budget.member}.`, budget.parent && `Counts against ${budget.parent}.`].filter(Boolean).join(" ")),
       createElement("div", "bar", ...segments),
       createElement("div", "legend", ...legend),
       createElement("p", "muted", `This device may spend ${format(budget.local_share)} offline.`),

@@ -395,7 +395,13 @@ mod tests {
         let path = directory.path().join(super::LOCK_FILE);
         std::fs::remove_file(&path).unwrap();
         std::os::unix::fs::symlink("/dev/zero", &path).unwrap();
-        let store = Store::open(&directory, &options).unwrap();
+        // The device's lock is shared with this test in any other process.
+        let store = loop {
+            match Store::open(&directory, &options) {
+                Err(crate::Error::Locked { .. }) => std::thread::sleep(std::time::Duration::from_millis(20)),
+                result => break result.unwrap(),
+            }
+        };
         assert_eq!(store.list("").unwrap().items.len(), 1);
         assert!(matches!(store.write(|_| Ok(())), Err(crate::Error::Io(_))));
         let lock_file = || store.files.as_ref().unwrap().monitor.lock_file.lock();

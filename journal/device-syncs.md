@@ -45,3 +45,21 @@ restore of the whole directory always has.
 - **One transaction for a download and the actions' step** would make a gated action 6. A large download would hold the actions' lock.
 - **Deleting the debit's mark after the effect has started.** A kill during the effect would sometimes leave the mark, and a missing
   guard then needs `accept_loss`. The unsynced hash leaves it only after a power loss.
+
+## The device's CPU time
+
+Release builds on a 32-core VM at a load average of 50 to 170, one or two runs each. No idle machine was free.
+
+| Case | Before | After | Plain SQLite | Change |
+|---|---|---|---|---|
+| Python `get` of a cached item, µs | 44, 39 | 16, 18 | | Direct versions of three generated functions |
+| Python `get` of a random item of 200,000, µs | 236, 216 | 202, 197 | 13 | The same. The rest is the read and decompression of a 64 KiB record |
+| Python, 50 MB in transactions, CPU s | 10.2 | 4.5 | 0.93 | The writes cross as MessagePack |
+| Python `import_file` of 50 MB, CPU s | | 3.8 | 0.93 | New. Its profile is flat: two index lookups, a policy check and an insert for each item |
+| Submitting 8,000 held actions, as a multiple of 800 | 13.8 | 12.7 | | An entry has a hash of its id and a mask of its keys |
+| Draining them | 15.7 | 13.0 | | The same |
+
+Each step still visits every entry, of which there are at most 10,000. A catch-up took 231,000 to 238,000 writes a second, with a flat profile, and was not changed.
+
+An MCP `recall` without a daemon is mostly the open of the store, which has lost its sync. Keeping the store open between calls was rejected: a library
+handle in another process would fail with `Locked`, and a short linger would help only a benchmark, because a model's calls are seconds apart.

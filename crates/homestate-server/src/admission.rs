@@ -5,9 +5,9 @@
 //! only for the step that is running. A household waits for one permit at a time and queues again after each
 //! step, so households share the capacity equally, whatever their backlog.
 //!
-//! The node is overloaded when too many households wait or too many bulk bytes are in memory. It
-//! then refuses new sessions that need bulk work, and spends only a small share on new handshakes,
-//! so that throughput does not fall as the offered load rises.
+//! As more households wait, new handshakes get a smaller share, so that the excess load waits before TLS, where it
+//! costs almost nothing. If too many wait even so, or too many bulk bytes are in memory, the node is overloaded and
+//! refuses new sessions that need bulk work.
 //!
 //! A frame is charged as its bytes arrive. Only complete uploads, which a commit frees, stop the reading of large frames:
 //! an incomplete one on a slow link must not block other households.
@@ -28,15 +28,16 @@ use crate::config::AdmissionConfig;
 
 /// One grant in this many serves the classes in reverse order, so that none starves.
 const REVERSE_GRANT_INTERVAL: u64 = 4;
-/// Under overload, one grant in this many starts a handshake.
-const OVERLOAD_HANDSHAKE_INTERVAL: u64 = 8;
+/// From a quarter of `max_bulk_waiter_count` on, one grant in this many starts a handshake. A reconnect takes about
+/// that many grants.
+const BUSY_HANDSHAKE_INTERVAL: u64 = 8;
+/// The same from half of it on, so that the waiters become fewer before a session is refused after its handshake.
+const OVERLOAD_HANDSHAKE_INTERVAL: u64 = 32;
 /// An evicted device that has nothing to send waits this many times `retry_after_ms`, since its return evicts another.
 const EVICTION_DELAY_FACTOR: u64 = 5;
 const MIN_DELAYED_HANDSHAKES: usize = 16;
 /// From a longer queue the newest connection is served, because the oldest may have been abandoned.
 const MAX_FIFO_HANDSHAKES: usize = 256;
-/// A further connection closes the oldest of its class, before any work is spent on it.
-const MAX_WAITING_HANDSHAKES: usize = 2048;
 
 /// In order of priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -78,6 +79,10 @@ struct State {
 }
 
 impl State {
+    fn count_waiting_handshakes(&self) -> usize {
+        self.waiters[Class::HandshakeStart as usize].len() + self.waiters[Class::BackgroundHandshake as usize].len()
+    }
+
     fn count_waiting_households(&self) -> usize {
         self.waiters[Class::SmallCatchUp as usize..].iter().map(VecDeque::len).sum()
     }
@@ -138,11 +143,12 @@ impl Admission {
     fn enqueue(self: &Arc<Self>, class: Class) -> oneshot::Receiver<Permit> {
         let (sender, receiver) = oneshot::channel();
         let mut state = self.state.lock();
-        let waiters = &mut state.waiters[class as usize];
-        if class.starts_handshake() && waiters.len() >= MAX_WAITING_HANDSHAKES {
-            waiters.pop_front();
+        state.waiters[class as usize].push_back(sender);
+        if state.count_waiting_handshakes() > self.get_max_waiting_handshakes() {
+            let _oldest = state.waiters[Class::BackgroundHandshake as usize]
+                .pop_front()
+                .or_else(|| state.waiters[Class::HandshakeStart as usize].pop_front());
         }
-        waiters.push_back(sender);
         self.grant_permits(state);
         receiver
     }
@@ -173,7 +179,7 @@ impl Admission {
 
     /// Reports whether a new handshake may wait so long that its device would take the node for silent.
     pub fn is_handshake_delayed(&self) -> bool {
-        self.state.lock().waiters[Class::HandshakeStart as usize].len() >= MIN_DELAYED_HANDSHAKES
+        self.state.lock().count_waiting_handshakes() >= MIN_DELAYED_HANDSHAKES
     }
 
     /// Returns a delay that is uniform between half and one and a half times the configured mean.
@@ -202,12 +208,30 @@ impl Admission {
             || state.byte_count >= self.config.max_bulk_bytes
     }
 
+    /// A further connection closes the oldest, before any work is spent on it. It is below `max_handshake_count`, because
+    /// a device that waits in the listen queue gets no sign of life, and dials a node that would only relay its session.
+    fn get_max_waiting_handshakes(&self) -> usize {
+        self.config.max_handshake_count - self.config.max_handshake_count / 8
+    }
+
+    /// Returns how many grants there are for each that prefers the start of a handshake.
+    fn get_handshake_interval(&self, state: &State) -> u64 {
+        let (waiter_count, limit) = (state.count_waiting_households(), self.config.max_bulk_waiter_count);
+        if 2 * waiter_count >= limit {
+            OVERLOAD_HANDSHAKE_INTERVAL
+        } else if 4 * waiter_count >= limit || self.exceeds_limits(state) {
+            BUSY_HANDSHAKE_INTERVAL
+        } else {
+            1
+        }
+    }
+
     fn select_class(&self, state: &State) -> Option<Class> {
         let mut classes = CLASSES;
         if state.grant_count % REVERSE_GRANT_INTERVAL == REVERSE_GRANT_INTERVAL - 1 {
             classes.reverse();
         }
-        if self.exceeds_limits(state) && !state.grant_count.is_multiple_of(OVERLOAD_HANDSHAKE_INTERVAL) {
+        if !state.grant_count.is_multiple_of(self.get_handshake_interval(state)) {
             classes.sort_by_key(|class| class.starts_handshake());
         }
         // An upload is already in memory, and running it is what frees its bytes.
@@ -283,18 +307,23 @@ mod tests {
     }
 
     #[test]
-    fn overload_limits_the_share_of_new_handshakes() {
-        let classes = [[HandshakeStart; 16], [Download; 16]].concat();
+    fn the_share_of_new_handshakes_falls_before_sessions_are_refused() {
+        let classes = [vec![HandshakeStart; 64], vec![Download; 200]].concat();
         let count_handshakes =
-            |limit| list_grants(&build_admission(limit), &classes)[..16].iter().filter(|index| **index < 16).count();
-        assert_eq!((count_handshakes(100), count_handshakes(1)), (12, 2));
+            |limit| list_grants(&build_admission(limit), &classes)[..64].iter().filter(|index| **index < 64).count();
+        assert_eq!([1000, 500, 250, 1].map(count_handshakes), [48, 8, 2, 2]);
     }
 
     #[test]
     fn long_handshake_queue_serves_the_newest_and_drops_the_oldest() {
-        let grants = list_grants(&build_admission(100), &[HandshakeStart; MAX_WAITING_HANDSHAKES + 1]);
-        assert_eq!((grants[0], grants.len()), (MAX_WAITING_HANDSHAKES, MAX_WAITING_HANDSHAKES));
+        let admission = build_admission(100);
+        let limit = admission.get_max_waiting_handshakes();
+        assert!(limit < admission.config.max_handshake_count, "the listener must keep accepting");
+        let grants = list_grants(&admission, &vec![HandshakeStart; limit + 1]);
+        assert_eq!((grants[0], grants.len()), (limit, limit));
         assert!(!grants.contains(&0));
+        let grants = list_grants(&admission, &[vec![HandshakeStart; limit], vec![BackgroundHandshake]].concat());
+        assert!(grants.contains(&0) && !grants.contains(&limit), "a background handshake is dropped first");
     }
 
     #[test]

@@ -13,6 +13,9 @@ use tokio::{
 use crate::{Node, admission::Class, connection::Connection, enrollment, forward};
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Shorter than the 5 s after which a device dials another node, which would only relay its session to this one. A
+/// device whose handshake is shed dials this node again.
+const MAX_HANDSHAKE_QUEUE_TIME: Duration = Duration::from_secs(4);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const LISTEN_BACKLOG: i32 = 65_535;
 /// The kernel closes a connection whose data stays unacknowledged or unread for this long.
@@ -90,7 +93,7 @@ async fn run_handshake(
     let mut permit = tokio::select! {
         biased;
         () = wait_for_disconnect(hello.get_stream()) => return Err(homestate_net::Error::Closed),
-        permit = node.admission.acquire_permit(class) => permit,
+        permit = timeout(MAX_HANDSHAKE_QUEUE_TIME, node.admission.acquire_permit(class)) => permit.ok().flatten(),
     };
     let mut handshake = pin!(acceptor.answer_hello(hello));
     while permit.is_some() {
@@ -102,7 +105,7 @@ async fn run_handshake(
         futures::pending!();
         permit = node.admission.acquire_permit(Class::HandshakeEnd).await;
     }
-    Err(io::Error::other("the handshake queue is full").into())
+    Err(io::Error::other("the handshake was shed from its queue").into())
 }
 
 /// Resolves if the client closes `stream` before it sends anything further.

@@ -23,11 +23,13 @@ pub(super) struct Failure {
     pub error: Error,
     /// The nodes that accepted the connection and closed it during the handshake.
     pub shed_count: u32,
+    /// The node had started its answer.
+    has_answered: bool,
 }
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
-        Self { error, shed_count: 0 }
+        Self { error, shed_count: 0, has_answered: false }
     }
 }
 
@@ -61,7 +63,8 @@ pub(super) async fn connect_node(
     context.routing.lock().route.record_dial(dial_time);
     let handshake = async {
         let connector = context.get_connector()?;
-        let record_input = move |input: &[u8]| has_answered.store(!input.is_empty(), Relaxed);
+        let has_answered = has_answered.clone();
+        let record_input = move |input: &[u8]| _ = has_answered.fetch_or(!input.is_empty(), Relaxed);
         let stream: BoxedStream = Box::new(InspectReader::new(stream, record_input));
         connector
             .with_priority(priority)
@@ -72,7 +75,11 @@ pub(super) async fn connect_node(
     };
     let mut is_shed = false;
     let result = run_handshake(&address, handshake.inspect(|result| is_shed = result.is_err()).boxed()).await;
-    let stream = result.map_err(|error| Failure { shed_count: u32::from(is_shed && error.is_transient()), error })?;
+    let stream = result.map_err(|error| Failure {
+        shed_count: u32::from(is_shed && error.is_transient()),
+        has_answered: has_answered.load(Relaxed),
+        error,
+    })?;
     let round_trip = context.routing.lock().route.record_handshake(dial_time, start.elapsed() - dial_time);
     Ok(Link::new(&context, &address, stream, exchange, round_trip))
 }
@@ -110,14 +117,17 @@ pub(super) async fn connect_any_node(context: &Arc<Context>, priority: Priority)
                 context.routing.lock().route.record_dial_winner(&plan, &link.address);
                 return Ok(link);
             }
-            Some(Err(Failure { error, shed_count })) => {
+            Some(Err(Failure { error, shed_count, has_answered })) => {
                 plan.record_failure(shed_count > 0);
+                if shed_count > 0 && has_answered {
+                    context.routing.lock().route.record_busy_shed(&mut plan);
+                }
                 // One misconfigured address must not end the retries on the others.
                 if error.is_transient() || !last_error.is_transient() {
                     last_error = error;
                 }
             }
-            None => return Err(Failure { error: last_error, shed_count: plan.get_shed_count() }),
+            None => return Err(Failure { shed_count: plan.get_shed_count(), ..last_error.into() }),
         }
     }
 }

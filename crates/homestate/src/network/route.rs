@@ -16,6 +16,8 @@ const BACKGROUND_HEDGE_DELAY: Duration = Duration::from_secs(2);
 const BUSY_HEDGE_DELAY: Duration = Duration::from_secs(5);
 /// One shed handshake may be a node that has just stopped. This many mean overload.
 pub(super) const OVERLOAD_SHED_COUNT: u32 = 2;
+/// One in this many handshakes that a busy node sheds is followed by the other nodes, in case that node never serves one.
+const BUSY_SHED_INTERVAL: u32 = 6;
 
 /// What a device knows of the way to its cloud.
 #[derive(Debug)]
@@ -28,6 +30,8 @@ pub struct Route {
     /// The addresses that the cloud's last change removed from its list. One may still be the preferred one.
     retired_addresses: Vec<String>,
     round_trip: Duration,
+    /// The handshakes that busy nodes have shed since the last session.
+    busy_shed_count: u32,
 }
 
 impl Route {
@@ -38,6 +42,7 @@ impl Route {
             unresponsive_addresses: BTreeSet::new(),
             retired_addresses: Vec::new(),
             round_trip: INITIAL_ROUND_TRIP,
+            busy_shed_count: 0,
         }
     }
 
@@ -84,8 +89,17 @@ impl Route {
 
     /// Records that the cloud has accepted a session at `address`. `hint` is the leader, if `address` is not.
     pub fn record_welcome(&mut self, address: &str, hint: Option<&str>) {
-        self.failed_address = None;
+        (self.failed_address, self.busy_shed_count) = (None, 0);
         self.book.record_session(address, hint);
+    }
+
+    /// Records that a node has started its answer and then shed the handshake. It is alive and busy, and another node would
+    /// only relay the session to it, so `plan` usually ends.
+    pub fn record_busy_shed(&mut self, plan: &mut DialPlan) {
+        self.busy_shed_count += 1;
+        if !self.busy_shed_count.is_multiple_of(BUSY_SHED_INTERVAL) {
+            plan.shed_count = plan.shed_count.max(OVERLOAD_SHED_COUNT);
+        }
     }
 
     pub fn record_failed_session(&mut self, address: &str) {
@@ -157,6 +171,20 @@ mod tests {
             let zones = BTreeSet::from_iter(orders.iter().map(|order| &order[1][..1]));
             assert!(zones.len() == 2 && !zones.contains(&preferred[..1]), "{orders:?}");
         }
+    }
+
+    #[test]
+    fn a_busy_node_is_dialed_again_and_only_rarely_left_for_another() {
+        let mut route =
+            Route::new(AddressBook::new(vec!["leader:1".into(), "other:1".into()], Some("leader:1".into())));
+        let shed_handshake = |_| {
+            let mut plan = DialPlan::new(route.list_addresses(0), Priority::Foreground);
+            assert_eq!(plan.start_attempt().unwrap(), "leader:1");
+            plan.record_failure(true);
+            route.record_busy_shed(&mut plan);
+            plan.start_attempt().is_some()
+        };
+        assert_eq!([(); 7].map(shed_handshake), [false, false, false, false, false, true, false]);
     }
 
     #[test]

@@ -43,6 +43,15 @@ pub enum Goal {
     StayConnected,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum DialFailure {
+    Unreachable,
+    /// The node closed the connection during the handshake.
+    Shed,
+    /// The same after it had started its answer.
+    Busy,
+}
+
 struct Connection {
     framed: Framed<Stream>,
     address: String,
@@ -96,28 +105,34 @@ impl LightHousehold {
         }
     }
 
-    /// Returns the connection, or the error and whether the node shed the handshake.
+    /// Sets `has_answered` at the node's first byte.
     async fn connect_node(
         &self,
         device: &LightDevice,
         address: String,
         priority: Priority,
         has_answered: Arc<AtomicBool>,
-    ) -> Result<Connection, (Error, bool)> {
+    ) -> Result<Connection, (Error, DialFailure)> {
         let start_time = Instant::now();
-        let stream =
-            self.open_stream(&device.link, &address).await.map_err(|error| (build_error(&address, error), false))?;
+        let stream = self
+            .open_stream(&device.link, &address)
+            .await
+            .map_err(|error| (build_error(&address, error), DialFailure::Unreachable))?;
         let dial_time = start_time.elapsed();
         device.route.lock().record_dial(dial_time);
-        let record_input: InputRecorder = Box::new(move |input| has_answered.store(!input.is_empty(), Relaxed));
+        let flag = has_answered.clone();
+        let record_input: InputRecorder = Box::new(move |input| _ = flag.fetch_or(!input.is_empty(), Relaxed));
         let handshake = async {
             let connector = Connector::for_node(&device.credentials, Protocol::Sync)?.with_priority(priority);
             connector.connect(InspectReader::new(stream, record_input)).await
         };
         let stream = match timeout(HANDSHAKE_TIMEOUT, handshake).await {
             Ok(Ok(connected)) => connected.stream,
-            Ok(Err(error)) => return Err((build_error(&address, error), true)),
-            Err(error) => return Err((build_error(&address, error), false)),
+            Ok(Err(error)) if has_answered.load(Relaxed) => {
+                return Err((build_error(&address, error), DialFailure::Busy));
+            }
+            Ok(Err(error)) => return Err((build_error(&address, error), DialFailure::Shed)),
+            Err(error) => return Err((build_error(&address, error), DialFailure::Unreachable)),
         };
         let round_trip = device.route.lock().record_handshake(dial_time, start_time.elapsed() - dial_time);
         Ok(Connection { framed: Framed::new(stream, MAX_MESSAGE_BYTES), address, round_trip })
@@ -154,7 +169,13 @@ impl LightHousehold {
                     device.route.lock().record_dial_winner(&plan, &connection.address);
                     return Ok(connection);
                 }
-                Some(Err((error, is_shed))) => (last_error, ()) = (error, plan.record_failure(is_shed)),
+                Some(Err((error, failure))) => {
+                    last_error = error;
+                    plan.record_failure(failure != DialFailure::Unreachable);
+                    if failure == DialFailure::Busy {
+                        device.route.lock().record_busy_shed(&mut plan);
+                    }
+                }
                 None => {
                     if plan.get_shed_count() > 1 {
                         backoff.record_overload();

@@ -35,6 +35,10 @@ impl<'a> Household<'a> {
             report,
             household: Household {
                 events,
+                copy_events: events
+                    .iter()
+                    .filter(|event| matches!(event.operation, Operation::DeviceCopied { .. }))
+                    .collect(),
                 connectivity: Connectivity::build(events),
                 keys,
                 transactions: Vec::new(),

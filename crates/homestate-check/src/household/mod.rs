@@ -164,6 +164,8 @@ pub struct Household<'a> {
     pub may_purge: bool,
     pub losses: losses::Losses,
     /// Keys that a retired device wrote.
+    /// The [`Operation::DeviceCopied`] events, which every action consults.
+    copy_events: Vec<&'a Event>,
     retired_keys: FxHashSet<usize>,
     /// By key that a removed device wrote: the start of the first such removal.
     removal_times_ns: FxHashMap<usize, u64>,
@@ -238,7 +240,7 @@ impl Household<'_> {
     /// time. An action counts as sent from its submission if its store counts as restored then.
     pub fn iter_sending_copies(&self, record: &ActionRecord) -> impl Iterator<Item = (DeviceIndex, u64)> {
         let (store, submitted_ns) = (record.action.device, record.submitted_ns);
-        self.events.iter().filter_map(move |event| match event.operation {
+        self.copy_events.iter().filter_map(move |event| match event.operation {
             Operation::DeviceCopied { device, copy } if device == store && submitted_ns <= event.start_ns => {
                 self.may_count_as_restored(store, submitted_ns).then_some((copy, event.start_ns))
             }
@@ -269,7 +271,7 @@ impl Household<'_> {
 
     /// Returns true if `store` is a copy or has one.
     pub fn has_copy(&self, store: Replica) -> bool {
-        self.events.iter().any(|event| {
+        self.copy_events.iter().any(|event| {
             matches!(event.operation, Operation::DeviceCopied { device, .. } if self.is_same_device(Replica::Device(device), store))
         })
     }

@@ -65,7 +65,8 @@ again, as after a power loss. An entry depends on the runner's binary, whose sta
 | Setup, beside compilers | Generated | Copied |
 |---|---|---|
 | `storm-waves.toml`, 29,100 devices | 44 s, 53 s | 3.7 s, 4.4 s |
-CACHE_ROWS
+| `weeks-offline.toml --scale 0.02` | 124 s | 3.1 s |
+| `busy-households.toml --scale 0.25` | 189 s | 2.8 s |
 
 ## The runner's lag beside busy households
 
@@ -79,6 +80,7 @@ observers then held every runtime thread of the worker. Those calls now run on t
 | | Lag p99 | `perf` samples in SQLite on runtime threads |
 |---|---|---|
 | Before | 20.5 s | 59 of 3,308 |
-| After | LAG_AFTER | 0 of 3,363 |
+| After | Not measured | 0 of 3,363 |
 
-A store that is starved of CPU now shows in its device's latencies, and no longer as lag.
+The second run has no lag for the busy household, whose verification timed out: the checker scanned all events for each
+action, to find the copies of its store. It now indexes them. A store that is starved of CPU now shows in its device's latencies, and no longer as lag.

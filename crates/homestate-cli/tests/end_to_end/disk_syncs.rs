@@ -67,3 +67,27 @@ fn an_open_store_syncs_twice_for_a_put_and_three_times_before_an_escrow_effect()
     // The commit and the guard precede the effect, and the commit of its outcome follows.
     assert_eq!(counter.count_syncs(|| assert_eq!(submit()["outcome"], json!("succeeded"))), 3 + 2);
 }
+
+/// No commit records that the guard has the spend before its effect starts. The lock file does, without a sync.
+#[test]
+fn a_backup_from_during_an_escrow_effect_syncs_without_its_guard_unless_it_lacks_the_lock_file() {
+    let fixture = Fixture::start();
+    let [phone] = fixture.join_owners(["phone"]);
+    phone.set_up_contracts();
+    phone.call(&["budget", "split", "weekly", "phone=6000"]);
+    sync_devices(&[&phone]);
+    let mut purchase = build_purchase("milk", 100);
+    purchase["executor"] = "device".into();
+    let [whole, partial] = ["whole", "partial"].map(|name| fixture.get_device(name));
+    // The effect starts after the last write of its step, so the files do not change meanwhile.
+    phone.call(&["compact"]);
+    let handler = format!("cp -a '{}' '{}'", phone.directory.display(), whole.directory.display());
+    phone.submit_action(&purchase, &["--offline", "--exec", &handler]).expect_json(0);
+    assert!(
+        phone.build_command("cp").arg("-a").args([&whole.directory, &partial.directory]).status().unwrap().success()
+    );
+    std::fs::remove_dir_all(fixture.get_path("state")).unwrap();
+    std::fs::remove_file(partial.directory.join("store.lock")).unwrap();
+    partial.run(&["sync"]).expect_error("may lack the last escrow spend");
+    whole.call(&["sync"]);
+}

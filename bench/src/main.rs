@@ -1,5 +1,6 @@
 //! Runs homestate and its peers alternately on the same generated work. See `bench/README.md`.
 
+#[cfg(feature = "crdt")]
 mod crdt;
 mod gate;
 mod homestate;
@@ -59,7 +60,7 @@ struct Arguments {
     /// The households that Loro and Automerge run. Their documents share nothing.
     #[arg(long, default_value_t = 10)]
     crdt_household_count: usize,
-    /// The closed-loop clients of the gate benchmark, each in its own household.
+    /// The clients of the gate benchmark, each in its own household.
     #[arg(long, default_value_t = 64)]
     client_count: usize,
     #[arg(long, default_value_t = 10.0)]
@@ -70,6 +71,12 @@ struct Arguments {
     /// homestate's gate clients have no store, and wait this long before each action. For profiles and scaling tests.
     #[arg(long, value_name = "DELAY_MS")]
     thin_clients: Option<u64>,
+    /// Makes the gate benchmark an open loop that offers this many actions per second, unevenly spread over the clients.
+    #[arg(long, value_name = "ACTIONS_PER_S")]
+    gate_rate: Option<f64>,
+    /// The nodes of homestate's gate benchmark. A single node has no replication.
+    #[arg(long, default_value_t = SERVER_COUNT)]
+    node_count: usize,
     /// The cores of each server. Defaults to the workload's.
     #[arg(long)]
     server_core_count: Option<NonZeroUsize>,
@@ -95,12 +102,12 @@ struct Cores {
 }
 
 impl Cores {
-    fn assign(cores_each: usize) -> Result<Self> {
+    fn assign(server_count: usize, cores_each: usize) -> Result<Self> {
         let all = os::list_allowed_cores()?;
         let list_cores =
             |server| (0..cores_each).map(|offset| all[(server * cores_each + offset) % all.len()]).collect();
-        let servers = (0..SERVER_COUNT).map(list_cores).collect();
-        let remaining = all.get(SERVER_COUNT * cores_each..).filter(|cores| !cores.is_empty());
+        let servers = (0..server_count).map(list_cores).collect();
+        let remaining = all.get(server_count * cores_each..).filter(|cores| !cores.is_empty());
         Ok(Self { servers, clients: remaining.unwrap_or(&all).to_vec(), all })
     }
 }
@@ -129,7 +136,13 @@ async fn run_benchmarks(environment: &Environment) -> Result<Report> {
                 let measurements = match (benchmark, system) {
                     (Benchmark::Reconnect, System::Homestate) => homestate::run_reconnects(environment).await,
                     (Benchmark::Reconnect, System::Postgres) => postgres::run_reconnects(environment).await,
+                    #[cfg(not(feature = "crdt"))]
+                    (Benchmark::Reconnect, System::Loro | System::Automerge) => {
+                        anyhow::bail!("{system:?} needs the feature crdt")
+                    }
+                    #[cfg(feature = "crdt")]
                     (Benchmark::Reconnect, System::Loro) => crdt::run_reconnects::<crdt::Loro>(environment),
+                    #[cfg(feature = "crdt")]
                     (Benchmark::Reconnect, System::Automerge) => crdt::run_reconnects::<crdt::Automerge>(environment),
                     (Benchmark::Gate, System::Homestate) => homestate::run_gate(environment).await,
                     (Benchmark::Gate, System::Postgres) => postgres::run_gate(environment).await,
@@ -154,11 +167,20 @@ fn main() -> Result<()> {
         ("--client-count", arguments.client_count as f64),
         ("--gate-item-count", arguments.gate_item_count as f64),
         ("--gate-duration-s", arguments.gate_duration_s),
+        ("--gate-rate", arguments.gate_rate.unwrap_or(1.0)),
+        ("--node-count", arguments.node_count as f64),
     ] {
         ensure!(value.is_finite() && value > 0.0, "{name} is {value}, expected a number above 0");
     }
+    ensure!(
+        arguments.node_count == SERVER_COUNT
+            || (arguments.systems == [System::Homestate] && arguments.benchmarks == [Benchmark::Gate]),
+        "--node-count {} needs --systems homestate and --benchmarks gate",
+        arguments.node_count
+    );
     let work = Work::load(&arguments.workload, arguments.scale)?;
-    let cores = Cores::assign(arguments.server_core_count.map_or(work.workload.servers.cores_each, usize::from))?;
+    let cores_each = arguments.server_core_count.map_or(work.workload.servers.cores_each, usize::from);
+    let cores = Cores::assign(arguments.node_count, cores_each)?;
     os::restrict_cores(&cores.clients)?;
     let environment = Environment { arguments, cores, work };
     let report = tokio::runtime::Runtime::new()?.block_on(async {

@@ -1,4 +1,4 @@
-//! The gate benchmark on three homestate nodes, with one device of the real library per client.
+//! The gate benchmark on homestate nodes, with one device of the real library per client.
 
 use std::path::Path;
 use std::process::Stdio;
@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use homestate::action::{Action, ActionState, ActionStatus, MemoryGuard, Reason, Spend};
 use homestate::{Device, Options, ReadToken, Role, Write};
 use homestate_server::admin::{AdminClient, CreateHousehold, InitialBudget};
@@ -16,12 +17,14 @@ use tokio::process::{Child, Command};
 
 use super::find_program;
 use super::thin_client::ThinClient;
+use crate::Environment;
 use crate::gate::{self, AMOUNT, BUDGET_LIMIT, Servers};
 use crate::report::Measurements;
-use crate::{Environment, SERVER_COUNT};
 
 const BUDGET_NAME: &str = "monthly";
 const STATE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The clients that are created or verified at once.
+const SETUP_CONCURRENCY: usize = 64;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 struct Cluster {
@@ -32,7 +35,8 @@ struct Cluster {
 
 impl Cluster {
     async fn start(environment: &Environment, path: &Path) -> Result<Self> {
-        let directory = ClusterDirectory::create(path, ClusterOptions::for_loopback(SERVER_COUNT, None)?)?;
+        let options = ClusterOptions::for_loopback(environment.arguments.node_count, None)?;
+        let directory = ClusterDirectory::create(path, options)?;
         let program = find_program(environment, "homestate")?;
         let mut processes = Vec::new();
         for (node, cores) in directory.get_nodes().iter().zip(&environment.cores.servers) {
@@ -121,6 +125,8 @@ impl GateClient {
 
     /// Checks that a stale read is refused and that the budget was debited once per commit.
     async fn verify_state(self) -> Result<()> {
+        self.device.start_background_sync();
+        self.device.sync().await?;
         let reads = self.read_tokens(&[0])?;
         self.device.put(&self.keys[0], "changed")?;
         let status = self.run_action(reads).await?;
@@ -142,7 +148,7 @@ impl gate::Client for GateClient {
     }
 }
 
-/// Thin clients commit in place of the devices, which then catch up.
+/// Thin clients commit in place of the devices, which catch up when they are verified.
 async fn measure_thin_clients(
     environment: &Environment,
     cluster: &Cluster,
@@ -160,9 +166,7 @@ async fn measure_thin_clients(
     let measurements = gate::measure_commits(environment, cluster, &mut thin_clients).await?;
     for (client, thin_client) in clients.iter_mut().zip(thin_clients) {
         client.commit_count = thin_client.commit_count;
-        client.device.start_background_sync();
     }
-    try_join_all(clients.iter().map(|client| client.device.sync())).await?;
     Ok(measurements)
 }
 
@@ -172,12 +176,14 @@ pub async fn run_gate(environment: &Environment) -> Result<Measurements> {
     let device_directory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir())?;
     let cluster = Cluster::start(environment, &data_directory.path().join("cluster")).await?;
     let create_client = |index| GateClient::create(environment, &cluster.admin, device_directory.path(), index);
-    let mut clients = try_join_all((0..environment.arguments.client_count).map(create_client)).await?;
+    let creations = stream::iter(0..environment.arguments.client_count).map(create_client);
+    let mut clients: Vec<_> = creations.buffered(SETUP_CONCURRENCY).try_collect().await?;
     let measurements = match environment.arguments.thin_clients.map(Duration::from_millis) {
         Some(delay) => measure_thin_clients(environment, &cluster, &mut clients, delay).await?,
         None => gate::measure_commits(environment, &cluster, &mut clients).await?,
     };
-    try_join_all(clients.into_iter().map(GateClient::verify_state)).await?;
+    let verifications = stream::iter(clients).map(|client| tokio::spawn(client.verify_state()));
+    verifications.buffer_unordered(SETUP_CONCURRENCY).map(|result| result?).try_collect::<()>().await?;
     cluster.stop().await?;
     Ok(measurements)
 }

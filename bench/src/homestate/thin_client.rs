@@ -83,7 +83,11 @@ impl gate::Client for ThinClient {
             cursor: self.knowledge.cursor,
             ..self.template.clone()
         };
-        let request = Request::Contract(contract::Request::Submit { submission: Box::new(submission), followers: Vec::new(), attempt: Attempt::default() });
+        let request = Request::Contract(contract::Request::Submit {
+            submission: Box::new(submission),
+            followers: Vec::new(),
+            attempt: Attempt::default(),
+        });
         self.connection.send(&Message::Request { id: self.commit_count, request }).await?;
         let result = loop {
             match self.connection.receive().await? {

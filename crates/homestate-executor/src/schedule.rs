@@ -146,7 +146,7 @@ impl<T> Schedule<T> {
             return Action::Park;
         };
         self.is_poll_current = false;
-        let is_behind = self.busy_start_time.is_some_and(|time| now >= time + MAX_BUSY_PERIOD) && self.has_task();
+        let is_behind = self.busy_start_time.is_some_and(|time| now >= time + Duration::from_micros(crate::knob!("BUSY", MAX_BUSY_PERIOD.as_micros() as usize) as u64)) && self.has_task();
         Action::Run { task, needs_thread: is_behind && self.active_count < self.max_active_count }
     }
 

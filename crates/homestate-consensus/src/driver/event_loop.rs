@@ -1,7 +1,6 @@
 //! The task that feeds events to the node in batches, and carries out its outputs.
 
 use std::{
-    collections::BTreeSet,
     future::poll_fn,
     pin::{Pin, pin},
     sync::Arc,
@@ -19,6 +18,7 @@ use tokio::{
 
 use super::{
     Config,
+    apply::Applier,
     batching::{BatchCycle, Wait},
     shared::Shared,
     transport::Transport,
@@ -26,7 +26,7 @@ use super::{
     workers::Workers,
 };
 use crate::{
-    Error, NodeId, Result, StateMachine,
+    Error, NodeId, Result, ShardId, StateMachine,
     node::{Node, NodeConfig, Output, Packet, PeerIdentity, Reply, Request, RequestId, TaskResult},
 };
 
@@ -54,12 +54,14 @@ struct EventLoop {
     state_machine: Arc<dyn StateMachine>,
     executor: Executor,
     transport: Transport,
+    applier: Applier,
     cycle: BatchCycle,
     /// The proposals and barriers that wait for the next cycle.
     collected: Vec<(Request, oneshot::Sender<Result<Reply>>)>,
     /// Before `workers`, so that a worker which is retrying sees the channel close.
     events: mpsc::UnboundedReceiver<Event>,
-    replies: FxHashMap<RequestId, oneshot::Sender<Result<Reply>>>,
+    /// Each with the shard of a proposal or a barrier.
+    replies: FxHashMap<RequestId, (Option<ShardId>, oneshot::Sender<Result<Reply>>)>,
     next_request_id: RequestId,
     is_superseded: bool,
     workers: Workers,
@@ -90,7 +92,7 @@ pub(super) fn start(
     let (packet_sender, packets) = mpsc::channel(PACKET_QUEUE_LENGTH);
     let transport = Transport::new(shared.clone(), &config.credentials, config.executor.clone(), packet_sender)?;
     let tick_interval = Duration::from_millis(config.options.tick_interval_ms);
-    let cycle = BatchCycle::new(Duration::from_micros(config.options.max_batch_delay_us), Instant::now());
+    let cycle = BatchCycle::new(Duration::from_micros(homestate_executor::knob!("DELAY", config.options.max_batch_delay_us as usize) as u64), Instant::now());
     let node_config = NodeConfig {
         node: config.node,
         generation: config.generation,
@@ -108,6 +110,7 @@ pub(super) fn start(
     let (sender, events) = mpsc::unbounded_channel();
     let event_loop = EventLoop {
         workers: Workers::start(wal, &state_machine, &shared, &sender)?,
+        applier: Applier::new(state_machine.clone(), config.executor.clone()),
         node,
         shared: shared.clone(),
         state_machine,
@@ -127,12 +130,13 @@ pub(super) fn start(
         // These are dropped before the guard, even in a panic.
         let (mut event_loop, listening) = (event_loop, listening);
         event_loop.run(packets, tick_interval).await;
+        event_loop.applier.run_all_steps();
         listening.cancel().await;
         event_loop.executor.set_batch_delay(Duration::ZERO);
         event_loop.executor.set_pause(None);
         run_blocking(|| drop(event_loop));
     };
-    config.executor.spawn_collector(run).detach();
+    if homestate_executor::knob!("CRIT", 0) == 1 { config.executor.spawn_critical(run).detach() } else { config.executor.spawn_collector(run).detach() }
     Ok((shared, sender))
 }
 
@@ -210,8 +214,27 @@ impl EventLoop {
 
     fn submit_request(&mut self, request: Request, reply: oneshot::Sender<Result<Reply>>) {
         self.next_request_id += 1;
-        self.replies.insert(self.next_request_id, reply);
+        let shard = match request {
+            Request::Propose { shard, .. } | Request::ReadBarrier { shard, .. } => Some(shard),
+            _ => None,
+        };
+        self.replies.insert(self.next_request_id, (shard, reply));
         self.node.submit_request(self.next_request_id, request);
+    }
+
+    fn send_reply(&mut self, request_id: RequestId, mut result: Result<Reply>) {
+        match self.replies.remove(&request_id) {
+            Some((Some(shard), sender)) => self.applier.queue_reply(shard, sender, result),
+            Some((None, sender)) => {
+                self.applier.run_all_steps();
+                // The reply must not claim an entry that was not applied.
+                if let (Ok(Reply::Done), Some(&shard)) = (&result, self.applier.list_failed_shards().first()) {
+                    result = Err(Error::OutcomeUnknown { shard });
+                }
+                let _ = sender.send(result);
+            }
+            None => {}
+        }
     }
 
     fn handle_event(&mut self, event: Event, now: Instant) {
@@ -241,7 +264,6 @@ impl EventLoop {
     }
 
     fn handle_outputs(&mut self) {
-        let mut failed_shards = BTreeSet::new();
         let used_time_ms = self.shared.get_used_time_ms();
         let time = self.shared.get_time();
         let now_ms = time.monotonic_ms;
@@ -257,26 +279,20 @@ impl EventLoop {
                 Output::Send { to, lane, packet } => self.transport.send_packet(to, lane, packet, now_ms),
                 Output::Reconnect(node) => self.transport.reconnect(node),
                 Output::Write(operations) => drop(self.workers.writes.send(operations)),
-                Output::Apply { shard, .. } if failed_shards.contains(&shard) => {}
                 Output::Apply { shard, entries } => {
                     self.cycle.count_entries(entries.len());
-                    if let Err(error) = self.state_machine.apply(shard, &entries) {
-                        tracing::error!(shard, %error, "cannot apply committed entries");
-                        failed_shards.insert(shard);
-                    }
+                    self.applier.queue_entries(shard, entries);
                 }
-                Output::Task(task) => self.workers.submit_task(task),
-                Output::Reply { request_id, mut result } => {
-                    // A reply does not name its shard, and must not claim an entry that was not applied.
-                    if let (Ok(Reply::Index(_) | Reply::Done), Some(&shard)) = (&result, failed_shards.first()) {
-                        result = Err(Error::OutcomeUnknown { shard });
-                    }
-                    let _ = self.replies.remove(&request_id).map(|reply| reply.send(result));
+                Output::Task(task) => {
+                    self.applier.run_all_steps();
+                    self.workers.submit_task(task);
                 }
-                Output::LeaderChanged { shard, .. } if failed_shards.contains(&shard) => {
-                    self.shared.set_leader(shard, None)
+                Output::Reply { request_id, result } => self.send_reply(request_id, result),
+                Output::LeaderChanged { shard, leader } => {
+                    self.applier.run_all_steps();
+                    let has_failed = self.applier.list_failed_shards().contains(&shard);
+                    self.shared.set_leader(shard, leader.filter(|_| !has_failed));
                 }
-                Output::LeaderChanged { shard, leader } => self.shared.set_leader(shard, leader),
                 Output::MapChanged(map) => {
                     self.shared.filter.lock().set_map(&map);
                     self.transport.update_addresses(&map);
@@ -285,6 +301,8 @@ impl EventLoop {
                 Output::ClockChanged(clock) => self.shared.set_cluster_clock(clock),
             }
         }
+        self.applier.start_steps();
+        let failed_shards = self.applier.take_failed_shards();
         if !failed_shards.is_empty() {
             failed_shards.into_iter().for_each(|shard| self.node.report_corruption(shard));
             self.handle_outputs();

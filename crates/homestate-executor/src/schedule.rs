@@ -9,7 +9,10 @@ use std::{
 const POLL_INTERVAL: Duration = Duration::from_micros(250);
 /// A bulk step follows the live tasks that were queued up to this much later.
 const BULK_DELAY: Duration = Duration::from_millis(2);
-/// Another thread joins once none has run out of tasks for this long. The time that a task has been queued would not do,
+/// Another thread joins at once if this many live tasks are queued for each active one. They take about twenty times as
+/// long as its wakeup.
+const MAX_TASKS_PER_THREAD: usize = 16;
+/// Another thread also joins once none has run out of tasks for this long. The time that a task has been queued would not do,
 /// because admission control keeps the queue short under any load.
 const MAX_BUSY_PERIOD: Duration = Duration::from_millis(2);
 /// During a pause, an idle thread still polls the sockets this often.
@@ -107,7 +110,9 @@ impl<T> Schedule<T> {
         let live_time = self.get_queue_time(Queue::Live);
         let collector_time = self.get_queue_time(Queue::Collector);
         let is_bulk_due = |time| live_time.is_none_or(|live_time| live_time > time + BULK_DELAY);
-        if collector_time.is_some_and(|time| now >= time + POLL_INTERVAL.max(self.batch_delay)) {
+        // Only one thread can run a collector, so while several are busy its time limits the throughput.
+        let is_parallel = self.active_count > crate::knob!("EAGER", 2);
+        if collector_time.is_some_and(|time| is_parallel || now >= time + POLL_INTERVAL.max(self.batch_delay)) {
             Some(Queue::Collector)
         } else if self.get_queue_time(Queue::Critical).is_some() {
             Some(Queue::Critical)
@@ -147,7 +152,8 @@ impl<T> Schedule<T> {
         };
         self.is_poll_current = false;
         let is_behind = self.busy_start_time.is_some_and(|time| now >= time + Duration::from_micros(crate::knob!("BUSY", MAX_BUSY_PERIOD.as_micros() as usize) as u64)) && self.has_task();
-        Action::Run { task, needs_thread: is_behind && self.active_count < self.max_active_count }
+        let has_backlog = self.queues[Queue::Live as usize].len() >= crate::knob!("QUEUE", MAX_TASKS_PER_THREAD) * self.active_count;
+        Action::Run { task, needs_thread: (is_behind || has_backlog) && self.active_count < self.max_active_count }
     }
 
     /// Returns whether the pause has ended.

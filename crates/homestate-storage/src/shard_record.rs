@@ -333,7 +333,7 @@ impl Storage {
     }
 
     pub(crate) fn with_shard<T>(&self, shard: u32, operation: impl FnOnce(&mut ShardState) -> T) -> T {
-        match self.node.find_shard(shard) {
+        match self.node.shards.load().get(&shard) {
             Some(shard) => operation(&mut shard.state.lock()),
             None => operation(&mut ShardState::default()),
         }

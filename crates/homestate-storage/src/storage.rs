@@ -10,9 +10,10 @@ use std::{
     },
 };
 
+use arc_swap::ArcSwap;
 use homestate_core::{HouseholdId, record::Append};
 use homestate_fs::{File, Location, OpenMode};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::{
@@ -42,12 +43,13 @@ pub struct Storage {
     _threads: Arc<Threads>,
 }
 
-/// Lock order: a household's `maintenance`, its `caches`, `writer`, `shards`, a shard, a household's `state`.
+/// Lock order: a household's `maintenance`, its `caches`, `writer`, a shard, a household's `state`.
 pub(crate) struct Node {
     pub directory: Location,
     pub households_directory: Location,
     pub options: StorageOptions,
-    shards: RwLock<BTreeMap<u32, Arc<Shard>>>,
+    /// Every core reads it several times for each commit, so a read writes no shared memory.
+    pub shards: ArcSwap<BTreeMap<u32, Arc<Shard>>>,
     pub writer: Mutex<Writer>,
     pub removed_households: Mutex<Vec<Arc<Household>>>,
     /// Raised after each change that a checkpoint must record.
@@ -147,7 +149,7 @@ impl Storage {
         let node = Arc::new(Node {
             directory: directory.to_owned(),
             households_directory,
-            shards: RwLock::new(shards.collect()),
+            shards: ArcSwap::from_pointee(shards.collect()),
             writer: Mutex::default(),
             removed_households: Mutex::default(),
             change_count: AtomicU64::new(0),
@@ -214,7 +216,7 @@ impl Storage {
     }
 
     pub fn list_shards(&self) -> Vec<u32> {
-        self.node.shards.read().keys().copied().collect()
+        self.node.shards.load().keys().copied().collect()
     }
 
     /// Returns the households in which damage was found, in order. Each needs [`Self::start_repair`].
@@ -234,7 +236,7 @@ impl Storage {
     }
 
     pub(crate) fn find_household(&self, id: HouseholdId, restore_attempt: Option<u64>) -> Option<HouseholdHandle> {
-        let household = self.node.find_shard(id.shard)?.state.lock().households.get(&id)?.clone();
+        let household = self.node.shards.load().get(&id.shard)?.state.lock().households.get(&id)?.clone();
         let is_match = household.state.lock().restore_attempt == restore_attempt;
         is_match.then(|| HouseholdHandle { node: self.node.clone(), household })
     }
@@ -255,7 +257,7 @@ impl Storage {
 
     /// Returns the size of each shard's files at the last checkpoint. Its cost follows the shards.
     pub fn list_shard_bytes(&self) -> BTreeMap<u32, u64> {
-        let shards = self.node.shards.read();
+        let shards = self.node.shards.load();
         shards.iter().map(|(number, shard)| (*number, shard.stored_bytes.load(Ordering::Relaxed))).collect()
     }
 
@@ -305,11 +307,11 @@ impl Node {
     }
 
     pub fn find_shard(&self, shard: u32) -> Option<Arc<Shard>> {
-        self.shards.read().get(&shard).cloned()
+        self.shards.load().get(&shard).cloned()
     }
 
     pub fn list_shards(&self) -> Vec<(u32, Arc<Shard>)> {
-        self.shards.read().iter().map(|(number, shard)| (*number, shard.clone())).collect()
+        self.shards.load().iter().map(|(number, shard)| (*number, shard.clone())).collect()
     }
 
     pub fn list_all_households(&self) -> Vec<Arc<Household>> {
@@ -372,9 +374,25 @@ impl Node {
         }
     }
 
+    /// Calls `change` on a copy of the shards, possibly more than once. Returns the shards before the change.
+    fn change_shards(&self, change: impl Fn(&mut BTreeMap<u32, Arc<Shard>>)) -> Arc<BTreeMap<u32, Arc<Shard>>> {
+        self.shards.rcu(|shards| {
+            let mut shards = BTreeMap::clone(shards);
+            change(&mut shards);
+            shards
+        })
+    }
+
+    /// Returns the shard, which is empty unless it existed.
+    fn add_shard(&self, number: u32) -> Arc<Shard> {
+        let shard = Arc::<Shard>::default();
+        let previous_shards = self.change_shards(|shards| _ = shards.entry(number).or_insert_with(|| shard.clone()));
+        previous_shards.get(&number).cloned().unwrap_or(shard)
+    }
+
     /// Calls `change` unless the entry at `index` was already applied.
     pub fn apply_entry<T>(&self, shard: u32, index: u64, change: impl FnOnce(&mut ShardState) -> T) -> Option<T> {
-        let shard = self.find_shard(shard).unwrap_or_else(|| self.shards.write().entry(shard).or_default().clone());
+        let shard = self.find_shard(shard).unwrap_or_else(|| self.add_shard(shard));
         let mut state = shard.state.lock();
         (index > state.applied_index).then(|| {
             state.applied_index = index;
@@ -444,10 +462,10 @@ impl Node {
 
     /// Replaces or removes a shard, durably.
     pub fn replace_shard(&self, number: u32, shard: Option<Arc<Shard>>) -> Result<()> {
-        let old_shard = match shard {
-            Some(shard) => self.shards.write().insert(number, shard),
-            None => self.shards.write().remove(&number),
-        };
+        let old_shard = self.change_shards(|shards| match &shard {
+            Some(shard) => _ = shards.insert(number, shard.clone()),
+            None => _ = shards.remove(&number),
+        }).get(&number).cloned();
         self.find_shard(number).inspect(|shard| self.discard_archived_logs(shard));
         let old_households = old_shard.map(|shard| shard.state.lock().households.clone()).unwrap_or_default();
         old_households.into_values().for_each(|household| self.retire_household(household));

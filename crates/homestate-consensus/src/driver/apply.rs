@@ -101,7 +101,7 @@ impl Applier {
 
     /// Runs the steps since the previous call, or leaves them to other threads.
     pub fn start_steps(&mut self) {
-        let is_parallel = std::mem::take(&mut self.batch_step_count) >= homestate_executor::knob!("APPLY", usize::MAX).max(MIN_PARALLEL_STEP_COUNT / 64);
+        let is_parallel = std::mem::take(&mut self.batch_step_count) >= homestate_executor::knob!("APPLY", MIN_PARALLEL_STEP_COUNT);
         for (shard, mut batch) in self.batch.drain() {
             let queue = self.queues.entry(shard).or_insert_with(|| {
                 let (state_machine, failed_shards) = (self.state_machine.clone(), self.failed_shards.clone());

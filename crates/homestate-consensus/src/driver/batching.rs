@@ -21,6 +21,10 @@ use crate::NodeId;
 /// From this rate on a cycle has its maximum length, and from half of it half that length. Below that it would collect
 /// too few entries to be worth its delay.
 const FULL_ENTRIES_PER_SECOND: f64 = 5_000.0;
+/// A cycle is halved while it would hold more entries than this. A sync is then a small part of their cost, and a
+/// shorter cycle lets the households, Raft and the disk work at the same time.
+const MAX_CYCLE_ENTRY_COUNT: f64 = 128.0;
+const MAX_HALVING_COUNT: u32 = 2;
 /// A write waits for the peers for at most this fraction of a cycle.
 const WRITE_DELAY_DIVISOR: u32 = 3;
 /// Entries that arrive in this last fraction of a cycle belong to the next one.
@@ -65,7 +69,11 @@ impl BatchCycle {
         let elapsed = now - std::mem::replace(&mut self.sample_start, now);
         let rate = std::mem::take(&mut self.entry_count) as f64 / elapsed.max(Duration::from_millis(1)).as_secs_f64();
         self.length = match rate / FULL_ENTRIES_PER_SECOND {
-            1.0.. => self.max_length,
+            1.0.. => {
+                // Each length divides the longer ones, so nodes with different rates still start their cycles together.
+                let excess = rate * self.max_length.as_secs_f64() / homestate_executor::knob!("CYCLE", MAX_CYCLE_ENTRY_COUNT as usize) as f64;
+                self.max_length / (1 << (excess.log2().ceil() as u32).min(MAX_HALVING_COUNT))
+            }
             0.5.. => self.max_length / 2,
             _ => Duration::ZERO,
         };

@@ -296,7 +296,7 @@ impl EventLoop {
                 Output::MapChanged(map) => {
                     self.shared.filter.lock().set_map(&map);
                     self.transport.update_addresses(&map);
-                    self.shared.map.send_replace(map);
+                    self.shared.set_map(map);
                 }
                 Output::ClockChanged(clock) => self.shared.set_cluster_clock(clock),
             }

@@ -144,7 +144,12 @@ impl Consensus {
     }
 
     pub fn get_cluster_map(&self) -> Arc<ClusterMap> {
-        self.shared.map.borrow().clone()
+        self.shared.current_map.load_full()
+    }
+
+    /// As [`Self::get_cluster_map`], without a write to memory that other cores use.
+    pub fn with_cluster_map<T>(&self, read: impl FnOnce(&ClusterMap) -> T) -> T {
+        read(&self.shared.current_map.load())
     }
 
     pub fn watch_cluster_map(&self) -> watch::Receiver<Arc<ClusterMap>> {

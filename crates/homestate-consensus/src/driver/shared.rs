@@ -1,11 +1,17 @@
 //! What the event loop publishes for handles to read.
+//!
+//! Every core reads the map and the clock several times for each commit, so those reads write no shared memory.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
     time::Duration,
 };
 
+use arc_swap::ArcSwap;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
@@ -26,10 +32,13 @@ pub(super) struct Shared {
     started: Duration,
     clock: Arc<dyn Clock>,
     pub map: watch::Sender<Arc<ClusterMap>>,
+    /// The value of `map`.
+    pub current_map: ArcSwap<ClusterMap>,
     pub led_shards: watch::Sender<BTreeMap<ShardId, u64>>,
     leaders: RwLock<BTreeMap<ShardId, watch::Sender<Option<Leader>>>>,
-    /// With the highest time that was read from it.
-    cluster_clock: Mutex<(ClusterClock, Option<u64>)>,
+    cluster_clock: ArcSwap<ClusterClock>,
+    /// One more than the highest time that was read from `cluster_clock`, or 0.
+    used_time_end_ms: AtomicU64,
     pub faults: RwLock<FaultInjection>,
     pub is_stopped: watch::Sender<bool>,
 }
@@ -43,10 +52,12 @@ impl Shared {
             filter: Mutex::new(PeerFilter::new(config.generation, &map)),
             started: read_boot_clock(),
             clock: config.clock.clone(),
+            current_map: ArcSwap::new(map.clone()),
             map: watch::Sender::new(map),
             led_shards: watch::Sender::default(),
             leaders: RwLock::default(),
-            cluster_clock: Mutex::default(),
+            cluster_clock: ArcSwap::default(),
+            used_time_end_ms: AtomicU64::new(0),
             faults: RwLock::new(config.faults.clone()),
             is_stopped: watch::Sender::new(false),
         }
@@ -110,23 +121,33 @@ impl Shared {
         });
     }
 
+    pub fn set_map(&self, map: Arc<ClusterMap>) {
+        // Both change under one lock, so that whoever has seen either change also sees the other.
+        self.map.send_modify(|watched_map| {
+            self.current_map.store(map.clone());
+            *watched_map = map;
+        });
+    }
+
     pub fn set_cluster_clock(&self, clock: ClusterClock) {
-        self.cluster_clock.lock().0 = clock;
+        self.cluster_clock.store(Arc::new(clock));
     }
 
     pub fn read_cluster_time_ms(&self) -> Option<u64> {
         let monotonic_ms = self.get_monotonic_ms();
-        let (clock, highest_ms) = &mut *self.cluster_clock.lock();
-        *highest_ms = clock.get_time_ms(monotonic_ms).max(*highest_ms);
-        *highest_ms
+        let time_ms = self.cluster_clock.load().get_time_ms(monotonic_ms);
+        if let Some(time_ms) = time_ms.filter(|_| time_ms > self.get_used_time_ms()) {
+            self.used_time_end_ms.fetch_max(time_ms.saturating_add(1), SeqCst);
+        }
+        self.get_used_time_ms()
     }
 
     pub fn may_cluster_time_be_behind(&self) -> bool {
-        self.cluster_clock.lock().0.may_be_behind(self.get_monotonic_ms())
+        self.cluster_clock.load().may_be_behind(self.get_monotonic_ms())
     }
 
     pub fn get_used_time_ms(&self) -> Option<u64> {
-        self.cluster_clock.lock().1
+        self.used_time_end_ms.load(SeqCst).checked_sub(1)
     }
 
     pub fn mark_stopped(&self) {
@@ -164,6 +185,7 @@ mod tests {
     #[test]
     fn leader_is_published_before_a_watcher_of_the_led_shards_wakes() {
         let node = crate::simulation::build_node_info(1);
+        let map = Arc::new(ClusterMap::new(vec![node], 1, 1).unwrap());
         let shared = Arc::new(Shared {
             node: 1,
             peer_address: None,
@@ -171,10 +193,12 @@ mod tests {
             filter: Mutex::default(),
             started: read_boot_clock(),
             clock: Arc::new(SystemClock),
-            map: watch::Sender::new(Arc::new(ClusterMap::new(vec![node], 1, 1).unwrap())),
+            current_map: ArcSwap::new(map.clone()),
+            map: watch::Sender::new(map),
             led_shards: watch::Sender::default(),
             leaders: RwLock::default(),
-            cluster_clock: Mutex::default(),
+            cluster_clock: ArcSwap::default(),
+            used_time_end_ms: AtomicU64::new(0),
             faults: RwLock::default(),
             is_stopped: watch::Sender::new(false),
         });

@@ -96,7 +96,7 @@ pub(super) fn decode_record<T: SystemValue>(records: &BTreeMap<String, Vec<u8>>,
 impl Node {
     /// Returns this node's copy, which may be outdated.
     pub(crate) fn get_archive_setting(&self) -> Option<ArchiveSetting> {
-        decode_archive_setting(&self.consensus.get_cluster_map())
+        self.consensus.with_cluster_map(decode_archive_setting)
     }
 
     pub(crate) fn is_drill(&self) -> bool {

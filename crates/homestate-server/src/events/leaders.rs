@@ -2,7 +2,10 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+    },
     time::Duration,
 };
 
@@ -20,7 +23,7 @@ use homestate_core::limits::MAX_MESSAGE_BYTES;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
-    sync::watch,
+    sync::Notify,
     time::{sleep, timeout},
 };
 
@@ -41,7 +44,10 @@ type Wait = Shared<BoxFuture<'static, ()>>;
 #[derive(Default)]
 pub(crate) struct FeedState {
     /// Raised whenever a read of the shards that this node leads may give more.
-    version: watch::Sender<u64>,
+    version: AtomicU64,
+    version_change: Notify,
+    /// Something waits for `version_change`. Otherwise a commit takes none of its locks.
+    has_waiter: AtomicBool,
     /// The last wait at each other node, with its version. Every consumer on this node shares it.
     waits: Mutex<HashMap<NodeId, (u64, Wait)>>,
     /// The shards whose leader is being looked up.
@@ -50,7 +56,25 @@ pub(crate) struct FeedState {
 
 impl FeedState {
     pub fn raise_version(&self) {
-        self.version.send_modify(|version| *version += 1);
+        self.version.fetch_add(1, SeqCst);
+        if self.has_waiter.load(SeqCst) && self.has_waiter.swap(false, SeqCst) {
+            self.version_change.notify_waiters();
+        }
+    }
+
+    /// Resolves once the version is not `version`, and at the latest after [`MAX_WAIT`].
+    async fn wait_for_version(&self, version: u64) {
+        let wait = async {
+            loop {
+                let change = self.version_change.notified();
+                self.has_waiter.store(true, SeqCst);
+                if self.version.load(SeqCst) != version {
+                    return;
+                }
+                change.await;
+            }
+        };
+        let _ = timeout(MAX_WAIT, wait).await;
     }
 }
 
@@ -85,7 +109,7 @@ pub(super) async fn read_node(node: &Arc<Node>, leader: NodeId, query: &NodeQuer
 }
 
 async fn read_led_shards(node: &Node, query: &NodeQuery) -> NodeReply {
-    let (version, mut limit, mut pages) = (*node.feed.version.borrow(), query.limit, Vec::new());
+    let (version, mut limit, mut pages) = (node.feed.version.load(SeqCst), query.limit, Vec::new());
     for &(shard, cursor) in &query.shards {
         let page = read_led_shard(node, shard, cursor, limit).await;
         limit -= page.as_ref().map_or(0, |page| page.events.len());
@@ -121,7 +145,8 @@ async fn read_led_shard(
 pub(super) fn wait_for_node(node: &Arc<Node>, leader: NodeId, version: u64) -> BoxFuture<'static, ()> {
     let mut waits = node.feed.waits.lock();
     if leader == node.get_id() {
-        return wait_for_version(node.feed.version.subscribe(), version).boxed();
+        let node = node.clone();
+        return async move { node.feed.wait_for_version(version).await }.boxed();
     }
     if let Some((_, wait)) = waits.get(&leader).filter(|(other, wait)| *other == version && wait.peek().is_none()) {
         return wait.clone().boxed();
@@ -137,10 +162,6 @@ pub(super) fn wait_for_node(node: &Arc<Node>, leader: NodeId, version: u64) -> B
     tokio::spawn(wait.clone());
     waits.insert(leader, (version, wait.clone()));
     wait.boxed()
-}
-
-async fn wait_for_version(mut versions: watch::Receiver<u64>, version: u64) {
-    let _ = timeout(MAX_WAIT, versions.wait_for(|current| *current != version)).await;
 }
 
 /// Renews this node's hint of the leader of `shard`, in the background.
@@ -180,6 +201,6 @@ pub(crate) async fn handle_read(State(node): State<Arc<Node>>, body: Bytes) -> N
 /// The handler of [`WAIT_PATH`].
 pub(crate) async fn handle_wait(State(node): State<Arc<Node>>, body: Bytes) -> NodeResult<()> {
     let version = postcard::from_bytes(&body).map_err(NodeError::from_invalid_input)?;
-    wait_for_version(node.feed.version.subscribe(), version).await;
+    node.feed.wait_for_version(version).await;
     Ok(())
 }

@@ -1,11 +1,12 @@
 //! The executor of a node's data path: device connections, households, Raft and peer connections.
 //!
 //! A wakeup of another thread costs more than most steps of a commit. So one thread polls the sockets and runs all
-//! tasks, and a task that wakes another only appends to a queue. Further threads join in three cases, and each leaves
+//! tasks, and a task that wakes another only appends to a queue. Further threads join in four cases, and each leaves
 //! as soon as it finds nothing to do:
 //!
 //! | Case | Detected by |
 //! |---|---|
+//! | Many tasks are queued | The thread that takes a task |
 //! | The queue has not been empty for milliseconds | The thread that takes a task |
 //! | A task waits for the disk | [`run_blocking`] |
 //! | A task computes for milliseconds | The monitor thread |
@@ -38,37 +39,6 @@ use crate::{
     threads::{IS_BULK_YIELD, Shared},
 };
 
-/// Reads an experiment's variable.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<Option<usize>> =
-            std::sync::LazyLock::new(|| std::env::var(concat!("HS_", $name)).ok()?.parse().ok());
-        VALUE.unwrap_or($default)
-    }};
-}
-
-enum Lane {
-    Own(Executor),
-    Tokio(Handle),
-}
-
-static LANES: std::sync::LazyLock<Vec<Lane>> = std::sync::LazyLock::new(|| {
-    let start_lane = |_| match knob!("TOKIO", 0) {
-        0 => Lane::Own(Executor::start(NonZeroUsize::MIN, || ()).unwrap()),
-        _ => {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-            let handle = runtime.handle().clone();
-            let thread = std::thread::Builder::new().name("lane".into());
-            thread.spawn(move || runtime.block_on(std::future::pending::<()>())).unwrap();
-            Lane::Tokio(handle)
-        }
-    };
-    (0..knob!("LANES", 0)).map(start_lane).collect()
-});
-
-pub static MAIN: std::sync::OnceLock<Executor> = std::sync::OnceLock::new();
-
 /// A cloneable handle. The threads run until the process exits.
 #[derive(Clone)]
 pub struct Executor(Arc<Shared>);
@@ -93,15 +63,6 @@ impl Executor {
     /// first, so that it handles its inputs in batches, and it overtakes a long one.
     pub fn spawn_collector<T: Send + 'static>(&self, future: impl Future<Output = T> + Send + 'static) -> Task<T> {
         self.spawn_in(Queue::Collector, future)
-    }
-
-    pub fn spawn_on_lane(&self, key: u64, is_critical: bool, future: impl Future<Output = ()> + Send + 'static) {
-        let queue = if is_critical { Queue::Critical } else { Queue::Live };
-        match LANES.get(key as usize % LANES.len().max(1)) {
-            None => MAIN.get().unwrap_or(self).spawn_in(queue, future).detach(),
-            Some(Lane::Own(executor)) => executor.spawn_in(queue, future).detach(),
-            Some(Lane::Tokio(handle)) => drop(handle.spawn(future)),
-        }
     }
 
     fn spawn_in<T: Send + 'static>(&self, queue: Queue, future: impl Future<Output = T> + Send + 'static) -> Task<T> {

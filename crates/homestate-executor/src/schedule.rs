@@ -15,6 +15,8 @@ const MAX_TASKS_PER_THREAD: usize = 16;
 /// Another thread also joins once none has run out of tasks for this long. The time that a task has been queued would not do,
 /// because admission control keeps the queue short under any load.
 const MAX_BUSY_PERIOD: Duration = Duration::from_millis(2);
+/// With more active threads a collector waits for no other task. Only one thread can run it, so it limits them all.
+const MAX_BATCHING_THREAD_COUNT: usize = 2;
 /// During a pause, an idle thread still polls the sockets this often.
 const MAX_SLEEP: Duration = Duration::from_millis(2);
 /// The threads are stalled if none has taken a task or polled the sockets for this long.
@@ -110,8 +112,7 @@ impl<T> Schedule<T> {
         let live_time = self.get_queue_time(Queue::Live);
         let collector_time = self.get_queue_time(Queue::Collector);
         let is_bulk_due = |time| live_time.is_none_or(|live_time| live_time > time + BULK_DELAY);
-        // Only one thread can run a collector, so while several are busy its time limits the throughput.
-        let is_parallel = self.active_count > crate::knob!("EAGER", 2);
+        let is_parallel = self.active_count > MAX_BATCHING_THREAD_COUNT;
         if collector_time.is_some_and(|time| is_parallel || now >= time + POLL_INTERVAL.max(self.batch_delay)) {
             Some(Queue::Collector)
         } else if self.get_queue_time(Queue::Critical).is_some() {
@@ -151,8 +152,8 @@ impl<T> Schedule<T> {
             return Action::Park;
         };
         self.is_poll_current = false;
-        let is_behind = self.busy_start_time.is_some_and(|time| now >= time + Duration::from_micros(crate::knob!("BUSY", MAX_BUSY_PERIOD.as_micros() as usize) as u64)) && self.has_task();
-        let has_backlog = self.queues[Queue::Live as usize].len() >= crate::knob!("QUEUE", MAX_TASKS_PER_THREAD) * self.active_count;
+        let is_behind = self.busy_start_time.is_some_and(|time| now >= time + MAX_BUSY_PERIOD) && self.has_task();
+        let has_backlog = self.queues[Queue::Live as usize].len() >= MAX_TASKS_PER_THREAD * self.active_count;
         Action::Run { task, needs_thread: (is_behind || has_backlog) && self.active_count < self.max_active_count }
     }
 
@@ -263,6 +264,18 @@ mod tests {
         schedule.release_reactor(now);
         (0..2).for_each(|_| schedule.push_task(Live, Live, now));
         assert_actions(&mut schedule, now, &[run(Live)]);
+    }
+
+    #[test]
+    fn threads_join_in_proportion_to_the_backlog_and_then_run_a_collector_first() {
+        let now = Instant::now();
+        let (mut schedule, _) = build_schedule(8, &[Live; 2 * MAX_TASKS_PER_THREAD + 2], now);
+        schedule.push_task(Collector, Collector, now);
+        for _ in 0..2 {
+            assert_actions(&mut schedule, now, &[Run { task: Live, needs_thread: true }]);
+            assert!(schedule.join().is_some());
+        }
+        assert_actions(&mut schedule, now, &[run(Collector), run(Live)]);
     }
 
     #[test]

@@ -64,10 +64,6 @@ impl<S> Framed<S> {
         Self { previewer: Some(Previewer::default()), ..self }
     }
 
-    pub fn get_mut(&mut self) -> &mut S {
-        &mut self.stream
-    }
-
     pub fn get_ref(&self) -> &S {
         &self.stream
     }

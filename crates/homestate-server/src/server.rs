@@ -146,7 +146,6 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
         listener::bind_listener(local_address).with_context(|| format!("cannot listen on {local_address}"))
     };
     let executor = Executor::start(worker_count.try_into()?, || set_time_slice(EXECUTOR_TIME_SLICE))?;
-    let _ = homestate_executor::MAIN.set(executor.clone());
     let device_listener = {
         let _reactor = executor.enter();
         TcpListener::from_std(bind(&config.node.device_address)?)?
@@ -166,7 +165,7 @@ fn start_node(config: Config, worker_count: usize) -> Result<(Arc<Node>, JoinSet
         options: homestate_consensus::Options { bootstrap_delay_ms, awaits_bootstrap, ..config.consensus.clone() },
         clock: test_controls.clone().map_or(Arc::new(SystemClock), |controls| controls as Arc<dyn Clock>),
         faults: test_controls.as_ref().map(|controls| controls.get_faults()).unwrap_or_default(),
-        executor: if homestate_executor::knob!("RAFT", 0) == 1 { Executor::start(1.try_into()?, || set_time_slice(EXECUTOR_TIME_SLICE))? } else { executor.clone() },
+        executor: executor.clone(),
     };
     let (disk_reserve, is_stopping) = (Arc::<DiskReserve>::default(), Arc::<AtomicBool>::default());
     let state_machine = Arc::new(StorageStateMachine {

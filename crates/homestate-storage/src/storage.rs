@@ -462,10 +462,13 @@ impl Node {
 
     /// Replaces or removes a shard, durably.
     pub fn replace_shard(&self, number: u32, shard: Option<Arc<Shard>>) -> Result<()> {
-        let old_shard = self.change_shards(|shards| match &shard {
-            Some(shard) => _ = shards.insert(number, shard.clone()),
-            None => _ = shards.remove(&number),
-        }).get(&number).cloned();
+        let old_shard = self
+            .change_shards(|shards| match &shard {
+                Some(shard) => _ = shards.insert(number, shard.clone()),
+                None => _ = shards.remove(&number),
+            })
+            .get(&number)
+            .cloned();
         self.find_shard(number).inspect(|shard| self.discard_archived_logs(shard));
         let old_households = old_shard.map(|shard| shard.state.lock().households.clone()).unwrap_or_default();
         old_households.into_values().for_each(|household| self.retire_household(household));

@@ -5,13 +5,20 @@
 //! a small batch, and a task of the executor for a large one. The node counts a queued entry as applied, so the event
 //! loop calls [`Applier::run_all_steps`] before any output that could show the difference.
 
-use std::sync::Arc;
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+};
 
 use homestate_executor::Executor;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc::UnboundedSender, oneshot};
 
+use super::event_loop::Event;
 use crate::{CommittedEntry, Error, Result, ShardId, StateMachine, node::Reply};
 
 /// A smaller batch takes less time than the wakeup of another thread.
@@ -36,8 +43,8 @@ struct ShardQueue {
     /// Held while steps run. After a failure no entry is applied, and no request succeeds.
     has_failed: Mutex<bool>,
     queued: Mutex<Steps>,
-    /// Shared by all shards. A shard is added when its `has_failed` is set.
-    failed_shards: Arc<Mutex<Vec<ShardId>>>,
+    /// Shared by all shards, and set with `has_failed`.
+    has_any_failed: Arc<AtomicBool>,
 }
 
 impl ShardQueue {
@@ -55,7 +62,7 @@ impl ShardQueue {
                         Ok(()) => *has_failed = false,
                         Err(error) => {
                             tracing::error!(shard, %error, "cannot apply committed entries");
-                            self.failed_shards.lock().push(shard);
+                            self.has_any_failed.store(true, SeqCst);
                         }
                     }
                 }
@@ -69,19 +76,20 @@ impl ShardQueue {
 pub(super) struct Applier {
     state_machine: Arc<dyn StateMachine>,
     executor: Executor,
+    events: UnboundedSender<Event>,
     /// The steps that no queue has yet.
     batch: FxHashMap<ShardId, Steps>,
     /// The entries and replies in `batch`.
     batch_step_count: usize,
     /// Every shard that has had steps since the last [`Self::run_all_steps`], or has failed.
     queues: FxHashMap<ShardId, Arc<ShardQueue>>,
-    failed_shards: Arc<Mutex<Vec<ShardId>>>,
+    has_any_failed: Arc<AtomicBool>,
 }
 
 impl Applier {
-    pub fn new(state_machine: Arc<dyn StateMachine>, executor: Executor) -> Self {
-        let (batch, queues, failed_shards) = Default::default();
-        Self { state_machine, executor, batch, batch_step_count: 0, queues, failed_shards }
+    pub fn new(state_machine: Arc<dyn StateMachine>, executor: Executor, events: UnboundedSender<Event>) -> Self {
+        let (batch, queues, has_any_failed) = Default::default();
+        Self { state_machine, executor, events, batch, batch_step_count: 0, queues, has_any_failed }
     }
 
     pub fn queue_entries(&mut self, shard: ShardId, entries: Vec<CommittedEntry>) {
@@ -101,12 +109,12 @@ impl Applier {
 
     /// Runs the steps since the previous call, or leaves them to other threads.
     pub fn start_steps(&mut self) {
-        let is_parallel = std::mem::take(&mut self.batch_step_count) >= homestate_executor::knob!("APPLY", MIN_PARALLEL_STEP_COUNT);
+        let is_parallel = std::mem::take(&mut self.batch_step_count) >= MIN_PARALLEL_STEP_COUNT;
         for (shard, mut batch) in self.batch.drain() {
             let queue = self.queues.entry(shard).or_insert_with(|| {
-                let (state_machine, failed_shards) = (self.state_machine.clone(), self.failed_shards.clone());
+                let (state_machine, has_any_failed) = (self.state_machine.clone(), self.has_any_failed.clone());
                 let (has_failed, queued) = Default::default();
-                Arc::new(ShardQueue { shard, state_machine, has_failed, queued, failed_shards })
+                Arc::new(ShardQueue { shard, state_machine, has_failed, queued, has_any_failed })
             });
             let mut queued = queue.queued.lock();
             let has_task = !queued.steps.is_empty();
@@ -117,34 +125,116 @@ impl Applier {
             if is_full || !is_parallel && !has_task && !queue.has_failed.is_locked() {
                 queue.run_steps();
             } else if !has_task {
-                let queue = queue.clone();
-                self.executor.spawn_on_lane(shard as u64, true, async move { queue.run_steps() });
+                let (queue, events) = (queue.clone(), self.events.clone());
+                let run = async move {
+                    // A panic stops the node, as it does in the event loop.
+                    if catch_unwind(AssertUnwindSafe(|| queue.run_steps())).is_err() {
+                        let _ = events.send(Event::Stop);
+                    }
+                };
+                self.executor.spawn_critical(run).detach();
             }
         }
     }
 
-    /// Returns once every step has run.
-    pub fn run_all_steps(&mut self) {
+    /// Returns once every step has run, with the shards that have failed.
+    pub fn run_all_steps(&mut self) -> Vec<ShardId> {
         self.batch_step_count = 0;
         self.start_steps();
         self.queues.retain(|_, queue| {
             queue.run_steps();
             *queue.has_failed.lock()
         });
-    }
-
-    pub fn list_failed_shards(&self) -> Vec<ShardId> {
-        self.failed_shards.lock().clone()
+        self.queues.keys().copied().collect()
     }
 
     /// Returns the shards whose entries could not be applied. The caller must have them rebuilt, because their next
     /// entries are applied again.
     pub fn take_failed_shards(&mut self) -> Vec<ShardId> {
-        if self.failed_shards.lock().is_empty() {
+        if !self.has_any_failed.load(SeqCst) {
             return Vec::new();
         }
-        self.run_all_steps();
+        let shards = self.run_all_steps();
         self.queues.clear();
-        std::mem::take(&mut self.failed_shards.lock())
+        self.has_any_failed.store(false, SeqCst);
+        shards
+    }
+}
+
+/// Nothing is applied after the node has stopped.
+impl Drop for Applier {
+    fn drop(&mut self) {
+        for queue in self.queues.values() {
+            *queue.has_failed.lock() = true;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{num::NonZeroUsize, ops::RangeInclusive};
+
+    use bytes::Bytes;
+
+    use super::*;
+    use crate::memory::MemoryStateMachine;
+
+    fn start_applier() -> (Applier, MemoryStateMachine) {
+        let (state_machine, events) = (MemoryStateMachine::default(), tokio::sync::mpsc::unbounded_channel().0);
+        let executor = Executor::start(NonZeroUsize::new(4).unwrap(), || ()).unwrap();
+        (Applier::new(Arc::new(state_machine.clone()), executor, events), state_machine)
+    }
+
+    /// Returns the reply for the last entry.
+    fn queue_batch(
+        applier: &mut Applier,
+        shard: ShardId,
+        indexes: RangeInclusive<u64>,
+    ) -> oneshot::Receiver<Result<Reply>> {
+        let ((sender, receiver), reply) = (oneshot::channel(), Reply::Index(*indexes.end()));
+        applier.queue_entries(shard, indexes.map(|index| CommittedEntry { index, data: Bytes::new() }).collect());
+        applier.queue_reply(shard, sender, Ok(reply));
+        receiver
+    }
+
+    #[tokio::test]
+    async fn reply_follows_the_entries_of_its_shard_in_small_and_large_batches() {
+        let ((mut applier, state_machine), mut last_index) = (start_applier(), 0);
+        for round in 0..300 {
+            let mut replies = Vec::new();
+            for entry_count in [100, 1, 70, 2].into_iter().cycle().skip(round).take(3) {
+                let indexes = last_index + 1..=last_index + entry_count;
+                last_index += entry_count;
+                replies
+                    .extend((0..4).map(|shard| (shard, last_index, queue_batch(&mut applier, shard, indexes.clone()))));
+                applier.start_steps();
+            }
+            if round % 5 == 0 {
+                assert!(applier.run_all_steps().is_empty());
+                assert!((0..4).all(|shard| state_machine.get_applied_index(shard) == last_index));
+            }
+            for (shard, index, reply) in replies.into_iter().rev() {
+                assert_eq!(reply.await.unwrap().unwrap(), Reply::Index(index));
+                assert!(state_machine.get_applied_index(shard) >= index);
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn failure_stops_only_its_shard_until_it_is_taken() {
+        let (mut applier, state_machine) = start_applier();
+        let mut run_batch = async |shard, indexes| {
+            let reply = queue_batch(&mut applier, shard, indexes);
+            applier.start_steps();
+            reply.await.unwrap()
+        };
+        assert!(matches!(run_batch(0, 2..=100).await, Err(Error::OutcomeUnknown { shard: 0 })));
+        assert!(matches!(run_batch(0, 1..=1).await, Err(Error::OutcomeUnknown { shard: 0 })));
+        assert_eq!(run_batch(1, 1..=100).await.unwrap(), Reply::Index(100));
+        assert_eq!((applier.run_all_steps(), state_machine.get_applied_index(0)), (vec![0], 0));
+        assert_eq!((applier.take_failed_shards(), applier.take_failed_shards()), (vec![0], vec![]));
+        let reply = queue_batch(&mut applier, 0, 1..=1);
+        applier.start_steps();
+        assert_eq!(reply.await.unwrap().unwrap(), Reply::Index(1));
     }
 }

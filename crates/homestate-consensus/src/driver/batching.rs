@@ -71,7 +71,7 @@ impl BatchCycle {
         self.length = match rate / FULL_ENTRIES_PER_SECOND {
             1.0.. => {
                 // Each length divides the longer ones, so nodes with different rates still start their cycles together.
-                let excess = rate * self.max_length.as_secs_f64() / homestate_executor::knob!("CYCLE", MAX_CYCLE_ENTRY_COUNT as usize) as f64;
+                let excess = rate * self.max_length.as_secs_f64() / MAX_CYCLE_ENTRY_COUNT;
                 self.max_length / (1 << (excess.log2().ceil() as u32).min(MAX_HALVING_COUNT))
             }
             0.5.. => self.max_length / 2,
@@ -129,7 +129,7 @@ mod tests {
     fn length_follows_the_entry_rate() {
         let mut now = Instant::now();
         let mut cycle = BatchCycle::new(4 * MILLISECOND, now);
-        for (entry_count, expected_ms) in [(2_000, 0), (4_000, 2), (50_000, 4), (0, 0)] {
+        for (entry_count, expected_ms) in [(2_000, 0), (4_000, 2), (30_000, 4), (50_000, 2), (900_000, 1), (0, 0)] {
             now += Duration::from_secs(1);
             cycle.count_entries(entry_count);
             assert_eq!(cycle.update_length(now).as_millis(), expected_ms, "at {entry_count} entries per second");
@@ -141,7 +141,7 @@ mod tests {
     fn write_waits_for_the_peers_of_the_previous_cycle_until_a_deadline() {
         let start = Instant::now();
         let mut cycle = BatchCycle::new(12 * MILLISECOND, start);
-        cycle.count_entries(1_000);
+        cycle.count_entries(10);
         cycle.update_length(start);
         // The time in ms, the peers whose entries arrive, whether proposals are due, and whether the write is deferred.
         let steps: [(u32, &[NodeId], bool, bool); 10] = [

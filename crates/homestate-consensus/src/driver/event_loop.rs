@@ -92,7 +92,7 @@ pub(super) fn start(
     let (packet_sender, packets) = mpsc::channel(PACKET_QUEUE_LENGTH);
     let transport = Transport::new(shared.clone(), &config.credentials, config.executor.clone(), packet_sender)?;
     let tick_interval = Duration::from_millis(config.options.tick_interval_ms);
-    let cycle = BatchCycle::new(Duration::from_micros(homestate_executor::knob!("DELAY", config.options.max_batch_delay_us as usize) as u64), Instant::now());
+    let cycle = BatchCycle::new(Duration::from_micros(config.options.max_batch_delay_us), Instant::now());
     let node_config = NodeConfig {
         node: config.node,
         generation: config.generation,
@@ -110,7 +110,7 @@ pub(super) fn start(
     let (sender, events) = mpsc::unbounded_channel();
     let event_loop = EventLoop {
         workers: Workers::start(wal, &state_machine, &shared, &sender)?,
-        applier: Applier::new(state_machine.clone(), config.executor.clone()),
+        applier: Applier::new(state_machine.clone(), config.executor.clone(), sender.clone()),
         node,
         shared: shared.clone(),
         state_machine,
@@ -130,13 +130,12 @@ pub(super) fn start(
         // These are dropped before the guard, even in a panic.
         let (mut event_loop, listening) = (event_loop, listening);
         event_loop.run(packets, tick_interval).await;
-        event_loop.applier.run_all_steps();
         listening.cancel().await;
         event_loop.executor.set_batch_delay(Duration::ZERO);
         event_loop.executor.set_pause(None);
         run_blocking(|| drop(event_loop));
     };
-    if homestate_executor::knob!("CRIT", 0) == 1 { config.executor.spawn_critical(run).detach() } else { config.executor.spawn_collector(run).detach() }
+    config.executor.spawn_collector(run).detach();
     Ok((shared, sender))
 }
 
@@ -226,9 +225,9 @@ impl EventLoop {
         match self.replies.remove(&request_id) {
             Some((Some(shard), sender)) => self.applier.queue_reply(shard, sender, result),
             Some((None, sender)) => {
-                self.applier.run_all_steps();
+                let failed_shards = self.applier.run_all_steps();
                 // The reply must not claim an entry that was not applied.
-                if let (Ok(Reply::Done), Some(&shard)) = (&result, self.applier.list_failed_shards().first()) {
+                if let (Ok(Reply::Done), Some(&shard)) = (&result, failed_shards.first()) {
                     result = Err(Error::OutcomeUnknown { shard });
                 }
                 let _ = sender.send(result);
@@ -289,8 +288,7 @@ impl EventLoop {
                 }
                 Output::Reply { request_id, result } => self.send_reply(request_id, result),
                 Output::LeaderChanged { shard, leader } => {
-                    self.applier.run_all_steps();
-                    let has_failed = self.applier.list_failed_shards().contains(&shard);
+                    let has_failed = self.applier.run_all_steps().contains(&shard);
                     self.shared.set_leader(shard, leader.filter(|_| !has_failed));
                 }
                 Output::MapChanged(map) => {
@@ -304,7 +302,7 @@ impl EventLoop {
         self.applier.start_steps();
         let failed_shards = self.applier.take_failed_shards();
         if !failed_shards.is_empty() {
-            failed_shards.into_iter().for_each(|shard| self.node.report_corruption(shard));
+            failed_shards.into_iter().for_each(|shard| self.node.report_apply_failure(shard));
             self.handle_outputs();
         }
     }

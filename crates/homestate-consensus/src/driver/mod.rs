@@ -2,7 +2,7 @@
 //!
 //! | Thread | Work |
 //! |---|---|
-//! | The caller's executor | The node and all peer sockets, ahead of other tasks, so that these delay no heartbeat |
+//! | The caller's executor | The node and all peer sockets, ahead of other tasks, so that these delay no heartbeat. Large batches of committed entries, a task per shard |
 //! | `raft-wal` | Group commit |
 //! | `raft-checkpoint`, and a `raft-snapshot` for each shard in transfer | Blocking calls to the state machine |
 

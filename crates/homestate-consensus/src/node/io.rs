@@ -90,7 +90,8 @@ pub enum Output {
     /// Make the operations durable, each atomically and in order, then call `complete_write`. One write is
     /// outstanding at a time. Retry a failed write; the node treats the delay as a slow disk.
     Write(Vec<WalOperation>),
-    /// Apply before handling the next output. On an error call `report_corruption`.
+    /// Apply before any later task, change of a leader, or reply that may depend on the shard. On an error call
+    /// `report_apply_failure`, at the latest before the next task completes.
     Apply {
         shard: ShardId,
         entries: Vec<CommittedEntry>,

@@ -270,6 +270,15 @@ impl Node {
         });
     }
 
+    /// An [`Output::Apply`] has failed. A snapshot that has frozen the replica since may fail too, so it is no exception.
+    pub fn report_apply_failure(&mut self, shard: ShardId) {
+        self.replicas.update(shard, &mut self.context, |replica, context| {
+            if !replica.is_witness {
+                replica.mark_damaged(context);
+            }
+        });
+    }
+
     /// The connection from `node` was closed, which fails over sooner than the timeout.
     pub fn handle_disconnect(&mut self, node: NodeId) {
         if self.context.peers.record_disconnect(node) {

@@ -38,7 +38,7 @@ fn convert_error(error: rustls::Error) -> io::Error {
 }
 
 pub struct TlsStream<S> {
-    pub stream: S,
+    stream: S,
     session: Box<Session>,
     /// The start of a record, or what arrived with the end of the handshake.
     unprocessed_input: Vec<u8>,

@@ -153,13 +153,7 @@ impl Driver {
             {
                 crate::forward::restart_session(self.node.clone(), connection);
             }
-            Command::OpenSession { principal, mut connection } => {
-                if homestate_executor::knob!("LANES", 0) > 0
-                    && let tokio_util::either::Either::Left(stream) = connection.framed.get_mut()
-                {
-                    let socket = std::os::fd::AsFd::as_fd(&stream.stream).try_clone_to_owned().unwrap();
-                    stream.stream = tokio::net::TcpStream::from_std(socket.into()).unwrap();
-                }
+            Command::OpenSession { principal, connection } => {
                 self.host.open_session(&io, now_ms, principal, connection);
                 self.node.metrics.sessions.inc();
             }

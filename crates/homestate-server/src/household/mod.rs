@@ -113,8 +113,7 @@ impl Households {
         let reconnect_timeout_ms = RECONNECT_TIMEOUT_MS.saturating_sub(shard.start_time.elapsed().as_millis() as u64);
         let driver = Driver::new(node.clone(), household, term, shard.epoch, reconnect_timeout_ms, receiver);
         drop(shards);
-        let key = if homestate_executor::knob!("HASH", 0) == 1 { household.suffix } else { household.shard as u64 };
-        node.executor.spawn_on_lane(key, false, driver.run());
+        node.executor.spawn(driver.run()).detach();
         Ok(())
     }
 

@@ -70,9 +70,9 @@ async fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
 
     let mut roots = RootCertStore::empty();
     roots.add(CertificateDer::from_pem_slice(authority.certificate_pem().as_bytes())?)?;
-    let builder = ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()));
-    let mut client = builder.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth();
     let mut server = Arc::unwrap_or_clone(build_https_config(&node)?);
+    let builder = ClientConfig::builder_with_provider(server.crypto_provider().clone());
+    let mut client = builder.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth();
     (client.resumption, server.send_tls13_tickets) = (rustls::client::Resumption::disabled(), 0);
     let connector = tokio_rustls::TlsConnector::from(Arc::new(client));
     let acceptor = tokio_rustls::TlsAcceptor::from(Arc::new(server));

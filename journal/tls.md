@@ -95,3 +95,16 @@ and for our client against a rustls server. It fixed three omissions:
 
 The same review covered the Raft connection that serves both directions (8fe66d5). On a saturated link each received
 packet let more output join the pending write, so it never ended, and the connection timed out every 10 s.
+
+## The record layer against `tokio-rustls`
+
+`record_cost` in `homestate-net` alternates the two on one thread of a loaded Xeon VM, through memory. Each figure covers both ends, and an
+exchange is one frame in each direction. Only our side has a client certificate to keep.
+
+| | Our record layer | `tokio-rustls` |
+|---|---|---|
+| Idle connection, KiB | 7.3, 7.1, 7.2 | 16.8, 16.8, 16.8 |
+| Exchange of 500 bytes, µs of CPU | 1.9, 2.1, 2.2 | 3.0, 3.3, 3.4 |
+| Exchange of 150 KB, µs of CPU | 115, 127, 133 | 190, 192, 201 |
+
+It stays. The CPU time is about 1% of a gate commit, but 5 KiB for each end is half of what an idle connection costs a node.

@@ -204,7 +204,7 @@ impl<'a> Evaluator<'a> {
         }
         self.upload_bytes += batch.get_encoded_bytes();
         check_sequences(&mut self.overlay, &batch)?;
-        let unknown_actions = self.list_unknown_actions(&batch)?;
+        let ledger_effects = self.list_ledger_effects(&batch)?;
         session.record_upload(&batch);
         let (rules, copied_versions) = (&self.household.marker_rules, &mut session.copied_versions);
         let Some(system_keys) = ingest::ingest_batch(&mut self.overlay, rules, batch.clone(), copied_versions)? else {
@@ -215,7 +215,7 @@ impl<'a> Evaluator<'a> {
         if system_keys.is_empty() {
             return Ok(());
         }
-        self.charge_lost_commits(&session.principal, &unknown_actions)?;
+        self.charge_lost_commits(&session.principal, &ledger_effects)?;
         // A release that precedes a spend is for that spend, so it must not be granted again first.
         let postpones_grants =
             session.inbox.front().is_some_and(is_spend) && system_keys.iter().any(|key| escrow::is_escrow_key(key));

@@ -120,9 +120,12 @@ impl FormerWrites {
             }
         }
         save_missing_writes(transaction, self.writes, self.rewind.fork)?;
-        for (id, record) in &self.commits {
-            if contract::get_record(transaction, id)?.is_none() {
-                system::write_value(transaction, &id.build_key(ACTION_PREFIX), record)?;
+        // The new log may have a commit without its outcome or its refunds.
+        for (id, former) in self.commits {
+            let current = contract::get_record(transaction, &id)?;
+            let merged = current.iter().fold(former, |former, current| current.clone().merge(former));
+            if current.as_ref() != Some(&merged) {
+                system::write_value(transaction, &id.build_key(ACTION_PREFIX), &merged)?;
                 transaction.end_local_transaction()?;
             }
         }

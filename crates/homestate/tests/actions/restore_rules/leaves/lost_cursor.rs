@@ -85,3 +85,32 @@ fn a_damaged_leaf_saves_again_what_a_restore_lost_and_does_not_report() {
     assert_everywhere(&world, "rule/a", &["watch"]);
     assert_eq!(read_values(&world, LAPTOP, "note/a"), ["phone"]);
 }
+
+/// The restore loses a refund of the watch's `action`, which only the watch has seen.
+fn assert_refund_survives(action: Action, loses_commit: bool) {
+    let mut world = create_world();
+    world.set_budget(1000, 600);
+    world.split_budget([0, 0, 300]);
+    world.sync_all();
+    let (earlier_backup, request_id) = (world.log.clone(), action.request_id.clone());
+    assert_committed(&world.submit_and_sync(WATCH, action));
+    let backup = if loses_commit { earlier_backup } else { world.log.clone() };
+    let refund = contract::Request::Refund { request_id: request_id.clone(), refund_id: "first".into(), amount: 30 };
+    world.send_request(refund).unwrap();
+    world.sync(WATCH);
+    world.restore_snapshot(backup);
+    [LAPTOP, PHONE, WATCH, WATCH, LAPTOP].into_iter().for_each(|index| world.sync(index));
+    let charges = [WATCH, LAPTOP].map(|index| world.get_status(index, &request_id).charged);
+    assert_eq!((charges, world.get_budget().spent), ([Some(20); 2], 20));
+}
+
+#[test]
+fn the_ledger_gets_the_credit_of_a_lost_escrow_spend_that_a_leaf_saves_again() {
+    assert_refund_survives(build_purchase("milk", 50), true);
+}
+
+#[test]
+fn a_leaf_saves_again_the_refund_of_a_commit_that_the_restore_has_kept() {
+    assert_refund_survives(build_purchase("milk", 50), false);
+    assert_refund_survives(build_booking("train", 50), false);
+}

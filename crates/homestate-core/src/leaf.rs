@@ -70,7 +70,7 @@ impl LeafFilter {
         let Some(kind) = SystemKey::find(key) else { return self.prefixes.covers(key) };
         match kind {
             Action | HeldContent | Verdict | Relations | SuccessWrites | Predecessors | AcknowledgedByCopy
-            | AcknowledgedByAction => {
+            | AcknowledgedByAction | ReportedWrites | LostReport => {
                 ActionId::parse_prefixed_key(kind.get_prefix(), key).is_some_and(|id| id.device == self.device)
             }
             // Their keys are hashes or versions, and only their writers read them.
@@ -126,10 +126,14 @@ pub fn find_actor_horizon(positions: impl IntoIterator<Item = Position>) -> Posi
 }
 
 /// Returns the error of a read or a write of `subject`, a key, a prefix or a scope that a leaf does not hold.
-pub fn build_unsubscribed_error(subject: &str, is_requested: bool) -> Error {
+pub fn build_unsubscribed_error(subject: &str, is_requested: bool, prefixes: &BTreeSet<String>) -> Error {
     Error::InvalidInput(match is_requested {
         true => format!("this leaf holds {subject} only after its next sync, with which the subscription takes effect"),
-        false => format!("{subject} is not wholly within this leaf's subscription; subscribe to it, and sync"),
+        false => format!(
+            "{subject} is not wholly within this leaf's subscription, whose prefixes of the default scope are {:?}; \
+             subscribe to it, and sync",
+            Vec::from_iter(prefixes)
+        ),
     })
 }
 
@@ -155,11 +159,14 @@ mod tests {
     #[test]
     fn a_leaf_receives_only_its_own_actions() {
         let filter = LeafFilter { device: DeviceId(7), prefixes: build_set(&[""]) };
-        let matches_action = |device| {
-            let key = ActionId::new("trip", DeviceId(device)).build_key(SystemKey::Action.get_prefix());
-            filter.matches(&key, DeviceId::CLOUD)
-        };
-        assert_eq!([7, 8].map(matches_action), [true, false]);
+        // The last two contain an action's values and its result.
+        for kind in [SystemKey::Action, SystemKey::ReportedWrites, SystemKey::LostReport] {
+            let matches_action = |device| {
+                let key = ActionId::new("trip", DeviceId(device)).build_key(kind.get_prefix());
+                filter.matches(&key, DeviceId::CLOUD)
+            };
+            assert_eq!([7, 8].map(matches_action), [true, false], "{kind:?}");
+        }
         let kinds = [SystemKey::Policy, SystemKey::Summaries];
         assert_eq!(kinds.map(|kind| filter.matches(kind.get_key(), DeviceId::CLOUD)), [true, false]);
     }

@@ -94,3 +94,25 @@ fn subscription_changes_through_each_interface() {
     assert_eq!(agent.call_tool("recall", json!({ "key": "rule/seat" }))["versions"][0]["value"], "aisle");
     assert_eq!(agent.call_tool("unsubscribe", json!({ "name": "shopping" }))["scopes"], json!([]));
 }
+
+#[test]
+fn leaf_approves_a_private_action_that_it_does_not_hold() {
+    let fixture = Fixture::start();
+    let [phone] = fixture.join_owners(["phone"]);
+    let policy = fixture.get_path("policy.json");
+    std::fs::write(&policy, json!({ "kinds": { "order": { "approval": {} } } }).to_string()).unwrap();
+    phone.call(&["policy", "set", policy.to_str().unwrap()]);
+    for scope in ["gifts", "health"] {
+        phone.call(&["scope", "create", scope, "--member=gisela"]);
+    }
+    let watch = join_leaf(&fixture, "watch", &["--scopes=gifts", "--prefixes=rule/"]);
+    watch.call(&["sync"]);
+    watch.run(&["list", ""]).expect_error("prefixes of the default scope are [\"rule/\"]");
+    phone.submit_action(&json!({ "request_id": "scarf", "kind": "order", "scope": "gifts" }), &[]).expect_json(3);
+    assert_eq!(watch.call(&["action", "approve", "scarf", "--device", &phone.id])["state"], "committed");
+    watch.run(&["action", "status", "scarf", "--device", &phone.id]).expect_error("no action has");
+
+    let [laptop] = fixture.join_owners(["laptop"]);
+    laptop.call(&["sync"]);
+    assert_eq!(laptop.call(&["action", "status", "scarf", "--device", &phone.id])["state"], "committed");
+}

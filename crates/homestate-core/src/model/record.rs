@@ -329,10 +329,15 @@ pub fn resolve_action(view: &mut dyn ItemView, request_id: &str, device: DeviceI
     if (is_too_long || matches!(result, Err(Error::NotFound(_))))
         && let Some((prefix, request_id)) = request_id.split_once(':')
         && let Some(submitter) = prefix.parse::<DeviceId>().ok().filter(|submitter| submitter.to_string() == prefix)
-        && let id = ActionId::new(request_id, submitter)
-        && let Some(record) = get_record_or_hold(view, &id)?
     {
-        return end_orphaned_effect(view, (id, record));
+        let id = ActionId::new(request_id, submitter);
+        if let Some(record) = get_record_or_hold(view, &id)? {
+            return end_orphaned_effect(view, (id, record));
+        }
+        // Only the prefix has made the name invalid, as it does with each name of a scope.
+        if is_too_long && super::action::validate_stored_name("request_id", request_id).is_ok() {
+            return Err(build_unknown_action_error(&format!("{prefix}:{request_id}")));
+        }
     }
     result
 }

@@ -194,7 +194,8 @@ fn record_timeout(context: &Context, progress: &mut CallProgress) {
     let addresses = context.routing.lock().route.book.list_addresses(0).join(", ");
     context.update_sync_state(|state| {
         progress.incomplete_cause = Some(if state.is_awaiting_archive {
-            "the cloud has yet to archive this store's activation or a removal; its object store may be down".to_owned()
+            "the cloud has yet to archive this store's activation, a removal or a leaf's download; its object store may \
+             be down".to_owned()
         } else if state.is_connected() {
             progress.target_position = Some(state.target_position);
             "the cloud has not finished answering".to_owned()

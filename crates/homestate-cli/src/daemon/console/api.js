@@ -52,6 +52,10 @@ export const listApprovals = () => listPages("action/approvals", "approvals");
 /** Calls `onChange` after each commit to the store, until the stream ends. */
 export async function followCommits(onChange) {
   // Every commit sends a checkpoint, so a prefix that matches no item avoids the transfer of values.
-  const reader = (await sendRequest("changes/stream?prefix=%EF%BF%BF")).body.getReader();
+  // On a leaf it must be within the subscription.
+  const { prefixes, scopes } = await callOperation("scope/subscription");
+  const query = new URLSearchParams({ prefix: `${prefixes[0] ?? ""}\uffff/` });
+  if (prefixes.length === 0 && scopes.length > 0) query.set("scope", scopes[0]);
+  const reader = (await sendRequest(`changes/stream?${query}`)).body.getReader();
   while (!(await reader.read()).done) onChange();
 }

@@ -131,7 +131,7 @@ impl LeafState {
         }
         let scope = ScopeId::from_key(name).map(|id| scope::get_scope(transaction, id)).transpose()?.flatten();
         let subject = scope.map_or_else(|| format!("{name:?}"), |record| format!("scope {:?}", record.name));
-        Err(build_unsubscribed_error(&subject, self.requested.covers(name)))
+        Err(build_unsubscribed_error(&subject, self.requested.covers(name), &self.subscription.prefixes))
     }
 
     /// Call it after a download, which may have brought the record of a subscribed scope.

@@ -3,7 +3,7 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::connectivity::NEVER;
-use crate::history::{ContestedCause, Operation, Replica, SyncDirection};
+use crate::history::{ContestedCause, Operation, Replica, Selector, SyncDirection};
 use crate::household::{ActionRecord, GATE, Status};
 use crate::registers::Registers;
 use crate::report::{Category, Report};
@@ -38,13 +38,16 @@ pub fn check_contested(registers: &Registers, report: &mut Report) {
     }
 }
 
-/// Reports whether the submitter is a leaf that has dropped keys since one of the action's reads.
+/// Reports whether the submitter is a leaf that has dropped the keys of one of the action's reads.
 fn has_unsubscribed(registers: &Registers, record: &ActionRecord) -> bool {
     let household = registers.household;
     household.events.iter().any(|event| {
-        matches!(event.operation, Operation::Unsubscribed { device }
-            if household.is_same_device(Replica::Device(device), record.action.get_client()))
-            && record.reads.iter().any(|&read| household.reads[read].start_ns <= event.end_ns)
+        let Operation::Unsubscribed { device, prefix } = &event.operation else { return false };
+        household.is_same_device(Replica::Device(*device), record.action.get_client())
+            && record.reads.iter().map(|&read| &household.reads[read]).any(|read| {
+                read.start_ns <= event.end_ns
+                    && matches!(read.selector, Some(Selector::Key(name) | Selector::Prefix(name)) if name.starts_with(prefix))
+            })
     })
 }
 

@@ -158,8 +158,11 @@ pub enum Operation {
     DependsOn { action: ActionId, dependency: ActionId },
     /// Replaces [`Operation::FinalState`] for a leaf: its items under the subscribed `prefixes`.
     LeafFinalState { device: DeviceIndex, prefixes: Vec<String>, items: Vec<Item> },
-    /// The leaf has dropped keys, so it can no longer watch an earlier read of them.
-    Unsubscribed { device: DeviceIndex },
+    /// The leaf has dropped the keys under `prefix`, so it can no longer watch an earlier read of them.
+    Unsubscribed { device: DeviceIndex, prefix: String },
+    /// A restore without the archive's end has lost this write now, and no full replica holds it. It may be absent if it is
+    /// the cloud service's, or if its leaf has dropped it.
+    WriteLost { key: String, value: Option<ValueHash>, version: Version },
 }
 
 /// Why a commit is contested.

@@ -1,4 +1,4 @@
-//! What the repair of a damaged store may change, given the losses that it reported.
+//! What the repair of a damaged store may change, given the losses that it reported, and what a gap in the archive loses.
 
 use std::ops::RangeInclusive;
 
@@ -48,7 +48,40 @@ impl Losses {
                 losses.repairs.push((Replica::Device(*device), event.start_ns, !lost.is_empty()));
             }
         }
+        losses.add_lost_writes(household);
         losses
+    }
+
+    /// A leaf saves its own lost writes again, unless it has unsubscribed from them or the cloud service has replaced them.
+    fn add_lost_writes(&mut self, household: &Household) {
+        let lost_writes = list_lost_writes(household);
+        let is_service_write = |index: usize| household.get_transaction(index).client == Replica::Cloud;
+        for &(index, loss_ns) in &lost_writes {
+            let (key, transaction) = (household.writes[index].key, household.get_transaction(index));
+            let is_unsubscription = |event: &Event| {
+                matches!(&event.operation, Operation::Unsubscribed { device, prefix }
+                    if Replica::Device(*device) == transaction.client
+                        && transaction.start_ns < event.start_ns
+                        && household.keys[key].starts_with(prefix))
+            };
+            let is_replacement = |&(other, _): &(usize, u64)| {
+                household.writes[other].key == key
+                    && is_service_write(other)
+                    && transaction.start_ns < household.get_transaction(other).end_ns
+            };
+            if is_service_write(index)
+                || household.events.iter().any(is_unsubscription)
+                || lost_writes.iter().any(is_replacement)
+            {
+                self.absences.entry(index).or_default().push(Absence {
+                    damage_ns: loss_ns,
+                    holder: None,
+                    claims: None,
+                });
+                let first_ns = self.damage_times_ns.entry(key).or_insert(loss_ns);
+                *first_ns = loss_ns.min(*first_ns);
+            }
+        }
     }
 
     /// Any unsent write of the device may follow a lost one, and so get a new version, unless the store claims it at the
@@ -176,4 +209,22 @@ fn find_last_upload(household: &Household, store: Replica, time_ns: u64) -> u64 
     let start_ns = uploads.filter(|event| event.end_ns < time_ns).map(|event| event.start_ns).max().unwrap_or(0);
     let may_be_lost = |&[backup_ns, restore_ns]: &[u64; 2]| start_ns <= restore_ns && backup_ns < time_ns;
     if household.lost_intervals_ns.iter().any(may_be_lost) { 0 } else { start_ns }
+}
+
+/// Returns each write that an [`Operation::WriteLost`] names, with the time of the loss.
+fn list_lost_writes(household: &Household) -> Vec<(usize, u64)> {
+    let mut lost_writes = Vec::new();
+    for event in household.events {
+        let Operation::WriteLost { key, value, version } = &event.operation else { continue };
+        for (index, write) in household.writes.iter().enumerate() {
+            // The version of an action's write is known only if a read has shown it.
+            if (household.keys[write.key], write.value) == (key, *value)
+                && write.version.is_none_or(|known| known == *version)
+                && household.get_transaction(index).start_ns < event.start_ns
+            {
+                lost_writes.push((index, event.start_ns));
+            }
+        }
+    }
+    lost_writes
 }

@@ -20,3 +20,17 @@ fn leaf_must_hold_exactly_the_subscribed_part_of_the_final_state() {
     assert_eq!(run(&[]), [DivergentReplica]);
     assert_eq!(run(&[0, 1]), [DivergentReplica]);
 }
+
+#[test]
+fn write_that_a_gap_lost_may_be_absent_only_if_its_leaf_has_dropped_it() {
+    let run = |unsubscribed_prefix: &str| {
+        let mut scenario = Scenario::new();
+        let Stored { key, value, version } = scenario.put(PHONE, "note/a", None);
+        scenario.record(Operation::Unsubscribed { device: PHONE, prefix: unsubscribed_prefix.to_owned() });
+        scenario.record(Operation::WriteLost { key, value, version });
+        scenario.record_final_states(&[LAPTOP, PHONE], &[]);
+        scenario.check_complete()
+    };
+    assert_eq!(run("note/"), []);
+    assert_eq!(run("rule/"), [P1]);
+}

@@ -34,8 +34,8 @@ pub struct Archive {
     pub is_available: bool,
     /// The `logs` and the `time_ms` to which [`Self::lose_uploads`] returns.
     checkpoint: Option<(Reference, u64)>,
-    /// Uploads have been lost, so a leaf's cursor may be missing.
-    pub has_gap: bool,
+    /// The `logs` before each gap.
+    former_logs: Vec<Reference>,
 }
 
 impl Archive {
@@ -48,7 +48,7 @@ impl Archive {
             max_upload_duration_ms,
             is_available: true,
             checkpoint: None,
-            has_gap: false,
+            former_logs: Vec::new(),
         }
     }
 
@@ -58,9 +58,15 @@ impl Archive {
 
     /// Returns to the checkpoint, if there is one. A restore must follow.
     pub fn lose_uploads(&mut self) -> bool {
-        let Some(checkpoint) = self.checkpoint.take() else { return false };
-        ((self.logs, self.time_ms), self.has_gap) = (checkpoint, true);
+        let Some((logs, time_ms)) = self.checkpoint.take() else { return false };
+        self.former_logs.push(std::mem::replace(&mut self.logs, logs));
+        self.time_ms = time_ms;
         true
+    }
+
+    /// Lists what the archive has, and what it had before each gap.
+    pub fn iter_logs(&mut self) -> impl Iterator<Item = &mut Reference> {
+        std::iter::once(&mut self.logs).chain(&mut self.former_logs)
     }
 
     /// Starts the archive of a restored cluster. The previous cluster's upload fails.
@@ -82,14 +88,16 @@ impl Archive {
     /// The current cluster's `log` lets no holder spend a grant that the archive lacks. After a gap, a report brings back
     /// grants that were archived once.
     pub fn check_grants(&mut self, household: HouseholdId, log: &mut MemoryLog) -> Result<()> {
-        if self.has_gap {
-            return Ok(());
-        }
-        let archived_log = self.logs.get_log(household);
-        for (ledger, archived) in escrow::list_ledgers(log)?.into_iter().zip(escrow::list_ledgers(archived_log)?) {
+        let budget_count = escrow::list_ledgers(self.logs.get_log(household))?.len();
+        for (index, ledger) in escrow::list_ledgers(log)?.into_iter().enumerate().take(budget_count) {
             for Account { holder, granted, pending_grant, .. } in ledger.accounts {
-                let spendable = granted - pending_grant.amount;
-                let granted = escrow::find_account(archived_log, &archived, holder)?.map_or(0, |own| own.granted);
+                let (spendable, mut granted) = (granted - pending_grant.amount, 0);
+                for archived_log in self.iter_logs().map(|logs| logs.get_log(household)) {
+                    if let Some(archived) = escrow::list_ledgers(archived_log)?.get(index) {
+                        let account = escrow::find_account(archived_log, archived, holder)?;
+                        granted = granted.max(account.map_or(0, |own| own.granted));
+                    }
+                }
                 ensure!(
                     spendable <= granted,
                     "{holder:?} may spend grants of {spendable}, and the archive has {granted}"

@@ -326,13 +326,12 @@ impl Household {
         let kept_position =
             cloud.lost_logs.get_mut(&generation).context("no restore")?.kept.get_log(self.id).get_head()?.position;
         let log = cloud.cluster.reference.households.entry(self.id).or_default();
-        let awaited = restore::get_awaited_devices(&mut log.log)?.unwrap_or_default();
+        let (awaited, is_deleted) = (restore::get_awaited_devices(&mut log.log)?.unwrap_or_default(), log.is_deleted);
         for device in &self.devices {
             let (id, is_listed) = (device.get_id(), awaited.contains(&device.get_id()));
-            // Only a gap in the archive loses a leaf's position, and no hold awaits it.
-            let has_lost_position = device.last_download > (generation, kept_position)
-                && !(device.store.is_leaf() && self.kinds.contains(Kind::ArchiveGap));
-            let is_exempt = log.is_deleted || self.history.outcomes.removed_devices.contains(&id);
+            let has_lost_position =
+                device.last_download > (generation, kept_position) && !self.is_hidden_by_gap(cloud, device)?;
+            let is_exempt = is_deleted || self.history.outcomes.removed_devices.contains(&id);
             ensure!(
                 is_listed || !has_lost_position || is_exempt,
                 "device {id} has a lost position, and is not awaited"

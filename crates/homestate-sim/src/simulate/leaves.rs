@@ -1,16 +1,16 @@
 //! Leaves in the simulator: their changing subscriptions, and the checks that only they need.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context as _, Result, bail, ensure};
 use homestate::{DeviceId, Item, LeafSubscription, Store};
 use homestate_check::history::Operation;
-use homestate_core::{HouseholdId, view::ItemView as _};
+use homestate_core::{HouseholdId, Version, batch, membership, system, view::ItemView as _};
 use rand::{Rng as _, rngs::SmallRng};
 
 use super::{
     archive::Archive, choose, cloud::Cloud, device::SimulatedDevice, household::Household, kinds::Kind,
     policies::PROTECTED_PREFIX, workload::PREFIXES,
 };
-use crate::fleet::household::convert_item;
+use crate::fleet::household::{convert_item, convert_version, hash_value};
 
 /// A leaf subscribes to this one of [`PREFIXES`] from time to time, and always to the other.
 const OPTIONAL_PREFIX: &str = PREFIXES[1];
@@ -41,14 +41,15 @@ pub fn classify_leaf_error(error: &homestate::Error) -> Option<&'static str> {
     LEAF_OBSTACLES.iter().any(|cause| text.contains(cause)).then_some("leaf.peer_obstacle")
 }
 
-/// Every later restore has the cursor of a leaf.
+/// The archive has the cursor of a leaf, or had it before a gap.
 pub fn check_leaf_cursor(store: &Store, household: HouseholdId, archive: &mut Archive) -> Result<()> {
     let cursor = store.read(|view| Ok(view.get_knowledge()?))?.cursor;
-    ensure!(
-        archive.has_gap || archive.logs.get_log(household).contains_cursor(cursor)?,
-        "a leaf has the unarchived cursor {cursor:?}"
-    );
-    Ok(())
+    for logs in archive.iter_logs() {
+        if logs.get_log(household).contains_cursor(cursor)? {
+            return Ok(());
+        }
+    }
+    bail!("a leaf has the unarchived cursor {cursor:?}")
 }
 
 impl Household {
@@ -80,15 +81,52 @@ impl Household {
             return Ok(());
         }
         self.history.count_event("leaf.unsubscription");
-        self.history.record(Operation::Unsubscribed { device: device.history_index });
+        let prefix = OPTIONAL_PREFIX.to_owned();
+        self.history.record(Operation::Unsubscribed { device: device.history_index, prefix });
         // The checker would take the hold of a local action with such a read for unjustified.
         device.reads.retain(|read| !read.token.read.get_name().starts_with(OPTIONAL_PREFIX));
         Ok(device.store.unsubscribe_prefix(OPTIONAL_PREFIX)?)
     }
 
-    pub(super) fn waive_leaf_reports(&mut self, cloud: &mut Cloud) -> Result<()> {
-        let leaves = self.devices.iter().filter(|device| device.store.is_leaf()).map(SimulatedDevice::get_id);
-        Vec::from_iter(leaves).into_iter().try_for_each(|device| self.waive_reports(cloud, Some(device)))
+    /// Reports whether no hold can await `device` after the gap that the last restore had: it is a leaf, or the gap has
+    /// lost its enrollment.
+    pub(super) fn is_hidden_by_gap(&self, cloud: &mut Cloud, device: &SimulatedDevice) -> Result<bool> {
+        let logs = cloud.lost_logs.get_mut(&(cloud.cluster.generation - 1)).context("no restore")?;
+        Ok(self.kinds.contains(Kind::ArchiveGap)
+            && (device.store.is_leaf()
+                || membership::get_device(logs.kept.get_log(self.id), device.get_id())?.is_none()))
+    }
+
+    /// Records the reports that the hold after a gap may lack, and the lost writes that no full replica holds.
+    pub(super) fn record_gap(&mut self, cloud: &mut Cloud) -> Result<()> {
+        for index in 0..self.devices.len() {
+            if self.is_hidden_by_gap(cloud, &self.devices[index])? {
+                self.waive_reports(cloud, Some(self.devices[index].get_id()))?;
+            }
+        }
+        let is_held_by = |device: &SimulatedDevice, version: Version| {
+            let get_sequence = || device.store.read(|view| Ok(view.get_highest_sequence(version.actor)?));
+            !device.store.is_leaf() && get_sequence().is_ok_and(|sequence| sequence >= version.sequence)
+        };
+        let logs = cloud.lost_logs.get_mut(&(cloud.cluster.generation - 1)).context("no restore")?;
+        let kept = logs.kept.get_log(self.id);
+        for record in logs.replaced.households[&self.id].appends.iter().flat_map(|append| &append.records) {
+            record.visit_writes(|_, entry, value| {
+                let (key, version, operation) = (entry.header.key, entry.header.version, entry.header.operation);
+                if !system::is_system_key(key)
+                    && matches!(operation, batch::Operation::Put | batch::Operation::Delete)
+                    && kept.get_highest_sequence(version.actor)? < version.sequence
+                    && !self.devices.iter().any(|device| is_held_by(device, version))
+                {
+                    let value = (operation == batch::Operation::Put).then(|| hash_value(&value.to_vec().into()));
+                    let (key, version) = (key.to_owned(), convert_version(version));
+                    self.history.count_event("archive.lost_write");
+                    self.history.record(Operation::WriteLost { key, value, version });
+                }
+                anyhow::Ok(())
+            })?;
+        }
+        Ok(())
     }
 
     /// Reports whether the household has a full replica besides `device`.

@@ -161,7 +161,7 @@ impl Scenario {
         }
         self.count_event("archive.gap");
         self.restore_scope(RestoreScope::Cluster)?;
-        self.households.iter_mut().try_for_each(|household| household.waive_leaf_reports(&mut self.cloud))
+        self.households.iter_mut().try_for_each(|household| household.record_gap(&mut self.cloud))
     }
 
     pub(super) fn restore_cloud(&mut self) -> Result<()> {

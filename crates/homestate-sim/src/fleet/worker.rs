@@ -69,8 +69,11 @@ pub fn run_worker(arguments: &WorkerArguments) -> Result<()> {
     let plans: Vec<_> =
         assign_households(&plan_households(&workload), worker_index, worker_count).into_iter().cloned().collect();
     let blocking_factor = if os::is_memory_backed(device_directory.path())? { 1 } else { BLOCKING_THREADS_PER_THREAD };
-    // Beside light devices, the few stores would starve at idle priority.
-    let is_background = !arguments.equal_priority && plans.iter().all(|plan| plan.has_outage() && !plan.is_light);
+    // A thread of idle priority that holds a household's lock would delay its online devices and the load generator.
+    // Beside light devices, the few stores would starve.
+    let is_storm =
+        |plan: &HouseholdPlan| !plan.is_light && plan.devices.iter().all(|device| !device.outages.is_empty());
+    let is_background = !arguments.equal_priority && plans.iter().all(is_storm);
     // One more blocking thread waits for the barriers.
     let runtime = build_runtime(thread_count, blocking_factor * thread_count + 1, is_background)?;
     let application_runtime = build_runtime(1, MAX_APPLICATION_THREADS, is_background)?;

@@ -19,14 +19,19 @@ needs no rule against a node that never serves, but costs a connection for each 
 
 ## Results
 
-One run each, beside compilers at a load of 100 to 136, so only the counts compare.
+Two pairs of runs, all beside compilers at a load of 30 to 136. The runner lagged by 11 to 277 ms at p99, so the counts
+are more reliable than the rates. The first pair ran one after the other, and the second side by side on 16 cores each.
 
-| | Before | After |
-|---|---|---|
-| Relayed sessions | 13,797 | 79 |
-| Sessions refused after TLS | 11,167 | 0 |
-| Silences after which a production device would open a second connection | 9,602 | 31 |
-| Dials that ended without a session | 2,602 | 48,029 |
-| Completed per second, by wave | 619, 789, 755, 474 | 619, 714, 605, 505 |
-| Server CPU per reconnect by wave, ms | 3.7, 3.4, 3.7, 6.1 | 3.8, 4.0, 4.6, 5.2 |
-| Online gate p99 in the last wave, ms | 149 | 30 |
+| | Before | After | Before | After |
+|---|---|---|---|---|
+| Relayed sessions | 13,797 | 79 | 11,541 | 347 |
+| Sessions refused after TLS | 11,167 | 0 | 9,088 | 0 |
+| Silences after which a production device would open a second connection | 9,602 | 31 | 7,678 | 179 |
+| Other failed dials and connections | 2,602 | 48,029 | 3,109 | 40,727 |
+| Completed per second at 900, 1,200 and 5,000 | 789, 755, 474 | 714, 605, 505 | 572, 724, 537 | 600, 743, 675 |
+| The last wave's share of the peak | 60% | 71% | 74% | 91% |
+| Server CPU per reconnect at 600 and 5,000, ms | 3.7, 6.1 | 3.8, 5.2 | 3.7, 5.5 | 3.8, 4.4 |
+| Online gate p99 in the last wave, ms | 149 | 30 | 41 | 23 |
+
+The target is not shown to hold: contention lowers the peak too, and by CPU time the shares after the change are 72% and
+86%. The shed dials are the likely remainder, but were not profiled.

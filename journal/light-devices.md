@@ -70,17 +70,24 @@ again, as after a power loss. An entry depends on the runner's binary, whose sta
 
 ## The runner's lag beside busy households
 
-The lag reached 1.6 s. The suspect was the device library, but its futures make their store calls on the blocking pool.
-The runner did not: each device's observer, the repeated submissions and the sample at a link's return called the store
-on a runtime thread. A busy household's store is locked for a whole bulk write, by a thread of idle priority. Its 18
-observers then held every runtime thread of the worker. Those calls now run on the applications' pool.
+The lag reached 1.6 s. The suspect was the device library, but it does not block its runtime: its futures make their
+store calls on the blocking pool. Both causes were in the runner.
 
-`busy-households.toml --scale 0.25`, beside compilers at a load of about 100, so far worse than on an idle machine:
+1. Each device's observer, the repeated submissions and the sample at a link's return called the store on a runtime
+   thread. Those calls now run on the applications' pool. `perf` samples in SQLite on runtime threads fell from 59 of
+   3,308 to 0 of 3,363.
+2. A household with any outage ran its stores at idle priority, and the runtime's threads share locks with those. Only
+   households that are offline as a whole do so now.
 
-| | Lag p99 | `perf` samples in SQLite on runtime threads |
+Wrong guess: that the first change was enough. With it alone, one run lagged by 41 s at p99, against 20 s before.
+
+`busy-households.toml --scale 0.25` with a fifth of the history and 75 s, one run each, beside compilers at a load of 90
+to 180:
+
+| | Lag p99 | Gate p99 of the busy household |
 |---|---|---|
-| Before | 20.5 s | 59 of 3,308 |
-| After | Not measured | 0 of 3,363 |
+| Before | 2,563 ms | 25.8 s |
+| Both changes | 8 ms | 551 ms |
 
-The second run has no lag for the busy household, whose verification timed out: the checker scanned all events for each
-action, to find the copies of its store. It now indexes them. A store that is starved of CPU now shows in its device's latencies, and no longer as lag.
+Verification also timed out in two of these runs, because the checker scanned all events for each action to find the
+copies of its store. With an index, a history of 119 MB takes 12 s.

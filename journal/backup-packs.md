@@ -39,4 +39,6 @@ with four steps per node in place of two.
 - A profile of a restore had 26% of the CPU time in the storage writer, which creates a directory and a file per household. The largest symbols were value
   lookups, probably those of the external ids in their directories.
 - Each shard still reads every segment of its streams since the last backup, 16 at a time.
-- Households share the fate of a lost pack, and the backups of an unchanged shard that of their index.
+- Households share the fate of a lost pack, and the backups of a large unchanged shard that of their index. The next backup replaces an object whose
+  size or entity tag has changed. A flipped bit that changes neither needs `verify-backup` and `--full`. At first every index was shared, and such a bit
+  then made each later backup of an idle shard unrestorable. So an index of up to 8 KiB is written anew. Reading every index would miss the target of 1 MB.

@@ -16,6 +16,10 @@ use crate::{
     witness::find_stream_ranges,
 };
 
+/// Only a larger index is shared between backups. Sharing does not read it, so silent damage would reach all of them, and
+/// a shard with that many households rarely stays unchanged.
+const MAX_UNSHARED_INDEX_BYTES: u64 = 8 << 10;
+
 /// The households of a new manifest, once they are in the store.
 struct Content {
     summary: IndexSummary,
@@ -115,7 +119,8 @@ impl<T: LedShard> ShardBackup<'_, T> {
     /// Returns the content of `previous` if that is intact, and the shard has not changed. It reads nothing.
     fn reuse_content(&mut self, previous: Option<&ManifestRoot>) -> Result<Option<Content>> {
         let (shard, storage) = (self.target.get_shard(), self.target.get_storage());
-        let Some((previous, index)) = previous.and_then(|root| Some((root, root.get_index_object()?))) else {
+        let shareable = previous.and_then(|root| Some((root, root.get_index_object()?)));
+        let Some((previous, index)) = shareable.filter(|(_, index)| index.byte_count > MAX_UNSHARED_INDEX_BYTES) else {
             return Ok(None);
         };
         let (deleted_households, read_at_ms) = (storage.list_deleted_households(shard), self.target.get_time_ms()?);

@@ -1,7 +1,7 @@
 //! The backup of one shard: its manifest, the index of its households, and the packs that hold their data.
 //!
 //! The manifest's object has all that a prune or a backup of no change reads. The index is a second object, which later
-//! backups share for as long as no household changes. Releases before 0.4.0 wrote one object with both, and no packs.
+//! backups of a large shard share while no household changes. Releases before 0.4.0 wrote one object, and no packs.
 
 use std::collections::BTreeMap;
 

@@ -173,6 +173,27 @@ async fn a_flipped_bit_loses_one_household_of_its_pack_and_a_truncation_the_late
 }
 
 #[tokio::test]
+async fn the_next_backup_replaces_a_missing_index_and_a_small_one_that_is_silently_damaged() {
+    for (household_count, is_missing) in [(1_200, true), (30, true), (30, false)] {
+        let mut shard = Shard::create(household_count, 10);
+        shard.node.back_up().await;
+        let path = shard.list_objects("indexes").pop().unwrap();
+        let (mut bytes, modified_time) = (fs::read(&path).unwrap(), path.metadata().unwrap().modified().unwrap());
+        *bytes.last_mut().unwrap() ^= 1;
+        fs::write(&path, bytes).unwrap();
+        // The entity tag of a file follows its size and this time.
+        fs::File::open(&path).unwrap().set_modified(modified_time).unwrap();
+        if is_missing {
+            fs::remove_file(path).unwrap();
+        }
+        assert!(matches!(shard.node.verify_backup().await, Err(BackupError::Damaged { .. })));
+        shard.node.back_up().await;
+        shard.node.prune_backups(1).await;
+        shard.check_restore(&[]).await;
+    }
+}
+
+#[tokio::test]
 async fn random_changes_keep_every_retained_backup_restorable() {
     for seed in 0..3 {
         let (mut shard, mut random) = (Shard::create(60, 3_000), StdRng::seed_from_u64(seed));

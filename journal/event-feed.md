@@ -34,11 +34,18 @@ the written value alone is cheaper, and wrong: a device's concurrent version may
 - A shard without a leader makes an empty page an error. Otherwise `has_more: false` would claim that the consumer has caught up.
 - The restore of one household resets its shard's consumers too, because its events were omitted while it was deleted.
 
-**Known imprecision.** The pending effect of a removed device reads as `unknown` without a write, so it has no `action.finished`. The events of a
-deleted household stay on disk, unreadable through the API, until its shard has had events on two later days.
+The pending effect of a removed device reads as `unknown` without a write. So the round that removes a device reads the household's action records once,
+to derive `action.finished`. An index of pending effects would cost each commit a write.
+
+**Known imprecision.** The events of a deleted household stay on disk, unreadable through the API, until its shard has had events on two later days.
 
 ## Measurements
 
 One run of a development build on a busy machine, with three nodes, 24 shards, 500 households and no archive. One Python consumer read 60,000 stored events at
 143,000 a second in pages of 1,000, and at 234,000 in pages of 10,000. At 200 actions a second, an event followed its action's answer by 4.6 ms at p50 and 12 ms at
-p99. The gate's CPU time was not compared with a build without the feed.
+p99.
+
+Release builds on a busy machine ran 12,800 actions of the service in 32 households, on three nodes. 1abc3f2e took 767, 664 and 685 µs of server CPU per
+action, and a build with the feed 942, 833 and 811: 22% more. That build has many other changes. In one profile of it, deriving events had 1.8% of the samples
+and appending them 1.5%. The storage writer rose from 1.3% to 2.1%. Their larger Raft entries and their indexing were not isolated, so the
+limit of 5% is neither shown nor refuted, and most of the 22% is unexplained.

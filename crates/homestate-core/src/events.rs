@@ -8,12 +8,20 @@ use serde::{Deserialize, Serialize};
 use crate::{
     DeviceId, Error, Result,
     batch::{Operation, find_entries},
-    model::{ACTION_PREFIX, ActionId, ActionState, ActionStatus, Outcome, Reason, record::resolve_item},
+    item::Item,
+    membership::DeviceRecord,
+    model::{
+        ACTION_PREFIX, ActionId, ActionRecord, ActionState, ActionStatus, Outcome, Reason, Transition,
+        get_record_or_hold,
+        record::{end_orphaned_effect, resolve_item},
+    },
     record::{Append, Record},
     scope::{ScopeId, Scopes, get_scope},
-    system::RETIREMENT_KEY,
+    system::{self, RETIREMENT_KEY},
     view::ItemView,
 };
+
+const PAGE_SIZE: usize = 1024;
 
 /// Stored by index: append only.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -88,7 +96,7 @@ impl Event {
 }
 
 /// Returns what the cloud service learns of `append`, which follows the log of `view`. The change of the items comes
-/// first, and then the actions in the order of their first writes.
+/// first, then the actions in the order of their first writes, and then the effects that a device's removal ends.
 pub fn derive_events(view: &mut dyn ItemView, append: &Append) -> Result<Vec<Event>> {
     let mut events = Vec::from_iter(has_item_change(view, append)?.then_some(Event::HOUSEHOLD_CHANGED));
     let (mut indexes, mut actions) = (BTreeMap::new(), Vec::new());
@@ -110,6 +118,9 @@ pub fn derive_events(view: &mut dyn ItemView, append: &Append) -> Result<Vec<Eve
             })?;
         }
     }
+    let removed_devices = find_removals(append)?;
+    let orphaned = list_pending_effects(view, &removed_devices)?.into_iter();
+    actions.extend(orphaned.filter(|item| !indexes.contains_key(item.key.as_str())).map(|item| (item.clone(), item)));
     for (previous, current) in actions {
         let Some(id) = ActionId::parse_key(&current.key) else { continue };
         let request_id = match ScopeId::from_name(&id.request_id) {
@@ -118,17 +129,66 @@ pub fn derive_events(view: &mut dyn ItemView, append: &Append) -> Result<Vec<Eve
         };
         let Some(request_id) = request_id else { continue };
         let convert = |status: ActionStatus| ActionProgress { request_id: request_id.clone(), ..status.into() };
-        let mut read_progress = |item| match resolve_item(view, &id, item) {
-            Ok(record) => Ok(record.map(|record| convert(record.get_status(&id)))),
-            // An invalid record must not stop its household's rounds.
-            Err(Error::Malformed(_)) => Ok(None),
-            Err(error) => Err(error),
-        };
-        if let Some(current) = read_progress(&current)? {
-            events.extend(current.list_events(read_progress(&previous)?.as_ref()));
+        let Some(mut current) = read_record(view, &id, &current)? else { continue };
+        if removed_devices.contains(&id.device) && has_pending_device_effect(&current) {
+            current.decision.apply(Transition::Finish(Outcome::Unknown.into()))?;
         }
+        let previous =
+            read_record(view, &id, &previous)?.map(|record| resolve_status(view, &id, record)).transpose()?;
+        events.extend(convert(resolve_status(view, &id, current)?).list_events(previous.map(convert).as_ref()));
     }
     Ok(events)
+}
+
+fn has_pending_device_effect(record: &ActionRecord) -> bool {
+    record.get_commit().is_some_and(|commit| commit.is_pending() && commit.process.is_some())
+}
+
+/// An invalid record counts as absent, because it must not stop its household's rounds.
+fn read_record(view: &mut dyn ItemView, id: &ActionId, item: &Item) -> Result<Option<ActionRecord>> {
+    match resolve_item(view, id, item) {
+        Err(Error::Malformed(_)) => Ok(None),
+        result => result,
+    }
+}
+
+/// Returns the status of `id` as `action/status` shows it.
+pub fn get_action_status(view: &mut dyn ItemView, id: &ActionId) -> Result<Option<ActionStatus>> {
+    get_record_or_hold(view, id)?.map(|record| resolve_status(view, id, record)).transpose()
+}
+
+fn resolve_status(view: &mut dyn ItemView, id: &ActionId, record: ActionRecord) -> Result<ActionStatus> {
+    Ok(end_orphaned_effect(view, (id.clone(), record))?.1.get_status(id))
+}
+
+/// Returns the devices whose record `append` writes as removed.
+fn find_removals(append: &Append) -> Result<Vec<DeviceId>> {
+    let (mut devices, prefix) = (Vec::new(), DeviceRecord::KEY_PREFIX.as_bytes());
+    for Record { batch, .. } in append.records.iter().filter(|record| record.batch.keys.has_system_key()) {
+        let entries = find_entries(&batch.versions, &batch.keys, |key| key.starts_with(prefix));
+        for entry in entries.filter(|entry| entry.header.operation == Operation::Put) {
+            let value = batch.values.build_stored_reader()(entry.value_range.clone())?;
+            let record = system::decode_value(&value).ok().filter(DeviceRecord::is_removed);
+            devices.extend(record.map(|record| record.device));
+        }
+    }
+    Ok(devices)
+}
+
+/// Returns the action records that await an outcome from one of `devices`. Unless that is empty, it reads every record.
+pub fn list_pending_effects(view: &mut dyn ItemView, devices: &[DeviceId]) -> Result<Vec<Item>> {
+    let (mut pending, mut after_key, mut has_more) = (Vec::new(), None, !devices.is_empty());
+    while has_more {
+        let items = view.list_items(ACTION_PREFIX, after_key.as_deref(), PAGE_SIZE)?;
+        (after_key, has_more) = (items.last().map(|item| item.key.clone()), items.len() == PAGE_SIZE);
+        for item in items {
+            let Some(id) = ActionId::parse_key(&item.key).filter(|id| devices.contains(&id.device)) else { continue };
+            if read_record(view, &id, &item)?.as_ref().is_some_and(has_pending_device_effect) {
+                pending.push(item);
+            }
+        }
+    }
+    Ok(pending)
 }
 
 /// Reports whether `append` changes an item of a scope that the cloud service may read.

@@ -43,7 +43,7 @@ pub(super) async fn stream_changes(
         request.after = Some(cursor.to_str().map_err(Error::invalid_input)?.to_owned());
     }
     let notifications = backend.subscribe().await?;
-    let has_actions = availability == Availability::Device && request.prefix.is_empty();
+    let has_actions = availability == Availability::Device;
     let actions = has_actions.then(|| ActionFeed { after: request.after.clone(), known_statuses: HashMap::new() });
     let mut feed = Feed { backend, request, reservation, has_more: false, actions };
     let first_events = feed.read_page().await?;

@@ -4,8 +4,9 @@ use std::collections::HashSet;
 
 use homestate_core::{
     HouseholdId,
-    contract::{self, ACTION_PREFIX, ActionId},
-    events::{ActionProgress, EventType},
+    contract::{ACTION_PREFIX, ActionId},
+    events::{ActionProgress, EventType, get_action_status, list_pending_effects},
+    membership::list_devices_removed_after,
     scope::Scopes,
     token::{Coverage, ReadToken, SelectorSet, has_seen},
     view::ItemView,
@@ -65,7 +66,7 @@ pub struct ListActionChanges {
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ActionChanges {
-    /// The current status of each action whose record changed.
+    /// The current status of each action that changed.
     pub actions: Vec<ActionProgress>,
     /// Pass it as `after`.
     pub cursor: String,
@@ -90,11 +91,13 @@ fn list_action_changes(view: &mut dyn ItemView, after: &str) -> Result<ActionCha
     view.scan_changes(seen.cursor.position, &selectors, &mut |key, version, _| {
         ids.extend(ActionId::parse_key(key).filter(|_| !seen.unpositioned.contains(version)));
     })?;
+    let removed_devices = list_devices_removed_after(view, seen.cursor.position)?;
+    ids.extend(list_pending_effects(view, &removed_devices)?.iter().filter_map(|item| ActionId::parse_key(&item.key)));
     let (scopes, mut listed_ids, mut actions) = (Scopes::load(view)?, HashSet::new(), Vec::new());
     for id in ids.iter().filter(|id| listed_ids.insert(*id)) {
         // A summary replaces a record without changing the action.
         if !view.get_versions(&id.build_key(ACTION_PREFIX))?.is_absent() {
-            let status = contract::get_record_or_hold(view, id)?.map(|record| record.get_status(id));
+            let status = get_action_status(view, id)?;
             actions.extend(status.and_then(|status| scopes.decode_status(status)).map(Into::into));
         }
     }

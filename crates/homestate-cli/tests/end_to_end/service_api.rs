@@ -123,6 +123,36 @@ fn daemon_stream_and_cloud_feed_show_an_action_that_is_decided_finished_and_cont
 }
 
 #[test]
+fn prefixed_daemon_stream_and_cloud_feed_finish_the_pending_effect_of_a_removed_device() {
+    let fixture = Fixture::start();
+    let [phone, laptop] = fixture.join_owners(["phone", "laptop"]);
+    let mut service = build_client(&fixture, 0, &fixture.household);
+    service.base_url = service.base_url.split("/households").next().unwrap().to_owned();
+    let mut cursor = service.post("events", Value::Null)["cursor"].clone();
+    // It is sent once the phone has a handler. A submission that commits would wait for the outcome.
+    let action = json!({ "request_id": "call", "kind": "call", "executor": "device" });
+    phone.submit_action(&action, &["--offline"]).expect_json(3);
+    let daemons = [&phone, &laptop].map(|device| device.start_daemon(&[]));
+    let [phone_client, laptop_client] = daemons.each_ref().map(HttpClient::for_daemon);
+    let mut stream = laptop_client.open_stream("changes/stream?prefix=rule/");
+    let mut effects = phone_client.open_stream("effect/stream");
+    effects.read_event("effect");
+    assert_eq!(stream.read_event("action.decided").data["outcome"], Value::Null);
+
+    laptop_client.post("device/remove", json!({ "device": phone.id }));
+    let mut outcomes = Vec::new();
+    wait_until("the feed shows the outcome", || {
+        let page = service.post("events", json!({ "after": cursor, "wait_s": 1 }));
+        let events = page["events"].as_array().unwrap().iter().filter(|event| event["type"] == "action.finished");
+        outcomes.extend(events.map(|event| event["outcome"].clone()));
+        cursor = page["cursor"].clone();
+        !outcomes.is_empty()
+    });
+    assert_eq!(outcomes, ["unknown"]);
+    assert_eq!(stream.read_event("action.finished").data["outcome"], "unknown");
+}
+
+#[test]
 fn concurrent_large_writes_and_lists_stay_within_the_memory_budget() {
     let fixture = Fixture::start();
     let client = build_client(&fixture, 0, &fixture.create_household());

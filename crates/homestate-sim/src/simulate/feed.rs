@@ -107,10 +107,8 @@ impl Cluster {
                     ensure!(!last_events.contains_key(&id), "the feed shows the private action {id:?}");
                     continue;
                 }
-                let record = contract::get_record_or_hold(&mut log.log, &id)?.context("it was listed")?;
                 let summarize = |progress: &ActionProgress| (progress.state, progress.outcome, progress.contested);
-                let (actual, expected) =
-                    (last_events.get(&id).map(summarize), summarize(&record.get_status(&id).into()));
+                let (actual, expected) = (last_events.get(&id).map(summarize), summarize(&status.clone().into()));
                 ensure!(actual == Some(expected), "the events of {id:?} end at {actual:?}, expected {expected:?}");
             }
         }

@@ -10,7 +10,7 @@ The product was at fault in each but the last. Seeds from 2100000000 ran on 5ab0
 | 2200035515 | The store lost a commit and its guard. The lost store's upload reached the log after the first sync, which was the only search for unwatched commits | Each sync continues the search for 7 days, and throughout a restore hold |
 | 2100003215 | Damage destroyed the list of the store's own actors. Beside a copy, the action's own write then counted as the copy's, with the cause `write` | After a loss the device's earlier actors are of an unknown store, and give `unverifiable`. The actor that made a local commit is exempt |
 | 2100031246, 2200058205 | Beside witnesses, only a leader kept its log after the copied index. A full voter that was not leading truncated entries that the other full voter lacked. Its household was damaged, so it sent no snapshot, and the other was too far behind to repair it | Every member learns the copied index, and keeps its log after it |
-| 2200400936 | The clocks skipped a week, a copy answered for its device, and the watch ended before the original uploaded its write. That is a [documented limit](../docs/contracts.md#contested-commits) | The checker exempts a copied device's write that was unsent at that time. A test rejects three neighbours. No second model has checked it |
+| 2200400936 | The clocks skipped a week, a copy answered for its device, and the watch ended before the original uploaded its write. That is a [documented limit](../docs/contracts.md#contested-commits) | The checker exempts a copied device's write that was unsent at that time. A test rejects three neighbours. A second model has [read it](replaced-tests/backup.md) |
 
 The first five pass on 1abc3f2e. On both commits each trace is identical through the commit, the write and the submitter's damage or the
 copy. The flag then has the cause that the named fix produces: `write` for the first row, and `unverifiable` for the second. The two

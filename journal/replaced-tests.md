@@ -279,7 +279,7 @@ as it did before: its repair named a version of an action's write that no status
 
 ## The actions of a copied store
 
-No second model has checked these. The [causes](copied-store-seeds.md) have their own page.
+A second model has [read these](replaced-tests/backup.md). The [causes](copied-store-seeds.md) have their own page.
 
 | Test or check | Change |
 |---|---|

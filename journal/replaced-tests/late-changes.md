@@ -16,7 +16,7 @@ Each verdict is model-labelled, by a model that did not write the change. It rea
 
 ## Narrowed since
 
-No second model has checked these. The first three narrow the looser rows above, and the others [older waivers](../replaced-tests.md#narrowed-waivers).
+A second model has [read these](backup.md). The first three narrow the looser rows above, and the others [older waivers](../replaced-tests.md#narrowed-waivers).
 
 | Check | Now | Test | What it could still hide |
 |---|---|---|---|

@@ -1,4 +1,4 @@
-//! The workload of the kind `family`: groups, sequences and approvals, beside the ordinary operations.
+//! The workload of the kind `family`: groups, sequences, approvals and an allowance, beside the ordinary operations.
 //!
 //! The actions of one group or sequence all read and write one key that the history omits. So the checker reports a
 //! refusal for each other's writes as unjustified.
@@ -28,6 +28,9 @@ use super::{
 };
 
 const APPROVAL_KIND: &str = "order";
+
+/// A child of [`BUDGET`] with the same limit. The history has only the parent, so the checker applies its bounds to the sum.
+pub const ALLOWANCE: &str = "youth";
 
 #[derive(Default)]
 pub struct Family {
@@ -66,7 +69,7 @@ impl Client<'_> {
         }
         if self.random.random() {
             let amount = self.random.random_range(1..100);
-            action.spend = Some(Spend { budget: BUDGET.into(), amount });
+            action.spend = Some(Spend { budget: choose(self.random, &[BUDGET, ALLOWANCE]).into(), amount });
             description.spend = Some(history::Spend { budget: 0, amount });
         }
         if let Some((fresh_device, device)) = self.fresh_device.filter(|_| self.random.random()) {

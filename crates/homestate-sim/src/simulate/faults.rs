@@ -68,7 +68,17 @@ impl Household {
     ) -> Client<'_> {
         let (workload, device) = (&mut self.workload, &mut self.devices[index]);
         let (random, history) = (&mut self.random, &mut self.history);
-        Client { workload, device, random, history, fresh_device, was_cloud_restored: cloud.was_restored() }
+        let escrow_budget =
+            if self.kinds.contains(Kind::Family) { super::family::ALLOWANCE } else { super::workload::BUDGET };
+        Client {
+            escrow_budget,
+            workload,
+            device,
+            random,
+            history,
+            fresh_device,
+            was_cloud_restored: cloud.was_restored(),
+        }
     }
 
     /// Returns a device for an action's `fresh_from`, and its history index unless its store may be replaced or copied.

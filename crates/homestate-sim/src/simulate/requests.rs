@@ -91,7 +91,17 @@ impl Household {
         if self.kinds.contains(Kind::Family) {
             super::family::add_approval_rule(&mut policy);
         }
-        let setup = vec![contract::Request::SetPolicy(policy), build_budget_request(PeriodLength::Week)];
+        let mut setup = vec![contract::Request::SetPolicy(policy), build_budget_request(PeriodLength::Week)];
+        if self.kinds.contains(Kind::Family) {
+            let definition = BudgetDefinition {
+                limit: BUDGET_LIMIT,
+                currency: "EUR".into(),
+                period: PeriodLength::Week,
+                escrow: ESCROW_CAP * 2 / 3,
+            };
+            let (name, parent) = (super::family::ALLOWANCE.into(), Some(BUDGET.into()));
+            setup.push(contract::Request::ChangeAllowance { name, change: definition.into(), parent, member: None });
+        }
         let request = membership::Request::CreateHousehold {
             name: "home".into(),
             external_id: None,

@@ -41,6 +41,8 @@ pub struct Client<'a> {
     pub random: &'a mut SmallRng,
     pub history: &'a mut History,
     pub was_cloud_restored: bool,
+    /// From which its escrow actions spend.
+    pub escrow_budget: &'static str,
     /// For the `fresh_from` of a gated action, with the history index of its only store.
     pub fresh_device: Option<(DeviceId, Option<DeviceIndex>)>,
 }
@@ -209,7 +211,8 @@ impl Client<'_> {
         }
         if consistency == Escrow || consistency == Gated && self.random.random() {
             let amount = self.random.random_range(1..250);
-            action.spend = Some(Spend { budget: BUDGET.into(), amount });
+            action.spend =
+                Some(Spend { budget: if consistency == Escrow { self.escrow_budget } else { BUDGET }.into(), amount });
             description.spend = Some(history::Spend { budget: 0, amount });
         }
         if let Some(key) = self.workload.choose_idempotency_key(self.random).filter(|_| consistency == Gated) {
@@ -229,7 +232,8 @@ impl Client<'_> {
         }
         if consistency == Escrow {
             // A restored store reports a share of 0 until it may spend again.
-            let (device, amount) = (self.device.history_index, self.device.store.get_budget(BUDGET)?.local_share);
+            let (device, amount) =
+                (self.device.history_index, self.device.store.get_budget(self.escrow_budget)?.local_share);
             self.history.record(Operation::Share { device, budget: 0, amount, is_usable: true });
         }
         self.history.outcomes.add_action(&action, self.device.store.get_principal().device, self.device.has_cloud_link);

@@ -29,6 +29,17 @@ restores see only the *stored form*, and gained no case. The authority gained tw
   nonce derives from the request id.
 - A report names its action before the sync that may deliver it. Resolving the name again afterwards would have stored a
   plaintext result in a private action, so the report then fails, and its repetition succeeds.
-- `changed_keys` has plaintext keys without their scopes. The MCP server therefore asks to repeat each read that could cover one.
+- `changed_keys` first had plaintext keys without their scopes. An MCP server with `--scopes` then showed its model the keys of
+  other scopes, through the status of a default-scope action, and their request ids in `detail`. A status now has
+  `changed_key_scopes`, and its `detail` decodes only the action's own scope.
+- "No device can report a key" was accepted as a limit of a restore without the archive. The ciphertext came back, and no new
+  device could read it. Devices now return their keys once after each restore (the other option, in each session, costs a request
+  for each reconnect). The key travels with the record that it came with, so a record with another audience cannot get it.
+- An export of all scopes in one file was rejected: an import that ignores the scope would publish private items. The operator's
+  export keeps a private scope's stored form, which only `import --scope` on a device of the audience accepts.
+- A damaged store of a removed device could not export a scope, because its records were in the log that it cannot download.
+  They are now salvaged like the items.
+- One message joined request ids with `{}`, which the decoder of messages does not match. Quote stored names with `{:?}`.
+- Private items are not in the checker's history. The simulator checks agreement, saved puts and repeated effects by itself.
 - A page of a private listing decrypts every key under its prefix: stored order is not key order. An export sorts once.
 - The cost to a household without scopes is one cached listing for each action and each step of a session. It was not timed.

@@ -1,13 +1,13 @@
 //! Creates scopes, and hands the keys of private ones to their audiences.
 //!
-//! No device can report a key, because it is an item of the authority alone. So a private scope's record is logged only
-//! once its key is archived: otherwise a restore could leave ciphertext that nobody can get the key of.
+//! A key is an item of the authority alone, so no reupload has it, and a private scope's record is logged only once its key
+//! is archived. After a restore without the archive, the audience's devices return the keys.
 
 use homestate_core::{
     Error, Principal, Result,
     limits::validate_size,
     membership,
-    scope::{self, MAX_SCOPES, Request, Response, ScopeKey, ScopeRecord, StoredScopeKey},
+    scope::{self, MAX_SCOPES, Request, Response, ScopeId, ScopeKey, ScopeRecord, StoredScopeKey},
     system::{self, SystemKey},
     view::ItemView,
 };
@@ -21,17 +21,31 @@ impl Evaluator<'_> {
     pub fn evaluate_scope_request(&mut self, principal: &Principal, request: Request) -> Result<Response> {
         match request {
             Request::Create(record) => self.create_scope(principal, record),
-            Request::GetKeys(ids) => {
-                validate_size("the list of scope ids", ids.len(), MAX_STORED_KEYS)?;
-                let mut keys = Vec::new();
-                for id in ids {
-                    let stored = StoredScopeKey::load(&mut self.overlay, id)?;
-                    let stored = stored.filter(|stored| stored.record.includes_principal(principal));
-                    keys.extend(stored.map(|stored| (id, stored.key)));
+            Request::GetKeys(ids) => self.get_scope_keys(principal, ids),
+            Request::ReturnKeys(keys) => {
+                validate_size("the list of scope keys", keys.len(), MAX_STORED_KEYS)?;
+                for returned in keys.iter().filter(|returned| returned.record.includes_principal(principal)) {
+                    let (view, id) = (&mut self.overlay, returned.record.id);
+                    // A record with this id and another audience must not get the key.
+                    let is_logged = scope::get_scope(view, id)?.as_ref() == Some(&returned.record);
+                    if is_logged && StoredScopeKey::load(view, id)?.is_none() {
+                        let value = system::encode_value(returned)?;
+                        view.replace_authority_only_item(&StoredScopeKey::build_key(id), Some(value))?;
+                    }
                 }
-                Ok(Response::Keys(keys))
+                self.get_scope_keys(principal, keys.iter().map(|returned| returned.record.id).collect())
             }
         }
+    }
+
+    fn get_scope_keys(&mut self, principal: &Principal, ids: Vec<ScopeId>) -> Result<Response> {
+        validate_size("the list of scope ids", ids.len(), MAX_STORED_KEYS)?;
+        let mut keys = Vec::new();
+        for id in ids {
+            let stored = StoredScopeKey::load(&mut self.overlay, id)?;
+            keys.extend(stored.filter(|stored| stored.record.includes_principal(principal)));
+        }
+        Ok(Response::Keys(keys))
     }
 
     fn create_scope(&mut self, principal: &Principal, record: ScopeRecord) -> Result<Response> {

@@ -53,11 +53,12 @@ enum Reports {
     Complete { last_position: Position, is_compacted: bool },
 }
 
-/// Returns the user items, in key order, as they were at Unix time `time_ms`, or fails if the location cannot show
-/// that. `open_location` opens a location to which the archive has moved.
+/// Returns the items of the scope `scope_name`, or of the default scope, as they were at Unix time `time_ms`, or fails if the
+/// location cannot show that. `open_location` opens a location to which the archive has moved.
 pub async fn export_household<F: Future<Output = Option<Repository>>>(
     repository: &Repository,
     household: HouseholdId,
+    scope_name: Option<&str>,
     time_ms: u64,
     current_log: CurrentLog,
     spool_directory: &Path,
@@ -70,7 +71,7 @@ pub async fn export_household<F: Future<Output = Option<Repository>>>(
         ) => find_image_read_at(repository, household, time_ms).await?.ok_or(error)?,
         result => result?,
     };
-    ExportedItems::read_image(repository, household, &image, spool_directory).await
+    ExportedItems::read_image(repository, household, &image, scope_name, spool_directory).await
 }
 
 /// Returns the Unix time at which `household` was as `manifest` has it.

@@ -4,8 +4,11 @@ use std::path::Path;
 
 use homestate_core::{
     HouseholdId,
+    batch::Operation,
     item::{Item, LiveVersion},
     record::Record,
+    scope::{self, SCOPE_PREFIX, ScopeId, ScopeRecord},
+    system,
     token::is_under_prefix,
 };
 use roaring::RoaringTreemap;
@@ -18,12 +21,15 @@ use crate::{
     sorted_versions::{LocatedVersion, Merge, RangeFile, SortedVersions},
 };
 
-/// Yields the items of the default scope in key order. It may block on the disk.
+/// Yields the items of one scope in key order. Those of a private scope stay encrypted. It may block on the disk.
 #[derive(Debug)]
 pub struct ExportedItems {
     versions: SortedVersions,
     merge: Merge,
     values: RangeFile,
+    /// `None` for the default scope.
+    scope_id: Option<ScopeId>,
+    omitted_scopes: Vec<String>,
 }
 
 impl ExportedItems {
@@ -32,22 +38,32 @@ impl ExportedItems {
         repository: &Repository,
         household: HouseholdId,
         image: &HouseholdImage,
+        scope_name: Option<&str>,
         spool_directory: &Path,
     ) -> Result<Self> {
-        let mut versions = SortedVersions::new(spool_directory);
+        let (mut versions, mut scopes) = (SortedVersions::new(spool_directory), Vec::new());
+        let is_candidate = |key: &str| match scope_name {
+            Some(_) => ScopeId::from_key(key).is_some(),
+            None => is_under_prefix(key.as_bytes(), ""),
+        };
         let add_writes = |record: &Record| {
-            let mut entries =
-                record.iter_entries().filter(|(_, entry)| is_under_prefix(entry.header.key.as_bytes(), ""));
+            add_scope_records(record, &mut scopes)?;
+            let mut entries = record.iter_entries().filter(|(_, entry)| is_candidate(entry.header.key));
             entries.try_for_each(|(position, entry)| versions.add_write(position, &entry.header, 0..0))
         };
         visit_records(repository, household, image, add_writes).await?;
+        let scopes = scope::sort_scopes(scopes);
+        let find_id =
+            |name| scope::find_scope_record(&scopes, name, "it did not exist at that time").map(|record| record.id);
+        let scope_id = scope_name.map(find_id).transpose()?;
+        let omitted_scopes = scopes.into_iter().filter(|_| scope_id.is_none()).map(|record| record.name).collect();
         let live_positions = run_blocking(|| find_live_positions(versions)).await?;
 
         let (mut versions, mut values) = (SortedVersions::new(spool_directory), RangeFile::new(spool_directory));
         let add_live_writes = |record: &Record| {
             let (offset, mut buffer) = (values.get_length()?, Vec::new());
             record.visit_writes(|position, entry, value| {
-                if !live_positions.contains(position) {
+                if !live_positions.contains(position) || ScopeId::from_key(entry.header.key) != scope_id {
                     return Ok(());
                 }
                 let start = offset + buffer.len() as u64;
@@ -57,10 +73,21 @@ impl ExportedItems {
             values.append_bytes(&buffer)
         };
         visit_records(repository, household, image, add_live_writes).await?;
-        run_blocking(|| Ok(Self { merge: versions.start_merge()?, versions, values })).await
+        run_blocking(move || Ok(Self { merge: versions.start_merge()?, versions, values, scope_id, omitted_scopes }))
+            .await
     }
 
-    /// Records that the household has `key` now.
+    /// Returns the start of the scope's stored keys.
+    pub fn build_prefix(&self) -> String {
+        self.scope_id.map(ScopeId::build_prefix).unwrap_or_default()
+    }
+
+    /// Returns the named scopes that the household had, if this is an export of the default scope.
+    pub fn get_omitted_scopes(&self) -> &[String] {
+        &self.omitted_scopes
+    }
+
+    /// Records that the household has the stored `key` now.
     pub fn add_current_key(&mut self, key: &str) -> Result<()> {
         self.versions.mark_key(key)
     }
@@ -75,14 +102,14 @@ impl ExportedItems {
         }
         let mut merge = later_keys.start_merge()?;
         let entries = std::iter::from_fn(move || later_keys.read_next_key(&mut merge).transpose());
-        Ok(entries.map(|entry| entry.map(|(key, _)| key)))
+        Ok(entries.map(|entry| entry.map(|(key, _)| convert_key(key))))
     }
 
     fn read_next_item(&mut self) -> Result<Option<Item>> {
         while let Some((key, state)) = self.versions.read_next_key(&mut self.merge)? {
             if !state.is_absent() {
                 let versions = state.versions.into_iter().map(|located| self.load_version(located));
-                return Ok(Some(Item::new(key, versions.collect::<Result<_>>()?)));
+                return Ok(Some(Item::new(convert_key(key), versions.collect::<Result<_>>()?)));
             }
         }
         Ok(None)
@@ -101,6 +128,27 @@ impl Iterator for ExportedItems {
     fn next(&mut self) -> Option<Self::Item> {
         self.read_next_item().transpose()
     }
+}
+
+/// Removes the prefix of a scope that is not private.
+fn convert_key(stored: String) -> String {
+    match ScopeId::split_key(&stored) {
+        Some((id, key)) if !id.is_private() => key.to_owned(),
+        _ => stored,
+    }
+}
+
+fn add_scope_records(record: &Record, scopes: &mut Vec<ScopeRecord>) -> Result<()> {
+    let is_scope = |key: &str| key.starts_with(SCOPE_PREFIX);
+    if !record.batch.keys.has_system_key() || !record.iter_entries().any(|(_, entry)| is_scope(entry.header.key)) {
+        return Ok(());
+    }
+    record.visit_writes(|_, entry, value| {
+        if entry.header.operation == Operation::Put && is_scope(entry.header.key) {
+            scopes.push(system::decode_value(value)?);
+        }
+        Ok(())
+    })
 }
 
 /// Returns the positions of the live versions of the items that are not absent.

@@ -5,7 +5,7 @@ use std::fmt;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::Version;
+use crate::{Version, encoding::deserialize_json_field};
 
 /// Bounds [`Losses::writes`].
 const MAX_LISTED_WRITES: usize = 1000;
@@ -53,8 +53,11 @@ pub struct Losses {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct LostWrite {
     pub version: Version,
-    /// Null if it is lost too.
+    /// Null if it is lost too, or of a scope that this device cannot read.
     pub key: Option<String>,
+    /// The key's scope, unless that is the default scope.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_json_field")]
+    pub scope: Option<String>,
 }
 
 impl Losses {
@@ -70,7 +73,7 @@ impl Losses {
     pub fn add_write(&mut self, version: Version, key: Option<&str>) {
         self.write_count += 1;
         if self.writes.len() < MAX_LISTED_WRITES {
-            self.writes.push(LostWrite { version, key: key.map(str::to_owned) });
+            self.writes.push(LostWrite { version, key: key.map(str::to_owned), scope: None });
         }
     }
 }
@@ -79,11 +82,12 @@ impl fmt::Display for Losses {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let bound = if self.is_incomplete { "at least " } else { "" };
         write!(formatter, "{bound}{} unsent writes and {} local records", self.write_count, self.records.len())?;
-        for LostWrite { version, key } in &self.writes {
+        for LostWrite { version, key, scope } in &self.writes {
             match key {
                 Some(key) => write!(formatter, "\n  write {version} of key {key:?}")?,
                 None => write!(formatter, "\n  write {version}")?,
             }
+            scope.iter().try_for_each(|scope| write!(formatter, " in scope {scope:?}"))?;
         }
         self.records.iter().try_for_each(|name| write!(formatter, "\n  record {name:?}"))
     }

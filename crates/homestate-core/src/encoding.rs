@@ -4,12 +4,19 @@
 
 use bytes::Bytes;
 use postcard::ser_flavors::Flavor;
-use serde::Serialize;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{Error, Result};
 
 /// Longer slices are copied with `memcpy`.
 const MAX_INLINE_BYTES: usize = 4;
+
+/// Deserializes a field that only JSON has. Only an interface sets it, and `skip_serializing_if` omits its default.
+pub(crate) fn deserialize_json_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    if deserializer.is_human_readable() { T::deserialize(deserializer) } else { Ok(T::default()) }
+}
 
 /// As [`Vec::extend_from_slice`], for slices that are mostly short.
 #[inline]

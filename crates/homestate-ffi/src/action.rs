@@ -161,6 +161,9 @@ pub struct ActionStatus {
     pub result_json: Option<String>,
     #[uniffi(default = None)]
     pub scope: Option<String>,
+    /// The scope of each of `changed_keys`. It is empty if all are in the default scope.
+    #[uniffi(default = [])]
+    pub changed_key_scopes: Vec<Option<String>>,
 }
 
 impl From<contract::ActionStatus> for ActionStatus {
@@ -174,6 +177,7 @@ impl From<contract::ActionStatus> for ActionStatus {
             reason: status.reason.map(|reason| reason.to_string()),
             detail: status.detail,
             changed_keys: status.changed_keys,
+            changed_key_scopes: status.changed_key_scopes,
             outcome: status.outcome,
             contested: status.contested,
             contested_cause: status.contested_cause,

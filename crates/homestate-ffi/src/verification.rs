@@ -14,6 +14,9 @@ pub struct Verification {
     pub lost_records: Vec<String>,
     /// What `homestate verify` prints.
     pub description: String,
+    /// The scope of each of `lost_keys`, or none for the default scope.
+    #[uniffi(default = [])]
+    pub lost_key_scopes: Vec<Option<String>>,
 }
 
 #[derive(uniffi::Record)]
@@ -26,24 +29,30 @@ pub struct Losses {
     pub records: Vec<String>,
     /// More may be lost.
     pub is_incomplete: bool,
+    /// The scope of each of `keys`, or none for the default scope.
+    #[uniffi(default = [])]
+    pub key_scopes: Vec<Option<String>>,
 }
 
 impl From<homestate::Losses> for Losses {
     fn from(homestate::Losses { write_count, writes, records, is_incomplete }: homestate::Losses) -> Self {
-        Self { write_count, keys: writes.into_iter().filter_map(|write| write.key).collect(), records, is_incomplete }
+        let (keys, key_scopes) = writes.into_iter().filter_map(|write| Some((write.key?, write.scope))).unzip();
+        Self { write_count, keys, records, is_incomplete, key_scopes }
     }
 }
 
 impl From<homestate::Verification> for Verification {
     fn from(verification: homestate::Verification) -> Self {
+        let lost = Losses::from(verification.lost.clone());
         Self {
             intact: verification.is_intact(),
             description: verification.to_string(),
             checked_pages: verification.checked_pages,
             damaged_pages: verification.damaged_pages,
-            lost_write_count: verification.lost.write_count,
-            lost_keys: verification.lost.writes.into_iter().filter_map(|write| write.key).collect(),
-            lost_records: verification.lost.records,
+            lost_write_count: lost.write_count,
+            lost_keys: lost.keys,
+            lost_key_scopes: lost.key_scopes,
+            lost_records: lost.records,
         }
     }
 }

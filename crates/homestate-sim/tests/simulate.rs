@@ -5,7 +5,7 @@ use std::{
     process::Command,
 };
 
-use homestate_sim::simulate::{Kind, Options, run_seeds};
+use homestate_sim::simulate::{Kind, Leak, Options, run_seeds};
 use serde_json::Value;
 
 const FAILED_SEEDS: &str = include_str!("fixtures/failed-seeds.txt");
@@ -19,6 +19,8 @@ fn fixed_seeds_violate_no_promise_and_reach_the_rare_paths() {
         "checked.ledger_count",
         "checked.linearized_commit_count",
         "checked.offline_spend_count",
+        "checked.privacy",
+        "checked.private_effect",
         "checked.summarized_action_count",
         "cloud.damaged_file",
         "cloud.deletion",
@@ -233,6 +235,21 @@ fn seed_reproduces_its_trace_in_another_process() {
     assert_eq!((&summary["seed_count"], &summary["violation_count"]), (&8.into(), &0.into()));
     assert_eq!(summary, simulate("0", "2"));
     assert_ne!(summary["trace_hash"], simulate("1", "1")["trace_hash"]);
+}
+
+#[test]
+fn privacy_check_detects_each_planted_leak() {
+    for (leak, expected) in [
+        (Leak::SentPlaintext, "plaintext is in an outsider's traffic"),
+        (Leak::SentKey, "key is in an outsider's traffic"),
+        (Leak::StoredPlaintext, "plaintext is in an outsider's store"),
+        (Leak::StoredKey, "key is in an outsider's store"),
+    ] {
+        let summary =
+            run_seeds(0, 2, 2, &Options { kinds: Some(vec![Kind::Scopes]), leak: Some(leak), ..Options::default() });
+        let failures = format!("{:?}", summary.failures);
+        assert_eq!(failures.matches(expected).count(), 2, "{leak:?}: {failures}");
+    }
 }
 
 #[test]

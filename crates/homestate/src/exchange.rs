@@ -237,6 +237,7 @@ impl Exchange {
     /// action has had its answer. It does not wait for running effects.
     pub fn request_sync(&mut self) {
         self.pings.request_sync();
+        self.key_requests.request_sync();
         if self.started_at.is_some() || !self.caller_request_ids.is_empty() {
             self.pings.request_sync_ping();
         }
@@ -472,6 +473,9 @@ impl Exchange {
 
     fn receive_message(&mut self, transaction: &mut StoreTransaction<'_>, message: Message) -> Result<()> {
         let Some(message) = self.session.expand_message(message) else { return Ok(()) };
+        if let Message::Welcome(Welcome { generation, .. }) | Message::Diverged { generation, .. } = &message {
+            self.key_requests.generation = *generation;
+        }
         match (&self.counterpart, &message) {
             (Counterpart::Peer(_), Message::Hello(hello)) => {
                 self.peer_holder = hello.holder;

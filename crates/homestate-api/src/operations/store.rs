@@ -82,10 +82,7 @@ pub struct Verify {}
 
 impl ExecuteOnDevice for Verify {
     async fn execute(self, backend: &LocalBackend) -> Result<Verification> {
-        block_in_place(|| {
-            let verification = backend.get_device().verify()?;
-            Ok(Verification { lost: backend.get_device().decode_losses(verification.lost), ..verification })
-        })
+        Ok(block_in_place(|| backend.get_device().verify())?)
     }
 }
 

@@ -22,9 +22,15 @@ impl Node {
 
     pub async fn export_items(&self, time_ms: u64) -> Result<Vec<Item>> {
         let current_log = CurrentLog::from_storage(&self.storage, HOUSEHOLD);
-        export_household(&self.repository, HOUSEHOLD, time_ms, current_log, self.get_spool_directory(), |_| async {
-            None
-        })
+        export_household(
+            &self.repository,
+            HOUSEHOLD,
+            None,
+            time_ms,
+            current_log,
+            self.get_spool_directory(),
+            |_| async { None },
+        )
         .await?
         .collect()
     }
@@ -194,6 +200,7 @@ async fn replay_without_disk_space_reads_the_segments_again() {
     let items = export_household(
         &node.repository,
         HOUSEHOLD,
+        None,
         read_clock_ms(),
         CurrentLog::Absent,
         &spool_directory,

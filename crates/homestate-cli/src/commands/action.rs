@@ -206,6 +206,9 @@ impl Page for ActionList {
 }
 
 pub(super) fn format_status(status: &ActionStatus) -> String {
+    let format_key =
+        |(scope, key): (Option<&str>, &str)| scope.map_or(key.to_owned(), |scope| format!("{key} (scope {scope})"));
+    let keys = Vec::from_iter(status.iter_changed_keys().map(format_key));
     let parts = [
         Some(format!("{} ({}): {}", status.request_id, status.kind, status.state)),
         status.scope.as_ref().map(|scope| format!(" in scope {scope}")),
@@ -216,7 +219,7 @@ pub(super) fn format_status(status: &ActionStatus) -> String {
         status.contested.then(|| ", contested".to_owned()),
         status.contested_cause.map(|cause| format!(" ({cause})")),
         status.detail.as_deref().map(|detail| format!("\n  {}", escape_controls(detail))),
-        (!status.changed_keys.is_empty()).then(|| format!("\n  keys: {}", status.changed_keys.join(", "))),
+        (!keys.is_empty()).then(|| format!("\n  keys: {}", keys.join(", "))),
     ];
     parts.into_iter().flatten().collect::<String>() + "\n"
 }

@@ -17,6 +17,9 @@ pub struct ExportArgs {
     /// A time such as 2027-01-07T18:00:00Z, or Unix milliseconds. No later write is included
     #[arg(long, value_name = "TIME", value_parser = parse_time_ms)]
     at: u64,
+    /// Export this scope instead of the default one. A private scope stays encrypted, for `import --scope`
+    #[arg(long, value_name = "NAME")]
+    scope: Option<String>,
     /// Also print a deletion for each key that exists now and did not then
     #[arg(long)]
     with_deletions: bool,
@@ -29,14 +32,17 @@ fn parse_time_ms(text: &str) -> Result<u64> {
     text.parse().or_else(|_| Ok(text.parse::<jiff::Timestamp>()?.as_millisecond().try_into()?))
 }
 
-pub async fn export_household(ExportArgs { target, at, with_deletions, location }: ExportArgs) -> Result<Output> {
+pub async fn export_household(
+    ExportArgs { target, at, scope, with_deletions, location }: ExportArgs,
+) -> Result<Output> {
     let (client, path) = (target.cluster.build_client()?, format!("/v1/admin/households/{}/export", target.household));
     let lineage_id = target.cluster.open_directory()?.read_lineage_id();
-    let request = ExportHousehold { run_id: rand::random(), time_ms: at, location, with_deletions, lineage_id };
+    let request = ExportHousehold { run_id: rand::random(), time_ms: at, location, scope, with_deletions, lineage_id };
     let mut export = HouseholdExport::default();
     while !export.done {
         export = client.call(Method::POST, &path, &request).await?;
     }
+    super::transfer::report_omitted_scopes(&export.omitted_scopes);
     let mut output = BufWriter::with_capacity(1 << 16, io::stdout());
     for ExportedItem { key, versions } in export.items {
         let versions = versions.into_iter().map(decode_version).collect::<Result<_>>()?;

@@ -68,21 +68,34 @@ pub async fn run_import(arguments: ImportArgs, directory: &DirectoryArgs) -> Res
     Ok(Output::new(&imported, text))
 }
 
+pub(super) fn report_omitted_scopes(names: &[String]) {
+    if !names.is_empty() {
+        crate::logging::print_line(format!(
+            "warning: this export has only the default scope. Export each of these with --scope: {names:?}"
+        ));
+    }
+}
+
 pub async fn run_export(scope: Option<String>, target: &Target) -> Result<Output> {
     let mut output = BufWriter::with_capacity(CHUNK_BYTES, io::stdout());
     match target {
         Target::Daemon(client) => {
-            let mut chunks = client.export_lines(scope.as_deref()).await?;
+            let (omitted_scopes, mut chunks) = client.export_lines(scope.as_deref()).await?;
+            report_omitted_scopes(&omitted_scopes);
             while let Some(chunk) = chunks.try_next().await? {
                 output.write_all(&chunk)?;
             }
         }
-        Target::Local(backend) => drop(
-            backend.get_device().open_scope(scope.as_deref())?.export(&mut output).map_err(|error| match error {
+        Target::Local(backend) => {
+            let device = backend.get_device();
+            if scope.is_none() {
+                report_omitted_scopes(&device.list_own_scopes()?);
+            }
+            device.open_scope(scope.as_deref())?.export(&mut output).map_err(|error| match error {
                 homestate::Error::Io(error) => anyhow::Error::from(error),
                 other => other.into(),
-            })?,
-        ),
+            })?;
+        }
     }
     output.flush()?;
     Ok(Output::default())

@@ -76,9 +76,16 @@ impl DaemonClient {
         .await
     }
 
-    pub async fn export_lines(&self, scope: Option<&str>) -> Result<impl Stream<Item = Result<Bytes>> + Unpin + use<>> {
-        let body = self.send_request(Method::GET, &add_scope("export", scope)?, Body::empty()).await?;
-        Ok(self.read_chunks(body))
+    /// Returns the names of the scopes that the export omits, and its lines.
+    pub async fn export_lines(
+        &self,
+        scope: Option<&str>,
+    ) -> Result<(Vec<String>, impl Stream<Item = Result<Bytes>> + Unpin + use<>)> {
+        let response = self.fetch_response(Method::GET, &add_scope("export", scope)?, Body::empty()).await?;
+        let header = response.headers().get(super::transfer::OMITTED_SCOPES_HEADER).map(|value| value.as_bytes());
+        let parameters: Vec<(String, String)> =
+            serde_urlencoded::from_bytes(header.unwrap_or_default()).map_err(build_transport_error)?;
+        Ok((parameters.into_iter().map(|(_, name)| name).collect(), self.read_chunks(response.into_body())))
     }
 
     /// Registers the caller as an effect handler before it returns. The deadlines are by the clock of this process.

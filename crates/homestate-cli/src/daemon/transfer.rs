@@ -22,6 +22,8 @@ use tokio_stream::wrappers::ReceiverStream;
 use super::http::CallerBackend;
 use crate::input::{CHUNK_BYTES, create_spool};
 
+/// Has `scope=NAME`, as in a query, for each scope of the member that an export of the default scope omits.
+pub(super) const OMITTED_SCOPES_HEADER: &str = "homestate-omitted-scopes";
 const MAX_IMPORT_BYTES: usize = 1 << 30;
 const IMPORT_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_QUEUED_CHUNKS: usize = 4;
@@ -141,6 +143,10 @@ impl Write for ChunkSender {
 /// A failure after the first chunk ends the response without its last chunk, which a client reports as an error.
 pub async fn export_lines(CallerBackend(backend): CallerBackend, uri: Uri) -> Result<Response> {
     let scope = parse_scope(&uri)?;
+    let omitted_scopes =
+        if scope.is_none() { block_in_place(|| backend.get_device().list_own_scopes())? } else { Vec::new() };
+    let omitted_scopes = serde_urlencoded::to_string(Vec::from_iter(omitted_scopes.iter().map(|name| ("scope", name))))
+        .map_err(|error| Error::new(ErrorCode::Internal, error))?;
     let ((sender, mut receiver), caller) = (mpsc::channel(MAX_QUEUED_CHUNKS), backend.get_caller());
     let export = tokio::task::spawn_blocking(move || {
         let directory = backend.get_device().get_directory().unwrap_or(Path::new(".")).to_owned();
@@ -164,5 +170,6 @@ pub async fn export_lines(CallerBackend(backend): CallerBackend, uri: Uri) -> Re
         Ok(Bytes::new())
     };
     let chunks = stream::iter(first_chunk.map(Ok)).chain(ReceiverStream::new(receiver)).chain(stream::once(end));
-    Ok(([(header::CONTENT_TYPE, "application/jsonl")], Body::from_stream(chunks)).into_response())
+    let omitted_header = (!omitted_scopes.is_empty()).then_some([(OMITTED_SCOPES_HEADER, omitted_scopes)]);
+    Ok(([(header::CONTENT_TYPE, "application/jsonl")], omitted_header, Body::from_stream(chunks)).into_response())
 }

@@ -130,20 +130,22 @@ impl ReadLog {
         action.iter_writes().map(|write| self.names.get_stored_key(&action.scope, &write.key))
     }
 
-    /// Returns the arguments of the `recall` calls that renew the reads which cover the changed keys of `status`. Those do
-    /// not name their scopes, so a read of any scope may cover them.
+    /// Returns the arguments of the `recall` calls that renew the reads which cover the changed keys of `status`.
     pub fn find_covering_reads(&self, status: &ActionStatus) -> Vec<Value> {
-        let (mut recalls, mut undeclared) = (Vec::new(), Vec::from_iter(&status.changed_keys));
+        let (mut recalls, mut undeclared) = (Vec::new(), Vec::from_iter(status.iter_changed_keys()));
         for ((stored, is_prefix), token) in &self.declared {
             let name = self.names.get_name(stored);
             let id = (name.text.clone(), *is_prefix);
-            if status.changed_keys.iter().any(|key| covers_key(&id, key)) {
+            let is_covered =
+                |(scope, key): (Option<&str>, &str)| scope == name.scope.as_deref() && covers_key(&id, key);
+            if status.iter_changed_keys().any(is_covered) {
                 recalls.push(name.build_recall(*is_prefix));
-                undeclared.retain(|key| token.read.coverage != Coverage::AllItems || !covers_key(&id, key));
+                undeclared.retain(|changed| token.read.coverage != Coverage::AllItems || !is_covered(*changed));
             }
         }
-        let build_recall =
-            |key: &String| ScopedName { scope: status.scope.clone(), text: key.clone() }.build_recall(false);
+        let build_recall = |(scope, key): (Option<&str>, &str)| {
+            ScopedName { scope: scope.map(str::to_owned), text: key.to_owned() }.build_recall(false)
+        };
         recalls.into_iter().chain(undeclared.into_iter().map(build_recall)).collect()
     }
 

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use anyhow::{Result, ensure};
-use homestate_api::{ActionStatus, Get, Item, ListScopes, ScopeList, SubscriptionInfo};
+use homestate_api::{ActionStatus, Get, Item, ListScopes, Losses, ScopeList, SubscriptionInfo};
 use serde_json::{Value, json};
 
 use crate::target::Target;
@@ -23,9 +23,22 @@ impl ScopeLimit {
         Ok(())
     }
 
+    /// Removes the `changed_keys` of other scopes, which an action of another caller may have read.
     pub fn check_status(&self, status: ActionStatus) -> Result<ActionStatus> {
         ensure!(self.allows(status.scope.as_deref()), "the action is outside the --scopes of this server");
-        Ok(status)
+        let allowed_keys = status.iter_changed_keys().filter(|(scope, _)| self.allows(*scope));
+        let allowed_keys = allowed_keys.map(|(scope, key)| (scope.map(str::to_owned), key.to_owned())).collect();
+        Ok(status.with_changed_keys(allowed_keys))
+    }
+
+    /// Removes the keys of other scopes, and the quoted names in `records`, which show no scope.
+    pub fn filter_losses(&self, losses: &mut Losses) {
+        for write in losses.writes.iter_mut().filter(|write| !self.allows(write.scope.as_deref())) {
+            (write.key, write.scope) = (None, None);
+        }
+        for record in losses.records.iter_mut().filter(|_| self.0.is_some()) {
+            record.truncate(record.find(" \"").unwrap_or(record.len()));
+        }
     }
 
     pub fn filter_subscription(&self, mut info: SubscriptionInfo) -> SubscriptionInfo {

@@ -374,7 +374,9 @@ impl Session {
             allow_incomplete: false,
             accept_loss: false,
         };
-        Ok(json!(target.sync_backlog(request, self.effect_command.clone()).await?))
+        let mut report = target.sync_backlog(request, self.effect_command.clone()).await?;
+        report.lost.iter_mut().for_each(|losses| self.scopes.filter_losses(losses));
+        Ok(json!(report))
     }
 
     /// Checks the action's writes, selects its executor and attaches the session's reads.

@@ -37,6 +37,7 @@ mod power_loss;
 mod privacy;
 mod quota;
 mod restore;
+mod scope_recovery;
 mod scopes;
 mod service_api;
 mod support;

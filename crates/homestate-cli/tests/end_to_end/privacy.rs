@@ -201,4 +201,13 @@ fn neither_plaintext_nor_key_reaches_an_outsider_across_joins_removals_peers_and
             assert_eq!((contains(bytes, SECRET), contains(bytes, key)), (false, is_audience));
         }
     }
+
+    // The searches detect a planted leak, in a value that is compressed.
+    let leak = [SECRET.as_bytes(), &key].concat().repeat(200);
+    phone.device.open_scope("shared").unwrap().put("leak", leak).unwrap();
+    let mut phone = phone;
+    [&mut phone, &mut outsider].into_iter().for_each(|member| member.sync(&fixture));
+    for bytes in [&outsider.traffic, &outsider.dump_store()] {
+        assert!(contains(bytes, SECRET) && contains(bytes, key));
+    }
 }

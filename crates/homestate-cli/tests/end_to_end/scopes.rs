@@ -6,10 +6,10 @@ use crate::{approvals, http::HttpClient, mcp::Agent, service_api::build_client, 
 
 const HELD: i32 = 3;
 const REFUSED: i32 = 4;
-const GIFTS: &str = "--scope=gifts";
+pub const GIFTS: &str = "--scope=gifts";
 
 /// Returns two devices in the audience of the private scope `gifts`, and one outside it.
-fn join_family(fixture: &Fixture) -> [Device; 3] {
+pub fn join_family(fixture: &Fixture) -> [Device; 3] {
     let [laptop, phone] = fixture.join_owners(["laptop", "phone"]);
     let outsider = fixture.join_household(&fixture.household, "outsider", "member");
     laptop.call(&["scope", "create", "gifts", "--member=gisela"]);
@@ -21,7 +21,7 @@ fn list_field(entries: &Value, field: &str) -> Vec<String> {
     Vec::from_iter(entries.as_array().unwrap().iter().map(|entry| entry[field].as_str().unwrap().to_owned()))
 }
 
-fn get_value(device: &Device, scope: &str, key: &str) -> Value {
+pub fn get_value(device: &Device, scope: &str, key: &str) -> Value {
     device.call(&["get", key, scope])["versions"][0]["value"].take()
 }
 
@@ -192,6 +192,11 @@ fn approver_must_be_in_the_audience_and_a_group_has_one_scope() {
         teenager.submit_action(&build_order("shown", "both"), &exec).expect_json(HELD)["reason"],
         "needs_approval"
     );
+    let next = json!({ "request_id": "next", "kind": "step", "scope": "both", "depends_on": ["shown"] });
+    assert_eq!(
+        teenager.submit_action(&next, &[]).expect_json(HELD)["detail"],
+        r#"waiting for these actions to succeed: ["shown"]"#
+    );
     let approval = parent.call(&["action", "approve", "shown"])["approval"].take();
     assert_eq!(
         [&approval["scope"], &approval["payload"]["item"], &approval["writes"][0]["key"]],
@@ -314,12 +319,33 @@ fn model_uses_only_the_scopes_of_its_server() {
     phone.call(&["put", "idea/b", "hat", GIFTS]);
     phone.call(&["sync"]);
     let refused = agent.call_tool("submit_action", build_order("stale"));
-    // A changed key does not name its scope, so each read that could cover it is to be repeated.
-    assert_eq!(
-        (&refused["changed_keys"], &refused["recall"]),
-        (&json!(["idea/b"]), &json!([{ "prefix": "" }, recall]))
-    );
+    assert_eq!((&refused["changed_keys"], &refused["recall"]), (&json!(["idea/b"]), &json!([recall])));
     assert_eq!(list_field(&agent.call_tool("recall", recall)["items"], "key"), ["idea/a", "idea/b"]);
     assert_eq!(agent.call_tool("submit_action", build_order("second"))["state"], "committed");
     assert_eq!(get_value(&laptop, GIFTS, "idea/a"), "second");
+}
+
+#[test]
+fn status_shows_a_model_no_key_and_no_request_id_of_another_scope() {
+    let fixture = Fixture::start();
+    let [laptop, ..] = join_family(&fixture);
+    let reads = [laptop.call(&["list", GIFTS])["token"].take(), laptop.call(&["list"])["token"].take()];
+    laptop.call(&["put", "secret-key", "scarf", GIFTS]);
+    laptop.call(&["put", "plain", "milk"]);
+    let stale = json!({ "request_id": "stale", "kind": "note", "reads": reads });
+    let status = laptop.submit_action(&stale, &[]).expect_json(REFUSED);
+    assert_eq!(
+        (&status["changed_keys"], &status["changed_key_scopes"]),
+        (&json!(["secret-key", "plain"]), &json!(["gifts", null]))
+    );
+    let first = json!({ "request_id": "secret-id", "kind": "note", "scope": "gifts", "idempotency_key": "once" });
+    laptop.submit_action(&first, &[]).expect_json(0);
+    let repeated = json!({ "request_id": "repeated", "kind": "note", "idempotency_key": "once" });
+    laptop.submit_action(&repeated, &[]).expect_json(REFUSED);
+
+    let agent = Agent::connect_with(&laptop, &["--scopes=other"]);
+    let [stale, repeated] = ["stale", "repeated"]
+        .map(|request_id| agent.call_tool("get_action_status", json!({ "request_id": request_id })));
+    assert_eq!((&stale["changed_keys"], &repeated["reason"]), (&json!(["plain"]), &json!("duplicate")));
+    assert!(!format!("{stale} {repeated}").contains("secret"), "{stale} {repeated}");
 }

@@ -231,7 +231,7 @@ impl<'a> Evaluation<'a> {
         match check_dependencies(context.transaction, id.device, depends_on)? {
             Readiness::Ready => {}
             Readiness::Waiting => {
-                let detail = format!("waiting for these actions to succeed: {}", depends_on.join(", "));
+                let detail = format!("waiting for these actions to succeed: {depends_on:?}");
                 return hold(Cause::new(Reason::Dependency, detail), Condition::Dependencies);
             }
             Readiness::Failed(cause) => return refuse(cause),

@@ -152,6 +152,13 @@ pub struct ActionStatus {
     pub reason: Option<Reason>,
     pub detail: Option<String>,
     pub changed_keys: Vec<String>,
+    /// The scope of each of `changed_keys`, with null for the default scope. It is omitted if all are in that.
+    #[serde(
+        default,
+        skip_serializing_if = "Vec::is_empty",
+        deserialize_with = "crate::encoding::deserialize_json_field"
+    )]
+    pub changed_key_scopes: Vec<Option<String>>,
     /// `None` until the effect ends, and for an action with no executor and no report.
     pub outcome: Option<Outcome>,
     /// A write that was concurrent with the action's reads has arrived after the commit, or may have.
@@ -187,6 +194,7 @@ impl ActionStatus {
             reason: None,
             detail: None,
             changed_keys: Vec::new(),
+            changed_key_scopes: Vec::new(),
             outcome: None,
             contested: false,
             contested_cause: None,
@@ -199,6 +207,21 @@ impl ActionStatus {
             decided_at_position: None,
             write_versions: Vec::new(),
         }
+    }
+
+    /// Iterates over `changed_keys`, each after its scope.
+    pub fn iter_changed_keys(&self) -> impl Iterator<Item = (Option<&str>, &str)> {
+        let scopes = self.changed_key_scopes.iter().map(Option::as_deref).chain(std::iter::repeat(None));
+        scopes.zip(self.changed_keys.iter().map(String::as_str))
+    }
+
+    /// Replaces `changed_keys` and their scopes.
+    pub fn with_changed_keys(self, scoped_keys: Vec<(Option<String>, String)>) -> Self {
+        let (mut changed_key_scopes, changed_keys): (Vec<_>, _) = scoped_keys.into_iter().unzip();
+        if changed_key_scopes.iter().all(Option::is_none) {
+            changed_key_scopes.clear();
+        }
+        Self { changed_keys, changed_key_scopes, ..self }
     }
 
     /// Returns the status of a submission that has no record.

@@ -96,6 +96,14 @@ impl Scope {
         key.decrypt(&[b"value", stored_key.as_bytes(), nonce], ciphertext).map(Bytes::from)
     }
 
+    /// Returns the caller's form of a write in a private scope's stored form, as an operator's export has it.
+    pub fn decode_write(&self, stored_key: &str, value: Option<Bytes>) -> Result<(String, Option<Bytes>)> {
+        let build_error = |cause: &str| Error::InvalidInput(format!("the encrypted item {cause}"));
+        let key = self.decode_key(stored_key).ok_or_else(|| build_error("is of another scope; name its scope"))?;
+        let decode = |value| self.decode_value(stored_key, &value).ok_or_else(|| build_error("fails authentication"));
+        Ok((key, value.map(decode).transpose()?))
+    }
+
     /// Returns `None` as [`Self::decode_key`] does.
     pub fn decode_item(&self, mut item: Item) -> Option<DecodedItem> {
         let mut unreadable_versions = Vec::new();

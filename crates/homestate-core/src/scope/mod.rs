@@ -15,7 +15,7 @@ pub use self::{
     readable::{Scopes, has_stored_form},
     records::{
         CLOUD_MEMBER, MAX_SCOPES, Request, Response, SCOPE_PREFIX, ScopeRecord, StoredScopeKey, find_action_violation,
-        find_write_violation, get_scope, is_in_audience, list_scopes,
+        find_scope_record, find_write_violation, get_scope, is_in_audience, list_scopes, sort_scopes,
     },
 };
 pub use crate::scope_id::{ScopeId, ScopeKey};
@@ -40,23 +40,20 @@ impl Scope {
     pub fn open(view: &mut dyn ItemView, name: Option<&str>) -> Result<Self> {
         let Some(name) = name else { return Ok(Self::default()) };
         let records = list_scopes(view)?;
-        let Some(record) = records.iter().find(|record| record.name == name) else {
-            let is_namesake = |other: &&str| other.split_once('~').is_some_and(|(base, _)| base == name);
-            let namesakes = Vec::from_iter(records.iter().map(|record| record.name.as_str()).filter(is_namesake));
-            return Err(match namesakes.is_empty() {
-                true => Error::NotFound(format!("scope {name:?}; if it is new, synchronize first")),
-                false => Error::InvalidInput(format!(
-                    "a restore has left several scopes named {name:?}; pass one of {namesakes:?}"
-                )),
-            });
-        };
+        Self::open_among(view, &records, name)
+    }
+
+    /// As [`Self::open`], among the sorted `records`.
+    pub fn open_among(view: &mut dyn ItemView, records: &[ScopeRecord], name: &str) -> Result<Self> {
+        let record = find_scope_record(records, name, "if it is new, synchronize first")?;
         if !record.includes(view.get_member()) {
             let member = view.get_member().unwrap_or(CLOUD_MEMBER);
             return Err(Error::PermissionDenied(format!("member {member:?} is not in the audience of scope {name:?}")));
         }
         Self::load(view, record.id)?.ok_or_else(|| {
             Error::Unavailable(format!(
-                "this device lacks the key of scope {name:?} until its next sync with the cloud"
+                "this replica lacks the key of scope {name:?} until its next sync with the cloud. If a restore has \
+                 lost the key, a device that has it must sync first"
             ))
         })
     }

@@ -1,6 +1,6 @@
 //! The scopes that one reader may read, for what spans scopes: request ids, statuses and messages.
 
-use super::{Scope, ScopeId, list_scopes};
+use super::{Scope, ScopeId, ScopeRecord, list_scopes};
 use crate::{
     DeviceId, Error, Result,
     model::{
@@ -46,8 +46,14 @@ pub struct Scopes(Vec<(String, Scope)>);
 
 impl Scopes {
     pub fn load(view: &mut dyn ItemView) -> Result<Self> {
+        let records = list_scopes(view)?;
+        Self::load_records(view, records)
+    }
+
+    /// As [`Self::load`], among `records`.
+    pub fn load_records(view: &mut dyn ItemView, records: Vec<ScopeRecord>) -> Result<Self> {
         let mut scopes = Vec::new();
-        for record in list_scopes(view)? {
+        for record in records {
             if record.includes(view.get_member()) {
                 scopes.extend(Scope::load(view, record.id)?.map(|scope| (record.name, scope)));
             }
@@ -74,6 +80,11 @@ impl Scopes {
 
     pub fn decode_key(&self, stored: &str) -> Option<String> {
         self.find_scope(ScopeId::from_key(stored))?.decode_key(stored)
+    }
+
+    /// As [`Self::decode_key`], with the name of the key's scope first.
+    pub fn decode_scoped_key(&self, stored: &str) -> Option<(Option<String>, String)> {
+        Some((self.find_name(ScopeId::from_key(stored)), self.decode_key(stored)?))
     }
 
     pub fn decode_name(&self, stored: &str) -> Option<String> {
@@ -191,17 +202,20 @@ impl Scopes {
         Ok(ActionGroup { group_id, actions: actions.collect::<Result<_>>()? })
     }
 
-    /// Returns `None` for an action of an unreadable scope. It omits the `changed_keys` of such scopes.
+    /// Returns `None` for an action of an unreadable scope. It omits the `changed_keys` of such scopes. Its `detail` quotes
+    /// no other named scope than the action's, because a caller that is limited to some scopes cannot filter text.
     pub fn decode_status(&self, status: ActionStatus) -> Option<ActionStatus> {
         let scope = self.find_scope(ScopeId::from_name(&status.request_id))?;
-        Some(ActionStatus {
+        let changed_keys = status.changed_keys.iter().filter_map(|key| self.decode_scoped_key(key)).collect();
+        let own_scope = Self(self.0.iter().filter(|(_, other)| *other == scope).cloned().collect());
+        let status = ActionStatus {
             scope: self.find_name(scope.id),
-            detail: status.detail.map(|detail| self.decode_message(&detail)),
-            changed_keys: status.changed_keys.iter().filter_map(|key| self.decode_key(key)).collect(),
+            detail: status.detail.map(|detail| own_scope.decode_message(&detail)),
             result: status.result.map(|result| scope.decode_document("result", &status.request_id, result)),
             request_id: scope.decode_name(&status.request_id)?,
             ..status
-        })
+        };
+        Some(status.with_changed_keys(changed_keys))
     }
 
     /// As [`Self::decode_status`], for an action that the reader has named.

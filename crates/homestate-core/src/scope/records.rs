@@ -77,7 +77,7 @@ impl ScopeRecord {
 
 /// The authority's item with a private scope's key. It has the audience too, so that the key's id cannot get another one
 /// after a restore that has lost the record.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StoredScopeKey {
     pub record: ScopeRecord,
     pub key: ScopeKey,
@@ -105,6 +105,9 @@ pub enum Request {
     Create(ScopeRecord),
     /// Asks for the keys of those of these scopes whose audience has the principal.
     GetKeys(Vec<ScopeId>),
+    /// Follows a restore, which may have lost these keys. The authority stores those that it lacks, and answers as to
+    /// [`Self::GetKeys`].
+    ReturnKeys(Vec<StoredScopeKey>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -113,27 +116,46 @@ pub enum Response {
     KeyStored,
     /// The new scope, or an earlier one with the same name and audience.
     Created(ScopeRecord),
-    Keys(Vec<(ScopeId, ScopeKey)>),
+    Keys(Vec<StoredScopeKey>),
 }
 
 pub fn get_scope(view: &mut dyn ItemView, id: ScopeId) -> Result<Option<ScopeRecord>> {
     system::read_first_value(view, &ScopeRecord::build_key(id))
 }
 
-/// Returns every scope, by name. A restore can bring back a scope whose name was used again. Their audiences may differ,
-/// so neither keeps that name: each is named `NAME~ID`.
+/// Returns every scope, as [`sort_scopes`] does.
 pub fn list_scopes(view: &mut dyn ItemView) -> Result<Vec<ScopeRecord>> {
     if !view.may_have_items(SCOPE_PREFIX)? {
         return Ok(Vec::new());
     }
     let items = view.list_items(SCOPE_PREFIX, None, usize::MAX)?;
     let records = items.iter().filter_map(|item| system::decode_item(item, |first, _| first).transpose());
-    let mut records: Vec<ScopeRecord> = records.collect::<Result<_>>()?;
-    records.sort_by(|left, right| left.name.cmp(&right.name));
+    records.collect::<Result<_>>().map(sort_scopes)
+}
+
+/// Sorts stored records by name, and removes repeated ones. A restore can bring back a scope whose name was used again.
+/// Their audiences may differ, so neither keeps that name: each is named `NAME~ID`.
+pub fn sort_scopes(mut records: Vec<ScopeRecord>) -> Vec<ScopeRecord> {
+    records.sort_by(|left, right| (&left.name, left.id).cmp(&(&right.name, right.id)));
+    records.dedup_by_key(|record| record.id);
     for namesakes in records.chunk_by_mut(|left, right| left.name == right.name).filter(|chunk| chunk.len() > 1) {
         namesakes.iter_mut().for_each(|record| record.name = format!("{}~{}", record.name, record.id));
     }
-    Ok(records)
+    records
+}
+
+/// Returns the scope `name` of the sorted `records`. `hint` ends the error for an unknown name.
+pub fn find_scope_record<'a>(records: &'a [ScopeRecord], name: &str, hint: &str) -> Result<&'a ScopeRecord> {
+    records.iter().find(|record| record.name == name).ok_or_else(|| {
+        let is_namesake = |other: &&str| other.split_once('~').is_some_and(|(base, _)| base == name);
+        let namesakes = Vec::from_iter(records.iter().map(|record| record.name.as_str()).filter(is_namesake));
+        match namesakes.is_empty() {
+            true => Error::NotFound(format!("scope {name:?}; {hint}")),
+            false => Error::InvalidInput(format!(
+                "a restore has left several scopes named {name:?}; pass one of {namesakes:?}"
+            )),
+        }
+    })
 }
 
 /// The audience of the default scope, for which `id` is `None`, is everyone. That of an unknown scope is nobody.

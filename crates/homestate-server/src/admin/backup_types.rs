@@ -294,6 +294,9 @@ pub struct ExportHousehold {
     pub time_ms: u64,
     /// By default, that of the archive.
     pub location: Option<String>,
+    /// By default, the default scope. The items of a private one stay encrypted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scope: Option<String>,
     /// Also lists the keys that exist now and did not then.
     #[serde(default)]
     pub with_deletions: bool,
@@ -309,6 +312,9 @@ pub struct HouseholdExport {
     /// In key order.
     pub items: Vec<ExportedItem>,
     pub later_keys: Vec<String>,
+    /// The named scopes that the household had, if the request names none.
+    #[serde(default)]
+    pub omitted_scopes: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]

@@ -63,6 +63,7 @@ pub async fn export_household(
         let mut items = homestate_backup::export_household(
             &repository,
             household,
+            body.scope.as_deref(),
             body.time_ms,
             current_log,
             &node.config.data_directory,
@@ -93,7 +94,8 @@ fn encode_export(
     later_keys: impl Iterator<Item = homestate_backup::Result<String>> + Send + 'static,
 ) -> Body {
     let iter_text = |text: &str| iter::once(Ok(text.into()));
-    let parts = iter_text(r#"{"done":true,"items":["#)
+    let omitted_scopes = serde_json::Value::from(items.get_omitted_scopes());
+    let parts = iter_text(&format!(r#"{{"done":true,"omitted_scopes":{omitted_scopes},"items":["#))
         .chain(encode_elements(items.map(|item| item.map(convert_item))))
         .chain(iter_text(r#"],"later_keys":["#))
         .chain(encode_elements(later_keys))
@@ -126,14 +128,14 @@ fn encode_elements<T: Serialize>(
 /// Gives `items` the household's current keys, from one snapshot.
 async fn add_current_keys(node: &Arc<Node>, household: HouseholdId, items: &mut ExportedItems) -> NodeResult<()> {
     node.query_household(household, |reader| {
-        let mut after_key = None::<String>;
+        let (prefix, mut after_key) = (items.build_prefix(), None::<String>);
         loop {
             // A page without values has no read-ahead, so only one with a large conflict is read that way.
             reader.set_max_item_bytes(MAX_PAGE_VALUE_BYTES, false);
-            let mut result = reader.fetch_items("", after_key.as_deref(), LIST_PAGE_ITEMS);
+            let mut result = reader.fetch_items(&prefix, after_key.as_deref(), LIST_PAGE_ITEMS);
             if result.is_err() && reader.get_oversized_item_bytes().is_some() {
                 reader.set_max_item_bytes(MAX_PAGE_VALUE_BYTES, true);
-                result = reader.fetch_items("", after_key.as_deref(), LIST_PAGE_ITEMS);
+                result = reader.fetch_items(&prefix, after_key.as_deref(), LIST_PAGE_ITEMS);
             }
             let (page, is_exhausted) = result?;
             for Item { key, .. } in page {

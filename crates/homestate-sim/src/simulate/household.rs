@@ -170,7 +170,10 @@ impl Household {
             let outcomes = [Some(Outcome::Succeeded); 7].into_iter().chain([Some(Outcome::Failed), None]);
             let outcome = choose(&mut self.random, &outcomes.collect::<Vec<_>>());
             if outcome == Some(Outcome::Succeeded) || outcome.is_none() && self.random.random() {
-                self.history.record_effect(parse_action_id(&started.effect.request_id));
+                match homestate_core::scope::ScopeId::from_name(&started.effect.request_id) {
+                    Some(_) => self.history.scopes.record_effect(&started.effect),
+                    None => self.history.record_effect(parse_action_id(&started.effect.request_id)),
+                }
             }
             self.devices[index].revision += 1;
             match outcome {

@@ -67,7 +67,8 @@ pub enum Kind {
     ArchiveGap,
     /// Devices also submit groups, sequences and actions that need an approval, with `writes_on_success`. No seed draws it.
     Family,
-    /// Half of the devices write and submit actions in private scopes, and the others must not learn of it. No seed draws it.
+    /// Half of the devices write and submit actions in private scopes, and the others must not learn of it. One seed in
+    /// 16 runs a second time with it.
     Scopes,
 }
 

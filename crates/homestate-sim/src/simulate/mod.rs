@@ -59,12 +59,14 @@ use parking_lot::Mutex;
 use rand::{rngs::SmallRng, seq::IndexedRandom};
 use serde::Serialize;
 
-pub use self::kinds::Kind;
+pub use self::{kinds::Kind, scopes::Leak};
 
 /// The summary describes the violations of this many seeds, lowest first.
 const MAX_LISTED_FAILURE_COUNT: usize = 20;
 /// One seed in this many also runs the scenario of the links, which simulates minutes.
 const LINK_SEED_INTERVAL: u64 = 16;
+/// One seed in this many runs a second time with [`Kind::Scopes`].
+const SCOPE_SEED_INTERVAL: u64 = 16;
 
 #[derive(clap::Args)]
 pub struct Command {
@@ -81,7 +83,7 @@ pub struct Command {
     options: Options,
 }
 
-#[derive(Default, clap::Args)]
+#[derive(Clone, Default, clap::Args)]
 pub struct Options {
     /// Prints each fault and history event to stderr.
     #[arg(long)]
@@ -104,6 +106,9 @@ pub struct Options {
     /// Lowers the limit of a Raft entry. A larger proposal of a household is a violation.
     #[arg(long, conflicts_with = "links")]
     pub max_entry_bytes: Option<usize>,
+    /// For the tests of the kind `scopes`.
+    #[arg(skip)]
+    pub leak: Option<Leak>,
 }
 
 fn choose<T: Copy>(random: &mut SmallRng, values: &[T]) -> T {
@@ -163,6 +168,13 @@ fn run_scenarios(seed: u64, options: &Options) -> Result<(u64, Counts)> {
         let (link_hash, link_counts) = links::run_scenario(seed, options).context("in the scenario of --links")?;
         trace_hash ^= link_hash;
         link_counts.into_iter().for_each(|(name, count)| *counts.entry(name).or_default() += count);
+    }
+    if seed % SCOPE_SEED_INTERVAL == SCOPE_SEED_INTERVAL / 2 && options.kinds.is_none() && options.add_kinds.is_empty()
+    {
+        let options = Options { add_kinds: vec![Kind::Scopes], ..options.clone() };
+        let (scope_hash, scope_counts) = scenario::run_scenario(seed, &options).context("with --add-kinds scopes")?;
+        trace_hash ^= scope_hash;
+        scope_counts.into_iter().for_each(|(name, count)| *counts.entry(name).or_default() += count);
     }
     if options.kinds.is_none() {
         let (register_hash, register_counts) =

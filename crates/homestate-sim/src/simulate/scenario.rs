@@ -61,7 +61,11 @@ impl Scenario {
         }
         cloud.settings.max_batch_bytes = options.max_batch_bytes.map_or(usize::MAX, usize::from);
         cloud.settings.max_entry_bytes = options.max_entry_bytes.unwrap_or(usize::MAX);
-        let create_household = |id| Household::new(id, random.random(), kinds.clone(), options.trace);
+        let create_household = |id| {
+            let mut household = Household::new(id, random.random(), kinds.clone(), options.trace);
+            household.history.scopes.leak = options.leak;
+            household
+        };
         let households = cloud.list_households().into_iter().map(create_household).collect();
         let (victim, restore_cycle) = Default::default();
         Self { random, kinds, cloud, households, victim, has_stepped_clocks: false, restore_cycle }

@@ -8,12 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, bail, ensure};
 use homestate::{
     DeviceId, Store,
-    action::{Action, ActionState, ActionWrite},
+    action::{Action, ActionState, ActionWrite, Effect, Executor},
 };
 use homestate_core::{
     Error,
     request::{Request, Response},
-    scope::{self, ScopeKey, ScopeRecord, StoredScopeKey},
+    scope::{self, ScopeId, ScopeKey, ScopeRecord, StoredScopeKey},
     view::ItemView,
     wire::Message,
 };
@@ -36,10 +36,26 @@ const ZSTD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
 /// With these, a saved write may be lost.
 const LOSSY_KINDS: [Kind; 6] =
     [Kind::DeviceRestore, Kind::DeviceDamage, Kind::Removal, Kind::Override, Kind::Deletion, Kind::Leaves];
+/// With these, a restored cloud may decide without a device's report.
+const REPEATING_KINDS: [Kind; 4] = [Kind::Override, Kind::Removal, Kind::CombinedLoss, Kind::DeviceDamage];
+
+/// A leak that the workload causes on purpose, to show that the check detects it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Leak {
+    /// In a compressed value that every device receives.
+    SentPlaintext,
+    SentKey,
+    /// In an outsider's store, and in no message.
+    StoredPlaintext,
+    StoredKey,
+}
 
 #[derive(Default)]
 pub struct ScopeChecker {
     pub is_enabled: bool,
+    pub leak: Option<Leak>,
+    /// The stored idempotency key, or else the stored request id, of each effect that has happened.
+    effect_ids: Vec<String>,
     records: Vec<ScopeRecord>,
     /// The messages of the outsiders and of the audience, in that order.
     traffic: [Vec<u8>; 2],
@@ -52,6 +68,10 @@ pub struct ScopeChecker {
 impl ScopeChecker {
     pub fn get_member(&self, device: DeviceId) -> &'static str {
         if self.is_enabled && device.0.is_multiple_of(2) { OUTSIDER } else { MEMBER }
+    }
+
+    pub fn record_effect(&mut self, effect: &Effect) {
+        self.effect_ids.push(effect.idempotency_key.clone().unwrap_or_else(|| effect.request_id.clone()));
     }
 
     pub fn record_messages(&mut self, store: &Store, messages: &[Message]) -> Result<()> {
@@ -151,6 +171,7 @@ impl Household {
             return Ok(());
         }
         device.revision += 1;
+        let scope_id = scoped.get_scope().get_id().expect("it is named");
         let (id, is_unique) = (self.workload.generate_id(), self.random.random_bool(0.4));
         let key = format!("{MARKER}/{}", if is_unique { id } else { 0 });
         let value = format!("{MARKER}-{id} ").repeat(*[1, 200].choose(&mut self.random).expect("not empty"));
@@ -159,15 +180,18 @@ impl Household {
             scoped.put(&key, &value)?;
             checker.unique_keys.extend(is_unique.then_some((name, key)));
             self.history.count_event("scope.put");
-            return Ok(());
+            return self.plant_leak(index, scope_id);
         }
         let is_local = device.has_synchronized && self.random.random();
+        // A part of the actions repeat an idempotency key.
+        let key_index = if self.random.random() { id } else { id % 4 };
         device.store.submit_action(Action {
+            executor: Executor::Device,
             scope: Some(name),
             reads: vec![scoped.list(&format!("{MARKER}/"))?.token],
             writes: vec![ActionWrite { key, value: Some(value.into()) }],
             payload: Some(serde_json::Value::from(MARKER).into()),
-            idempotency_key: (!is_local).then(|| format!("{MARKER}-{id}")),
+            idempotency_key: (!is_local).then(|| format!("{MARKER}-{key_index}")),
             accept_conflicts: true,
             ..Action::new(format!("{MARKER}-{id}"), if is_local { "timer" } else { "book" })
         })?;
@@ -175,10 +199,31 @@ impl Household {
         Ok(())
     }
 
-    /// Saves [`CONTROL_MARKER`] in a scope that is not private, whose record need not exist for that.
+    /// `index` is that of a store that has the key of `scope_id`.
+    fn plant_leak(&mut self, index: usize, scope_id: ScopeId) -> Result<()> {
+        let Some(leak) = self.history.scopes.leak else { return Ok(()) };
+        let key = self.devices[index].store.read(|view| Ok(view.read_scope_key(scope_id)?))?;
+        let secret = match leak {
+            Leak::SentPlaintext | Leak::StoredPlaintext => MARKER.as_bytes().to_vec(),
+            Leak::SentKey | Leak::StoredKey => key.expect("the scope was open").0.to_vec(),
+        };
+        if matches!(leak, Leak::SentPlaintext | Leak::SentKey) {
+            return self.save_shared_value("leak", secret.repeat(500));
+        }
+        for device in self.devices.iter().filter(|device| !is_audience(&device.store)) {
+            device.store.write(|transaction| transaction.write_document("leak", &secret))?;
+        }
+        Ok(())
+    }
+
     pub fn save_control_value(&mut self) -> Result<()> {
-        let scope = scope::Scope::new(scope::ScopeId::new(0, false), None).expect("it is not private");
-        let (key, value) = scope.encode_write("control", Some(CONTROL_MARKER.repeat(500).into()), &[])?;
+        self.save_shared_value("control", CONTROL_MARKER.repeat(500).into())
+    }
+
+    /// Saves `value` in a scope that is not private, whose record need not exist for that.
+    fn save_shared_value(&mut self, key: &str, value: Vec<u8>) -> Result<()> {
+        let scope = scope::Scope::new(ScopeId::new(0, false), None).expect("it is not private");
+        let (key, value) = scope.encode_write(key, Some(value.into()), &[])?;
         let device = self.devices.iter_mut().find(|device| is_audience(&device.store)).expect("device 1 has enrolled");
         device.revision += 1;
         let write = homestate_core::item::PreparedWrite { key, value, basis: Default::default() };
@@ -223,6 +268,21 @@ impl Household {
             }
         }
         self.history.count_event("checked.privacy");
+        self.check_scope_effects()
+    }
+
+    /// No action and no idempotency key has two effects.
+    fn check_scope_effects(&mut self) -> Result<()> {
+        if REPEATING_KINDS.iter().any(|kind| self.kinds.contains(*kind)) {
+            return Ok(());
+        }
+        let mut known_ids = BTreeSet::new();
+        for id in std::mem::take(&mut self.history.scopes.effect_ids) {
+            // The ciphertext of an idempotency key differs by scope, and its hash does not.
+            let id = id.rsplit('/').next().unwrap_or_default().to_owned();
+            ensure!(known_ids.insert(id.clone()), "the private action or idempotency key {id:?} has had two effects");
+            self.history.count_event("checked.private_effect");
+        }
         Ok(())
     }
 

@@ -45,7 +45,12 @@ impl Store {
     /// Opens the scope `name`, or the default scope for `None`. It fails if the scope is unknown, if this device's member is
     /// outside its audience, or if it is private and the device has not synchronized with the cloud since its creation.
     pub fn open_scope<'a>(&self, name: impl Into<Option<&'a str>>) -> Result<ScopedStore<'_>> {
-        let open = |name| self.read(|transaction| Ok(Scope::open(transaction, Some(name))?));
+        let open = |name| {
+            self.read(|transaction| {
+                let records = super::damage::list_scopes(transaction)?;
+                Ok(Scope::open_among(transaction, &records, name)?)
+            })
+        };
         Ok(ScopedStore { store: self, scope: name.into().map(open).transpose()?.unwrap_or_default() })
     }
 }

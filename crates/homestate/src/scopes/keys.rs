@@ -1,21 +1,29 @@
-//! The keys of the private scopes whose audience has this device's member. Only the cloud hands them out.
+//! The keys of the private scopes whose audience has this device's member. Only the cloud hands them out, and after each
+//! restore the device returns them to it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use homestate_core::{
-    self as core,
-    damage::Losses,
+    self as core, Position,
     request::{Request, Response},
-    scope::{self, Scope, ScopeId, ScopeKey},
+    restore::{self, Generation, RestoreId},
+    scope::{self, Scope, ScopeId, ScopeKey, ScopeRecord, StoredScopeKey},
     sync::Session,
     view::ItemView,
 };
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use crate::{Result, Store, StoreTransaction};
 
-/// A document under it holds a [`ScopeId`] and its [`ScopeKey`].
 const DOCUMENT_PREFIX: &str = "scope_key/";
+
+#[derive(Serialize, Deserialize)]
+struct KeyDocument {
+    stored: StoredScopeKey,
+    /// The last restore after which the cloud had the key.
+    restore_id: RestoreId,
+}
 
 /// A copy of the stored keys, for code that runs within a transaction and has no access to it.
 #[derive(Default)]
@@ -33,48 +41,72 @@ impl Keyring {
     }
 }
 
+fn read_document(transaction: &StoreTransaction<'_>, id: ScopeId) -> Result<Option<KeyDocument>> {
+    transaction.read_document(&format!("{DOCUMENT_PREFIX}{id}"))
+}
+
+fn list_keys(transaction: &StoreTransaction<'_>) -> Result<impl Iterator<Item = StoredScopeKey> + use<>> {
+    Ok(transaction.list_documents::<KeyDocument>(DOCUMENT_PREFIX)?.into_iter().map(|(_, document)| document.stored))
+}
+
 pub(crate) fn read_key(transaction: &StoreTransaction<'_>, id: ScopeId) -> Result<Option<ScopeKey>> {
-    let document: Option<(ScopeId, ScopeKey)> = transaction.read_document(&format!("{DOCUMENT_PREFIX}{id}"))?;
-    transaction.get_store().keyring.0.lock().extend(document);
-    Ok(document.map(|(_, key)| key))
+    let key = read_document(transaction, id)?.map(|document| document.stored.key);
+    transaction.get_store().keyring.0.lock().extend(key.map(|key| (id, key)));
+    Ok(key)
+}
+
+/// Returns the records that came with the keys.
+pub(super) fn list_records(transaction: &StoreTransaction<'_>) -> Result<Vec<ScopeRecord>> {
+    Ok(list_keys(transaction)?.map(|stored| stored.record).collect())
 }
 
 impl Store {
-    /// Replaces the stored keys of named scopes in `losses` with the caller's, and removes those that it cannot read.
-    pub fn decode_losses(&self, mut losses: Losses) -> Losses {
-        for write in &mut losses.writes {
-            if let Some((stored, id)) = write.key.as_deref().and_then(|key| Some((key, ScopeId::from_key(key)?))) {
-                // A store under repair shows no scope records, and still has its documents.
-                let key = self.read(|transaction| read_key(transaction, id)).ok().flatten();
-                write.key = Scope::new(id, key).and_then(|scope| scope.decode_key(stored));
-            }
-        }
-        losses
-    }
-
     /// Fills the keyring of a newly opened store. After a failure, each key is added when it is next read.
     pub(crate) fn load_keyring(&self) {
-        match self.read(|transaction| transaction.list_documents::<(ScopeId, ScopeKey)>(DOCUMENT_PREFIX)) {
-            Ok(documents) => self.keyring.0.lock().extend(documents.into_iter().map(|(_, document)| document)),
+        match self.read(|transaction| list_keys(transaction)) {
+            Ok(keys) => self.keyring.0.lock().extend(keys.map(|stored| (stored.record.id, stored.key))),
             Err(error) => tracing::warn!(%error, "the scopes' keys were not loaded"),
         }
     }
 }
 
-/// Asks the cloud for each missing key, once in a session.
+/// What a session last did about a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum KeyState {
+    /// It asked for the key at this position of the log. Another device may return the key at a later one.
+    Requested(Position),
+    /// The cloud has had the key, or was offered it, since this restore.
+    Held(RestoreId),
+}
+
+#[derive(Debug)]
+struct UnansweredRequest {
+    restore_id: RestoreId,
+    /// It only repeats an earlier one, so no sync waits for it.
+    is_repeated: bool,
+}
+
+/// Asks the cloud for each missing key, and returns the others after a restore.
 #[derive(Debug, Default)]
 pub(crate) struct KeyRequests {
-    requested_scopes: BTreeSet<ScopeId>,
-    unanswered_ids: BTreeSet<u64>,
+    /// That of the cloud. A leaf's log does not show it.
+    pub generation: Generation,
+    states: BTreeMap<ScopeId, KeyState>,
+    unanswered: BTreeMap<u64, UnansweredRequest>,
 }
 
 impl KeyRequests {
     pub fn is_waiting(&self) -> bool {
-        !self.unanswered_ids.is_empty()
+        self.unanswered.values().any(|request| !request.is_repeated)
     }
 
     pub fn has_request(&self, id: u64) -> bool {
-        self.unanswered_ids.contains(&id)
+        self.unanswered.contains_key(&id)
+    }
+
+    /// Makes the next step ask for the missing keys again.
+    pub fn request_sync(&mut self) {
+        self.states.retain(|_, state| matches!(state, KeyState::Held(_)));
     }
 
     /// `session` is a synchronized one with the cloud.
@@ -82,35 +114,63 @@ impl KeyRequests {
         if store.is_repairing() {
             return Ok(());
         }
-        let missing_scopes = store.read(|transaction| {
-            let mut missing_scopes = Vec::new();
-            for record in scope::list_scopes(transaction)? {
-                if record.id.is_private()
-                    && record.includes(transaction.get_member())
-                    && self.requested_scopes.insert(record.id)
-                    && read_key(transaction, record.id)?.is_none()
-                {
-                    missing_scopes.push(record.id);
+        let (mut missing_ids, mut returned_keys, mut is_repeated) = (Vec::new(), Vec::new(), true);
+        let mut restore_id = RestoreId { generation: self.generation, rollback_count: 0 };
+        store.read(|transaction| {
+            let mut records = scope::list_scopes(transaction)?;
+            records.retain(|record| record.id.is_private() && record.includes(transaction.get_member()));
+            if records.is_empty() {
+                return Ok(());
+            }
+            restore_id = restore_id.max(restore::get_restore_id(transaction)?);
+            let position = transaction.get_read_point()?.knowledge.cursor.position;
+            for ScopeRecord { id, .. } in records {
+                let state = self.states.get(&id).copied();
+                match state {
+                    Some(KeyState::Held(held_id)) if held_id == restore_id => continue,
+                    Some(KeyState::Requested(last)) if last == position || !self.unanswered.is_empty() => continue,
+                    _ => {}
+                }
+                if let Some(document) = read_document(transaction, id)? {
+                    returned_keys.extend((document.restore_id != restore_id).then_some(document.stored));
+                    self.states.insert(id, KeyState::Held(restore_id));
+                } else {
+                    missing_ids.push(id);
+                    is_repeated &= state.is_some();
+                    self.states.insert(id, KeyState::Requested(position));
                 }
             }
-            Ok(missing_scopes)
+            Ok(())
         })?;
-        if !missing_scopes.is_empty() {
-            self.unanswered_ids.insert(session.send_request(Request::Scope(scope::Request::GetKeys(missing_scopes))));
+        let mut send = |request, is_repeated| {
+            let id = session.send_request(Request::Scope(request));
+            self.unanswered.insert(id, UnansweredRequest { restore_id, is_repeated });
+        };
+        if !returned_keys.is_empty() {
+            send(scope::Request::ReturnKeys(returned_keys), false);
+        }
+        if !missing_ids.is_empty() {
+            send(scope::Request::GetKeys(missing_ids), is_repeated);
         }
         Ok(())
     }
 
     pub fn handle_response(&mut self, store: &Store, id: u64, result: core::Result<Response>) -> Result<()> {
-        self.unanswered_ids.remove(&id);
+        let UnansweredRequest { restore_id, .. } = self.unanswered.remove(&id).expect("the caller has checked the id");
         let Response::Scope(scope::Response::Keys(keys)) = result? else {
             return Err(core::Error::Protocol("the authority's answer has no scope keys".to_owned()).into());
         };
-        store.write_without_maintenance(|transaction| {
-            keys.iter()
-                .try_for_each(|entry| transaction.write_document(&format!("{DOCUMENT_PREFIX}{}", entry.0), entry))
-        })?;
-        store.keyring.0.lock().extend(keys);
+        for received in keys {
+            let id = received.record.id;
+            let key = store.write_without_maintenance(|transaction| {
+                // A key is never replaced, because it may be the last copy.
+                let stored = read_document(transaction, id)?.map_or(received, |document| document.stored);
+                let document = KeyDocument { stored, restore_id };
+                transaction.write_document(&format!("{DOCUMENT_PREFIX}{id}"), &document).map(|()| document.stored.key)
+            })?;
+            store.keyring.0.lock().insert(id, key);
+            self.states.insert(id, KeyState::Held(restore_id));
+        }
         Ok(())
     }
 }

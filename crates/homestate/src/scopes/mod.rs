@@ -1,6 +1,7 @@
 //! Scopes on the device: their creation, their keys, and the conversion of items and actions to their stored form.
 
 mod actions;
+mod damage;
 mod handler;
 mod items;
 pub(crate) mod keys;
@@ -18,7 +19,13 @@ use crate::{Device, Result, Store};
 impl Store {
     /// Returns the household's scopes as this replica knows them, by name, also those that it cannot read.
     pub fn list_scopes(&self) -> Result<Vec<ScopeRecord>> {
-        self.read(|transaction| Ok(scope::list_scopes(transaction)?))
+        self.read(damage::list_scopes)
+    }
+
+    /// Returns the names of the scopes whose audience has this device's member. [`Self::export`] omits them.
+    pub fn list_own_scopes(&self) -> Result<Vec<String>> {
+        let records = self.list_scopes()?.into_iter();
+        Ok(records.filter(|record| record.includes_principal(self.get_principal())).map(|record| record.name).collect())
     }
 }
 

@@ -1,7 +1,7 @@
 //! The rules of private scopes that need a cloud under the test's control.
 
 use homestate::{
-    Write,
+    Exchange, Write,
     action::{Action, ActionWrite, Effect, Executor, Reason},
 };
 use homestate_core::{
@@ -11,8 +11,8 @@ use homestate_core::{
     request::{Request, Response},
     restore::ArchiveProgress,
     scope::{self, Scope, ScopeKey, ScopeRecord, StoredScopeKey},
-    view::Transaction,
-    wire::Message,
+    view::{ItemView, Transaction},
+    wire::{CloseReason, Message},
 };
 
 use crate::world::*;
@@ -289,4 +289,73 @@ fn lost_write_shows_its_key_only_to_the_audience() {
         let writes = world.get_store(index).decode_losses(losses.clone()).writes;
         assert_eq!([writes[0].key.as_deref(), writes[1].key.as_deref()], [expected, Some("default")]);
     }
+}
+
+#[test]
+fn audience_returns_the_key_that_a_restore_without_the_archive_has_lost() {
+    let mut world = World::create();
+    let (backup, record) = (world.log.clone(), build_record(2, &["gisela"]));
+    create_scope(&mut world, &record).unwrap();
+    world.sync(LAPTOP);
+    world.get_store(LAPTOP).open_scope("gifts").unwrap().put("idea", "scarf").unwrap();
+    world.sync(LAPTOP);
+    world.sync(WATCH);
+    // The second restore loses the returned key.
+    for is_last in [false, true] {
+        world.restore_snapshot(backup.clone());
+        world.sync(WATCH);
+        if is_last {
+            world.connect(PHONE);
+            assert!(world.get_store(PHONE).open_scope("gifts").err().unwrap().to_string().contains("lacks the key"));
+        }
+        assert_eq!(StoredScopeKey::load(&mut world.log, record.id).unwrap(), None);
+        world.sync(LAPTOP);
+        assert!(StoredScopeKey::load(&mut world.log, record.id).unwrap().is_some());
+    }
+    // The phone gets it in its open session.
+    world.put_from_cloud("any", "write");
+    world.deliver_messages();
+    let item = world.get_store(PHONE).open_scope("gifts").unwrap().get("idea").unwrap().item;
+    assert_eq!(Vec::from_iter(item.iter_values()), ["scarf"]);
+    world.sync(WATCH);
+    assert_eq!(world.get_store(WATCH).read(|view| Ok(view.read_scope_key(record.id)?)).unwrap(), None);
+}
+
+#[test]
+fn returned_key_replaces_none_and_needs_the_logged_audience() {
+    let mut world = create_world();
+    let record = build_record(2, &["gisela", "cloud"]);
+    let stored = StoredScopeKey::load(&mut world.log, record.id).unwrap().unwrap();
+    let unlogged_record = build_record(4, &["gisela", "cloud"]);
+    let keys = [record, unlogged_record].map(|record| StoredScopeKey { record, key: ScopeKey([1; 32]) });
+    let response = world.send_as_operator(Request::Scope(scope::Request::ReturnKeys(keys.to_vec())));
+    assert_eq!(response.unwrap(), Response::Scope(scope::Response::Keys(vec![stored])));
+}
+
+#[test]
+fn damaged_store_of_a_removed_device_names_its_lost_private_write_and_exports_the_others() {
+    let mut world = create_world();
+    let gifts = world.get_store(PHONE).open_scope("gifts").unwrap();
+    for key in ["intact", "destroyed"] {
+        gifts.put(key, "unsent").unwrap();
+    }
+    let stored_key = gifts.get_scope().encode_key("destroyed").unwrap();
+    let item = world.get_store(PHONE).read(|view| Ok(view.get_item(&stored_key)?)).unwrap();
+    let ciphertext = item.iter_values().next().unwrap().clone();
+    world.damage_device(PHONE, |bytes| {
+        let offset = bytes.windows(ciphertext.len()).position(|window| window == ciphertext).unwrap();
+        bytes[offset..offset + ciphertext.len()].fill(0);
+    });
+    let store = world.get_store(PHONE);
+    let [lost] = &store.verify().unwrap().lost.writes[..] else { panic!("expected one lost write") };
+    assert_eq!((lost.scope.as_deref(), lost.key.as_deref()), (Some("gifts"), Some("destroyed")));
+
+    let mut exchange = Exchange::for_cloud();
+    exchange.run_step(store, Vec::new(), usize::MAX);
+    assert!(exchange.run_step(store, vec![Message::Close(CloseReason::DeviceRemoved)], usize::MAX).error.is_some());
+    assert_eq!(store.list_own_scopes().unwrap(), ["gifts"]);
+    let mut lines = Vec::new();
+    let error = store.open_scope("gifts").unwrap().export(&mut lines).unwrap_err();
+    assert!(error.to_string().contains("lacks 1 damaged writes"), "{error}");
+    assert_eq!(String::from_utf8(lines).unwrap(), "{\"key\":\"intact\",\"value\":\"unsent\"}\n");
 }

@@ -8,6 +8,7 @@ use homestate_core::{
     Position, Version,
     batch::{Operation, WriteHeader},
     item::{Item, LiveVersion},
+    scope::{SCOPE_PREFIX, ScopeRecord},
     system,
     wire::CloseReason,
 };
@@ -47,13 +48,29 @@ impl Store {
     }
 }
 
+pub(crate) fn is_repair_refused(transaction: &StoreTransaction<'_>) -> Result<bool> {
+    Ok(transaction.state.is_repairing
+        && (has_doubtful_transaction(transaction)? || transaction.read_document::<()>(REFUSAL_DOCUMENT)?.is_some()))
+}
+
+/// Returns the intact records of scopes in the former log, unsorted.
+pub(crate) fn list_salvaged_scopes(transaction: &StoreTransaction<'_>) -> Result<Vec<ScopeRecord>> {
+    let mut records = Vec::new();
+    former_log::visit_writes(transaction.connection, |_, header, value| {
+        if header.operation == Operation::Put && header.key.starts_with(SCOPE_PREFIX) {
+            records.push(system::decode_value(value)?);
+        }
+        Ok(())
+    })?;
+    Ok(records)
+}
+
 /// Returns `None` unless the store is under a repair that was refused.
 pub(in crate::store) fn read_salvaged_items(transaction: &StoreTransaction<'_>) -> Result<Option<SalvagedItems>> {
-    let is_doubtful = transaction.state.is_repairing && has_doubtful_transaction(transaction)?;
-    if !transaction.state.is_repairing || (!is_doubtful && transaction.read_document::<()>(REFUSAL_DOCUMENT)?.is_none())
-    {
+    if !is_repair_refused(transaction)? {
         return Ok(None);
     }
+    let is_doubtful = has_doubtful_transaction(transaction)?;
     let log: FormerLog = transaction.read_document(former_log::DOCUMENT_NAME)?.unwrap_or_default();
     let salvage: Salvage = transaction.read_document(salvage::DOCUMENT_NAME)?.unwrap_or_default();
     let head = salvage.head.unwrap_or(Position::MAX);

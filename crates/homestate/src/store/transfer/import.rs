@@ -6,7 +6,7 @@ use bytes::Bytes;
 use homestate_core::{
     item::{CausalContext, LiveVersion, PreparedWrite},
     limits::{self, MAX_TRANSACTION_BYTES},
-    scope::Scope,
+    scope::{Scope, ScopeId},
     view::ItemView,
 };
 
@@ -56,6 +56,14 @@ impl ScopedStore<'_> {
         Ok(self.import_as(None, input)?.write_count)
     }
 
+    /// An operator's export has a private scope's stored form, which is authenticated here and encrypted anew.
+    fn encode_imported_write(&self, mut write: Write) -> Result<Write> {
+        if ScopeId::from_key(&write.key).is_some_and(ScopeId::is_private) {
+            (write.key, write.value) = self.scope.decode_write(&write.key, write.value)?;
+        }
+        self.encode_write(write)
+    }
+
     /// As [`Store::import_as`].
     pub fn import_as(&self, caller: Option<Arc<Caller>>, input: impl BufRead) -> Result<ImportSummary> {
         self.store.write(|transaction| {
@@ -66,7 +74,7 @@ impl ScopedStore<'_> {
                 let (is_conflict, replaces_conflict) = (line.conflict, line.replaces_conflict);
                 let write = line
                     .into_write()
-                    .and_then(|write| self.encode_write(write).map_err(|error| error.to_string()))
+                    .and_then(|write| self.encode_imported_write(write).map_err(|error| error.to_string()))
                     .map_err(|cause| Error::from_invalid_input(format!("line {line_number}: {cause}")))?;
                 let mut item = match current.take() {
                     Some(item) if is_conflict && item.is_conflict && item.key == write.key => item,

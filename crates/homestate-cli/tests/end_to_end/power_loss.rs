@@ -11,14 +11,14 @@ fn damaged_wal_is_reported_after_a_power_loss_without_the_lock_file() {
     let fixture = Fixture::start();
     let library_directory = tempfile::tempdir().unwrap();
     let preload_list = build_preload_list(&install_library(library_directory.path()).unwrap());
-    let names = ["intact", "truncated", "zeroed", "flipped", "missing"];
+    let names = ["intact", "truncated", "zeroed", "flipped", "missing", "reverted"];
     for (device, name) in fixture.join_owners(names).into_iter().zip(names) {
         let tracked_directory = TrackedDirectory::start(&device.directory).unwrap();
         let mut command = device.build_command(PROGRAM);
         let daemon = device.spawn_daemon(command.args(["serve", "--offline"]).env("LD_PRELOAD", &preload_list));
         device.call(&["put", "rule", "overwritten"]);
         let wal_path = device.directory.join("store.sqlite-wal");
-        let earlier_length = fs::metadata(&wal_path).unwrap().len() as usize;
+        let earlier_wal = fs::read(&wal_path).unwrap();
         device.call(&["put", "rule", "confirmed"]);
         drop(daemon);
         assert!(tracked_directory.discard_unsynced_writes().unwrap().intercepted_count > 0);
@@ -26,10 +26,10 @@ fn damaged_wal_is_reported_after_a_power_loss_without_the_lock_file() {
         fs::remove_file(device.directory.join("store.lock")).unwrap();
         let mut wal = fs::read(&wal_path).unwrap();
         match name {
-            "truncated" => wal.truncate(earlier_length),
-            // The length includes the end marker of the earlier commit.
-            "zeroed" => wal[earlier_length - 24..].fill(0),
+            "truncated" => wal.truncate(earlier_wal.len()),
+            "zeroed" => wal[earlier_wal.len()..].fill(0),
             "flipped" => *wal.iter_mut().nth_back(100).unwrap() ^= 1,
+            "reverted" => wal = earlier_wal,
             _ => {}
         }
         if name == "missing" { fs::remove_file(wal_path) } else { fs::write(wal_path, wal) }.unwrap();

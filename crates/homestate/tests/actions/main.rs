@@ -6,6 +6,7 @@ mod cloud_restore;
 mod contested;
 mod contracts;
 mod debits;
+mod disk_syncs;
 mod downtime;
 mod effect_queue;
 mod effects;

@@ -11,7 +11,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use super::{
     page_table::PageTable,
-    wal::{Salt, WalEnd},
+    wal::WalEnd,
     wal_frames::WalFrames,
     witness::{COPY_FILE, CommitRecord, WalStatus, Witness},
 };
@@ -29,8 +29,6 @@ struct Commits {
     is_file_unsynced: bool,
     /// The copy was removed to free its inode, and is due at the close.
     is_copy_removed: bool,
-    /// The synced copy names a commit that only the WAL with this salt has, so later commits need not sync it.
-    synced_copy_salt: Option<Salt>,
     /// Of the commit in progress, unless that leaves the state unchanged.
     next_witness: Option<Witness>,
 }
@@ -107,7 +105,6 @@ impl Monitor {
 
     pub fn set_sync_enabled(&self, is_enabled: bool) {
         self.sync_to_disk.store(is_enabled, SeqCst);
-        self.commits.lock().synced_copy_salt = None;
     }
 
     pub(super) fn get_record(&self) -> Option<CommitRecord> {
@@ -141,13 +138,13 @@ impl Monitor {
     pub(super) fn confirm_commit(&self, end: WalEnd) -> io::Result<()> {
         let mut commits = self.commits.lock();
         let witness = commits.next_witness.take();
-        self.store_record(&mut commits, witness, WalStatus::Required(end), true)
+        self.store_record(&mut commits, witness, WalStatus::Required(end))
     }
 
     /// Records that the database file is synced and has every commit. If that fails, the WAL must stay.
     pub(super) fn confirm_checkpoint(&self) -> io::Result<()> {
         self.store_page_table()?;
-        self.store_record(&mut self.commits.lock(), None, WalStatus::Obsolete, false)
+        self.store_record(&mut self.commits.lock(), None, WalStatus::Obsolete)
     }
 
     /// Records what an open has recovered, unless both files have that. A full disk postpones it to the first write.
@@ -161,22 +158,15 @@ impl Monitor {
         // A killed process may not have synced its last commit.
         let result = end.filter(|_| self.is_sync_enabled()).map_or(Ok(()), |_| File::open(wal_path)?.sync_data());
         let status = end.map_or(WalStatus::Obsolete, WalStatus::Required);
-        if let Err(error) = result.and_then(|()| self.store_record(&mut commits, Some(witness), status, false)) {
+        if let Err(error) = result.and_then(|()| self.store_record(&mut commits, Some(witness), status)) {
             tracing::debug!(%error, "the witness in {LOCK_FILE} stays behind the database");
         }
     }
 
     /// A `witness` of `None` keeps the current one.
-    fn store_record(
-        &self,
-        commits: &mut Commits,
-        witness: Option<Witness>,
-        wal: WalStatus,
-        has_end_marker: bool,
-    ) -> io::Result<()> {
+    fn store_record(&self, commits: &mut Commits, witness: Option<Witness>, wal: WalStatus) -> io::Result<()> {
         let previous = commits.confirmed.clone().unwrap_or_default();
-        let salt = if let WalStatus::Required(end) = wal { Some(end.salt) } else { None };
-        let previous_count = previous.witness.commit_count;
+        let requires_wal = matches!(wal, WalStatus::Required(_));
         let witness = witness.unwrap_or(previous.witness);
         let (wal_digest, page_hashes) = match wal {
             WalStatus::Required(end) => self.wal_frames.lock().summarize_pages(end.frame_count),
@@ -189,7 +179,6 @@ impl Monitor {
             replaced_salt: None,
             is_damaged: self.is_damaged(),
             is_inconsistent: previous.is_inconsistent,
-            has_end_marker,
             obsolete_document_hash: previous.obsolete_document_hash,
         };
         let result = record.write_file(&self.lock_file.lock(), self.is_sync_enabled());
@@ -198,14 +187,7 @@ impl Monitor {
             let _ = self.rewrite_outdated_file(commits);
             return Err(error);
         }
-        let is_copy_synced = commits.synced_copy_salt == salt;
-        let has_copy = record.write_copy(
-            &self.copy_path,
-            &page_hashes,
-            salt.is_some() && !is_copy_synced && self.is_sync_enabled(),
-        );
-        let is_wal_required = is_copy_synced || record.witness.commit_count > previous_count;
-        commits.synced_copy_salt = salt.filter(|_| has_copy && has_end_marker && is_wal_required);
+        record.write_copy(&self.copy_path, &page_hashes, requires_wal && self.is_sync_enabled());
         (commits.confirmed, commits.is_file_outdated) = (Some(record), false);
         Ok(())
     }
@@ -318,7 +300,7 @@ impl Monitor {
         self.is_damaged.store(false, SeqCst);
         let mut commits = self.commits.lock();
         commits.confirmed.iter_mut().for_each(|record| record.is_inconsistent = false);
-        Ok(self.store_record(&mut commits, Some(Witness::default()), WalStatus::Obsolete, false)?)
+        Ok(self.store_record(&mut commits, Some(Witness::default()), WalStatus::Obsolete)?)
     }
 }
 
@@ -391,22 +373,18 @@ mod tests {
         let principal = Principal { device: DeviceId(1), member: "gisela".to_owned(), role: Role::Owner };
         let options = Options { guard: Arc::new(MemoryGuard::default()), ..Options::default() };
         Store::create(directory.path(), principal, &options).unwrap().put("before", "saved").unwrap();
-        // The record is then that of the copy. This device fails every sync.
+        // The record is then that of the copy. A FIFO fails every sync, and no other process shares its lock.
         let path = directory.path().join(super::LOCK_FILE);
         std::fs::remove_file(&path).unwrap();
-        std::os::unix::fs::symlink("/dev/zero", &path).unwrap();
-        // The device's lock is shared with this test in any other process.
-        let store = loop {
-            match Store::open(&directory, &options) {
-                Err(crate::Error::Locked { .. }) => std::thread::sleep(std::time::Duration::from_millis(20)),
-                result => break result.unwrap(),
-            }
-        };
+        rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+        let store = Store::open(&directory, &options).unwrap();
         assert_eq!(store.list("").unwrap().items.len(), 1);
-        assert!(matches!(store.write(|_| Ok(())), Err(crate::Error::Io(_))));
         let lock_file = || store.files.as_ref().unwrap().monitor.lock_file.lock();
         // SAFETY: the descriptor is open until the end of the test, and only `lock_file` closes it.
         let mut descriptor = ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(lock_file().as_raw_fd()) });
+        // It accepts writes, and fails every sync.
+        rustix::io::dup2(File::create("/dev/null").unwrap(), &mut descriptor).unwrap();
+        assert!(matches!(store.write(|_| Ok(())), Err(crate::Error::Io(_))));
         rustix::io::dup2(tempfile::tempfile().unwrap(), &mut descriptor).unwrap();
         store.write(|_| Ok(())).unwrap();
         assert_eq!(lock_file().metadata().unwrap().len(), 512);

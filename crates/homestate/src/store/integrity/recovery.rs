@@ -46,10 +46,6 @@ impl Image<'_> {
             }
             None => self.estimate_confirmed_end(expected_count).map(|end| (end, end > recoverable_end))?,
         };
-        // The record is then the copy's, which a power loss may have reverted to the WAL's first commit.
-        if record.wal.is_none() && record.has_end_marker && file_count < Some(expected_count) {
-            is_damaged |= !self.wal.has_end_marker(end)?;
-        }
         if let Some(file_count) = file_count
             && !is_damaged
             && !self.may_extend(end, file_count)?

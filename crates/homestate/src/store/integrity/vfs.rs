@@ -275,10 +275,8 @@ unsafe extern "C" fn write_file(file: *mut sqlite3_file, buffer: *const c_void, 
 /// In WAL mode SQLite syncs the database file only at the end of a complete checkpoint.
 unsafe extern "C" fn sync_file(file: *mut sqlite3_file, flags: c_int) -> c_int {
     let CheckedFile { monitor, is_wal, unsynced_commit, is_synced, .. } = unsafe { &mut *file.cast::<CheckedFile>() };
-    let mut code = unsynced_commit.map(WalEnd::build_marker).map_or(SQLITE_OK, |(offset, marker)| unsafe {
-        call_parent!(file, xWrite, marker.as_ptr().cast(), marker.len() as c_int, offset as i64)
-    });
-    if code == SQLITE_OK && !*is_synced && monitor.as_ref().is_none_or(|monitor| monitor.is_sync_enabled()) {
+    let mut code = SQLITE_OK;
+    if !*is_synced && monitor.as_ref().is_none_or(|monitor| monitor.is_sync_enabled()) {
         code = unsafe { call_parent!(file, xSync, flags) };
         *is_synced = *is_wal && code == SQLITE_OK;
     }

@@ -2,9 +2,6 @@
 //!
 //! The format is in section 4 of <https://www.sqlite.org/fileformat2.html>. A frame's checksum continues
 //! that of the frame before it, which is stored there, so each frame can be checked by itself.
-//!
-//! Each commit also writes an end marker in place of the next frame's header, where SQLite sees an invalid frame. The next
-//! transaction overwrites it, so a WAL that is truncated or damaged has no marker after its last valid commit.
 
 use std::{fs::File, io};
 
@@ -16,7 +13,6 @@ use super::{
 };
 
 pub(super) const HEADER_BYTES: usize = 32;
-const MARKER_MAGIC: u32 = u32::from_be_bytes(*b"HSEM");
 const FRAME_HEADER_BYTES: usize = 24;
 const FRAME_BYTES: usize = FRAME_HEADER_BYTES + PAGE_BYTES;
 
@@ -49,14 +45,6 @@ pub struct WalEnd {
     pub(super) frame_count: usize,
 }
 
-impl WalEnd {
-    /// Returns the offset and the bytes of the end marker. It has the page number 0, and the complement of the salt.
-    pub(super) fn build_marker(self) -> (u64, [u8; FRAME_HEADER_BYTES]) {
-        let words = [0, 0, !self.salt[0], !self.salt[1], self.frame_count as u32, MARKER_MAGIC].map(u32::to_be_bytes);
-        (compute_length(self.frame_count), words.as_flattened().try_into().expect("a frame's header has six words"))
-    }
-}
-
 #[derive(Default)]
 pub(super) struct Wal {
     pub file: Option<File>,
@@ -69,14 +57,6 @@ pub(super) struct Wal {
 impl Wal {
     pub fn truncate_frames(&self, frame_count: usize) -> io::Result<()> {
         self.file.as_ref().map_or(Ok(()), |file| file.set_len(compute_length(frame_count)))
-    }
-
-    /// Reports whether the end marker follows the first `frame_count` frames.
-    pub fn has_end_marker(&self, frame_count: usize) -> io::Result<bool> {
-        let Some(salt) = self.salt else { return Ok(false) };
-        let ((offset, expected), mut bytes) = (WalEnd { salt, frame_count }.build_marker(), [0; FRAME_HEADER_BYTES]);
-        self.failed_reads.read_bytes_at(self.file.as_ref(), &mut bytes, offset)?;
-        Ok(bytes == expected)
     }
 
     /// Reports whether a read that the first `frame_count` frames need has failed.

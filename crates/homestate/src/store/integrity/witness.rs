@@ -2,9 +2,8 @@
 //!
 //! SQLite takes a damaged, truncated or missing WAL for an earlier end of the log, and recovers a commit whose sync
 //! failed. So a commit succeeds only once the lock file durably names its last frame, and a checkpoint only once that
-//! file says that the WAL is obsolete. A copy replaces a lock file that is damaged or missing. It is synced only at the
-//! first commit of each WAL, so the WAL's [end marker](super::wal) must then show that no later commit is lost. After its
-//! record, the copy lists the pages of the WAL.
+//! file says that the WAL is obsolete. A copy, which is also synced at each commit, replaces a lock file that is
+//! damaged or missing. After its record, the copy lists the pages of the WAL.
 
 use std::{
     fs::{self, File},
@@ -29,8 +28,8 @@ const RECORD_BYTES: usize = 512;
 const WAL_STATUS_OFFSET: usize = 472;
 /// Of [`CommitRecord::is_inconsistent`], which has its own checksum for the same reason.
 const INCONSISTENCY_OFFSET: usize = 460;
-/// Of [`CommitRecord::has_end_marker`] and [`CommitRecord::obsolete_document_hash`], likewise.
-const END_MARKER_FLAG_OFFSET: usize = 443;
+/// Of [`CommitRecord::obsolete_document_hash`], likewise.
+const OBSOLETE_HASH_OFFSET: usize = 444;
 
 /// A summary of the last commit.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -62,8 +61,6 @@ pub(super) struct CommitRecord {
     pub is_damaged: bool,
     /// Pages that pass their checks have contradicted each other since the last rebuild.
     pub is_inconsistent: bool,
-    /// Each commit of the WAL has written an end marker, and a power loss may have reverted the copy to this record.
-    pub has_end_marker: bool,
     /// See [`crate::Store::mark_document_obsolete`].
     pub obsolete_document_hash: [u8; 8],
 }
@@ -103,8 +100,7 @@ impl CommitRecord {
         read_bytes_at(file, &mut bytes, 0)?;
         let (wal, wal_digest) = super::decode_checked(&bytes[WAL_STATUS_OFFSET..]).unwrap_or_default();
         let is_inconsistent = super::decode_checked(&bytes[INCONSISTENCY_OFFSET..]).unwrap_or(false);
-        let (has_end_marker, obsolete_document_hash) =
-            super::decode_checked(&bytes[END_MARKER_FLAG_OFFSET..]).unwrap_or_default();
+        let obsolete_document_hash = super::decode_checked(&bytes[OBSOLETE_HASH_OFFSET..]).unwrap_or_default();
         let build_record = |(witness, is_damaged)| Self {
             witness,
             wal,
@@ -112,7 +108,6 @@ impl CommitRecord {
             replaced_salt: None,
             is_damaged,
             is_inconsistent,
-            has_end_marker,
             obsolete_document_hash,
         };
         Ok(super::decode_checked(&bytes).map(build_record))
@@ -120,11 +115,9 @@ impl CommitRecord {
 
     pub fn write_file(&self, file: &File, sync_to_disk: bool) -> io::Result<()> {
         let mut bytes = super::encode_checked(&(&self.witness, self.is_damaged)).map_err(io::Error::other)?;
-        assert!(bytes.len() <= END_MARKER_FLAG_OFFSET, "a witness of at most 17 actors has {} bytes", bytes.len());
-        bytes.resize(END_MARKER_FLAG_OFFSET, 0);
-        bytes.extend(
-            super::encode_checked(&(self.has_end_marker, self.obsolete_document_hash)).map_err(io::Error::other)?,
-        );
+        assert!(bytes.len() <= OBSOLETE_HASH_OFFSET, "a witness of at most 17 actors has {} bytes", bytes.len());
+        bytes.resize(OBSOLETE_HASH_OFFSET, 0);
+        bytes.extend(super::encode_checked(&self.obsolete_document_hash).map_err(io::Error::other)?);
         bytes.resize(INCONSISTENCY_OFFSET, 0);
         bytes.extend(super::encode_checked(&self.is_inconsistent).map_err(io::Error::other)?);
         bytes.resize(WAL_STATUS_OFFSET, 0);
@@ -134,16 +127,14 @@ impl CommitRecord {
         if sync_to_disk { file.sync_data() } else { Ok(()) }
     }
 
-    /// The store works without the copy, so a failure only removes it. Returns whether the copy has the record.
-    pub fn write_copy(&self, path: &Path, page_hashes: &PageHashes, sync_to_disk: bool) -> bool {
+    /// The store works without the copy, so a failure only removes it.
+    pub fn write_copy(&self, path: &Path, page_hashes: &PageHashes, sync_to_disk: bool) {
         let file = build_private_options().open(path);
         let result = file.and_then(|file| self.write_file(&file, sync_to_disk).map(|()| file));
         let result = result.inspect_err(|_| drop(fs::remove_file(path)));
-        let has_record = result.is_ok();
         if let Err(error) = result.and_then(|file| self.write_page_hashes(&file, page_hashes)) {
             tracing::debug!(%error, "cannot write {COPY_FILE}");
         }
-        has_record
     }
 
     fn write_page_hashes(&self, copy: &File, page_hashes: &PageHashes) -> io::Result<()> {

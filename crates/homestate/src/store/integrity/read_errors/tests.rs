@@ -141,9 +141,7 @@ fn an_unreadable_confirmed_frame_is_damage() {
     let (directory, options) = create_killed_store();
     let path = directory.path().join(WAL_FILE);
     let length = path.metadata().unwrap().len();
-    // The end marker follows the last frame.
-    let frame_end = length - 24;
-    inject_fault(&path, frame_end - 1..frame_end, usize::MAX);
+    inject_fault(&path, length - 1..length, usize::MAX);
     assert!(matches!(Store::open(&directory, &options), Err(Error::Io(_))));
     assert_eq!(path.metadata().unwrap().len(), length);
     assert!(Store::open(&directory, &options).unwrap().is_repairing());

@@ -231,7 +231,10 @@ impl Device {
         let homestate::ChangePage { changes, token, is_reset, .. } = match self.process.runtime.block_on(receive) {
             Ok(page) => page.ok_or(homestate::Error::DeviceClosed)??,
             // A token that never advanced would fall below the purge horizon.
-            Err(_) => device.read_changes(&token.parse()?, 1)?,
+            Err(_) => match device.read_changes(&token.parse()?, 1) {
+                Err(homestate::Error::Suspended) => return Ok(ChangePage { keys: Vec::new(), token, reset: false }),
+                page => page?,
+            },
         };
         let keys = changes.into_iter().map(|change| change.key).collect();
         Ok(ChangePage { keys, token: token.to_string(), reset: is_reset })

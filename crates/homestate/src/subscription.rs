@@ -2,7 +2,7 @@
 
 use tokio::sync::watch;
 
-use crate::{ChangePage, Device, ReadToken, Result};
+use crate::{ChangePage, Device, Error, ReadToken, Result};
 
 const PAGE_CHANGE_COUNT: usize = 1024;
 
@@ -35,11 +35,14 @@ impl Subscription {
         Ok((page.is_reset || !page.changes.is_empty()).then_some(page))
     }
 
-    /// Waits for the next changes. It is cancel safe.
+    /// Waits for the next changes, also through a suspension. It is cancel safe.
     pub async fn receive_changes(&mut self) -> Result<ChangePage> {
         loop {
-            if let Some(page) = self.poll_changes()? {
-                return Ok(page);
+            match self.poll_changes() {
+                Ok(Some(page)) => return Ok(page),
+                // A resumption counts as a commit.
+                Ok(None) | Err(Error::Suspended) => {}
+                Err(error) => return Err(error),
             }
             self.commits.changed().await.expect("the subscription keeps the store alive");
         }

@@ -122,3 +122,48 @@ async fn a_suspension_ends_the_sessions_with_peers_and_they_return() {
         wait_for_key(suspended, key).await;
     }
 }
+
+#[tokio::test]
+async fn suspensions_during_a_download_lose_no_write_and_no_change() {
+    const KEY_COUNT: usize = 40;
+    let fixture = Fixture::new();
+    let (hub, phone) = (fixture.create_device("hub", 1), fixture.create_device("phone", 2));
+    let listener = hub.listen_for_peers("127.0.0.1:0").await.unwrap();
+    let address = listener.get_address().to_string();
+    let mut subscription = phone.subscribe("").unwrap();
+    for index in 0..KEY_COUNT {
+        hub.put(&format!("hub/{index}"), vec![index as u8; 50_000]).unwrap();
+        // The delay only varies the step at which the sync is interrupted.
+        let suspend = async {
+            tokio::time::sleep(Duration::from_millis(index as u64 / 2)).await;
+            phone.suspend().await
+        };
+        let (synced, suspended) = tokio::join!(phone.sync_peer(&address), suspend);
+        assert!(matches!((&synced, &suspended), (Ok(_) | Err(Error::Suspended), Ok(()))), "{synced:?} {suspended:?}");
+        fixture.open_store("phone").unwrap().put(&format!("extension/{index}"), "saved").unwrap();
+        phone.resume().await.unwrap();
+    }
+    phone.sync_peer(&address).await.unwrap();
+    for device in [&hub, &phone] {
+        assert_eq!(device.list("").unwrap().items.len(), 2 * KEY_COUNT);
+        assert!(device.verify().unwrap().is_intact());
+    }
+    let mut changed_keys = std::collections::BTreeSet::new();
+    while changed_keys.len() < 2 * KEY_COUNT {
+        let page = tokio::time::timeout(TIMEOUT, subscription.receive_changes()).await.unwrap().unwrap();
+        changed_keys.extend(page.changes.into_iter().map(|change| change.key));
+    }
+}
+
+#[tokio::test]
+async fn a_subscriber_waits_for_the_end_of_a_suspension() {
+    let fixture = Fixture::new();
+    let phone = fixture.create_device("phone", 1);
+    let mut subscription = phone.subscribe("").unwrap();
+    phone.put("seat", "aisle").unwrap();
+    phone.suspend().await.unwrap();
+    let mut changes = std::pin::pin!(subscription.receive_changes());
+    assert!(futures::poll!(&mut changes).is_pending());
+    phone.resume().await.unwrap();
+    assert_eq!(tokio::time::timeout(TIMEOUT, changes).await.unwrap().unwrap().changes[0].key, "seat");
+}

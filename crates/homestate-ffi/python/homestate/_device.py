@@ -15,7 +15,7 @@ import msgpack
 
 from ._buffer import install_fast_paths
 from ._effects import Effect, EffectHandler, is_in_handler
-from ._errors import InvalidInputError, ResetError, translate_errors
+from ._errors import InvalidInputError, ResetError, UnavailableError, translate_errors
 from ._exit import register_shutdown
 from ._ffi import homestate_ffi as ffi
 from ._json import decode_json, encode_json
@@ -289,15 +289,22 @@ class Device:
 
     def _iterate_changes(self, token: str, timeout_s: float | None, get_item: Callable[[str], Item]) -> Iterator[Item]:
         changed_at = time.monotonic()
+        unread_keys: dict[str, None] = {}
         while True:
             page = translate_errors(self._device.wait_for_changes)(token, _WATCH_POLL_MS)
             if page.reset:
                 raise ResetError("the changes are no longer known; list the prefix again")
             token = page.token
-            if page.keys:
-                yield from map(get_item, dict.fromkeys(page.keys))
+            unread_keys.update(dict.fromkeys(page.keys))
+            for key in builtins.list(unread_keys):
+                try:
+                    item = get_item(key)
+                except UnavailableError:
+                    break  # The device is suspended, so the key is read after a later poll.
+                del unread_keys[key]
+                yield item
                 changed_at = time.monotonic()
-            elif timeout_s is not None and time.monotonic() - changed_at >= timeout_s:
+            if not page.keys and timeout_s is not None and time.monotonic() - changed_at >= timeout_s:
                 return
 
     @translate_errors

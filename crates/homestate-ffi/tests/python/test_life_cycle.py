@@ -26,6 +26,20 @@ def test_a_suspended_device_releases_its_store_and_its_connection(laptop: Device
     assert next(changes).text == "never"
 
 
+def test_a_watch_continues_after_a_suspension(laptop: Device) -> None:
+    changes, timed_changes = laptop.watch(timeout_s=300), laptop.watch(timeout_s=0)
+    laptop.put("meal", "vegan")
+    laptop.put("seat", "aisle")
+    assert next(changes).key == "meal"
+    laptop.suspend()
+    assert list(timed_changes) == []
+    # The delay only makes it likely that the next item is requested during the suspension.
+    resumption = threading.Timer(0.5, laptop.resume)
+    resumption.start()
+    assert next(changes).text == "aisle"
+    resumption.join()
+
+
 def test_a_suspension_waits_for_an_effect_and_keeps_the_handler(laptop: Device) -> None:
     has_started, may_return, errors = threading.Event(), threading.Event(), []
 

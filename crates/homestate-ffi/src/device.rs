@@ -154,11 +154,16 @@ impl Device {
         self.run_online(async |device| device.resume().await)
     }
 
-    /// Saves every line of a JSON Lines file in UTF-8, or none if one is invalid, and returns their number.
+    /// Saves every line of a JSON Lines file in UTF-8 or UTF-16, or none if one is invalid, and returns their number.
     pub fn import_file(&self, path: String) -> Result<u64> {
-        let file = std::fs::File::open(expand_directory(&path)?)
-            .map_err(|error| HomestateError::InvalidInput(format!("cannot open {path}: {error}")))?;
-        Ok(self.get_handle()?.import(std::io::BufReader::new(file))?)
+        let map_error = |error| HomestateError::InvalidInput(format!("cannot read {path}: {error}"));
+        let mut input = std::io::BufReader::new(std::fs::File::open(expand_directory(&path)?).map_err(map_error)?);
+        // Only a file with a byte-order mark of UTF-16 is decoded in memory.
+        if let [0xff, 0xfe, ..] | [0xfe, 0xff, ..] = std::io::BufRead::fill_buf(&mut input).map_err(map_error)? {
+            let text = homestate_api::input::decode_text(input).map_err(map_error)?;
+            return Ok(self.get_handle()?.import(text.as_bytes())?);
+        }
+        Ok(self.get_handle()?.import(input)?)
     }
 
     /// Executes an operation of the HTTP API, such as `budget/transfer`, and returns its result as JSON.

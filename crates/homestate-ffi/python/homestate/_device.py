@@ -275,7 +275,7 @@ class Device:
 
     @translate_errors
     def import_file(self, path: Path) -> int:
-        """Saves every line of a JSON Lines file in UTF-8, or none if one is invalid, and returns their number."""
+        """Saves every line of a JSON Lines file in UTF-8 or UTF-16, or none if one is invalid. Returns their number."""
         return self._device.import_file(os.fspath(path))
 
     @translate_errors

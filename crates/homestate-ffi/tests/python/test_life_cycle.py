@@ -69,9 +69,21 @@ def test_an_import_saves_every_line_or_none(laptop: Device) -> None:
     lines = '{"key": "seat", "value": "aisle"}\n{"key": "meal", "value": "vegan"}\n'
     Path("invalid.jsonl").write_text(lines + "{invalid")
     Path("valid.jsonl").write_text(lines)
-    for name in ("invalid.jsonl", "missing.jsonl"):
+    for name in ("invalid.jsonl", "missing.jsonl", "."):
         with pytest.raises(InvalidInputError):
             laptop.import_file(name)
     assert len(laptop.list()) == 0
     assert laptop.import_file(Path("valid.jsonl")) == 2
     assert laptop.get("meal").text == "vegan"
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-16-le", "utf-16-be"])
+def test_an_import_reads_a_byte_order_mark_and_crlf(laptop: Device, encoding: str) -> None:
+    first, last = '\ufeff{"key": "seat", "value": "aisle"}\r\n', '{"key": "meal", "value": "cr\u00eape"}\r\n'
+    Path("invalid.jsonl").write_bytes((first + "{invalid}\r\n" + last).encode(encoding))
+    Path("valid.jsonl").write_bytes((first + last).encode(encoding))
+    with pytest.raises(InvalidInputError, match="line 2"):
+        laptop.import_file("invalid.jsonl")
+    assert len(laptop.list()) == 0
+    assert laptop.import_file("valid.jsonl") == 2
+    assert laptop.get("meal").text == "cr\u00eape"

@@ -52,10 +52,28 @@ higher, against a target of 10%. It was not profiled. The suspect is that each p
 flush urgent, up to 40 a second for each node in place of one, which a small run does not amortize. The cost to a household
 without leaves was not measured.
 
+## Gaps with the service, enrollments and damage
+
+`--kinds leaves,restore-cycle,archive-gap,service,enrollment,device-damage` failed 13 of seeds 0 to 99, and after their fixes
+4 of seeds 0 to 299.
+
+| Seeds | Cause | In |
+|---|---|---|
+| 81 | A leaf saved again a record that stated a credit, which the restored ledger lacked. An upload that changes a record's credit now rebuilds the ledger | Product |
+| None; the real programs | A leaf saved a record again only if the new log had none, so a later refund was lost. It now merges them | Product |
+| 112 | A damaged store waits for a leaf, which waits for the hold, which waits for that store. Open: `damaged-store-awaits-leaf.py` | Product |
+| 37 and seven more | No hold can await a device whose enrollment the gap has lost | Simulator |
+| 8, 56, 64 | The gap lost a write of the service that no full replica held | Checker |
+| 3 | The gap lost a leaf's write after the leaf had unsubscribed from it | Checker |
+| 50, 223 | The checker took the service's lost writes, and their pasts, for recovered by the hold | Checker |
+| 243 | The gap lost the commit of a webhook that was sent | Simulator |
+
 ## Open
 
-No seed fails of 300 with `--add-kinds leaves`, or of 100 with `--kinds leaves,restore-cycle,archive-gap`. With
-`service,enrollment,device-damage` added to the latter, 13 of 100 fail, and none is diagnosed. Eight say that a full replica
-is not awaited (37, 50, 51, 66, 76, 84, 92, 94), probably because the gap lost its enrollment. Four are P1 (3, 8, 56, 64),
-and in 81 the ledger shows more than the actions were charged. Without `leaves`, 2 of 60 fail, one in each of the first
-two ways, so the checks do not yet model every loss of a gap.
+- System items reach a leaf unless they are excluded. None is secret from a device, so a wrong default costs bytes, whereas
+  a missing horizon gives wrong answers. Other devices' reported writes and lost reports held values, and are now excluded.
+- A leaf's records stay whole, with their results, on every replica and in the quota, until the leaf is removed. That is
+  correct, but unbounded. A bound needs summaries that are partitioned by device, so that a leaf can receive its own.
+- A commit that a leaf saves again comes without its idempotency key, which the leaf never receives.
+- The server's CPU is still not profiled. The code agrees with the suspicion: in a household with a leaf, each full replica's
+  download waits for the archive, and any wait makes the flush urgent. Without that, a `sync` would take up to 1 s longer.

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use crate::clock::{Clock, Dot};
 use crate::connectivity::NEVER;
 use crate::history::{DeviceIndex, Operation, Replica, SyncDirection, Version};
-use crate::household::{Author, GATE, Household, Status};
+use crate::household::{Author, GATE, Household, Status, Transaction};
 
 pub struct Chain {
     pub author: Author,
@@ -313,6 +313,15 @@ impl Derivation<'_> {
                 has_waiver |= matches!(event.operation, Operation::ReportWaived { .. });
             }
         }
+        // Only a gap in the archive loses what the cloud service has saved, and then only a store can bring it back.
+        let is_lost_by_gap = |transaction: &Transaction| {
+            (transaction.client, transaction.status) == (Replica::Cloud, Status::Saved)
+                && household.lost_intervals_ns.iter().any(|&[start_ns, end_ns]| {
+                    end_ns <= restore_ns && start_ns < transaction.end_ns && transaction.end_ns < end_ns
+                })
+        };
+        missing_stores
+            .extend((has_waiver && household.transactions.iter().any(is_lost_by_gap)).then_some(Replica::Cloud));
         // A backup has its clock before it replaces its store.
         for index in 0.. {
             let Some(&store) = missing_stores.get(index) else { break };

@@ -7,7 +7,9 @@ use homestate::action::{ActionState, ActionStatus, Outcome};
 use homestate_check::history::{ActionId, Operation};
 use homestate_core::{Position, contract, memory_log::MemoryLog, system, view::ItemView as _};
 
-use super::{cloud::Cloud, holds::Waiver, household::Household, outcomes::OutcomeChecker, reference::Reference};
+use super::{
+    cloud::Cloud, holds::Waiver, household::Household, kinds::Kind, outcomes::OutcomeChecker, reference::Reference,
+};
 use crate::fleet::household::parse_action_id;
 
 /// The logs of one replaced cluster.
@@ -89,6 +91,9 @@ impl Household {
                     self.history.count_event("cloud.waived_decision");
                     self.history.record(Operation::DecisionWaived { action });
                     self.holds.denied_commits.remove(&action);
+                    if self.kinds.contains(Kind::ArchiveGap) && status.state == ActionState::Committed {
+                        self.history.outcomes.record_gap_loss(action);
+                    }
                     if self.may_have_forgotten(status.device) {
                         self.history.outcomes.record_forgotten_decision(action);
                     }

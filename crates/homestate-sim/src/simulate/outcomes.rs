@@ -36,6 +36,8 @@ struct TrackedAction {
     has_lost_credit: bool,
     /// A hold ended without a decision that the submitter may never report, so the final record may be of another.
     has_forgotten_decision: bool,
+    /// A gap in the archive has lost its commit, which no store has reported.
+    has_gap_loss: bool,
     /// Its device knew that the household was deleted, and so spent nothing.
     is_refused_for_deletion: bool,
     /// Its device had a link to the cloud between the submission and the expiry.
@@ -85,6 +87,7 @@ impl OutcomeChecker {
             has_lost_void_outcome: false,
             has_lost_credit: false,
             has_forgotten_decision: false,
+            has_gap_loss: false,
             is_refused_for_deletion: false,
             had_link: has_link,
             has_destroyed_document: false,
@@ -225,6 +228,10 @@ impl OutcomeChecker {
         self.actions.entry(id).and_modify(|action| action.has_forgotten_decision = true);
     }
 
+    pub fn record_gap_loss(&mut self, id: ActionId) {
+        self.actions.entry(id).and_modify(|action| action.has_gap_loss = true);
+    }
+
     pub fn record_deletion_refusal(&mut self, id: ActionId) {
         self.actions.entry(id).and_modify(|action| action.is_refused_for_deletion = true);
     }
@@ -306,9 +313,10 @@ impl OutcomeChecker {
     pub fn check_final_status(&mut self, status: &ActionStatus) -> Result<()> {
         self.record_write_versions(status);
         let action = self.actions.get(&parse_action_id(&status.request_id)).context("no device submitted it")?;
-        // A webhook is sent only for a commit that no restore loses.
-        let is_effect_known =
-            action.has_effect && !(action.has_forgotten_decision && action.executor == Executor::Device);
+        // A webhook is sent only for a commit that only a gap in the archive loses.
+        let is_effect_known = action.has_effect
+            && !(action.has_forgotten_decision && action.executor == Executor::Device)
+            && !(action.has_gap_loss && action.executor == Executor::Cloud);
         let is_valid = match status.outcome {
             // Only the removed device itself could end an effect that it committed.
             None if self.removed_devices.contains(&action.device) && status.decided_at_ms.is_none() => true,

@@ -167,13 +167,11 @@ impl Device {
     }
 
     /// Executes an operation of the HTTP API, such as `budget/transfer`, and returns its result as JSON.
+    /// It has the rights of `http-token`, so it cannot answer an approval or replace a policy that has an approval rule.
     pub fn call(&self, operation: String, parameters_json: String) -> Result<String> {
         let request = (find_operation(Availability::Device, &operation)?.parse_body)(parameters_json.as_bytes())?;
         let device = self.get_handle()?;
-        let response = self
-            .process
-            .runtime
-            .block_on(LocalBackend::new(device.clone()).with_approver_rights(true).execute(request))?;
+        let response = self.process.runtime.block_on(LocalBackend::new(device.clone()).execute(request))?;
         Ok(serde_json::to_string(&response)?)
     }
 
@@ -434,7 +432,9 @@ impl Device {
     /// Online and owner only, like the methods that follow. `period` is day, week or month.
     /// Without `escrow`, a budget keeps its cap, and a new one has 0.
     /// `count_undated` lets a longer period count the amounts for which a release before 0.4.0 stored no day.
-    #[uniffi::method(default(escrow = None, count_undated = false))]
+    /// `parent` and `member` make it an allowance. An omitted one keeps its value, and "" removes it.
+    #[uniffi::method(default(escrow = None, count_undated = false, parent = None, member = None))]
+    #[allow(clippy::too_many_arguments, reason = "the bindings pass them as optional named arguments")]
     pub fn set_budget(
         &self,
         name: String,
@@ -443,9 +443,11 @@ impl Device {
         period: String,
         escrow: Option<u64>,
         count_undated: bool,
+        parent: Option<String>,
+        member: Option<String>,
     ) -> Result<()> {
         let change = BudgetChange { limit, currency, period: period.parse()?, escrow, count_undated };
-        self.run_online(async |device| device.change_budget(&name, change).await)
+        self.run_online(async |device| device.change_allowance(&name, change, parent, member).await)
     }
 
     /// `shares` maps device ids to amounts. An empty map selects the automatic split.

@@ -79,8 +79,9 @@ impl LocalBackend {
 
     pub(crate) fn require_approver_rights(&self, purpose: &str) -> Result<()> {
         if !self.has_approver_rights {
-            let message =
-                format!("http-token cannot {purpose}; use the `homestate` command, the console or approval-token");
+            let message = format!(
+                "http-token and the bindings' `call` cannot {purpose}; use the `homestate` command, the console, approval-token or a binding's typed method"
+            );
             return Err(Error::new(ErrorCode::PermissionDenied, message));
         }
         Ok(())

@@ -453,13 +453,16 @@ class Device:
         period: Literal["day", "week", "month"],
         escrow: int | None = None,
         count_undated: bool = False,
+        parent: str | None = None,
+        member: str | None = None,
     ) -> None:
         """Online and owner only, like the methods that follow. Amounts are in minor units.
 
         Without `escrow`, a budget keeps its cap, and a new one has 0. `count_undated` lets a longer period count the
-        amounts for which a release before 0.4.0 stored no day.
+        amounts for which a release before 0.4.0 stored no day. `parent` and `member` make it an allowance: an omitted
+        one keeps its value, and "" removes it.
         """
-        self._device.set_budget(name, limit, currency, period, escrow, count_undated)
+        self._device.set_budget(name, limit, currency, period, escrow, count_undated, parent, member)
 
     @translate_errors
     def split_budget(self, name: str, shares: Mapping[str, int]) -> None:

@@ -32,3 +32,26 @@ def test_failed_effect_ends_its_group_and_its_dependent(laptop: homestate.Device
     assert [action.outcome for action in status.actions] == [Outcome.SUCCEEDED, Outcome.FAILED, Outcome.NOT_RUN]
     assert [item.key for item in laptop.list("trip/")] == ["trip/flight"]
     assert laptop.submit_action(Action("dinner", "book", depends_on=["hotel"])).reason == "dependency_failed"
+
+
+def test_call_can_neither_answer_an_approval_nor_drop_its_rule(laptop: homestate.Device) -> None:
+    laptop.set_policy({"kinds": {"order": {"approval": {}}}})
+    assert laptop.submit_action(Action("first", "order")).reason == "needs_approval"
+    for operation in ("action/approve", "action/deny"):
+        with pytest.raises(homestate.PermissionDeniedError):
+            laptop.call(operation, {"request_id": "first"})
+    with pytest.raises(homestate.PermissionDeniedError):
+        laptop.call("policy/set", {"policy": {"kinds": {"order": {}}}})
+    assert laptop.approve_action("first").state == ActionState.COMMITTED
+
+
+def test_set_budget_sets_keeps_and_removes_the_parent_and_the_member(laptop: homestate.Device) -> None:
+    def set_allowance(parent: str | None, member: str | None) -> tuple[str | None, str | None]:
+        laptop.set_budget("pocket", limit=100, currency="EUR", period="day", parent=parent, member=member)
+        budget = laptop.get_budget("pocket")
+        return budget.parent, budget.member
+
+    laptop.set_budget("weekly", limit=1000, currency="EUR", period="week")
+    assert set_allowance("weekly", "member") == ("weekly", "member")
+    assert set_allowance(None, None) == ("weekly", "member")
+    assert set_allowance("", "") == (None, None)

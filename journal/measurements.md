@@ -251,6 +251,32 @@ machines. With only 200 reconnects, idle time is a large part of it.
 | 50 MB | 9.8 ms | 5.6 ms |
 | 2 MB, beside 4,000 other households | 12.1 ms | 8.6 ms |
 
+## Several machines before 0.2.0
+
+Each figure is one run on separate AMD EPYC VMs with 4 GiB a core and a round trip of at least 2 ms, of 0.1.0 or, where marked †, of a build before 0.2.0.
+The checker had no finding. [Real machine faults](real-machine-faults.md) has the faults.
+
+| Workload | Result |
+|---|---|
+| `storm-external-faults.toml`† | The longest online gate wait is 1.9 s for a one-way partition of a server, 0.9 s for its pause, and 7.5 s when all lose power for 5 s |
+| `storm-knee.toml` | p99 passes 1 s at 100 to 120 reconnects a second for each core on 6 servers†, and at 60 to 80 on 24 |
+| `storm-cold.toml` | With 7.1 GB and 0.5 GB of memory on each server, reconnect p99 is up to 855 ms and gate p99 92 ms. Both runs exceeded a timeout outside the measured phase |
+
+## Workloads on 0.1.0
+
+On the 32-core VM. The target of 400 ms is stricter than the workload file's criterion.
+
+| Workload | Measure | Result | Target |
+|---|---|---|---|
+| `storm-failover` | Reconnect p99 | 157, 162 ms | 1,000: met |
+| | Longest gate wait | 818, 814 ms | 400: missed |
+| | Gate p99 between the faults | 12.7, 9.3 ms | 10: met once |
+| `storm-overload` | Gate p99 at 3,500 reconnects a second on three cores | 38, 35 ms | 50: met |
+| `weeks-offline` | Storage and download amplification | 1.06 and 1.08 at most | 1.5: met |
+| | Reconnect p99 | 538, 523 ms | 1,500: met |
+| | Gate p99 | 39, 145 ms | 25: missed |
+| | Escrow update p99 | -23, 18 ms; 600 with another seed | 500: met twice |
+
 ## Server storage
 
 Run `cargo run --release -- COMMAND` in [`bench/storage`](../bench/storage). The figures are from a 32-core AMD EPYC

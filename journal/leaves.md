@@ -74,6 +74,8 @@ without leaves was not measured.
   a missing horizon gives wrong answers. Other devices' reported writes and lost reports held values, and are now excluded.
 - A leaf's records stay whole, with their results, on every replica and in the quota, until the leaf is removed. That is
   correct, but unbounded. A bound needs summaries that are partitioned by device, so that a leaf can receive its own.
-- A commit that a leaf saves again comes without its idempotency key, which the leaf never receives.
+- A commit that a leaf saves again comes without its idempotency key, which the leaf never receives. The effect can
+  then run twice, which a full replica prevents: `leaf-commit-loses-idempotency-key.py`.
+- A leaf saves a put that a full replica refuses for the quota: `leaf-put-exceeds-quota.py`.
 - The server's CPU is still not profiled. The code agrees with the suspicion: in a household with a leaf, each full replica's
   download waits for the archive, and any wait makes the flush urgent. Without that, a `sync` would take up to 1 s longer.

@@ -1,5 +1,7 @@
 //! `serve`: live synchronization, commands that go through it, peers, and its HTTP API.
 
+use std::os::unix::process::CommandExt;
+
 use homestate_server::launcher::ClusterOptions;
 use serde_json::{Value, json};
 
@@ -34,7 +36,8 @@ fn commands_fail_while_the_daemon_is_stopped() {
     let fixture = Fixture::start();
     let [hub] = fixture.join_owners(["hub"]);
     hub.set_up_contracts();
-    let daemon = hub.start_daemon(&[]);
+    // A process group with a stopped member gets SIGHUP when it is orphaned, as when the test runner's shell exits.
+    let daemon = hub.spawn_daemon(hub.build_command(PROGRAM).arg("serve").process_group(0));
     // The threads stop after `kill` returns.
     let stop_command =
         format!("kill -STOP {0}; while grep -qv ') T ' /proc/{0}/task/*/stat; do sleep 0.02; done", daemon.get_pid());

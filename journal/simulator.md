@@ -348,3 +348,8 @@ Seed 4453725 failed once on a branch, with the kinds and the symptom of the firs
 On 5ab0b62f, before the fixes for seeds 45, 2000022071 and 2000002073, 17 of 40,000 seeds from 2100000000 failed.
 The causes of the `contested` seeds and of the stalled repair are in [their own page](late-commits.md).
 The others are [those of copied, restored and repaired stores](copied-store-seeds.md).
+
+## 70,000 seeds on 1abc3f2e
+
+Ten of 70,000 seeds from 2200000000 failed, with a release build. [Copied stores](copied-store-seeds.md) and [late commits](late-commits.md) have
+their causes. No run of this size has followed the fixes, or leaves, scopes and approvals.

@@ -12,6 +12,7 @@ archived, and never reports, so a restore gains no case.
 | Pushes outside the subscription | Skipped until a reply refers to the position | An empty chunk each, which also hurries the archive |
 | Scope names at join | The first download has only system items, then a reload follows | Resolving at the sender: a scope created in between would be incomplete |
 | Own writes that a restore lost | They keep their versions, and retirements fill the gaps | New versions: a late report would add a conflict |
+| Idempotency keys that a restore lost | A leaf lacks the gate's version, so it writes its own with each commit. It now receives that version back, and saves it again as any own write | The key's hash in the record: a stored format would change for every household |
 | Summaries | A leaf's records are never summarized | See below |
 
 ## What failed
@@ -74,8 +75,9 @@ without leaves was not measured.
   a missing horizon gives wrong answers. Other devices' reported writes and lost reports held values, and are now excluded.
 - A leaf's records stay whole, with their results, on every replica and in the quota, until the leaf is removed. That is
   correct, but unbounded. A bound needs summaries that are partitioned by device, so that a leaf can receive its own.
-- A commit that a leaf saves again comes without its idempotency key, which the leaf never receives. The effect can
-  then run twice, which a full replica prevents: `leaf-commit-loses-idempotency-key.py`.
+- No hold awaits a leaf, so the idempotency key of its lost commit is free until the leaf has synchronized.
+- A leaf writes no version of the idempotency key of a commit that has already failed when the leaf first sees it. If a later
+  report overturns the failure and a restore then loses the commit, the key is free.
 - A leaf saves a put that a full replica refuses for the quota: `leaf-put-exceeds-quota.py`.
 - The server's CPU is still not profiled. The code agrees with the suspicion: in a household with a leaf, each full replica's
   download waits for the archive, and any wait makes the flush urgent. Without that, a `sync` would take up to 1 s longer.

@@ -75,8 +75,11 @@ impl LeafFilter {
             }
             // Their keys are hashes or versions, and only their writers read them.
             Receipt | Overwrites => author == self.device,
-            Invite | ExternalId | IdempotencyKey | Outbox | Effect | EffectRetry | Watch | WatchQueue | Summaries
-            | Delegation | ReplacedValue | SeenCommits => false,
+            // The gate's version is the cloud's, so the leaf writes its own with each commit, in `restore_decision`. It
+            // must hold that version to upload it again after a restore that has lost it.
+            IdempotencyKey => author == self.device,
+            Invite | ExternalId | Outbox | Effect | EffectRetry | Watch | WatchQueue | Summaries | Delegation
+            | ReplacedValue | SeenCommits => false,
             _ => true,
         }
     }

@@ -1,5 +1,7 @@
 //! A leaf after damage, and after a restore that lacks a part of its log.
 
+use homestate_core::memory_log::MemoryLog;
+
 use super::*;
 
 #[test]
@@ -113,4 +115,70 @@ fn the_ledger_gets_the_credit_of_a_lost_escrow_spend_that_a_leaf_saves_again() {
 fn a_leaf_saves_again_the_refund_of_a_commit_that_the_restore_has_kept() {
     assert_refund_survives(build_purchase("milk", 50), false);
     assert_refund_survives(build_booking("train", 50), false);
+}
+
+fn build_keyed_booking(request_id: &str, idempotency_key: &str) -> Action {
+    Action {
+        executor: Executor::Device,
+        idempotency_key: Some(idempotency_key.into()),
+        ..Action::new(request_id, "book")
+    }
+}
+
+/// Restores `backup`, ends the hold, and lets the watch save its lost writes again.
+fn restore_and_sync(world: &mut World, backup: MemoryLog) {
+    world.restore_snapshot(backup);
+    [LAPTOP, PHONE, WATCH, WATCH, LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
+}
+
+#[test]
+fn a_leaf_saves_again_the_idempotency_key_of_a_lost_commit() {
+    for (outcome, reloads) in [(Outcome::Succeeded, false), (Outcome::Succeeded, true), (Outcome::Failed, false)] {
+        let mut world = create_world();
+        let backup = world.log.clone();
+        world.effect_outcome = Some(outcome);
+        assert_committed(&world.submit_and_sync(WATCH, build_keyed_booking("first", "trip")));
+        if reloads {
+            world.get_store(WATCH).subscribe_prefix("note/").unwrap();
+        }
+        world.sync(WATCH);
+        world.get_store(WATCH).compact().unwrap();
+        restore_and_sync(&mut world, backup);
+        let status = world.submit_and_sync(PHONE, build_keyed_booking("second", "trip"));
+        // A failed effect releases the key.
+        let expected = if outcome == Outcome::Failed { (None, 2) } else { (Some(Reason::Duplicate), 1) };
+        assert_eq!((status.reason, world.effects.len()), expected, "{outcome:?}, reloads: {reloads}");
+    }
+}
+
+#[test]
+fn a_leaf_saves_again_the_idempotency_keys_of_a_lost_group() {
+    let mut world = create_world();
+    let (backup, keys) = (world.log.clone(), ["flight", "hotel"]);
+    let actions = keys.map(|key| build_keyed_booking(key, key)).into();
+    world.get_store(WATCH).submit_group(homestate::action::ActionGroup { group_id: "trip".into(), actions }).unwrap();
+    [WATCH, WATCH].into_iter().for_each(|index| world.sync(index));
+    restore_and_sync(&mut world, backup);
+    for key in keys {
+        assert_refused(&world.submit_and_sync(PHONE, build_keyed_booking(key, key)), Reason::Duplicate);
+    }
+    assert_eq!(world.effects.len(), 2);
+}
+
+#[test]
+fn a_leaf_saves_again_the_idempotency_key_of_a_lost_private_commit() {
+    let mut world = create_world();
+    world.authority.set_key_seed([7; 32]);
+    let record = homestate_core::scope::ScopeRecord::new(2, "gifts", &["kim".to_owned()]).unwrap();
+    world.send_as_operator(Request::Scope(homestate_core::scope::Request::Create(record))).unwrap();
+    world.sync_all();
+    world.get_store(WATCH).subscribe_scope("gifts").unwrap();
+    world.sync_all();
+    let backup = world.log.clone();
+    let action = Action { scope: Some("gifts".into()), ..build_keyed_booking("first", "trip") };
+    assert_committed(&world.submit_and_sync(WATCH, action));
+    world.sync(WATCH);
+    restore_and_sync(&mut world, backup);
+    assert_refused(&world.submit_and_sync(PHONE, build_keyed_booking("second", "trip")), Reason::Duplicate);
+    assert_eq!(world.effects.len(), 1);
 }

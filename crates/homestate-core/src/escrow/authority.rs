@@ -137,6 +137,8 @@ fn update_one_ledger<T>(
     })?;
     advance_grants(&mut ledger, context.transaction.get_knowledge()?.cursor.position + 1, context.archived_position);
     if is_write_due || ledger != unchanged {
+        // The split has counted them as present. Their return alone is not worth a write.
+        ledger.absent_devices.retain(|device| !inputs.connected_devices.contains(device));
         store_ledger(context, &ledger)?;
     }
     Ok((output, ledger))
@@ -162,12 +164,8 @@ pub(super) fn store_ledger(context: &mut Context<'_>, ledger: &Ledger) -> Result
 /// Absorbs the holders' counters, starts new periods and rebalances. With `settling_holder`, it
 /// first gives that holder of the principal's device an account. Does nothing in a restore hold.
 pub fn reconcile_ledgers(context: &mut Context<'_>, settling_holder: Option<HolderId>) -> Result<()> {
-    let ledgers = list_stored_ledgers(context.transaction)?;
-    if ledgers.is_empty() || restore::get_awaited_devices(context.transaction)?.is_some() {
-        return Ok(());
-    }
     let device = context.principal.device;
-    update_all_ledgers(context, ledgers, |ledger, view| {
+    update_unless_held(context, |ledger, view| {
         let Some(holder) = settling_holder else { return Ok(()) };
         let is_known = find_account(view, ledger, holder)?.is_some();
         match ledger.accounts.iter_mut().find(|account| account.holder == holder) {
@@ -178,6 +176,18 @@ pub fn reconcile_ledgers(context: &mut Context<'_>, settling_holder: Option<Hold
         }
         Ok(())
     })
+}
+
+/// Applies `change` to every ledger, except in a restore hold.
+fn update_unless_held(
+    context: &mut Context<'_>,
+    change: impl Fn(&mut Ledger, &mut dyn Transaction) -> Result<()>,
+) -> Result<()> {
+    let ledgers = list_stored_ledgers(context.transaction)?;
+    if ledgers.is_empty() || restore::get_awaited_devices(context.transaction)?.is_some() {
+        return Ok(());
+    }
+    update_all_ledgers(context, ledgers, change)
 }
 
 /// Computes the totals of every ledger from its facts. Call it after facts from another log have arrived.
@@ -314,7 +324,10 @@ pub(crate) fn apply_directive(context: &mut Context<'_>, directive: Directive) -
         return Ok(());
     }
     system::write_value(context.transaction, DIRECTIVE_KEY, &directive)?;
-    reconcile_ledgers(context, None)
+    update_unless_held(context, |ledger, _| {
+        ledger.reset_absent_devices();
+        Ok(())
+    })
 }
 
 /// Reports whether shares are being recalled for a gated spend.

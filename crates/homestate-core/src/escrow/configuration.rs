@@ -44,6 +44,7 @@ fn configure_ledger(
     update_ledger(context, stored, |ledger, transaction| {
         change(ledger)?;
         ledger.configured_at_ms = now_ms;
+        ledger.reset_absent_devices();
         restore::LastChange::record_change(transaction, &build_budget_key(&ledger.name), now_ms)
     })
 }

@@ -48,6 +48,9 @@ pub struct Ledger {
     pub targets: Option<BTreeMap<DeviceId, u64>>,
     /// Devices whose target is 0 until the next split.
     pub revoked: BTreeSet<DeviceId>,
+    /// The devices that were below their explicit targets at the last change by an owner or an operator, and have not
+    /// connected since. No money is set aside for them.
+    pub(super) absent_devices: BTreeSet<DeviceId>,
     /// The sums of the facts and of `undated_totals`. Their day never moves back.
     pub(super) totals: Totals,
     /// The ends of the day of `totals`, and of the period that contains it.
@@ -81,6 +84,7 @@ impl Ledger {
             configured_at_ms: now_ms,
             targets: None,
             revoked: BTreeSet::new(),
+            absent_devices: BTreeSet::new(),
             day_end_ms: 0,
             period_end_ms: 0,
             undated_totals: None,
@@ -200,6 +204,7 @@ impl Ledger {
             (merged.configured_at_ms, merged.definition) = (older.configured_at_ms, older.definition);
             (merged.parent, merged.member) = (older.parent, older.member);
             (merged.targets, merged.revoked) = (older.targets, older.revoked);
+            merged.absent_devices = older.absent_devices;
         }
         for account in older.accounts {
             match merged.accounts.iter_mut().find(|known| known.holder == account.holder) {

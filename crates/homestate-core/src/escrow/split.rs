@@ -3,6 +3,10 @@
 //! Only a connected holder is granted money, because a grant to an unreachable one could not be
 //! taken back. Any holder may be asked to release. The result is a fixed point: a second call with
 //! the same counters changes nothing, so an idle reconnect writes nothing.
+//!
+//! Targets that exceed the ceiling shrink in proportion. A holder that is merely between two syncs keeps its part, or the
+//! first one to connect would take everything. One that has missed an owner's change gets its part only when it returns,
+//! and the others hold that money meanwhile.
 
 use std::collections::BTreeMap;
 
@@ -40,6 +44,13 @@ impl Ledger {
         self.definition.limit.saturating_sub(self.get_spent()).saturating_sub(self.get_reserved())
     }
 
+    /// Counts each device below its explicit target as absent, until the ledger is stored while it is connected.
+    pub(super) fn reset_absent_devices(&mut self) {
+        let get_share = |device| self.get_active_account(device).map_or(0, |account| account.share);
+        let underfunded = self.targets.iter().flatten().filter(|(device, target)| get_share(**device) < **target);
+        self.absent_devices = underfunded.map(|(device, _)| *device).collect();
+    }
+
     /// Returns what the shares may total by this budget's own limits.
     pub(super) fn get_ceiling(&self, is_revoked_fleet_wide: bool) -> u64 {
         if is_revoked_fleet_wide { 0 } else { self.get_unspent().min(self.definition.escrow) }
@@ -68,6 +79,11 @@ pub(super) fn rebalance_shares(ledger: &mut Ledger, inputs: &SplitInputs<'_>, tr
     let connected_requested: u64 = indexes.clone().filter(|&index| is_connected(index)).map(get_request).sum();
     let unreachable = indexes.clone().filter(|&index| !is_connected(index));
     let reachable_ceiling = unreachable.fold(ceiling, |rest, index| rest.saturating_sub(ledger.accounts[index].share));
+    let is_absent = |device| ledger.absent_devices.contains(&device) && !inputs.connected_devices.contains(&device);
+    let present_requested: u64 =
+        requests.iter().filter(|(device, _)| !is_absent(*device)).map(|(_, amount)| amount).sum();
+    let absent_accounts = ledger.accounts.iter().filter(|account| is_absent(account.device));
+    let present_ceiling = absent_accounts.fold(ceiling, |rest, account| rest.saturating_sub(account.share));
     let is_over_limit = levels.iter().any(|level| level.outstanding > level.get_unreserved());
     // Each connected holder is asked for all that the waiting spends lack, so that the fastest ones decide them.
     let shortfall = levels.iter().map(|level| level.reserved.saturating_sub(level.get_available())).fold(0, u64::max);
@@ -77,8 +93,13 @@ pub(super) fn rebalance_shares(ledger: &mut Ledger, inputs: &SplitInputs<'_>, tr
     // For each account: the share to grant up to, the share above which to recall, and what its held spends need of it.
     let bounds: Vec<(u64, u64, u64)> = indexes
         .map(|index| {
-            let fair_target = scale_down(get_request(index), ceiling, requested);
             let account = &ledger.accounts[index];
+            let present_request = if is_absent(account.device) { 0 } else { get_request(index) };
+            let fair_target = scale_down(get_request(index), ceiling, requested).max(scale_down(
+                present_request,
+                present_ceiling,
+                present_requested,
+            ));
             let is_eligible =
                 inputs.enrolled_devices.contains(&account.device) && !ledger.revoked.contains(&account.device);
             let may_retain = is_active(index) && is_eligible && !is_over_ceiling;

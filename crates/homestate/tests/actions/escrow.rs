@@ -77,6 +77,39 @@ fn new_split_never_exceeds_the_cap_while_the_old_holder_is_unreachable() {
     assert!(world.send_request(Request::SplitBudget { name: BUDGET.into(), targets }).is_err());
 }
 
+/// Leaves 300 of the limit unspent, and lets the laptop and the phone split twice that while the watch is unreachable.
+fn split_late_without_the_watch() -> World {
+    let mut world = World::create_with_shares([0, 0, 20]);
+    assert_committed(&world.submit_and_sync(LAPTOP, build_booking("trip", 700)));
+    [LAPTOP, PHONE].into_iter().for_each(|index| world.connect(index));
+    world.split_budget([200, 200, 200]);
+    world.deliver_messages();
+    world
+}
+
+#[test]
+fn late_split_lends_the_part_of_an_unreachable_device_until_it_returns() {
+    let mut world = split_late_without_the_watch();
+    assert_eq!([LAPTOP, PHONE, WATCH].map(|index| world.get_share(index)), [140, 140, 20]);
+    world.connect(WATCH);
+    assert_eq!([LAPTOP, PHONE, WATCH].map(|index| world.get_share(index)), [100; 3]);
+}
+
+#[test]
+fn idle_reconnects_after_a_late_split_write_nothing() {
+    let mut world = split_late_without_the_watch();
+    [LAPTOP, PHONE].into_iter().for_each(|index| world.disconnect(index));
+    let head = world.get_head();
+    [LAPTOP, PHONE, LAPTOP].into_iter().for_each(|index| world.sync(index));
+    assert_eq!((world.get_head(), world.get_share(LAPTOP), world.get_share(PHONE)), (head, 140, 140));
+
+    // The watch has returned, so its part stays set aside between its syncs.
+    [WATCH, LAPTOP, PHONE, LAPTOP, WATCH].into_iter().for_each(|index| world.sync(index));
+    let head = world.get_head();
+    world.sync_all();
+    assert_eq!((world.get_head(), [LAPTOP, PHONE, WATCH].map(|index| world.get_share(index))), (head, [100; 3]));
+}
+
 #[test]
 fn gated_spend_recalls_from_connected_holders_only() {
     let mut world = World::create_with_shares([200, 200, 200]);

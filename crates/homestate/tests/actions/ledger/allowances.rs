@@ -61,6 +61,23 @@ fn spends_shares_and_refunds_count_against_the_parent_in_its_own_period() {
 }
 
 #[test]
+fn late_split_of_an_allowance_stays_within_its_parent() {
+    let mut world = World::create_with_shares([0, 0, 300]);
+    assert_committed(&world.submit_and_sync(LAPTOP, build_booking("trip", 600)));
+    set_allowance(&mut world, POCKET, BUDGET, "gisela", [500, 400]).unwrap();
+    world.connect(LAPTOP);
+    let targets = vec![(get_device_id(LAPTOP), 200), (get_device_id(PHONE), 200)];
+    world.send_request(Request::SplitBudget { name: POCKET.into(), targets }).unwrap();
+    world.deliver_messages();
+    let get_pocket_share = |world: &World| world.get_store(LAPTOP).get_budget(POCKET).unwrap().local_share;
+    assert_eq!((get_pocket_share(&world), world.get_budget().escrowed), (100, 400));
+    world.sync(WATCH);
+    assert_eq!((get_pocket_share(&world), world.get_budget().escrowed), (200, 200));
+    world.sync(PHONE);
+    assert_eq!((world.get_budget().escrowed, world.get_budget().available), (400, 0));
+}
+
+#[test]
 fn gate_recalls_shares_of_the_whole_tree_and_stops_at_the_parents_limit() {
     let mut world = create_world();
     [PHONE, WATCH].into_iter().for_each(|index| world.connect(index));

@@ -1,6 +1,7 @@
 //! The JSON form of items.
 
 use base64::{Engine, engine::general_purpose::STANDARD};
+use homestate::ScopedItem;
 use homestate_core::{
     DeviceId, Version,
     contract::JsonText,
@@ -45,13 +46,19 @@ impl Item {
         if scope.get_id().is_none() {
             return Some(Self::new(item, point));
         }
-        let token = ReadToken::for_item(&item, point.clone());
+        let token = ReadToken::for_item(&item, point);
         let DecodedItem { item, unreadable_versions } = scope.decode_item(item)?;
-        let mut item = Self { token, ..Self::new(item, point) };
+        Some(ScopedItem { item, unreadable_versions, token }.into())
+    }
+}
+
+impl From<ScopedItem> for Item {
+    fn from(ScopedItem { item, unreadable_versions, token }: ScopedItem) -> Self {
+        let mut item = Self { token: token.clone(), ..Self::new(item, token.point) };
         for version in item.versions.iter_mut().filter(|version| unreadable_versions.contains(&version.version)) {
             (version.value, version.unreadable) = (None, true);
         }
-        Some(item)
+        item
     }
 }
 

@@ -143,6 +143,7 @@ define_operations! {
     Read "get" Get -> Item, DeviceAndCloud, "Read one key. An absent key has no versions and still has a token.";
     ReadPage "list" List -> ItemPage, DeviceAndCloud, "Read the items under a prefix, one page at a time.";
     ReadPage "conflicts" ListConflicts -> ItemPage, Device, "Read the items that have concurrent versions, one page at a time.";
+    ReadPage "search" Search -> SearchHits, Device, "Find the items that have every word of a query, best first.";
     ReadPage "unsynced" ListUnsynced -> UnsyncedItems, Device, "Read the items that have a write which is not yet in the cloud.";
     ReadPage "changes" Changes -> ChangePage, DeviceAndCloud, "Read the items that changed after a cursor.";
     Write "put" Put -> Written, DeviceAndCloud, "Write one key.";

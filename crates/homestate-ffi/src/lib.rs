@@ -13,6 +13,7 @@ mod packed;
 mod permit;
 mod process;
 mod scope;
+mod search;
 mod verification;
 
 pub use self::{

@@ -57,7 +57,7 @@ pub use self::{
     scopes::{ScopedItem, ScopedPage, ScopedStore},
     store::{
         Caller, Change, ChangePage, FORMAT_VERSION, ImportSummary, ItemPage, ItemRead, LeafSubscription, PageRequest,
-        Status, Store, StoreTransaction, VersionSummary, Write,
+        SearchHits, SearchOptions, Status, Store, StoreTransaction, VersionSummary, Write,
     },
     subscription::Subscription,
 };

@@ -13,6 +13,7 @@ mod household;
 mod overwrites;
 mod read;
 mod scopes;
+mod search;
 mod store;
 mod subscriptions;
 mod sync;
@@ -32,6 +33,7 @@ pub use self::{
     overwrites::{find_overwrite, is_saved_action},
     read::*,
     scopes::*,
+    search::*,
     store::*,
     subscriptions::*,
     sync::*,

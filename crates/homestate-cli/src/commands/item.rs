@@ -1,10 +1,10 @@
-//! `put`, `delete`, `get`, `list` and `conflicts`.
+//! `put`, `delete`, `get`, `list`, `search` and `conflicts`.
 
 use std::{fmt::Write as _, path::PathBuf};
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use homestate_api::{Delete, Get, Item, ItemPage, ItemVersion, List, ListConflicts, Put, encode_value};
+use homestate_api::{Delete, Get, Item, ItemPage, ItemVersion, List, ListConflicts, Put, Search, encode_value};
 
 use super::{
     device::InStore,
@@ -55,6 +55,21 @@ pub enum ItemCommand {
         #[command(flatten)]
         directory: DirectoryArgs,
     },
+    /// Find the items whose key and values have every word of a query, best first
+    Search {
+        #[arg(allow_hyphen_values = true)]
+        query: String,
+        /// Search only the keys that start with this text
+        #[arg(long, default_value = "", hide_default_value = true)]
+        prefix: String,
+        /// The most items to print; by default 20
+        #[arg(long, value_name = "N")]
+        limit: Option<usize>,
+        #[command(flatten)]
+        scope: ScopeArgs,
+        #[command(flatten)]
+        directory: DirectoryArgs,
+    },
     /// List the items that have concurrent versions
     #[command(after_help = "Resolve one with: homestate put KEY VALUE --replaces TOKEN")]
     Conflicts(InStore<ScopeArgs>),
@@ -97,6 +112,15 @@ pub async fn run_command(command: ItemCommand, is_json: bool) -> Result<Output> 
         ItemCommand::List { prefix, scope: ScopeArgs { scope }, directory } => {
             let build_request = |page| List { prefix: prefix.clone(), limit: None, page, scope: scope.clone() };
             print_pages(&directory, build_request, is_json, "No items.").await
+        }
+        ItemCommand::Search { query, prefix, limit, scope: ScopeArgs { scope }, directory } => {
+            let hits = Target::open(&directory)?.call(Search { query, prefix, limit, scope }).await?;
+            let ending = match (hits.items.is_empty(), hits.has_more) {
+                (_, true) => "More items match; add words, or raise --limit.",
+                (true, false) => "No items match.",
+                (false, false) => "",
+            };
+            Ok(Output::new(&hits, hits.items.iter().map(format_item).collect::<String>() + ending))
         }
         ItemCommand::Conflicts(InStore { arguments: ScopeArgs { scope }, directory }) => {
             let build_request = |page| ListConflicts { limit: None, page, scope: scope.clone() };

@@ -36,6 +36,7 @@ impl PendingReads {
                 &page.items
             }
             api::Response::Changes(page) => &page.items,
+            api::Response::Search(hits) => &hits.items,
             api::Response::ListUnsynced(unsynced) => &unsynced.items,
             _ => &[],
         };

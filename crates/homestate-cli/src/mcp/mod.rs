@@ -77,6 +77,21 @@ struct RecallParameters {
 
 #[derive(Clone, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
+struct SearchParameters {
+    /// A few words, such as "peanut allerg". Each must be in the key or the value, whole or as the start of a word.
+    query: String,
+    /// Search only the keys that start with this text.
+    prefix: Option<String>,
+    /// The most hits, by default 20.
+    limit: Option<usize>,
+    /// A name from list_scopes. By default the scope that the whole household shares.
+    scope: Option<String>,
+    /// `next_page` of the previous result.
+    page: Option<String>,
+}
+
+#[derive(Clone, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
 struct PageParameters {
     /// A name from list_scopes. By default the scope that the whole household shares.
     scope: Option<String>,
@@ -219,6 +234,20 @@ impl Server {
         self.run_read(call, async |session, target, input| match input.page {
             Some(page) => session.continue_read(target, &page).await,
             None => session.recall(target, input.scope, input.key, input.prefix).await,
+        })
+        .await
+    }
+
+    /// Find items by their words, best first, when you do not know the key. It works offline. Each hit counts as a recall
+    /// of its key. A search never shows that something is absent, so recall the prefixes that the policy requires.
+    #[tool(annotations(read_only_hint = true))]
+    async fn search(&self, call: Parameters<SearchParameters>) -> CallToolResult {
+        self.run_read(call, async |session, target, SearchParameters { query, prefix, limit, scope, page }| {
+            let request = homestate_api::Search { query, prefix: prefix.unwrap_or_default(), limit, scope };
+            match page {
+                Some(page) => session.continue_read(target, &page).await,
+                None => session.search_items(target, request).await,
+            }
         })
         .await
     }

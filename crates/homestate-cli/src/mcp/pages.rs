@@ -7,7 +7,7 @@
 use std::collections::{HashMap, VecDeque};
 
 use anyhow::Result;
-use homestate_api::{Changes, Get, Item, ItemVersion, List, ListConflicts};
+use homestate_api::{Changes, Get, Item, ItemVersion, List, ListConflicts, Search};
 use homestate_core::token::{Coverage, ReadToken};
 use serde_json::{Value, json};
 
@@ -28,6 +28,8 @@ struct Entry {
     byte_count: usize,
     /// The item's token, on its last part.
     token: Option<ReadToken>,
+    /// On the first part of a search's hit, its token.
+    hit_token: Option<ReadToken>,
 }
 
 #[derive(Clone)]
@@ -38,7 +40,7 @@ enum PageRequest {
 
 #[derive(Default)]
 pub struct PagedRead {
-    /// `None` for a listing of conflicts, which is not declared.
+    /// `None` for a listing of conflicts, which is not declared, and for a search, whose hits are.
     pub id: Option<ReadId>,
     /// [`ReadLog::get_recent_write_count`] at the start. Any page may lack the later writes.
     pub write_count: usize,
@@ -50,6 +52,8 @@ pub struct PagedRead {
     /// Is declared with the last page.
     token: Option<ReadToken>,
     is_single_key: bool,
+    /// For a search, whether further items match.
+    has_more_hits: Option<bool>,
     /// The item tokens under the prefix from before this read, except those of the keys that it has shown.
     absent_tokens: HashMap<String, ReadToken>,
 }
@@ -58,8 +62,10 @@ pub struct PagedRead {
 #[derive(Default)]
 pub struct PageRecord {
     write_count: usize,
-    initial_token: Option<ReadToken>,
+    initial_tokens: Vec<ReadToken>,
     item_tokens: Vec<ReadToken>,
+    /// Each item is a read of its own.
+    is_search: bool,
     /// For a last page, the read's token, and if it is of a prefix, [`PagedRead::absent_tokens`].
     end: Option<(ReadToken, Option<HashMap<String, ReadToken>>)>,
 }
@@ -67,12 +73,13 @@ pub struct PageRecord {
 impl PageRecord {
     /// A page that the client may have discarded can make an action stale, but renews no read.
     pub fn add_to_log(self, reads: &mut ReadLog, is_delivered: bool) {
-        let tokens = self.initial_token.iter().chain(&self.item_tokens).chain(self.end.iter().map(|(token, _)| token));
+        let tokens = self.initial_tokens.iter().chain(&self.item_tokens).chain(self.end.iter().map(|(token, _)| token));
         reads.replay_writes(self.write_count, &tokens.map(build_read_id).collect::<Vec<_>>());
-        self.initial_token.into_iter().for_each(|token| reads.begin_read(token));
+        self.initial_tokens.into_iter().for_each(|token| reads.begin_read(token));
         if !is_delivered {
             return;
         }
+        self.item_tokens.iter().filter(|_| self.is_search).for_each(|token| reads.declare_read(token.clone()));
         self.item_tokens.into_iter().for_each(|token| reads.record_item_token(token));
         if let Some((token, absent_tokens)) = self.end {
             absent_tokens.iter().for_each(|tokens| reads.drop_covered_reads(token.read.get_name(), tokens));
@@ -105,6 +112,18 @@ impl PagedRead {
     pub async fn start_conflicts(target: &Target, scope: Option<String>) -> Result<Self> {
         let mut read = Self::default();
         read.fetch_entries(target, PageRequest::Conflicts(ListConflicts { scope, ..ListConflicts::default() })).await?;
+        Ok(read)
+    }
+
+    pub async fn start_search(target: &Target, reads: &mut ReadLog, request: Search) -> Result<Self> {
+        let (scope, hits) = (request.scope.clone(), target.call(request).await?);
+        let mut read = Self { has_more_hits: Some(hits.has_more), ..Self::default() };
+        for item in hits.items {
+            reads.names.insert(ScopedName { scope: scope.clone(), text: item.key.clone() }, item.token.read.get_name());
+            let (hit_token, mut entries) = (item.token.clone().with_coverage(Coverage::NoItems), split_item(item));
+            entries[0].hit_token = Some(hit_token);
+            read.entries.extend(entries);
+        }
         Ok(read)
     }
 
@@ -143,10 +162,11 @@ impl PagedRead {
     pub fn take_page(&mut self) -> (Value, PageRecord) {
         let mut record = PageRecord {
             write_count: self.write_count,
-            initial_token: self.initial_token.take(),
+            initial_tokens: Vec::from_iter(self.initial_token.take()),
+            is_search: self.has_more_hits.is_some(),
             ..PageRecord::default()
         };
-        if let Some(token) = &record.initial_token {
+        if let Some(token) = record.initial_tokens.first() {
             self.id = Some(build_read_id(token));
         }
         let (mut documents, mut byte_count) = (Vec::new(), 0);
@@ -154,6 +174,7 @@ impl PagedRead {
             self.entries.pop_front_if(|entry| byte_count == 0 || byte_count + entry.byte_count <= MAX_PAGE_BYTES)
         {
             byte_count += entry.byte_count;
+            record.initial_tokens.extend(entry.hit_token);
             if let Some(token) = entry.token {
                 self.absent_tokens.remove(token.read.get_name());
                 record.item_tokens.push(token);
@@ -166,7 +187,9 @@ impl PagedRead {
             record.end = Some((token, (!self.is_single_key).then(|| std::mem::take(&mut self.absent_tokens))));
         }
         let is_whole_item = self.is_single_key && documents[0].get("part").is_none();
-        (if is_whole_item { documents.remove(0) } else { json!({ "items": documents }) }, record)
+        let mut document = if is_whole_item { documents.remove(0) } else { json!({ "items": documents }) };
+        self.has_more_hits.iter().for_each(|&has_more| document["has_more"] = has_more.into());
+        (document, record)
     }
 }
 
@@ -176,7 +199,8 @@ pub fn summarize_item(item: &Item) -> Value {
 }
 
 fn split_item(Item { key, conflict, versions, token }: Item) -> Vec<Entry> {
-    let build_entry = |document: Value| Entry { byte_count: document.to_string().len() + 1, document, token: None };
+    let build_entry =
+        |document: Value| Entry { byte_count: document.to_string().len() + 1, document, token: None, hit_token: None };
     let mut entries = vec![build_entry(json!({ "key": key, "conflict": conflict, "versions": versions }))];
     if entries[0].byte_count > MAX_PAGE_BYTES {
         let parts: Vec<ItemVersion> = versions.into_iter().flat_map(split_version).collect();

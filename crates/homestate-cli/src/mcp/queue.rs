@@ -35,7 +35,7 @@ impl std::fmt::Display for Preempted {
 
 impl CallQueue {
     pub fn add_call(&self, tool_name: &str, sequence: u64) -> QueuedCall {
-        let position = Position { is_read: matches!(tool_name, "recall" | "list_conflicts"), sequence };
+        let position = Position { is_read: matches!(tool_name, "recall" | "search" | "list_conflicts"), sequence };
         self.0.send_modify(|positions| _ = positions.insert(position));
         QueuedCall { queue: self.clone(), position }
     }

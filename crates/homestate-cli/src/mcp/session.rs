@@ -177,6 +177,12 @@ impl Session {
         self.present_first_page(target, PagedRead::start_conflicts(target, scope).await?).await
     }
 
+    pub async fn search_items(&mut self, target: &Target, request: Search) -> Result<Value> {
+        self.scopes.check_scope(&request.scope)?;
+        let read = PagedRead::start_search(target, &mut self.reads, request).await?;
+        self.present_first_page(target, read).await
+    }
+
     pub async fn continue_read(&mut self, target: &Target, page: &str) -> Result<Value> {
         let index = self.unfinished_reads.iter().position(|(next_page, _)| next_page == page);
         let index = index

@@ -39,6 +39,7 @@ mod quota;
 mod restore;
 mod scope_recovery;
 mod scopes;
+mod search;
 mod service_api;
 mod support;
 mod tokens;

@@ -36,7 +36,7 @@ from ._ffi.homestate_ffi import (
     Verification,
 )
 from ._json import JsonText
-from ._types import Action, Item, ItemList, ItemVersion, Spend
+from ._types import Action, Item, ItemList, ItemVersion, SearchHits, Spend
 
 __all__ = [
     "Action", "ActionState", "ActionStatus", "ApplicationState", "Budget", "ConflictError", "Consistency",
@@ -44,4 +44,5 @@ __all__ = [
     "InvalidInputError", "Item", "ItemList", "ItemVersion", "JsonText", "LockedError", "NotFoundError", "Outcome",
     "PermissionDeniedError", "Plan", "QuotaExceededError", "ResetError", "Spend", "Status", "SyncOutcome", "SyncReport",
     "GroupStatus", "PendingApproval", "Scope", "ScopeInfo", "Transaction", "UnavailableError", "Verification",
+    "SearchHits",
 ]  # fmt: skip

@@ -24,6 +24,7 @@ from ._types import (
     Item,
     ItemList,
     Read,
+    SearchHits,
     Value,
     convert_action,
     convert_item,
@@ -155,6 +156,10 @@ class Plan:
         self._reads.append(items := self._open_scope(scope).list(prefix))
         return items
 
+    def search(self, query: str, *, prefix: str = "", limit: int = 20, scope: str | None = None) -> SearchHits:
+        self._reads.extend(hits := self._device.search(query, prefix=prefix, limit=limit, scope=scope))
+        return hits
+
     def submit_action(self, action: Action, *, offline: bool = False, timeout_s: float = 15) -> ffi.ActionStatus:
         declared = dataclasses.replace(action, reads=[*action.reads, *self._reads])
         return self._device.submit_action(declared, offline=offline, timeout_s=timeout_s)
@@ -244,6 +249,12 @@ class Device:
     @translate_errors
     def list_conflicts(self) -> ItemList:
         return _unpack_list(self._device.list_packed_conflicts())
+
+    @translate_errors
+    def search(self, query: str, *, prefix: str = "", limit: int = 20, scope: str | None = None) -> SearchHits:
+        """Finds the items whose key and values have every word of `query`. Each counts as a read of its key."""
+        hits = self._device.search_items(query, prefix, limit, scope)
+        return SearchHits(list(map(convert_item, hits.items)), hits.has_more)
 
     def iterate_items(self, prefix: str = "") -> Iterator[Item]:
         """As `list`, with one page in memory at a time. An item counts as read once it is yielded."""

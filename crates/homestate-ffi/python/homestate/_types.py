@@ -81,6 +81,20 @@ class ItemList:
         return len(self.items)
 
 
+@dataclass(frozen=True)
+class SearchHits:
+    """The best items first. `has_more` says that further items match."""
+
+    items: list[Item]
+    has_more: bool
+
+    def __iter__(self) -> Iterator[Item]:
+        return iter(self.items)
+
+    def __len__(self) -> int:
+        return len(self.items)
+
+
 def convert_item(item: ffi.Item) -> Item:
     versions = [(live.version, live.device, live.value, live.synced, live.timestamp_ms) for live in item.versions]
     unreadable_versions = [live.version for live in item.versions if live.unreadable]

@@ -6,7 +6,7 @@ use homestate_core::{
     token::ReadToken,
 };
 
-use crate::{Result, Store};
+use crate::{Result, SearchOptions, Store};
 
 /// Reads on behalf of one action. It holds no lock: the contract detects what changes meanwhile.
 pub struct Plan<'a> {
@@ -34,6 +34,13 @@ impl Plan<'_> {
         let page = self.store.list(prefix)?;
         self.reads.push(page.token);
         Ok(page.items)
+    }
+
+    /// Returns the hits of [`Store::search`], and declares each.
+    pub fn search(&mut self, query: &str, options: &SearchOptions) -> Result<Vec<Item>> {
+        let hits = self.store.search(query, options)?.items;
+        self.reads.extend(hits.iter().map(|hit| hit.token.clone()));
+        Ok(hits.into_iter().map(|hit| hit.item).collect())
     }
 
     /// Declares a read that was made elsewhere, such as through [`Store::open_scope`].

@@ -116,7 +116,7 @@ impl ScopedStore<'_> {
         Ok(ScopedPage { items, token, next_after_key })
     }
 
-    fn decode_item(&self, item: Item, point: ReadPoint) -> Option<ScopedItem> {
+    pub(crate) fn decode_item(&self, item: Item, point: ReadPoint) -> Option<ScopedItem> {
         let token = ReadToken::for_item(&item, point);
         let DecodedItem { item, unreadable_versions } = self.scope.decode_item(item)?;
         Some(ScopedItem { item, unreadable_versions, token })

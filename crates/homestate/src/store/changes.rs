@@ -74,13 +74,9 @@ impl Store {
                 has_more: false,
                 is_reset: false,
             };
-            let seen = since.point.resolve_knowledge(transaction)?;
-            if seen.cursor.position < system::get_change_horizon(transaction)?.min(transaction.state.head.position)
-                || !token::has_seen(transaction, &seen)?
-                || !since.is_last_page_covered_by(transaction)?
-            {
+            let Some(seen) = transaction.find_change_start(since)? else {
                 return Ok(ChangePage { is_reset: true, ..page });
-            }
+            };
             let resumption = transaction.scan_unseen_writes(&seen, |header, is_at_boundary| {
                 if is_at_boundary && page.changes.len() >= limit.max(1) {
                     return ControlFlow::Break(());
@@ -97,6 +93,15 @@ impl Store {
 }
 
 impl StoreTransaction<'_> {
+    /// Returns what the read `since` saw, or `None` if the changes after it are no longer known.
+    pub(super) fn find_change_start(&mut self, since: &ReadToken) -> Result<Option<Knowledge>> {
+        let seen = since.point.resolve_knowledge(self)?;
+        let is_known = seen.cursor.position >= system::get_change_horizon(self)?.min(self.state.head.position)
+            && token::has_seen(self, &seen)?
+            && since.is_last_page_covered_by(self)?;
+        Ok(is_known.then_some(seen))
+    }
+
     /// Returns the first `limit` stored keys under `prefix` that have a write which the cloud has not confirmed, and the number
     /// of all.
     pub fn list_unsynced_keys(&mut self, prefix: &str, limit: usize) -> Result<(Vec<String>, usize)> {

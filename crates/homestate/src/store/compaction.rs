@@ -73,6 +73,7 @@ pub(super) fn start_compaction(transaction: &mut StoreTransaction<'_>, is_exhaus
     if is_exhaustive {
         MapEditor::new(transaction.connection, usize::MAX)?.finish()?;
         crate::partial_messages::discard_all_parts(transaction)?;
+        super::search::discard_indexes(transaction.store)?;
     }
     let (end, reclaimable_bytes) = (transaction.state.head, transaction.state.reclaimable_bytes);
     let started_at_ms = transaction.store.get_clock().get_wall_time_ms();

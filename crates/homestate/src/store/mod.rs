@@ -47,6 +47,7 @@ mod replica;
 mod required_parts;
 pub(crate) mod revocations;
 pub(crate) mod rewind;
+pub(crate) mod search;
 mod spill;
 mod state;
 mod status;
@@ -79,6 +80,7 @@ pub use self::{
     database::FORMAT_VERSION,
     items::{ItemPage, ItemRead, PageRequest, Write},
     leaf::LeafSubscription,
+    search::{SearchHits, SearchOptions},
     status::{Status, VersionSummary},
     transaction::StoreTransaction,
     transfer::ImportSummary,
@@ -100,6 +102,8 @@ pub struct Store {
     /// Held during a long listing. It is locked before `snapshot_lock`.
     read_ahead: Mutex<ReadAhead>,
     hot_records: Mutex<HotRecords>,
+    /// Held during a search. It is locked before every other lock.
+    search: Mutex<search::MemoryIndexes>,
     /// Shared by the connections of [`Self::read_snapshot`]. It is locked before `writer`.
     snapshot_lock: RwLock<()>,
     writer: Mutex<Writer>,
@@ -222,6 +226,7 @@ impl Store {
             low_priority_lock: Mutex::new(()),
             read_ahead: Mutex::default(),
             hot_records: Mutex::default(),
+            search: Mutex::default(),
             snapshot_lock: RwLock::new(()),
             writer: Mutex::new(Writer::new(connection, ItemCache::new(options.cache_kib as usize * 1024))?),
             compaction: Mutex::new(None),

@@ -13,5 +13,6 @@ mod reference;
 mod restores;
 mod resumption;
 mod scenarios;
+mod search;
 mod takeovers;
 mod tokens;

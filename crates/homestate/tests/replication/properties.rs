@@ -348,6 +348,9 @@ impl History {
             collect_values(&items),
             "a subscriber of replica {index} missed a change"
         );
+        if !self.has_large_values && !self.faults.has_bulk_values {
+            crate::search::check_search(store, &items);
+        }
     }
 
     fn check_convergence(&mut self) {

@@ -8,6 +8,8 @@ use crate::admission::Class;
 
 /// What a frame costs beyond its length, so that tiny frames are bounded by count.
 const FRAME_OVERHEAD_BYTES: usize = 128;
+/// Replies go first, but a device whose replies fill its link still gets a part of the log after this many.
+pub(super) const MAX_REPLIES_AHEAD_OF_LOG: usize = 64;
 
 pub(super) struct Session<Connection, Charge> {
     pub id: SessionId,
@@ -26,6 +28,8 @@ pub(super) struct Session<Connection, Charge> {
     pub is_welcomed: bool,
     /// Until the first reply, the session ticket and the addresses wait, to share its write.
     has_reply: bool,
+    /// The messages that were queued since the last part of the log.
+    reply_count: usize,
     /// The input so far, until the backlog is confirmed.
     backlog_bytes: Option<usize>,
     /// The last read stopped at a large frame for which the node has no room.
@@ -52,6 +56,7 @@ impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
             has_heartbeats: false,
             is_welcomed: false,
             has_reply: false,
+            reply_count: 0,
             backlog_bytes: Some(0),
             is_upload_blocked: false,
             held_upload: None,
@@ -108,7 +113,11 @@ impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
     }
 
     pub fn may_wait_for_permit(&self) -> bool {
-        self.held_upload.is_some() || (self.is_log_pending && self.connection.is_flushed())
+        self.held_upload.is_some() || self.is_log_due()
+    }
+
+    fn is_log_due(&self) -> bool {
+        self.is_log_pending && (self.connection.is_flushed() || self.reply_count >= MAX_REPLIES_AHEAD_OF_LOG)
     }
 
     /// Passes the held frame to the authority.
@@ -128,7 +137,7 @@ impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
 
     /// Returns how many writes the device lacks, if its socket has room for the next of them.
     fn get_download_lag(&self, authority: &Authority, head: Position) -> Option<u64> {
-        let is_ready = self.is_log_pending && self.ending.is_none() && self.connection.is_flushed();
+        let is_ready = self.is_log_due() && self.ending.is_none();
         Some(head.saturating_sub(is_ready.then(|| authority.get_download_position(self.id))??))
     }
 
@@ -150,6 +159,7 @@ impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
             Message::BacklogConfirmed { .. } => self.backlog_bytes = None,
             _ => {}
         }
+        self.reply_count = self.reply_count.saturating_add(1);
         (self.ending, self.has_reply) = (io.queue_message(&mut self.connection, message).err(), true);
     }
 
@@ -181,6 +191,7 @@ impl<Connection: OutputBuffer, Charge> Session<Connection, Charge> {
                 break;
             }
         }
+        self.reply_count = 0;
         Ok(())
     }
 

@@ -25,6 +25,9 @@ struct TestConnection {
     queued_bytes: usize,
     ping_count: usize,
     heartbeat_count: usize,
+    log_count: usize,
+    /// No flush empties the queue.
+    is_congested: bool,
 }
 
 impl OutputBuffer for TestConnection {
@@ -91,12 +94,13 @@ impl HostIo for TestIo {
     fn queue_message(&self, connection: &mut TestConnection, message: Message) -> Result<(), Ending> {
         connection.ping_count += usize::from(matches!(message, Message::Ping { .. }));
         connection.heartbeat_count += usize::from(message == Message::Heartbeat);
+        connection.log_count += usize::from(matches!(message, Message::Log(_)));
         connection.queued_bytes += postcard::to_stdvec(&message).unwrap().len();
         Ok(())
     }
 
     fn flush_output(&self, connection: &mut TestConnection) -> Result<(), Ending> {
-        connection.queued_bytes = 0;
+        connection.queued_bytes = usize::from(connection.is_congested);
         Ok(())
     }
 
@@ -268,4 +272,20 @@ fn heartbeats_go_only_to_sessions_that_ask_and_silence_suspends_them_without_end
     driver.host.sessions[0].connection.input.push_back(Message::Ping { id: 1 });
     driver.host.run_step(&driver.io, Input { now_ms: 3_600_000, ..Input::default() }).unwrap();
     assert_eq!(list_counts(&driver), [(33, 0), (0, 0)]);
+}
+
+#[test]
+fn replies_that_fill_the_link_do_not_starve_the_download() {
+    let mut driver = TestDriver::create_household();
+    driver.connect_device(1, 0);
+    driver.run_rounds(5);
+    let connection = &mut driver.host.sessions[0].connection;
+    (connection.is_congested, connection.queued_bytes, connection.log_count) = (true, 1, 0);
+    driver.submit_call(Request::Contract(contract::Request::SetPolicy(Default::default())));
+    for id in 0..2 * session::MAX_REPLIES_AHEAD_OF_LOG as u64 {
+        let request = Request::Contract(contract::Request::ListApprovals { after: None });
+        driver.host.sessions[0].connection.input.push_back(Message::Request { id, request });
+        driver.run_rounds(1);
+    }
+    assert_eq!(driver.host.sessions[0].connection.log_count, 1);
 }

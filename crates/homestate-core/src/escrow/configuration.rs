@@ -1,6 +1,6 @@
 //! An owner's changes of a budget: its definition, its split and revocations.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     BudgetChange, BudgetDefinition, Ledger,
@@ -9,7 +9,7 @@ use super::{
     ledger::{StoredLedger, build_budget_key, build_unknown_budget_error, get_stored_ledger},
     validate_amount, validate_budget_name,
 };
-use crate::{DeviceId, Error, Result, membership, request::Context, restore};
+use crate::{DeviceId, Error, Principal, Result, Role, membership, request::Context, restore};
 
 const MAX_BUDGETS: usize = 32;
 
@@ -63,7 +63,7 @@ pub(crate) fn set_budget(
     definition.validate()?;
     check_not_held(context)?;
     let [parent, member] = parent_and_member.map(|name| name.map(|name| Some(name).filter(|name| !name.is_empty())));
-    member.iter().flatten().try_for_each(|member| crate::model::validate_name("member", member))?;
+    member.iter().flatten().try_for_each(|member| check_member(context, member))?;
     parent.iter().flatten().try_for_each(|parent| adopt_child(context, parent, name, &definition.currency))?;
     let stored = match stored {
         None if parent.is_none() && member.is_none() => return create_budget(context, name, definition),
@@ -88,6 +88,20 @@ pub(crate) fn set_budget(
         ledger.member = member.unwrap_or(ledger.member.take());
         ledger.update_period()
     })
+}
+
+/// Fails unless `member` has a device or an open invite, or is the cloud service. A misspelled name would cap nobody.
+fn check_member(context: &mut Context<'_>, member: &str) -> Result<()> {
+    crate::model::validate_name("member", member)?;
+    let devices = membership::list_devices(context.transaction)?.into_iter().filter(|record| !record.is_removed());
+    let mut invites = membership::list_invites(context.transaction)?;
+    invites.retain(|invite| invite.redeemed_by.is_none() && context.now_ms < invite.expires_at_ms);
+    let mut members = BTreeSet::from_iter(devices.map(|record| record.member));
+    members.extend(invites.into_iter().map(|invite| invite.member));
+    if members.contains(member) || member == Principal::for_cloud(Role::Member).member {
+        return Ok(());
+    }
+    Err(Error::InvalidInput(format!("member {member:?} has no device and no open invite; the members are {members:?}")))
 }
 
 /// Prepares `parent` for counting the amounts of the budget `child`.

@@ -130,16 +130,27 @@ impl<'a> Tree<'a> {
         ceiling.saturating_sub(self.sum_child_demands(self.own))
     }
 
-    /// Describes why `member` may neither spend nor hold the own budget.
+    /// Describes why `member` may neither spend nor hold the own budget. A member that has allowances under a root spends
+    /// nothing else under it, or they would cap nothing.
     pub fn find_member_violation(self, member: &str) -> Option<String> {
-        self.list_path(self.own).into_iter().find_map(|ledger| {
-            let allowed = ledger.member.as_ref().filter(|allowed| *allowed != member)?;
-            Some(format!("only member {allowed:?} may spend from budget {:?}", ledger.name))
-        })
+        let path = self.list_path(self.own);
+        let mut restrictions =
+            path.iter().filter_map(|ledger| Some((&ledger.name, ledger.member.as_ref()?))).peekable();
+        if restrictions.peek().is_some() {
+            let (name, allowed) = restrictions.find(|(_, allowed)| *allowed != member)?;
+            return Some(format!("only member {allowed:?} may spend from budget {name:?}"));
+        }
+        let root = &path[path.len() - 1].name;
+        let is_allowance = |ledger: &&Ledger| {
+            ledger.member.as_deref() == Some(member) && contains_ledger(&self.list_path(ledger), root)
+        };
+        let (allowance, name) = (&self.others.iter().find(is_allowance)?.name, &self.own.name);
+        Some(format!("member {member:?} must spend from its allowance {allowance:?}, not from budget {name:?}"))
     }
 
+    /// Returns `false` only if every member may spend the own budget.
     pub fn is_restricted(self) -> bool {
-        self.list_path(self.own).iter().any(|ledger| ledger.member.is_some())
+        self.iter_ledgers().any(|ledger| ledger.member.is_some())
     }
 }
 

@@ -52,6 +52,6 @@ def test_set_budget_sets_keeps_and_removes_the_parent_and_the_member(laptop: hom
         return budget.parent, budget.member
 
     laptop.set_budget("weekly", limit=1000, currency="EUR", period="week")
-    assert set_allowance("weekly", "member") == ("weekly", "member")
-    assert set_allowance(None, None) == ("weekly", "member")
+    assert set_allowance("weekly", "cloud") == ("weekly", "cloud")
+    assert set_allowance(None, None) == ("weekly", "cloud")
     assert set_allowance("", "") == (None, None)

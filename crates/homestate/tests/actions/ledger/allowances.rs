@@ -123,6 +123,7 @@ fn parent_must_exist_in_the_same_currency_and_form_no_cycle() {
 fn group_sums_its_spends_from_a_parent_and_its_child() {
     for (amount, is_refused) in [(700, false), (701, true)] {
         let mut world = create_world();
+        set_allowance(&mut world, POCKET, BUDGET, "", [400, 200]).unwrap();
         (0..3).for_each(|index| world.connect(index));
         let actions = vec![build_booking("first", amount), spend_from(POCKET, build_booking("second", 300))];
         world.get_store(WATCH).submit_group(ActionGroup { group_id: "both".into(), actions }).unwrap();
@@ -173,4 +174,39 @@ fn no_level_exceeds_its_limit_or_cap_through_failovers_and_restores() {
         world.sync_all();
         assert_eq!(world.get_head(), head, "seed {seed}: an idle sync writes nothing");
     }
+}
+
+#[test]
+fn member_with_an_allowance_neither_spends_nor_holds_another_budget_of_its_tree() {
+    let mut world = create_world();
+    set_allowance(&mut world, "lunch", BUDGET, "", [300, 100]).unwrap();
+    set_allowance(&mut world, "unrelated", "", "", [300, 0]).unwrap();
+    world.set_policy(r#"{"kinds": {"buy": {"consistency": "escrow"}, "book": {}}}"#);
+    (0..2).for_each(|_| world.sync_all());
+    for budget in [BUDGET, "lunch"] {
+        assert_eq!(world.get_store(WATCH).get_budget(budget).unwrap().local_share, 0);
+        let offline = spend_from(budget, build_purchase(&format!("offline-{budget}"), 1));
+        assert_refused(&world.submit(WATCH, offline), Reason::Policy);
+        world.connect(WATCH);
+        let status = world.submit(WATCH, spend_from(budget, build_booking(budget, 1)));
+        assert_refused(&status, Reason::Policy);
+        assert!(status.detail.unwrap().contains("its allowance \"pocket\""));
+        world.disconnect(WATCH);
+        assert_committed(&world.submit_and_sync(LAPTOP, spend_from(budget, build_booking(budget, 1))));
+    }
+    assert_committed(&world.submit_and_sync(WATCH, spend_from("unrelated", build_booking("unrelated", 1))));
+}
+
+#[test]
+fn member_of_an_allowance_must_have_a_device_or_an_open_invite() {
+    let mut world = create_world();
+    let error = set_allowance(&mut world, POCKET, BUDGET, "kym", [1, 0]).unwrap_err().to_string();
+    assert!(error.contains(r#""kym""#) && error.contains(r#""kim""#), "{error}");
+    assert_eq!(get_budget(&mut world, POCKET).limit, 400);
+    let (member, role) = ("jonas".to_owned(), homestate::Role::Member);
+    let invite = core::membership::Request::CreateInvite { secret_hash: [9; 32], member, role, lifetime_ms: 1000 };
+    world.change_membership(invite);
+    set_allowance(&mut world, "first", BUDGET, "jonas", [1, 0]).unwrap();
+    world.advance_time(1000);
+    assert!(set_allowance(&mut world, "second", BUDGET, "jonas", [1, 0]).is_err());
 }

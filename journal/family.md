@@ -65,3 +65,25 @@ depends on no share, or two splits could undo each other at every sync. After a 
 
 The simulator's kind `family` ran 520 seeds in 11 combinations with failovers, restores, removals, copies and damage, without a
 violation. Its first failures were its own: it recorded reads of keys that its history omits, and read a store under repair.
+
+## Seeds 2320000000 to 2320001999
+
+15 of these 2,000 seeds failed at 0aa1bec9, from six causes. The 520 earlier seeds had been too few.
+
+| Seeds, without 232000 | Cause | Fix |
+|---|---|---|
+| 0052, 0196, 0210, 0269, 0327, 0416, 1309, 1492, 1671, 1839 | The server queued the log only on a flushed socket. An approver whose replica was behind kept answering decided actions, the replies filled its link, and its replica stayed behind for good. The first guess, a held action that is never due, was wrong: the gate had decided all | A part of the log follows at most 64 replies |
+| 0314 | A restore lost a commit that its submitter knew only from the reply. The submitter wrote the record again, but not the `writes_on_success`, so another device's report applied nothing | It writes both |
+| 0840 | `depends_on` rejected a commit that only the guard lists, although `action status` shows it | It waits for that commit's report |
+| 1071 | A store lost an offline cancellation and its guard, and the workload cancelled each inherited action, as their statuses ask. So `cancelled` was the right answer to the second request. With the guard the same change of reason was a bug: the guard listed every action of the group as cancelled | The guard lists only the cancelled action. The simulator accepts the change only for an inherited action that it has cancelled again |
+| 1958 | The workload reported `failed` on a copy, which shows `unknown` while the original is about to start the effect | It reports `failed` only when no store has the action |
+| 1481 | The dependency was an orphaned effect, which only its expiry ends. The simulator passed that expiry only after every held action was decided | Dependents of an orphan must be decided after that step |
+
+## Gaps in approvals and allowances
+
+| Gap | Decision | Rejected |
+|---|---|---|
+| A group of 2 x 4,500 passed a threshold of 5,000 | The spends under equal rules count together, whatever their kinds, and each of them that is not free needs an approval | A sum for each kind: a flight and a hotel with the same rule would pass. One approval for the group: it would bind content that the approver has not been shown |
+| `charged` may exceed `above` | It stays recordable. A report gives the action an outcome, so it starts no effect, and a handler only ever sees the declared amount. `overcharged`, its filter and the audit's `unapproved_amount` show the excess | Refusing the report: the money is gone, and the ledger would be wrong |
+| A member with an allowance could spend the parent | Within a tree, a member that has allowances spends and holds only those. Owners too | Forbidding only the ancestors: a sibling without a member would be the next way around. Charging the allowance silently: the device's share would be of another budget |
+| `--member` took any name | It needs a device or an open invite, or is `cloud` | Only devices: a parent sets the allowance before the child joins |

@@ -107,6 +107,9 @@ pub(super) fn await_approval(context: &mut Context<'_>, rule: &ApprovalRule, con
         || principal.device == DeviceId::CLOUD;
     let cause = match rule.above {
         _ if !has_payload => build_missing_payload_cause(),
+        Some(above) if !rule.applies_to(submission.spend.as_ref()) => {
+            Cause::new(Reason::NeedsApproval, format!("a group whose spends total above {above} needs an approval"))
+        }
         Some(above) => Cause::new(Reason::NeedsApproval, format!("an amount above {above} needs an approval")),
         None => Cause::new(Reason::NeedsApproval, format!("kind {:?} needs an approval", submission.kind)),
     };
@@ -131,10 +134,11 @@ pub(super) fn answer_approval(context: &mut Context<'_>, answer: ApprovalAnswer)
     let Decision::Held(hold) = &record.decision else {
         return Err(build_error(&format!("is already {}", status.state)));
     };
-    let rule = get_kind_policy(view, &record.kind)?.and_then(|policy| policy.approval);
-    let rule =
-        rule.filter(|rule| rule.applies_to(hold.spend.as_ref())).ok_or_else(|| build_error("needs no approval"))?;
     let content = hold::get_content(view, &id)?.ok_or_else(|| build_error("must be sent again by its submitter"))?;
+    let rule = get_kind_policy(view, &record.kind)?.and_then(|policy| policy.approval);
+    // The sum of its group may need the approval.
+    let rule = rule.filter(|rule| rule.applies_to(hold.spend.as_ref()) || content.submission.get_group().is_some());
+    let rule = rule.ok_or_else(|| build_error("needs no approval"))?;
     if !may_approve(view, &rule, &content.submission, principal)? {
         let message = format!("member {:?} is not an approver of action {request_id:?}", principal.member);
         return Err(Error::PermissionDenied(message));

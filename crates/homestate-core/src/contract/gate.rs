@@ -118,6 +118,8 @@ pub(super) struct Evaluation<'a> {
     pub record: ActionRecord,
     /// That of a stored hold, or else the one that this request implies.
     pub expires_at_ms: i64,
+    /// For its own spend, or for the sum of its group.
+    pub needs_approval: bool,
     terms: PolicyEvaluation,
     is_stored: bool,
 }
@@ -192,7 +194,7 @@ impl<'a> Evaluation<'a> {
         id.check_content(&record.content_hash, &submission.content_hash)?;
         let expires_at_ms =
             if let Decision::Held(hold) = &record.decision { hold.expires_at_ms } else { expires_at_ms };
-        Ok(Self { input, record, expires_at_ms, terms, is_stored })
+        Ok(Self { input, record, expires_at_ms, needs_approval: terms.needs_approval(submission), terms, is_stored })
     }
 
     /// Runs the checks of an undecided action in order, and returns `None` if only its debit remains.
@@ -253,7 +255,7 @@ impl<'a> Evaluation<'a> {
         if let Some(cause) = find_changed_state(context.transaction, &terms.policy, submission, id.device)? {
             return refuse(cause);
         }
-        if let Some(rule) = terms.policy.approval.as_ref().filter(|_| terms.needs_approval(submission))
+        if let Some(rule) = terms.policy.approval.as_ref().filter(|_| self.needs_approval)
             && !verdict.map_or(Ok(false), |verdict| verdict.satisfies(context.transaction, rule))?
         {
             return await_approval(context, rule, content).map(Some);

@@ -8,7 +8,7 @@ use super::{
     ActionGroup, ActionId, ActionRecord, Attempt, Cause, Charge, Executor, GateReply, GroupMembership, GroupStatus,
     Permit, Reason, Response, Spend, Submission, Transition,
     gate::{CheckResult, Evaluation, GateInput},
-    get_record, get_record_or_hold,
+    get_policy, get_record, get_record_or_hold,
     hold::{self, Condition, Content, HoldIndex, IndexEntry},
     relations::advance_group,
     suspension::find_suspension,
@@ -79,6 +79,9 @@ pub(super) fn evaluate_group(context: &mut Context<'_>, input: GateInput) -> Res
     let evaluations = members.inputs.iter().map(|input| Evaluation::begin(context, input));
     let (mut evaluations, mut waits) =
         (evaluations.collect::<Result<Vec<_>>>()?, SyncWaits::load(context.transaction)?);
+    let submissions = Vec::from_iter(members.inputs.iter().map(|input| &input.content.submission));
+    let needs = get_policy(context.transaction)?.list_approval_needs(&submissions);
+    evaluations.iter_mut().zip(needs).for_each(|(evaluation, is_needed)| evaluation.needs_approval = is_needed);
     let own_index = members.inputs.iter().position(|input| input.id == id).expect("the group lists the action");
     let result = check_group(context, &members, &evaluations, &mut waits)?;
     let position = context.transaction.get_knowledge()?.cursor.position;

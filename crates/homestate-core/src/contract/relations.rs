@@ -18,6 +18,7 @@ use super::{
 use crate::{
     DeviceId, Error, Result, Version,
     item::PreparedWrite,
+    model::lost_report::find_reports,
     request::Context,
     system::{self, SystemKey},
     view::{ItemView, Transaction},
@@ -82,7 +83,10 @@ pub(super) fn check_dependencies(
 ) -> Result<Readiness> {
     let mut readiness = Readiness::Ready;
     for request_id in depends_on {
-        let record = get_record(view, &ActionId::new(request_id, submitter))?;
+        let id = ActionId::new(request_id, submitter);
+        let record = get_record(view, &id)?;
+        // Only a report ends the `unknown` of a commit whose record a restore has lost.
+        let record = if record.is_some() { record } else { find_reports(view, &id)?.filter(has_known_outcome) };
         let failure = match record.as_ref().map(ActionRecord::get_commit) {
             Some(None) => "was refused".to_owned(),
             Some(Some(Commit { outcome: Some(outcome), .. })) if outcome.is_void() => {
@@ -97,6 +101,10 @@ pub(super) fn check_dependencies(
         return Ok(Readiness::Failed(Cause::new(Reason::DependencyFailed, format!("action {request_id:?} {failure}"))));
     }
     Ok(readiness)
+}
+
+fn has_known_outcome(record: &ActionRecord) -> bool {
+    record.get_commit().and_then(|commit| commit.outcome).is_some_and(|outcome| outcome != Outcome::Unknown)
 }
 
 fn has_completed(commit: &Commit) -> bool {
@@ -172,7 +180,7 @@ impl RelatedWrites {
 /// Acts on a known outcome: applies the action's `writes_on_success`, and starts or ends the next effects of its group.
 /// What cannot be done in this step gets an entry in the hold index, which brings it back here.
 pub(super) fn handle_outcome(context: &mut Context<'_>, id: &ActionId, record: &ActionRecord) -> Result<()> {
-    if record.get_commit().and_then(|commit| commit.outcome).is_none_or(|outcome| outcome == Outcome::Unknown) {
+    if !has_known_outcome(record) {
         return Ok(());
     }
     let relations = Relations::load(context.transaction, id)?;

@@ -10,6 +10,7 @@ use super::{
     hold::index_orphaned_holds,
     outbox,
     outcome::{apply_while_room, credit_actions, note_recorded_spend, record_outcome},
+    success_writes::{has_success_writes, store_success_writes},
     sync_wait::{Subject, refuse_waiting_action, update_sync_waits},
     write_record,
 };
@@ -186,6 +187,15 @@ pub fn restore_decision(
         write_record(transaction, id, record)?;
     }
     let Some(commit) = record.get_commit() else { return Ok(has_written) };
+    // Another device may report the success, and only the authority applies the writes then.
+    if !submission.extension.writes_on_success.is_empty()
+        && !commit.is_void()
+        && (has_written || commit.outcome != Some(Outcome::Succeeded))
+        && !has_success_writes(transaction, id)?
+    {
+        has_written = true;
+        store_success_writes(transaction, id, submission)?;
+    }
     if has_lost_writes(transaction, commit)? {
         let reported = ReportedWrites { id: id.clone(), cursor: submission.cursor, writes: submission.writes.clone() };
         system::write_value(transaction, &id.build_key(REPORTED_WRITES_PREFIX), &reported)?;

@@ -10,7 +10,7 @@ use crate::{DeviceId, Error, Result, Role};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct ApprovalRule {
-    /// The largest amount that needs no approval. It makes `spend` mandatory. Without it every action needs one.
+    /// The largest amount of an action or a group that needs no approval. It makes `spend` mandatory. Without it every action needs one.
     pub above: Option<u64>,
     pub roles: Vec<Role>,
     pub members: Vec<String>,

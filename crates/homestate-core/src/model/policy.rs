@@ -6,7 +6,9 @@ use bytes::Bytes;
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
-use super::{ApprovalRule, Consistency, Executor, action::validate_name, version_1::PolicyV1, version_2::PolicyV2};
+use super::{
+    ApprovalRule, Consistency, Executor, Submission, action::validate_name, version_1::PolicyV1, version_2::PolicyV2,
+};
 use crate::{
     Error, Principal, Result, Role, Version,
     item::{LiveVersion, PreparedWrite},
@@ -188,6 +190,21 @@ impl Policy {
 
     pub(crate) fn get_kind(&self, kind: &str) -> Option<&KindPolicy> {
         self.kinds.get(kind).or_else(|| self.kinds.get(ANY_KIND))
+    }
+
+    /// Reports for each action of a group whether it needs an approval. The spends under equal rules count together,
+    /// because they commit together.
+    pub fn list_approval_needs(&self, group: &[&Submission]) -> Vec<bool> {
+        let find_rule = |submission: &Submission| self.get_kind(&submission.kind)?.approval.as_deref();
+        let get_amount = |submission: &Submission| submission.spend.as_ref().map_or(0, |spend| spend.amount);
+        let rules = Vec::from_iter(group.iter().map(|submission| find_rule(submission)));
+        let needs_approval = |(submission, rule): (&&Submission, &Option<&ApprovalRule>)| {
+            let Some(rule) = *rule else { return false };
+            let counted = group.iter().zip(&rules).filter(|(_, other)| **other == Some(rule));
+            let total = counted.map(|(other, _)| get_amount(other)).fold(0, u64::saturating_add);
+            rule.applies_to(submission.spend.as_ref()) || (get_amount(submission) > 0 && Some(total) > rule.above)
+        };
+        group.iter().zip(&rules).map(needs_approval).collect()
     }
 
     /// Removes and returns the terms of `kind`.

@@ -51,6 +51,10 @@ impl ActionParts {
         })?;
         Ok(parts)
     }
+
+    pub fn has_document(&self, id: ActionId) -> bool {
+        self.documents.values().any(|known| *known == id)
+    }
 }
 
 #[derive(Default)]

@@ -295,7 +295,7 @@ impl SimulatedDevice {
             {
                 ensure!(self.guard.is_copy(), "a store with its own guard has inherited {status:?}");
                 history.count_event("device.inherited_action");
-                history.outcomes.record_cancellation(action);
+                history.outcomes.record_inherited_cancellation(action);
                 self.store.cancel_action(&request_id)?;
                 self.revision += 1;
             }
@@ -304,7 +304,9 @@ impl SimulatedDevice {
                 history.outcomes.check_decision(&status)?;
                 history
                     .count_event(&status.reason.map_or("gate.committed".to_owned(), |reason| format!("gate.{reason}")));
-                history.record(Operation::Reply { action, state: convert_state(&status) });
+                if !history.outcomes.is_repeated_refusal(action, &status) {
+                    history.record(Operation::Reply { action, state: convert_state(&status) });
+                }
             }
         }
         Ok(())

@@ -5,10 +5,10 @@
 
 use anyhow::{Result, ensure};
 use homestate::{
-    DeviceId,
+    DeviceId, Store,
     action::{
-        Action, ActionGroup, ActionId, ActionState, ActionWrite, Executor, KindPolicy, Outcome, Policy, Reason, Spend,
-        Verdict,
+        Action, ActionGroup, ActionId, ActionState, ActionStatus, ActionWrite, Executor, KindPolicy, Outcome, Policy,
+        Reason, Spend, Verdict,
     },
 };
 use homestate_check::history::{self, DeviceIndex, Operation};
@@ -21,6 +21,7 @@ use rand::{Rng as _, seq::IndexedRandom};
 use super::{
     choose,
     cloud::Cloud,
+    destroyed_actions::ActionParts,
     household::Household,
     policies::PROTECTED_PREFIX,
     requests::Purpose,
@@ -35,6 +36,7 @@ pub const ALLOWANCE: &str = "youth";
 #[derive(Default)]
 pub struct Family {
     actions: Vec<(history::ActionId, DeviceId)>,
+    have_orphans_expired: bool,
 }
 
 pub fn add_approval_rule(policy: &mut Policy) {
@@ -45,6 +47,15 @@ pub fn add_approval_rule(policy: &mut Policy) {
 
 fn build_success_key(id: history::ActionId) -> String {
     format!("{PROTECTED_PREFIX}success/{id}")
+}
+
+/// Returns the status of an action that has a record, or whose commit only the guard of its submitter shows.
+fn find_status(store: &Store, id: &ActionId) -> Result<Option<ActionStatus>> {
+    Ok(match store.read(|view| Ok(contract::get_record_or_hold(view, id)?))? {
+        Some(record) => Some(record.get_status(id)),
+        None if id.device != store.get_principal().device => None,
+        None => store.get_action_status(&id.request_id).ok().filter(|status| status.state == ActionState::Committed),
+    })
 }
 
 impl Client<'_> {
@@ -144,12 +155,10 @@ impl Household {
             !has_faults && self.dispatchers.is_idle() && self.devices[index].store.get_restore_hold()?.is_none();
         for (id, device) in self.family.actions.clone() {
             let (action_id, store) = (ActionId::new(&id.to_string(), device), &self.devices[index].store);
-            let Some(record) = store.read(|view| Ok(contract::get_record_or_hold(view, &action_id)?))? else {
-                continue;
-            };
-            let (status, has_effect) = (record.get_status(&action_id), self.history.outcomes.has_effect(id));
+            let Some(status) = find_status(store, &action_id)? else { continue };
+            let has_effect = self.history.outcomes.has_effect(id);
             if status.outcome == Some(Outcome::Unknown)
-                && (has_effect || is_settled && device == self.devices[index].get_id())
+                && (has_effect || is_settled && device == self.devices[index].get_id() && !self.may_start_effect(id)?)
             {
                 let outcome = if has_effect { Outcome::Succeeded } else { Outcome::Failed };
                 self.history.count_event(&format!("device.report.{outcome}"));
@@ -175,6 +184,42 @@ impl Household {
                 );
             }
         }
+        Ok(())
+    }
+
+    /// Reports whether a store still has the entry of the action. Its copy shows `unknown` before the effect starts.
+    fn may_start_effect(&self, id: history::ActionId) -> Result<bool> {
+        let mut has_entry = false;
+        for device in &self.devices {
+            has_entry |= ActionParts::read(&device.store)?.has_document(id);
+        }
+        Ok(has_entry)
+    }
+
+    /// Returns the held actions if all wait for dependencies while an effect is orphaned, which only its expiry ends.
+    pub(super) fn list_blocked_actions(&self) -> Result<Option<Vec<history::ActionId>>> {
+        let mut ids = Vec::new();
+        for device in &self.devices {
+            for (id, request_id) in &device.held {
+                if !device
+                    .store
+                    .get_action_status(request_id)
+                    .is_ok_and(|status| status.reason == Some(Reason::Dependency))
+                {
+                    return Ok(None);
+                }
+                ids.push(*id);
+            }
+        }
+        let is_blocked =
+            || Ok::<_, anyhow::Error>(!self.devices[0].store.is_repairing() && self.has_orphaned_effect()?);
+        Ok((ids.is_empty() || (!self.family.have_orphans_expired && is_blocked()?)).then_some(ids))
+    }
+
+    /// Call it when the clocks step past every expiry.
+    pub(super) fn expire_blocked_actions(&mut self) -> Result<()> {
+        self.list_blocked_actions()?.into_iter().flatten().for_each(|id| self.history.outcomes.expect_expiry(id));
+        self.family.have_orphans_expired = true;
         Ok(())
     }
 

@@ -214,7 +214,7 @@ impl Household {
             && !cloud.cluster.has_busy_host(self.id)
             && !self.has_requests()
             && self.are_related_actions_settled()?
-            && self.devices.iter().all(|device| device.held.is_empty());
+            && self.list_blocked_actions()?.is_some();
         if is_idle && self.synchronized_head.is_some_and(|(known, is_stable)| is_stable && Some(known) == head) {
             return Ok(true);
         }

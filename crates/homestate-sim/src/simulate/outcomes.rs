@@ -47,6 +47,11 @@ struct TrackedAction {
     /// Its store lost its watch, and at the next sync found only a summary that was not contested.
     is_unwatched: bool,
     is_cancelled: bool,
+    /// It depends on an effect that only its expiry ends.
+    is_blocked: bool,
+    has_group_failure: bool,
+    /// A store that has lost that refusal and its guard has cancelled the action, as its status asked.
+    is_cancelled_again: bool,
     has_effect: bool,
     /// From the last status that was seen.
     write_versions: Vec<Version>,
@@ -93,6 +98,9 @@ impl OutcomeChecker {
             has_destroyed_document: false,
             is_unwatched: false,
             is_cancelled: false,
+            is_blocked: false,
+            has_group_failure: false,
+            is_cancelled_again: false,
             has_effect: false,
             write_versions: Vec::new(),
             earlier_write_versions: BTreeSet::new(),
@@ -191,6 +199,22 @@ impl OutcomeChecker {
         self.actions.entry(id).and_modify(|action| action.is_cancelled = true);
     }
 
+    /// As [`Self::record_cancellation`], by a store that has inherited the action.
+    pub fn record_inherited_cancellation(&mut self, id: ActionId) {
+        self.record_cancellation(id);
+        self.actions.entry(id).and_modify(|action| action.is_cancelled_again = action.has_group_failure);
+    }
+
+    /// Reports whether `status` is the cancellation of an action whose lost store had refused it with `group_failed`.
+    pub fn is_repeated_refusal(&self, id: ActionId, status: &ActionStatus) -> bool {
+        let is_cancelled = (status.state, status.reason) == (ActionState::Refused, Some(Reason::Cancelled));
+        is_cancelled && self.actions[&id].is_cancelled_again
+    }
+
+    pub fn expect_expiry(&mut self, id: ActionId) {
+        self.actions.entry(id).and_modify(|action| action.is_blocked = true);
+    }
+
     pub fn record_effect(&mut self, id: ActionId) {
         self.actions.entry(id).and_modify(|action| action.has_effect = true);
     }
@@ -277,7 +301,8 @@ impl OutcomeChecker {
     /// Checks the decision of an action that was held.
     pub fn check_decision(&mut self, status: &ActionStatus) -> Result<()> {
         self.record_write_versions(status);
-        let action = &self.actions[&parse_action_id(&status.request_id)];
+        let action = self.actions.get_mut(&parse_action_id(&status.request_id)).context("no device submitted it")?;
+        action.has_group_failure |= (status.reason, status.decided_at_ms) == (Some(Reason::GroupFailed), None);
         let is_valid = match (status.state, status.reason) {
             (ActionState::Committed, _) => action.had_link || status.decided_at_ms <= Some(action.expires_at_ms),
             (_, Some(Reason::Expired)) => {
@@ -352,8 +377,8 @@ impl OutcomeChecker {
     /// Adds what was unknown at the submission. Without its version the checker identifies a write by its value, which
     /// the authority may copy.
     pub fn complete_submission(&self, action: &mut history::Action) {
-        action.expects_refusal |=
-            self.actions[&action.id].is_refused_for_deletion || self.actions[&action.id].is_cancelled;
+        let tracked = &self.actions[&action.id];
+        action.expects_refusal |= tracked.is_refused_for_deletion || tracked.is_cancelled || tracked.is_blocked;
         // No status has shown such a delete, so a delete that a read returns is another one.
         for write in action.writes.iter_mut().filter(|write| write.value.is_none()) {
             write.version = Some(Version { actor: 0, sequence: action.id });

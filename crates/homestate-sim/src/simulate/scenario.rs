@@ -215,6 +215,7 @@ impl Scenario {
             .try_fold(false, |is_found, household| anyhow::Ok(is_found | household.has_orphaned_effect()?))?
         {
             self.count_event("cloud.expiry_of_orphaned_effects");
+            self.households.iter_mut().try_for_each(Household::expire_blocked_actions)?;
             self.step_clocks(ACTION_EXPIRY_S * 1_000);
             self.run_step(1_000)?;
             self.households.iter_mut().for_each(Household::end_faults);

@@ -2,14 +2,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use homestate_core::contract::{self, Action, ActionGroup, ActionState, GroupStatus, Reason};
+use homestate_core::contract::{self, Action, ActionGroup, ActionState, Cause, GroupStatus, Reason};
 use tokio::time::{Instant, timeout};
 
 use super::{
     coordinator::Coordinator,
     online::{CONNECT_TIMEOUT, FRESH_FROM_TIMEOUT, query_actions},
     operations::{find_entry, read_status},
-    progress::advance_entries,
+    progress::{advance_entries, set_hold_cause},
     submission::SEND_TIMEOUT,
 };
 use crate::{Caller, Device, Result, Store, network::run_blocking};
@@ -39,7 +39,20 @@ impl Store {
             let submissions = submissions.collect::<Result<Vec<_>, _>>()?;
             contract::validate_group_size(submissions.iter())?;
             submissions[0].get_group().into_iter().try_for_each(|group| group.record_id(step.transaction, device))?;
-            actions.iter().map(|action| self.submit_in_step(step, entries, action, None, SEND_TIMEOUT)).collect()
+            let needs = contract::get_policy(step.transaction)?.list_approval_needs(&Vec::from_iter(&submissions));
+            let submit = |(action, needs_approval): (&Action, bool)| {
+                let status = self.submit_in_step(step, entries, action, None, SEND_TIMEOUT)?;
+                let entry = find_entry(entries, &action.request_id).map(|index| &mut entries[index]);
+                match entry.filter(|entry| entry.is_held() && !entry.submission.extension.expects_approval) {
+                    Some(entry) if needs_approval => {
+                        entry.expect_approval(step.transaction)?;
+                        set_hold_cause(step, entry, Cause::new(Reason::NeedsApproval, contract::UNSENT_DETAIL))?;
+                        entry.get_status(step.transaction)
+                    }
+                    _ => Ok(status),
+                }
+            };
+            actions.iter().zip(needs).map(submit).collect()
         })?;
         Ok(GroupStatus::new(get_group_id(actions), statuses))
     }

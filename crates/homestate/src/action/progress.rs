@@ -269,13 +269,15 @@ pub(super) fn set_hold_cause(step: &mut Step<'_, '_>, entry: &mut Entry, cause: 
 
 fn refuse_unsent_entry(step: &mut Step<'_, '_>, entry: &Entry, cause: Cause) -> Result<bool> {
     let fingerprint = match cause.reason {
-        Reason::Unavailable => Fingerprint::for_refusal(&entry.submission, cause.reason),
-        _ => Fingerprint::for_cancellation(&entry.submission),
+        Reason::Unavailable => Some(Fingerprint::for_refusal(&entry.submission, cause.reason)),
+        // The guard has the cancellation that refuses its group again.
+        Reason::GroupFailed => None,
+        _ => Some(Fingerprint::for_cancellation(&entry.submission)),
     };
     contract::record_locally(step.transaction, step.principal, &entry.submission, Decision::Refused(cause))?;
     step.holder.drop_confirmed_commits(step.transaction)?;
     // A backup may still hold the entry, and would send it.
-    step.holder.add_commit(fingerprint);
+    fingerprint.into_iter().for_each(|fingerprint| step.holder.add_commit(fingerprint));
     step.holder.record_revertible_change(step.transaction)?;
     step.publish_status(entry).map(|_| true)
 }

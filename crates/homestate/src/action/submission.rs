@@ -367,8 +367,13 @@ fn evaluate_action(step: &mut Step<'_, '_>, entries: &[Entry], action: &Action) 
         return Ok(Evaluation::LostRefusal(submission.into(), cause));
     }
     if lost_commit.is_none() {
-        let is_unfinished = |request_id: &str| find_entry(entries, request_id).is_some();
-        submission.extension.relations.check_dependency_ids(step.transaction, id.device, is_unfinished)?;
+        let mut lost_ids = Vec::new();
+        for request_id in &submission.extension.relations.depends_on {
+            let lost = step.holder.find_lost_commit(step.transaction, &ActionId::new(request_id, id.device))?;
+            lost_ids.extend(lost.map(|_| request_id.as_str()));
+        }
+        let is_known = |request_id: &str| lost_ids.contains(&request_id) || find_entry(entries, request_id).is_some();
+        submission.extension.relations.check_dependency_ids(step.transaction, id.device, is_known)?;
         step.holder.related_guards.check_orphans(step.transaction, &submission)?;
     }
     let decision = if step.is_removed()? {

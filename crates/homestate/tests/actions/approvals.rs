@@ -2,7 +2,9 @@
 
 use homestate::{
     DeviceId,
-    action::{Action, ActionState, ActionStatus, Executor, Outcome, PendingApproval, Reason, Verdict},
+    action::{
+        Action, ActionGroup, ActionState, ActionStatus, Executor, Outcome, PendingApproval, Reason, Report, Verdict,
+    },
 };
 use homestate_core::{
     self as core,
@@ -285,4 +287,48 @@ fn large_payload_follows_although_the_session_that_learned_of_the_approval_has_e
         world.sync(WATCH);
         assert_eq!(list_approvals(&mut world, PHONE).len(), 1, "{is_grouped}");
     }
+}
+
+#[test]
+fn spends_of_a_group_under_equal_rules_count_together() {
+    let rule = r#"{"approval": {"above": 50}}"#;
+    let policy = format!(r#"{{"kinds": {{"buy": {rule}, "book": {rule}, "rent": {{"approval": {{"above": 60}}}}}}}}"#);
+    // A device with the outdated policy sends the payloads on request.
+    for (kind, amount, has_policy, expected_count) in
+        [("buy", 45, true, 2), ("buy", 45, false, 2), ("book", 6, true, 2), ("buy", 5, true, 0), ("rent", 45, true, 0)]
+    {
+        let mut world = World::create_with_shares([0; 3]);
+        world.set_policy(&policy);
+        has_policy.then(|| world.sync(WATCH));
+        let second = Action { kind: kind.into(), ..build_order("second", amount) };
+        let actions = vec![build_order("first", 45), second, build_order("free", 0)];
+        world.get_store(WATCH).submit_group(ActionGroup { group_id: "both".into(), actions }).unwrap();
+        (0..2).for_each(|_| world.sync(WATCH));
+        let approvals = list_approvals(&mut world, PHONE);
+        assert_eq!(approvals.len(), expected_count, "{kind} {amount}");
+        for approval in approvals {
+            assert_eq!((approval.payload.unwrap().as_str(), world.get_budget().spent), (PAYLOAD, 0));
+            answer_action(&mut world, PHONE, &approval.request_id, Verdict::Approved).unwrap();
+        }
+        assert_eq!(world.get_budget().spent, 45 + amount);
+    }
+}
+
+#[test]
+fn report_above_the_threshold_is_charged_and_flagged_and_starts_no_effect() {
+    let mut world = create_world();
+    world.effect_outcome = None;
+    let webhook = Action { executor: Executor::Cloud, ..build_order("webhook", 10) };
+    let actions = vec![build_order("running", 10), build_order("unstarted", 10), webhook];
+    world.get_store(WATCH).submit_group(ActionGroup { group_id: "orders".into(), actions }).unwrap();
+    world.sync(WATCH);
+    for request_id in ["webhook", "unstarted", "running"] {
+        let report = Report { charged: Some(90), ..Outcome::Succeeded.into() };
+        world.get_store(WATCH).report_outcome(request_id, report).unwrap();
+        world.sync(WATCH);
+        let status = get_logged_status(&mut world, request_id);
+        assert_eq!((status.charged, status.overcharged), (Some(90), true));
+    }
+    assert_eq!(Vec::from_iter(world.effects.iter().map(|effect| effect.spend.as_ref().unwrap().amount)), [10]);
+    assert_eq!((contract::get_outbox(&mut world.log).unwrap().len(), world.get_budget().spent), (0, 270));
 }

@@ -273,3 +273,19 @@ fn restore_at_any_step_leaves_the_group_whole_and_runs_no_effect_twice() {
         assert_eq!(world.get_budget().spent, 600, "{round_trip_count}");
     }
 }
+
+#[test]
+fn restored_store_repeats_the_reasons_of_an_offline_cancellation() {
+    for has_entries in [true, false] {
+        let (mut world, trip) = (World::create_with_shares([0; 3]), build_trip(Executor::Device, [1; 3]));
+        let earlier_backup = world.take_backup(LAPTOP);
+        world.get_store(LAPTOP).submit_group(trip.clone()).unwrap();
+        let backup = if has_entries { world.take_backup(LAPTOP) } else { earlier_backup };
+        world.get_store(LAPTOP).cancel_action("hotel").unwrap();
+        world.reopen_device(LAPTOP, Some(&backup));
+        submit_and_sync(&mut world, LAPTOP, trip);
+        world.sync(LAPTOP);
+        assert_fault(&world, LAPTOP, "hotel", Reason::Cancelled);
+        assert_gate_is_empty(&mut world);
+    }
+}

@@ -148,3 +148,43 @@ fn dependency_must_be_an_earlier_action_of_the_submitter() {
         assert!(world.send_request(Request::SubmitAction(action)).is_err(), "{request_id}");
     }
 }
+
+#[test]
+fn another_devices_report_applies_the_success_writes_of_a_commit_that_only_its_reply_shows() {
+    for round_trip_count in 0..6 {
+        let mut world = World::create_with_shares([0; 3]);
+        world.effect_outcome = Some(Outcome::Unknown);
+        world.connect(LAPTOP);
+        let backup = world.log.clone();
+        world.get_store(LAPTOP).submit_action(plan_step(&world, "book", "flight", &[])).unwrap();
+        world.step_device(LAPTOP, Vec::new());
+        for _ in 0..round_trip_count {
+            let mut messages = world.take_cloud_messages(LAPTOP);
+            messages.retain(|message| !matches!(message, homestate_core::wire::Message::Log(_)));
+            world.step_device(LAPTOP, messages);
+        }
+        world.restore_snapshot(backup);
+        (0..3).for_each(|_| world.sync_all());
+        world.get_store(PHONE).report_outcome("flight", Outcome::Succeeded.into()).unwrap();
+        world.sync(PHONE);
+        assert_eq!(get_values(&world, PHONE, "trip"), ["flight booked"], "{round_trip_count}");
+        assert_gate_is_empty(&mut world);
+    }
+}
+
+#[test]
+fn dependency_whose_record_a_restore_has_lost_waits_for_its_report() {
+    for outcome in [Outcome::Succeeded, Outcome::Failed] {
+        let mut world = World::create_with_shares([300, 0, 0]);
+        let backup = world.take_backup(LAPTOP);
+        world.submit(LAPTOP, Action { executor: Executor::Device, ..build_purchase("flight", 100) });
+        world.reopen_device(LAPTOP, Some(&backup));
+        let hotel = Action { depends_on: vec!["flight".into()], ..build_booking("hotel", 1) };
+        assert_held(&world.submit_and_sync(LAPTOP, hotel), Reason::Dependency);
+        world.get_store(LAPTOP).report_outcome("flight", outcome.into()).unwrap();
+        world.sync(LAPTOP);
+        let expected = (outcome == Outcome::Failed).then_some(Reason::DependencyFailed);
+        assert_eq!(world.get_status(LAPTOP, "hotel").reason, expected);
+        assert_gate_is_empty(&mut world);
+    }
+}

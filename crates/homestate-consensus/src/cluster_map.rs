@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     CommandId, Error, METADATA_SHARD, NodeId, Result, SettingsDigest, ShardId,
     map_commands::COMMANDS_RECORD,
-    map_records::{ADDED_SHARDS_RECORD, LAYOUT_RECORD},
-    placement::{MOVED_SHARDS_RECORD, ShardMove},
+    map_records::ADDED_SHARDS_RECORD,
+    placement::{LAYOUT_RECORD, MOVED_SHARDS_RECORD, PLACED_LAYOUTS_RECORD, PlacementRule, ShardMove},
 };
 
 const MAX_SHARD_COUNT: u32 = 1 << 20;
@@ -19,7 +19,7 @@ const MAX_REPLICATION_FACTOR: u8 = 7;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeInfo {
     pub id: NodeId,
-    /// A failure domain. A shard's replicas are in different zones where there are enough.
+    /// A failure domain: `ZONE` or `REGION/ZONE`. A shard's replicas are in different regions and zones where there are enough.
     pub zone: String,
     /// The node's share of replicas is proportional to this. At least 1.
     pub weight: u32,
@@ -29,6 +29,17 @@ pub struct NodeInfo {
     pub address: String,
     /// `host:port` of the HTTP API. Opaque to this crate.
     pub http_address: String,
+}
+
+impl NodeInfo {
+    pub fn get_region(&self) -> Option<&str> {
+        self.zone.split_once('/').map(|(region, _)| region)
+    }
+
+    /// Returns the region, or the zone of a node without one.
+    pub(crate) fn get_widest_domain(&self) -> &str {
+        self.get_region().unwrap_or(&self.zone)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -121,6 +132,8 @@ pub enum ClusterChange {
     PinShard(ShardId, Vec<NodeId>),
     /// Sent by the metadata leader, to balance bytes and load.
     BalanceShards(Vec<ShardMove>),
+    /// Raises the shard count, and puts the new shards into that placement.
+    AddPlacedShards(u32, PlacementRule),
 }
 
 impl ClusterMap {
@@ -153,6 +166,15 @@ impl ClusterMap {
         self.nodes.get(&node).map(|record| &record.info)
     }
 
+    /// Counts the `nodes` in the region of `node`, and those in its zone.
+    pub(crate) fn count_domain_nodes(&self, nodes: &[NodeId], node: NodeId) -> (usize, usize) {
+        let count_nodes = |get_domain: fn(&NodeInfo) -> &str| {
+            let domain = self.get_node(node).map(get_domain);
+            nodes.iter().filter(|other| self.get_node(**other).map(get_domain) == domain).count()
+        };
+        (count_nodes(NodeInfo::get_widest_domain), count_nodes(|info| &info.zone))
+    }
+
     pub fn contains_shard(&self, shard: ShardId) -> bool {
         shard < self.shard_count || shard == METADATA_SHARD
     }
@@ -176,7 +198,7 @@ impl ClusterMap {
             self.adapt_moved_shards(&previous_layout, &layout);
             let added_shards = previous.shard_count..self.shard_count;
             self.new_shards.extend(added_shards.map(|shard| (shard, layout.get_targets(shard).to_vec())));
-            self.set_layout(&layout);
+            self.set_layout(layout);
         }
     }
 
@@ -191,6 +213,7 @@ impl ClusterMap {
                 if self.get_node(info.id).is_some_and(is_other_host) || self.list_revoked_nodes().contains(&info.id) {
                     return reject(format!("node id {} belongs to another node or to a removed one", info.id));
                 }
+                self.check_placements(info.id, Some(info))?;
                 self.nodes.insert(info.id, NodeRecord { info: info.clone(), state: NodeState::Active });
             }
             ClusterChange::DrainNode(node) => return self.deactivate_node(node, NodeState::Draining),
@@ -216,6 +239,7 @@ impl ClusterMap {
                 self.revoke_nodes([node]);
             }
             ClusterChange::MoveNode(ref moved) => {
+                self.check_placements(moved.id, Some(moved))?;
                 if let Some(NodeRecord { info, .. }) = self.nodes.get_mut(&moved.id) {
                     *info = NodeInfo { weight: moved.weight.max(1), ..moved.clone() };
                 }
@@ -240,6 +264,7 @@ impl ClusterMap {
             }
             ClusterChange::PinShard(shard, ref targets) => return self.pin_shard(shard, targets),
             ClusterChange::BalanceShards(ref moves) => self.balance_shards(moves),
+            ClusterChange::AddPlacedShards(shard_count, ref rule) => return self.add_placed_shards(shard_count, rule),
             ClusterChange::Read => {}
             ClusterChange::InsertRecord { ref key, .. } if self.records.contains_key(key) => {}
             ClusterChange::InsertRecord { ref key, ref value } => {
@@ -253,8 +278,14 @@ impl ClusterMap {
                 self.shard_count = count;
             }
             ClusterChange::SetRecord { ref key, value: Some(ref value) } => {
-                let excluded_keys =
-                    [key.as_str(), LAYOUT_RECORD, COMMANDS_RECORD, ADDED_SHARDS_RECORD, MOVED_SHARDS_RECORD];
+                let excluded_keys = [
+                    key.as_str(),
+                    LAYOUT_RECORD,
+                    PLACED_LAYOUTS_RECORD,
+                    COMMANDS_RECORD,
+                    ADDED_SHARDS_RECORD,
+                    MOVED_SHARDS_RECORD,
+                ];
                 let others = self.records.iter().filter(|(other_key, _)| !excluded_keys.contains(&other_key.as_str()));
                 let total_bytes: usize = others.chain([(key, value)]).map(|(key, value)| key.len() + value.len()).sum();
                 if total_bytes > MAX_RECORD_BYTES {
@@ -279,18 +310,20 @@ impl ClusterMap {
     pub(crate) fn apply_request(&mut self, change: &ClusterChange, is_silent: impl Fn(NodeId) -> bool) -> Result<()> {
         let Err(error) = self.change_fields(change) else { return Ok(()) };
         let inner_change = if let ClusterChange::Command(_, inner_change) = change { inner_change } else { change };
-        let down_node = self.nodes.values().find(|record| record.state == NodeState::Down).map(|record| record.info.id);
-        match (inner_change, down_node) {
-            (&ClusterChange::DrainNode(node), Some(down_node)) if is_silent(node) => {
-                let mut map = self.clone();
-                map.change_fields(&ClusterChange::MarkUp(down_node))?;
-                map.change_fields(change).map(|()| *self = map)
-            }
-            _ => Err(error),
+        if !matches!(inner_change, &ClusterChange::DrainNode(node) if is_silent(node)) {
+            return Err(error);
         }
+        let apply_without_repair = |down: &NodeRecord| {
+            let mut map = self.clone();
+            map.change_fields(&ClusterChange::MarkUp(down.info.id)).and_then(|()| map.change_fields(change)).ok()?;
+            Some(map)
+        };
+        let mut down_nodes = self.nodes.values().filter(|record| record.state == NodeState::Down);
+        down_nodes.find_map(apply_without_repair).map(|map| *self = map).ok_or(error)
     }
 
     fn deactivate_node(&mut self, node: NodeId, state: NodeState) -> Result<()> {
+        self.check_placements(node, None)?;
         let other_count =
             self.nodes.iter().filter(|(id, record)| **id != node && record.state == NodeState::Active).count();
         let Some(record) = self.nodes.get_mut(&node) else {

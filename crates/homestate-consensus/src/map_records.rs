@@ -1,4 +1,4 @@
-//! The records of the cluster map that this crate interprets: placement, revoked nodes, and the agreement on settings.
+//! The records of the cluster map that this crate interprets: added shards, revoked nodes, and the agreement on settings.
 //!
 //! Some settings are in each node's own configuration and must be equal on all nodes. A node reports a digest of
 //! them, and takes no leadership while it differs from the cluster's. The cluster's digest changes when a majority
@@ -8,12 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{
-    ClusterMap, NodeId, ShardId,
-    placement::{Layout, MOVED_SHARDS_RECORD},
-};
+use crate::{ClusterMap, NodeId, ShardId};
 
-pub(crate) const LAYOUT_RECORD: &str = "layout";
 pub(crate) const ADDED_SHARDS_RECORD: &str = "added_shards";
 /// Followed by a node id. Only release 0.3.0 wrote it, to complete all pending registrations of that node.
 const REGISTRATION_RECORD_PREFIX: &str = "voter_registration/";
@@ -66,20 +62,6 @@ struct Agreement {
 }
 
 impl ClusterMap {
-    /// A map of release 0.1.0 has none until its nodes or shards change, and stands for the layout of a new cluster.
-    pub(crate) fn get_line_layout(&self) -> Layout {
-        let stored: Layout = self.read_record(LAYOUT_RECORD);
-        if self.records.contains_key(LAYOUT_RECORD) || self.shard_count == 0 { stored } else { stored.adapt(self) }
-    }
-
-    pub(crate) fn set_layout(&mut self, layout: &Layout) {
-        self.write_record(LAYOUT_RECORD, layout);
-    }
-
-    pub(crate) fn has_same_layout(&self, other: &Self) -> bool {
-        [LAYOUT_RECORD, MOVED_SHARDS_RECORD].iter().all(|key| self.records.get(*key) == other.records.get(*key))
-    }
-
     /// The shards that were added to the running cluster, and of which an initial voter may not have created its replica.
     pub(crate) fn list_added_shards(&self) -> BTreeMap<ShardId, InitialVoters> {
         let mut added_shards: BTreeMap<ShardId, InitialVoters> = self.read_record(ADDED_SHARDS_RECORD);

@@ -1,6 +1,6 @@
 //! Whether the replicas of a silent node are rebuilt on other nodes.
 //!
-//! A lost zone usually returns with its data, and witnesses carry its shards meanwhile. Rebuilding it would move a third
+//! A lost zone or region usually returns with its data, and witnesses carry its shards meanwhile. Rebuilding it would move a third
 //! of all data into two zones, and back again. So that waits much longer than the loss of single nodes, and no rebuild
 //! starts that would fill a disk. An operator's drain is not subject to either check.
 
@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, fmt};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, METADATA_SHARD, NodeId, NodeReport, NodeState, ReplicaStatus, ShardId};
+use crate::{ClusterMap, METADATA_SHARD, NodeId, NodeInfo, NodeReport, NodeState, ReplicaStatus, ShardId};
 
 /// A zone outage is repaired after this many repair delays: 6 hours by default, after which no log is kept for it.
 pub(crate) const ZONE_OUTAGE_DELAY_COUNT: u64 = 72;
@@ -19,6 +19,8 @@ pub(crate) const MAX_USED_SHARE: f64 = 0.8;
 pub enum RepairDeferral {
     ZoneOutage { zone: String, silent_count: usize, node_count: usize },
     NoCapacity { node: NodeId, required_bytes: u64, usable_bytes: u64 },
+    RegionOutage { region: String, silent_count: usize, node_count: usize },
+    NoSpareNode { placement: String },
 }
 
 impl fmt::Display for RepairDeferral {
@@ -27,6 +29,10 @@ impl fmt::Display for RepairDeferral {
             Self::ZoneOutage { zone, silent_count, node_count } => {
                 write!(formatter, "{silent_count} of the {node_count} nodes of zone {zone:?} are silent")
             }
+            Self::RegionOutage { region, silent_count, node_count } => {
+                write!(formatter, "{silent_count} of the {node_count} nodes of region {region:?} are silent")
+            }
+            Self::NoSpareNode { placement } => write!(formatter, "placement {placement:?} has no spare node"),
             Self::NoCapacity { node, required_bytes, usable_bytes } => {
                 write!(formatter, "node {node} would receive about {required_bytes} bytes, and has {usable_bytes} free")
             }
@@ -34,19 +40,27 @@ impl fmt::Display for RepairDeferral {
     }
 }
 
-/// Fails if several nodes of the zone of `node`, and more than half of them, have no report.
-pub(crate) fn check_zone(
+/// Fails if several nodes of the zone or the region of `node`, and more than half of them, have no report.
+pub(crate) fn check_domains(
     map: &ClusterMap,
     node: NodeId,
     reports: &BTreeMap<NodeId, NodeReport>,
 ) -> Result<(), RepairDeferral> {
-    let Some(zone) = map.get_node(node).map(|info| &info.zone) else { return Ok(()) };
-    let members = map.nodes.values().filter(|record| record.info.zone == *zone && record.state != NodeState::Draining);
-    let silent_count = members.clone().filter(|record| !reports.contains_key(&record.info.id)).count();
-    let node_count = members.count();
-    match silent_count > 1 && 2 * silent_count > node_count {
-        true => Err(RepairDeferral::ZoneOutage { zone: zone.clone(), silent_count, node_count }),
-        false => Ok(()),
+    let Some(info) = map.get_node(node) else { return Ok(()) };
+    let find_outage = |get_domain: fn(&NodeInfo) -> &str| {
+        let members = map.nodes.values().filter(|record| record.state != NodeState::Draining);
+        let members = members.filter(|record| get_domain(&record.info) == get_domain(info));
+        let silent_count = members.clone().filter(|record| !reports.contains_key(&record.info.id)).count();
+        let node_count = members.count();
+        (silent_count > 1 && 2 * silent_count > node_count)
+            .then(|| (get_domain(info).to_owned(), silent_count, node_count))
+    };
+    if let Some((zone, silent_count, node_count)) = find_outage(|info| &info.zone) {
+        Err(RepairDeferral::ZoneOutage { zone, silent_count, node_count })
+    } else if let Some((region, silent_count, node_count)) = find_outage(NodeInfo::get_widest_domain) {
+        Err(RepairDeferral::RegionOutage { region, silent_count, node_count })
+    } else {
+        Ok(())
     }
 }
 

@@ -64,7 +64,7 @@ pub struct Config {
 #[serde(deny_unknown_fields)]
 pub struct NodeAddresses {
     pub id: NodeId,
-    /// The failure domain. A shard's replicas are placed in different zones where possible.
+    /// The failure domain: `ZONE` or `REGION/ZONE`. A shard's replicas are in different regions and zones where possible.
     pub zone: String,
     /// The node's share of the replicas is proportional to this.
     pub weight: u32,

@@ -27,7 +27,11 @@ impl PublicAddresses {
         let mut addresses = self.list_shared_addresses();
         if addresses.is_empty() {
             let map = self.consensus.get_cluster_map();
-            let nodes = choose_nodes(iter_active_nodes(&map), household.suffix);
+            // A session that another region relayed would leave the household's placement.
+            let placements = map.get_placements();
+            let is_allowed = |node: NodeId| placements.get_rule(household.shard).allows_node(&map.nodes[&node].info);
+            let nodes =
+                choose_nodes(iter_active_nodes(&map).filter(|(_, (node, _))| is_allowed(*node)), household.suffix);
             addresses.extend(nodes.into_iter().filter_map(|(node, _)| self.get_public_address(node)));
         }
         AddressList { issued_at_ms: self.consensus.get_cluster_time_ms().unwrap_or(0) as i64, addresses }

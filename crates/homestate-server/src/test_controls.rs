@@ -1,6 +1,7 @@
 //! Fault injection for tests. A node has none unless its configuration names `test_controls_file`.
 
 use std::{
+    collections::BTreeMap,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -22,6 +23,8 @@ pub struct TestControls {
     pub confirms_clock: bool,
     /// Delays each Raft message that this node sends.
     pub peer_delay_us: u64,
+    /// Added to `peer_delay_us` for these recipients.
+    pub link_delays_us: BTreeMap<NodeId, u64>,
     /// The share of the sent Raft messages that wait 200 ms for a retransmission.
     pub peer_loss_share: f64,
     /// Drops every Raft message that this node sends. It opens and accepts no forwarded connection.
@@ -72,6 +75,7 @@ impl ActiveTestControls {
         let controls = self.current.read();
         FaultInjection {
             send_delay: Duration::from_micros(controls.peer_delay_us),
+            link_delays: controls.link_delays_us.iter().map(|(node, us)| (*node, Duration::from_micros(*us))).collect(),
             send_loss_share: controls.peer_loss_share,
             drops_sent: controls.drops_sent,
             drops_received: controls.drops_received,

@@ -8,8 +8,8 @@ use std::{
 use anyhow::{Result, ensure};
 use homestate_core::{DeviceId, HouseholdId, Role, contract::Policy};
 use homestate_server::admin::{
-    AdminError, CreateHousehold, CreateInvite, Done, HouseholdCreated, HouseholdPage, HouseholdReport, InviteCreated,
-    ListHouseholds, Method, QuotaUsage, SetQuota,
+    AdminError, ChooseHouseholdId, CreateHousehold, CreateInvite, Done, HouseholdCreated, HouseholdPage,
+    HouseholdReport, InviteCreated, ListHouseholds, Method, QuotaUsage, SetQuota,
 };
 use serde::de::DeserializeOwned;
 
@@ -36,6 +36,9 @@ pub enum Command {
         /// A JSON file with a list of {"name", "limit", "currency", "period", "escrow"}
         #[arg(long)]
         budgets: Option<PathBuf>,
+        /// Store it only in the regions of this placement, from `cluster add-shards`
+        #[arg(long, value_name = "NAME")]
+        placement: Option<String>,
     },
     /// Create a single-use invite for one device
     Invite {
@@ -125,10 +128,10 @@ impl Target {
 pub fn run_command(command: Command) -> Result<Output> {
     run_async(async {
         match command {
-            Command::Create { cluster, name, external_id, time_zone, policy, budgets } => {
+            Command::Create { cluster, name, external_id, time_zone, policy, budgets, placement } => {
                 let policy = policy.map(|path| read_json(&path, "policy")).transpose()?;
                 let budgets = budgets.map(|path| read_json(&path, "list of budgets")).transpose()?.unwrap_or_default();
-                let request = CreateHousehold { name, external_id, time_zone, policy, budgets };
+                let request = CreateHousehold { name, external_id, time_zone, policy, budgets, placement };
                 let household = create_household(&cluster, &request).await?;
                 Ok(Output::new(&HouseholdCreated { household }, household.to_string()))
             }
@@ -182,10 +185,16 @@ async fn create_household(cluster: &ClusterArgs, request: &CreateHousehold) -> R
     let (client, mut hasher) = (cluster.build_client()?, DefaultHasher::new());
     hasher.write(&serde_json::to_vec(request)?);
     let (directory, name) = (cluster.open_directory()?, format!("household-create-{:016x}", hasher.finish()));
-    let Some(Ok(mut operation)) = request.external_id.is_none().then(|| directory.begin_operation(&name)) else {
+    if request.external_id.is_some() {
         return Ok(client.create_household(request).await?);
+    }
+    let query = serde_urlencoded::to_string(ChooseHouseholdId { placement: request.placement.clone() })?;
+    let path = format!("/v1/admin/household-ids?{query}");
+    let choose_id = async || Ok(client.call::<HouseholdCreated>(Method::POST, &path, &()).await?.household);
+    let Ok(mut operation) = directory.begin_operation(&name) else {
+        return Ok(client.create_household_with_id(choose_id().await?, request).await?);
     };
-    let id = operation.get_or_choose(async || Ok(client.choose_household_id().await?)).await?;
+    let id = operation.get_or_choose(choose_id).await?;
     let result = client.create_household_with_id(id, request).await;
     if !result.as_ref().is_err_and(AdminError::is_transient) {
         operation.finish()?;
@@ -209,6 +218,7 @@ fn format_report(report: &HouseholdReport) -> String {
         format!("open invites: {}; pending effects: {}", report.open_invite_count, report.pending_effect_count),
     ];
     lines.extend(report.external_id.iter().map(|id| format!("external id: {id}")));
+    lines.extend(report.placement.iter().map(|name| format!("placement: {name}")));
     lines.extend(report.restore_hold.iter().map(|devices| format!("the gate is held until {devices:?} synchronize")));
     lines.extend(report.incomplete_reports.iter().map(|device| {
         format!("device {device} has synchronized, but its store has lost data; `household override-restore-hold` waives that")

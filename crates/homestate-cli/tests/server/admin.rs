@@ -18,6 +18,7 @@ const HOUSEHOLDS_PATH: &str = "/v1/admin/households";
 fn build_creation(external_id: &str) -> CreateHousehold {
     let (name, currency, period) = ("weekly".to_owned(), "EUR".to_owned(), "week".to_owned());
     CreateHousehold {
+        placement: None,
         name: "Gisela".to_owned(),
         external_id: Some(external_id.to_owned()),
         time_zone: Some("Europe/Berlin".to_owned()),

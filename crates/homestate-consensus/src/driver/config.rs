@@ -1,7 +1,7 @@
 //! What the driver needs to start, and its test controls.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     net::TcpListener,
     path::PathBuf,
     sync::Arc,
@@ -35,6 +35,8 @@ const RETRANSMISSION_DELAY: Duration = Duration::from_millis(200);
 pub struct FaultInjection {
     /// Added to every message that this node sends.
     pub send_delay: Duration,
+    /// Added for these recipients, as the distance to them.
+    pub link_delays: BTreeMap<NodeId, Duration>,
     /// The share of the sent messages that wait for a retransmission. Later ones wait behind them.
     pub send_loss_share: f64,
     /// Every message that this node sends is dropped silently.

@@ -110,7 +110,8 @@ pub(super) struct Transport {
     /// The addresses in the last map.
     map_addresses: BTreeMap<NodeId, String>,
     outbound: BTreeMap<(NodeId, Lane), Outbound>,
-    delayed: Option<std::sync::mpsc::Sender<DelayedPacket>>,
+    /// By link delay, because a thread sends in order.
+    delayed: BTreeMap<Duration, std::sync::mpsc::Sender<DelayedPacket>>,
 }
 
 impl Transport {
@@ -136,7 +137,7 @@ impl Transport {
             handshakes: Semaphore::new(MAX_HANDSHAKE_COUNT),
             inbound: Mutex::default(),
         });
-        Ok(Self { endpoint, map_addresses: BTreeMap::new(), outbound: BTreeMap::new(), delayed: None })
+        Ok(Self { endpoint, map_addresses: BTreeMap::new(), outbound: BTreeMap::new(), delayed: BTreeMap::new() })
     }
 
     pub fn update_addresses(&mut self, map: &ClusterMap) {
@@ -183,12 +184,14 @@ impl Transport {
         let length = packet.get_payload_bytes().max(MIN_PACKET_BYTES) as u32;
         if let Ok(permit) = link.capacity.clone().try_acquire_many_owned(length) {
             let queued = QueuedPacket { packet, _permit: permit };
-            let Some(delay) = endpoint.shared.faults.read().draw_send_delay() else { return };
+            let faults = endpoint.shared.faults.read();
+            let link_delay = faults.link_delays.get(&to).copied().unwrap_or_default();
+            let Some(delay) = faults.draw_send_delay().map(|delay| delay + link_delay) else { return };
             if delay.is_zero() {
                 let _ = link.queue.send(queued);
             } else {
                 let delayed = (Instant::now() + delay, link.queue.clone(), queued);
-                let _ = self.delayed.get_or_insert_with(start_delay_thread).send(delayed);
+                let _ = self.delayed.entry(link_delay).or_insert_with(start_delay_thread).send(delayed);
             }
         }
     }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use super::context::Context;
 use crate::{
     ClusterChange, ClusterMap, Error, NodeId, NodeReport, NodeState, RepairDeferral, Result,
-    repair_policy::{ZONE_OUTAGE_DELAY_COUNT, check_capacity, check_zone},
+    repair_policy::{ZONE_OUTAGE_DELAY_COUNT, check_capacity, check_domains},
 };
 
 /// The metadata leader marks a node down only after it has itself heard nothing for this many peer timeouts.
@@ -108,7 +108,11 @@ impl DeadNodes {
         }
         let silence_ms = context.peers.table.get(&node).map_or(0, |peer| peer.silence_ms);
         let is_long_outage = silence_ms >= ZONE_OUTAGE_DELAY_COUNT.saturating_mul(context.options.repair_delay_ms);
-        let mut result = if is_long_outage { Ok(()) } else { check_zone(map, node, reports) };
+        let mut result = match map.find_dependent_placement(node, None) {
+            Some(placement) => Err(RepairDeferral::NoSpareNode { placement }),
+            None if is_long_outage => Ok(()),
+            None => check_domains(map, node, reports),
+        };
         if result.is_ok() {
             let mut next_map = map.clone();
             next_map.change_fields(&ClusterChange::MarkDown(node))?;

@@ -204,7 +204,7 @@ impl Node {
         self.update_health(state_machine);
         self.replicas.update_disk_allowances(state_machine, &mut self.context);
         self.context.update_clock();
-        self.context.peers.update_network_health(now_ms);
+        self.context.peers.update_network_health(now_ms, &self.context.map, self.context.node);
         let mut active_shards = std::mem::take(&mut self.replicas.active_shards);
         while let Some(shard) = active_shards.pop_first() {
             if let Some(replica) = self.replicas.by_shard.get_mut(&shard) {

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Header, Lane, Time, packet_loss::PacketLoss, round_trip::RoundTrip};
-use crate::{ClusterMap, NodeId, options::RECONNECT_TIMEOUT_COUNT};
+use crate::{ClusterMap, NodeId, NodeInfo, options::RECONNECT_TIMEOUT_COUNT};
 
 /// A peer that is not needed is forgotten after this many peer timeouts of silence.
 const EXPIRY_TIMEOUT_COUNT: u64 = 10;
@@ -209,11 +209,17 @@ impl Peers {
         self.recent_round_trips_ms.into_iter().min().unwrap_or(0)
     }
 
-    pub fn update_network_health(&mut self, now_ms: u64) {
+    /// Distance is no fault, so a third of the peer timeout is subtracted from a round trip to another region.
+    pub fn update_network_health(&mut self, now_ms: u64, map: &ClusterMap, own_node: NodeId) {
         self.table.values_mut().for_each(|peer| peer.packet_loss.expire_losses(now_ms));
         let monitored = || self.table.iter().filter(|(_, peer)| peer.is_monitored());
         let reachable = || monitored().map(|(_, peer)| peer).filter(|peer| !peer.is_unreachable);
-        self.round_trip_ms = find_lower_median(reachable().filter_map(|peer| peer.round_trip.get_estimate_ms()));
+        let get_region = |node| map.get_node(node).and_then(NodeInfo::get_region);
+        let round_trips_ms = monitored().filter(|(_, peer)| !peer.is_unreachable).filter_map(|(node, peer)| {
+            let allowance_ms = if get_region(*node) == get_region(own_node) { 0 } else { self.timeout_ms / 3 };
+            Some(peer.round_trip.get_estimate_ms()?.saturating_sub(allowance_ms))
+        });
+        self.round_trip_ms = find_lower_median(round_trips_ms);
         self.loss_count = find_lower_median(reachable().map(|peer| peer.header.recipient_loss_count)).unwrap_or(0);
         self.recent_round_trips_ms.rotate_right(1);
         self.recent_round_trips_ms[0] = self.round_trip_ms.unwrap_or(0);

@@ -58,10 +58,6 @@ impl<'a> MembershipPlanner<'a> {
         self.context.peers.get_uptime_ms(node, self.context.get_now_ms()).is_some()
     }
 
-    fn get_zone(&self, node: NodeId) -> Option<&str> {
-        self.context.map.get_node(node).map(|info| info.zone.as_str())
-    }
-
     fn keeps_quorum(&self, removed: ReplicaId, is_counted: impl Fn(ReplicaId) -> bool) -> bool {
         let others = || self.membership.voters.iter().copied().filter(|voter| *voter != removed);
         others().filter(|voter| is_counted(*voter)).count() > others().count() / 2
@@ -137,10 +133,9 @@ impl<'a> MembershipPlanner<'a> {
             return None;
         }
         nodes.extend(witnesses.map(ReplicaId::get_node));
-        let count_zone_nodes = |nodes: &[NodeId], node: NodeId| {
-            nodes.iter().filter(|other| self.get_zone(**other) == self.get_zone(node)).count()
-        };
-        let is_balanced = |nodes: &[NodeId]| nodes.iter().all(|node| 2 * count_zone_nodes(nodes, *node) <= nodes.len());
+        let map = &self.context.map;
+        let is_balanced =
+            |nodes: &[NodeId]| nodes.iter().all(|node| 2 * map.count_domain_nodes(nodes, *node).1 <= nodes.len());
         let is_usable = |node: &NodeId| {
             membership.find_member(*node).is_none()
                 && self.is_heard(*node)
@@ -150,7 +145,7 @@ impl<'a> MembershipPlanner<'a> {
         let member_count = nodes.len();
         while nodes.len() < TOLERANT_VOTER_COUNT || nodes.len() == TOLERANT_VOTER_COUNT && !is_balanced(&nodes) {
             let usable = spare_nodes.iter().copied().filter(|node| is_usable(node) && !nodes.contains(node));
-            let Some(node) = usable.min_by_key(|node| count_zone_nodes(&nodes, *node)) else { break };
+            let Some(node) = usable.min_by_key(|node| map.count_domain_nodes(&nodes, *node)) else { break };
             nodes.push(node);
         }
         if nodes.len() > TOLERANT_VOTER_COUNT.max(member_count) && !is_balanced(&nodes) {
@@ -204,17 +199,20 @@ impl<'a> MembershipPlanner<'a> {
         self.membership.witnesses.iter().copied().find(|witness| is_selected(*witness) && is_removable(*witness))
     }
 
-    /// The full voters of which one must leave: those that are no targets, in the zone with the most full voters.
+    /// The full voters of which one must leave: those that are no targets, in the region and zone with the most full voters.
     pub fn list_surplus_voters(&self) -> Vec<ReplicaId> {
         let voters = || self.membership.iter_full_voters();
-        let count_zone_voters = |voter: ReplicaId| match self.get_zone(voter.get_node()) {
-            None => usize::MAX,
-            zone => voters().filter(|other| self.get_zone(other.get_node()) == zone).count(),
+        if voters().count() <= self.targets.len() {
+            return Vec::new();
+        }
+        let (map, nodes) = (&self.context.map, Vec::from_iter(voters().map(ReplicaId::get_node)));
+        let count_domain_voters = |voter: ReplicaId| match map.get_node(voter.get_node()) {
+            None => (usize::MAX, usize::MAX),
+            Some(info) => map.count_domain_nodes(&nodes, info.id),
         };
-        let has_surplus = voters().count() > self.targets.len();
-        let surplus = || voters().filter(|voter| has_surplus && !self.is_target(*voter));
-        let highest_count = surplus().map(count_zone_voters).max();
-        surplus().filter(|voter| Some(count_zone_voters(*voter)) == highest_count).collect()
+        let surplus = || voters().filter(|voter| !self.is_target(*voter));
+        let highest_count = surplus().map(count_domain_voters).max();
+        surplus().filter(|voter| Some(count_domain_voters(*voter)) == highest_count).collect()
     }
 
     /// Removes a member that the log can no longer catch up, if at least two full voters remain and all voters are current.

@@ -56,6 +56,10 @@ impl Node {
         self.context.check_no_foreign_member()?;
         // A witness has no state to continue from. Each node has the metadata group's state.
         let replica = self.replicas.get(&shard).filter(|replica| shard == METADATA_SHARD || !replica.is_witness);
+        if replica.is_none() {
+            let map = &self.context.map;
+            map.check_node_allowed(map.get_placements().get_rule(shard), shard, self.context.node)?;
+        }
         let has_unusable_data = replica.is_some_and(|replica| !replica.has_usable_state())
             || replica.is_none()
                 && (self.replicas.orphans.contains(&shard) || self.replicas.pending_removals.contains_key(&shard))

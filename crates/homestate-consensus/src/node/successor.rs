@@ -18,7 +18,7 @@ pub(super) struct Successor {
 /// leave yet, or if `leader` is the one that must leave.
 fn list_preferred_leaders(leader: &Replica, targets: &[NodeId], context: &Context) -> Vec<NodeId> {
     let surplus = MembershipPlanner::new(leader, targets, context).list_surplus_voters();
-    let zones = context.map.get_leader_zones();
+    let zones = context.map.list_leader_zones(context.map.get_placements().get_rule(leader.shard));
     let is_preferred = |node: &NodeId| context.map.get_node(*node).is_some_and(|info| zones.contains(&info.zone));
     let remaining = leader.membership.iter_full_voters().filter(|voter| !surplus.contains(voter));
     let others = remaining.map(ReplicaId::get_node).filter(|node| surplus == [leader.id] || is_preferred(node));

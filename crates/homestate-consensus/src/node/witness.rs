@@ -36,7 +36,7 @@ pub(super) fn find_copied_index(leader: &Replica, copy_count: usize, excluded: O
 pub(super) fn list_spare_nodes(replica: &Replica, targets: &[NodeId], context: &mut Context) -> Vec<NodeId> {
     let mut nodes = replica.membership.iter_members().map(ReplicaId::get_node).chain(targets.iter().copied());
     match targets.len() >= TOLERANT_VOTER_COUNT && nodes.any(|node| !context.peers.is_reachable(node)) {
-        true => context.placement.list_spare_nodes(&context.map, targets),
+        true => context.placement.list_spare_nodes(&context.map, replica.shard, targets),
         false => Vec::new(),
     }
 }

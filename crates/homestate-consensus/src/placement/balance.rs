@@ -1,7 +1,7 @@
 //! Evens out bytes and load, which the lines ignore.
 //!
 //! A step swaps two shards between two nodes, so every count stays balanced. Replicas are swapped within a zone, which
-//! keeps any constraint on zones, and leaderships between any two nodes that share both shards.
+//! keeps any constraint on regions and zones, and leaderships between any two nodes that share both shards and may lead them.
 //!
 //! A node's *pressure* is its usage divided by its share. A step starts only above [`MAX_PRESSURE`], and must leave both
 //! nodes [`MIN_GAIN`] below the pressure that it relieves. So steady usage leads to a layout that no step changes.
@@ -77,6 +77,7 @@ impl NodeUsage {
 }
 
 struct Planner<'a> {
+    map: &'a ClusterMap,
     layout: Layout,
     usage: &'a ClusterUsage,
     excluded_shards: BTreeSet<ShardId>,
@@ -89,8 +90,14 @@ struct Planner<'a> {
 pub fn plan_moves(map: &ClusterMap, usage: &ClusterUsage) -> Vec<ShardMove> {
     assert_eq!(usage.shards.len(), map.shard_count as usize, "usage.shards must have every shard");
     let excluded_shards = &map.list_pinned_shards() | &usage.excluded_shards;
-    let mut planner =
-        Planner { layout: map.get_layout(), usage, excluded_shards, busy_nodes: BTreeSet::new(), moves: Vec::new() };
+    let mut planner = Planner {
+        map,
+        layout: map.get_layout(),
+        usage,
+        excluded_shards,
+        busy_nodes: BTreeSet::new(),
+        moves: Vec::new(),
+    };
     let (mut zones, leader_zones) = (BTreeMap::<_, Vec<_>>::new(), map.get_leader_zones());
     for record in map.nodes.values().filter(|record| record.state == NodeState::Active) {
         zones.entry(&record.info.zone).or_default().push(&record.info);
@@ -163,7 +170,11 @@ impl Planner<'_> {
             (SwapKind::Replica, has_replica) => {
                 !has_replica && (self.usage.shards[*shard as usize].stored_bytes as f64) < MAX_USED_SHARE * usable_bytes
             }
-            (SwapKind::Leadership, has_replica) => has_replica && to != from.node,
+            (SwapKind::Leadership, has_replica) => {
+                let leader_region = self.layout.placements.get_rule(*shard).leader_region.as_deref();
+                let is_preferred = |region| self.map.nodes[&to].info.get_region() == Some(region);
+                has_replica && to != from.node && leader_region.is_none_or(is_preferred)
+            }
         };
         from.shards.iter().copied().filter(|shard| !self.excluded_shards.contains(shard)).filter(is_movable)
     }

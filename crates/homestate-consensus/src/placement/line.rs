@@ -1,14 +1,14 @@
 //! The replicas of one layer, as a line of slots.
 //!
-//! The line lists the layer's shards once for each replica. Zones are consecutive intervals of it, and nodes are
-//! consecutive intervals of their zone. An interval that is no longer than the list has no shard twice, and it shares
+//! The line lists the layer's shards once for each replica. Regions are consecutive intervals of it, zones of their
+//! region, and nodes of their zone. An interval that is no longer than the list has no shard twice, and it shares
 //! shards only with the few that lie a whole list before or after it.
 
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
-use super::shares::{Zone, get_allowed_counts};
+use super::shares::{Region, Zone, get_allowed_counts};
 use crate::{NodeId, ShardId};
 
 /// Each node with the end of its interval, in order.
@@ -26,6 +26,32 @@ struct Interval {
     length: usize,
     balanced_lengths: RangeInclusive<usize>,
     valid_lengths: RangeInclusive<usize>,
+}
+
+/// A region, a zone or a node.
+struct Domain {
+    /// Where its interval would end without any bounds.
+    end: usize,
+    balanced_lengths: RangeInclusive<usize>,
+    valid_lengths: RangeInclusive<usize>,
+    content: DomainContent,
+}
+
+enum DomainContent {
+    Node(NodeId),
+    Domains(Vec<Domain>),
+}
+
+impl Domain {
+    fn from_children(children: Vec<Domain>, replica_counts: &RangeInclusive<usize>, shard_count: usize) -> Self {
+        let bounds = || children.iter().map(|child| &child.balanced_lengths);
+        Self {
+            end: children.last().expect("a domain has a node").end,
+            balanced_lengths: bounds().map(RangeInclusive::start).sum()..=bounds().map(RangeInclusive::end).sum(),
+            valid_lengths: replica_counts.start() * shard_count..=replica_counts.end() * shard_count,
+            content: DomainContent::Domains(children),
+        }
+    }
 }
 
 /// Lists the shards of `layer` in an order that spreads added ones evenly between the others.
@@ -92,55 +118,68 @@ impl Line {
     /// orders the nodes of a zone.
     pub fn fit(
         get_rank: impl Fn(NodeId) -> u64,
-        zones: &[Zone],
+        regions: &[Region],
         shard_count: usize,
         previous: Option<&Line>,
         totals: &mut Totals,
     ) -> Self {
         totals.shard_count += shard_count;
         let previous_ends = previous.map(|line| line.0.iter().copied().collect::<BTreeMap<_, _>>());
-        // By zone: each node with its balanced lengths, and where its interval would end without them.
-        let (mut rows, mut end, mut exact_end) = (Vec::new(), 0, 0.0);
-        for zone in zones {
+        let (mut end, mut exact_end) = (0, 0.0);
+        let mut describe_node = |(node, share): (NodeId, f64)| {
+            let placed_count = totals.replica_counts.get(&node).copied().unwrap_or(0);
+            exact_end += share * totals.shard_count as f64 - placed_count as f64;
+            end = match &previous_ends {
+                Some(ends) => ends.get(&node).copied().unwrap_or(end),
+                None => exact_end.round() as usize,
+            };
+            let balanced_lengths = totals.get_balanced_lengths(node, share);
+            Domain { end, balanced_lengths, valid_lengths: 0..=shard_count, content: DomainContent::Node(node) }
+        };
+        let mut describe_zone = |zone: &Zone| {
             let mut nodes = zone.nodes.clone();
             nodes.sort_unstable_by_key(|(node, _)| get_rank(*node));
-            let describe_node = |(node, share): (NodeId, f64)| {
-                let placed_count = totals.replica_counts.get(&node).copied().unwrap_or(0);
-                exact_end += share * totals.shard_count as f64 - placed_count as f64;
-                end = match &previous_ends {
-                    Some(ends) => ends.get(&node).copied().unwrap_or(end),
-                    None => exact_end.round() as usize,
-                };
-                ((node, totals.get_balanced_lengths(node, share)), end)
-            };
-            rows.push(nodes.into_iter().map(describe_node).unzip::<_, _, Vec<_>, Vec<_>>());
-        }
-        let replica_count = zones.iter().flat_map(|zone| &zone.nodes).map(|(_, share)| share).sum::<f64>().round();
-        let zone_ends: Vec<_> = rows.iter().filter_map(|(_, ends)| ends.last().copied()).collect();
-        let zone_lengths = convert_to_lengths(&zone_ends, 0..=replica_count as usize * shard_count);
-        let mut zone_intervals = Vec::new();
-        for ((zone, (nodes, _)), length) in zones.iter().zip(&rows).zip(zone_lengths) {
-            let bounds = || nodes.iter().map(|(_, lengths)| lengths);
-            let balanced = bounds().map(RangeInclusive::start).sum()..=bounds().map(RangeInclusive::end).sum();
-            let valid = zone.replica_counts.start() * shard_count..=zone.replica_counts.end() * shard_count;
-            zone_intervals.push(Interval::new(length, balanced, valid));
-        }
-        balance_lengths(&mut zone_intervals);
+            Domain::from_children(
+                nodes.into_iter().map(&mut describe_node).collect(),
+                &zone.replica_counts,
+                shard_count,
+            )
+        };
+        let describe_region = |region: &Region| {
+            let zones = region.zones.iter().map(&mut describe_zone).collect();
+            Domain::from_children(zones, &region.replica_counts, shard_count)
+        };
+        let domains = Vec::from_iter(regions.iter().map(describe_region));
+        let nodes = regions.iter().flat_map(|region| &region.zones).flat_map(|zone| &zone.nodes);
+        let replica_count = nodes.map(|(_, share)| share).sum::<f64>().round() as usize;
+        let mut line = Self::default();
+        line.append_domains(&domains, replica_count * shard_count, totals);
+        line
+    }
 
-        let (mut line, mut end) = (Self::default(), 0);
-        for ((nodes, ends), zone) in rows.iter().zip(zone_intervals) {
-            let lengths = nodes.iter().zip(convert_to_lengths(ends, end..=end + zone.length));
-            let mut intervals: Vec<_> = lengths
-                .map(|((_, balanced), length)| Interval::new(length, balanced.clone(), 0..=shard_count))
-                .collect();
-            balance_lengths(&mut intervals);
-            for ((node, _), interval) in nodes.iter().zip(intervals) {
-                *totals.replica_counts.entry(*node).or_default() += interval.length;
-                end += interval.length;
-                line.0.push((*node, end));
+    /// Divides the next `length` slots among `domains`.
+    fn append_domains(&mut self, domains: &[Domain], length: usize, totals: &mut Totals) {
+        let start = self.get_length();
+        let lengths =
+            convert_to_lengths(&Vec::from_iter(domains.iter().map(|domain| domain.end)), start..=start + length);
+        let build_interval = |(domain, length): (&Domain, usize)| {
+            Interval::new(length, domain.balanced_lengths.clone(), domain.valid_lengths.clone())
+        };
+        let mut intervals = Vec::from_iter(domains.iter().zip(lengths).map(build_interval));
+        balance_lengths(&mut intervals);
+        for (domain, Interval { length, .. }) in domains.iter().zip(intervals) {
+            match &domain.content {
+                DomainContent::Domains(children) => self.append_domains(children, length, totals),
+                DomainContent::Node(node) => {
+                    *totals.replica_counts.entry(*node).or_default() += length;
+                    self.0.push((*node, self.get_length() + length));
+                }
             }
         }
-        line
+    }
+
+    fn get_length(&self) -> usize {
+        self.0.last().map_or(0, |(_, end)| *end)
     }
 
     /// Returns the line for `shards` on which those below `previous_shard_count` keep their nodes, if there are any.

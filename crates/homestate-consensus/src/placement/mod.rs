@@ -1,114 +1,100 @@
 //! Target placement: which nodes should hold each shard, and which of them should lead it.
 //!
-//! It is a record of the cluster map. Each change starts from the previous placement, and moves only what the zone
-//! constraint and the balance require. The shards are dealt into [`LAYER_COUNT`] layers. In each, a node holds one
-//! interval of a [`line`], so its number of peers does not grow with the cluster. That balances counts. On top of
-//! the lines, operators and the [balancer](balance) [move](moves) single shards.
+//! It is a record of the cluster map. Each change starts from the previous layout, and moves only what the failure
+//! domains and the balance require. Each [placement](regions) has its own [`layers`], over the nodes that it allows. On
+//! top of those, operators and the [balancer](balance) [move](moves) single shards.
 
 mod balance;
+mod layers;
 mod leaders;
 mod line;
 mod moves;
+mod regions;
 mod shares;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
-
-use self::line::Line;
+use self::layers::{Layers, mix_bits};
 pub(crate) use self::moves::MOVED_SHARDS_RECORD;
 pub use self::{
     balance::{ClusterUsage, ShardUsage, plan_moves},
     moves::ShardMove,
+    regions::{PLACEMENTS_RECORD, PlacementRule, Placements},
 };
-use crate::{ClusterMap, METADATA_SHARD, NodeId, NodeInfo, NodeState, ShardId};
+use crate::{ClusterMap, METADATA_SHARD, NodeId, NodeState, ShardId};
 
-/// A layer gives a node two to four peers. More layers rebuild a node faster, but cost heartbeats, and let more pairs
-/// of failures stall a shard. `journal/placement.md` compares them.
-const LAYER_COUNT: u32 = LAYER_SALTS.len() as u32;
-/// With these, no two of 6, 9 or 12 consecutively numbered nodes in three zones meet in more than two layers.
-const LAYER_SALTS: [u64; 4] = [280, 479, 201, 221];
-/// Up to this size, two nodes may each hold half of the shards, and their ranks may give them the same half. Their
-/// failure would then stall a majority of an external id's directories.
-const MAX_SEARCHED_NODE_COUNT: usize = 8;
-/// A quarter of the seeds separate a third zone of two nodes from the other two.
-const RANK_SEED_COUNT: u8 = 32;
+/// The layers of the default placement.
+pub(crate) const LAYOUT_RECORD: &str = "layout";
+/// Those of the others, by name.
+pub(crate) const PLACED_LAYOUTS_RECORD: &str = "placed_layouts";
 /// The candidates for a witness beside each target. Leaders monitor them during an outage.
 const SPARE_NODE_COUNT: usize = 2;
 
-/// The finalizer of SplitMix64. The order of a stored line depends on it, so it must never change.
-fn mix_bits(mut value: u64) -> u64 {
-    value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-    value ^ (value >> 31)
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Layout {
-    lines: Vec<Line>,
+    placements: Placements,
+    /// By the name of the placement.
+    layers: BTreeMap<String, Layers>,
     /// By shard: its nodes, in the order in which they should lead.
     targets: Vec<Vec<NodeId>>,
-    /// Varies a node's rank on each line. It is chosen when the node is first placed in a small cluster, and is otherwise 0.
-    rank_seeds: BTreeMap<NodeId, u8>,
 }
 
 impl Layout {
+    fn from_layers(map: &ClusterMap, layers: BTreeMap<String, Layers>) -> Self {
+        let placements = map.get_placements();
+        let mut remaining = BTreeMap::from_iter(layers.iter().map(|(name, layers)| (name, layers.targets.iter())));
+        let take_targets = |shard| {
+            let targets = remaining.get_mut(&placements.get_rule(shard).name).and_then(Iterator::next);
+            targets.expect("the layers have every shard").clone()
+        };
+        let targets = (0..map.shard_count).map(take_targets).collect();
+        Self { placements, layers, targets }
+    }
+
     /// Returns the layout for the active nodes and the shards of `map` that is closest to this one.
     pub(crate) fn adapt(&self, map: &ClusterMap) -> Self {
-        let active = map.nodes.values().filter(|record| record.state == NodeState::Active);
-        let nodes: Vec<&NodeInfo> = active.map(|record| &record.info).collect();
-        let zones = shares::divide_replicas(&nodes, usize::from(map.replication_factor));
-        let mut rank_seeds = self.rank_seeds.clone();
-        rank_seeds.retain(|node, _| map.nodes.contains_key(node));
-        let mut layout = self.fit_lines(&zones, map.shard_count, rank_seeds);
-        let is_placed =
-            |node: NodeId| self.rank_seeds.contains_key(&node) || self.lines.iter().any(|line| line.contains(node));
-        let shared_zones = zones.iter().filter(|zone| zone.nodes.len() > 1 && nodes.len() <= MAX_SEARCHED_NODE_COUNT);
-        for &(node, _) in shared_zones.flat_map(|zone| &zone.nodes).filter(|(node, _)| !is_placed(*node)) {
-            let fit_with_seed = |seed| {
-                let mut rank_seeds = layout.rank_seeds.clone();
-                rank_seeds.insert(node, seed);
-                self.fit_lines(&zones, map.shard_count, rank_seeds)
-            };
-            let candidates = (0..RANK_SEED_COUNT).map(fit_with_seed);
-            layout = candidates.min_by_key(Self::measure_overlap).expect("RANK_SEED_COUNT is not 0");
-        }
-        leaders::order_targets(&mut layout.targets, &self.targets, &nodes, &map.get_leader_zones());
-        layout
-    }
-
-    /// Returns the sum, over all pairs of nodes, of the squared number of shards that they share.
-    fn measure_overlap(&self) -> usize {
-        let mut shard_counts = BTreeMap::<_, usize>::new();
-        for nodes in &self.targets {
-            let pairs = nodes.iter().flat_map(|left| nodes.iter().map(move |right| (left, right)));
-            pairs.filter(|(left, right)| left < right).for_each(|pair| *shard_counts.entry(pair).or_default() += 1);
-        }
-        shard_counts.values().map(|count| count * count).sum()
-    }
-
-    /// Returns the layout with `rank_seeds` that is closest to this one. Its targets are not in the order of leadership.
-    fn fit_lines(&self, zones: &[shares::Zone], shard_count: u32, rank_seeds: BTreeMap<NodeId, u8>) -> Self {
-        let mut targets = vec![Vec::new(); shard_count as usize];
-        let (mut lines, mut totals) = (Vec::new(), line::Totals::new(shard_count));
-        for layer in 0..LAYER_COUNT {
-            let shards = line::list_shards(layer, LAYER_COUNT, shard_count);
-            let previous = self.lines.get(layer as usize).and_then(|line| line.extend(&shards, self.targets.len()));
-            let get_seed = |node| u64::from(rank_seeds.get(&node).copied().unwrap_or(0));
-            let get_rank = |node| mix_bits(mix_bits(node) ^ LAYER_SALTS[layer as usize] ^ (get_seed(node) << 32));
-            let line = Line::fit(get_rank, zones, shards.len(), previous.as_ref(), &mut totals);
-            for (index, node) in line.iter_slots().enumerate() {
-                targets[shards[index % shards.len()] as usize].push(node);
-            }
-            lines.push(line);
-        }
-        Self { lines, targets, rank_seeds }
+        let (placements, default_rule, empty) = (map.get_placements(), PlacementRule::default(), Layers::default());
+        let adapt_layers = |rule: &PlacementRule| {
+            let shard_count = placements.count_shards(rule.get_name(), map.shard_count);
+            (rule.name.clone(), self.layers.get(&rule.name).unwrap_or(&empty).adapt(map, rule, shard_count))
+        };
+        Self::from_layers(map, placements.iter_rules().chain([&default_rule]).map(adapt_layers).collect())
     }
 
     /// The nodes that should hold `shard`, with the preferred leader first. The metadata group shares those of shard 0.
     pub fn get_targets(&self, shard: ShardId) -> &[NodeId] {
         let index = if shard == METADATA_SHARD { 0 } else { shard as usize };
         self.targets.get(index).map_or(&[], Vec::as_slice)
+    }
+
+    /// Lists the neighbors of the targets of `shard` on its line.
+    fn list_neighbors(&self, shard: ShardId) -> Vec<NodeId> {
+        let rule = self.placements.get_rule(shard);
+        let index = if shard == METADATA_SHARD { 0 } else { self.placements.count_shards(rule.get_name(), shard) };
+        self.layers[&rule.name].list_neighbors(index as usize, self.get_targets(shard))
+    }
+}
+
+impl ClusterMap {
+    /// A map of release 0.1.0 has none until its nodes or shards change, and stands for the layout of a new cluster.
+    pub(crate) fn get_line_layout(&self) -> Layout {
+        let mut layers: BTreeMap<String, Layers> = self.read_record(PLACED_LAYOUTS_RECORD);
+        let mut default_layers: Layers = self.read_record(LAYOUT_RECORD);
+        if !self.records.contains_key(LAYOUT_RECORD) && self.shard_count > 0 {
+            default_layers = default_layers.adapt(self, &PlacementRule::default(), self.shard_count);
+        }
+        layers.insert(String::new(), default_layers);
+        Layout::from_layers(self, layers)
+    }
+
+    pub(crate) fn set_layout(&mut self, Layout { mut layers, .. }: Layout) {
+        self.write_record(LAYOUT_RECORD, &layers.remove("").unwrap_or_default());
+        self.write_record(PLACED_LAYOUTS_RECORD, &layers);
+    }
+
+    pub(crate) fn has_same_layout(&self, other: &Self) -> bool {
+        let keys = [LAYOUT_RECORD, PLACED_LAYOUTS_RECORD, MOVED_SHARDS_RECORD];
+        keys.iter().all(|key| self.records.get(*key) == other.records.get(*key))
     }
 }
 
@@ -119,8 +105,8 @@ pub(crate) struct Placement {
     /// By node: the shards that it should lead.
     led_shards: BTreeMap<NodeId, Vec<ShardId>>,
     ring_successors: Option<[NodeId; 2]>,
-    /// By node: the first active nodes that follow it by id, those of its own zone first.
-    zone_successors: BTreeMap<NodeId, Vec<NodeId>>,
+    /// By placement and node: the first active nodes that follow it by id, those of its own zone and region first.
+    zone_successors: BTreeMap<(String, NodeId), Vec<NodeId>>,
 }
 
 impl Placement {
@@ -161,15 +147,17 @@ impl Placement {
         *self.ring_successors.get_or_insert_with(|| [|id| id, mix_bits].map(find_successor))
     }
 
-    /// Returns the nodes that may host witnesses beside `targets`: a few for each target, in its zone where possible. Each
-    /// node is the first choice for one other, which spreads the witnesses as evenly as the replicas.
-    pub fn list_spare_nodes(&mut self, map: &ClusterMap, targets: &[NodeId]) -> Vec<NodeId> {
-        let mut spare_nodes = Vec::new();
+    /// Returns the nodes that may host witnesses beside the `targets` of `shard`: a few for each target, in its zone where
+    /// possible. Each node is the first choice for one other, which spreads the witnesses as evenly as the replicas.
+    pub fn list_spare_nodes(&mut self, map: &ClusterMap, shard: ShardId, targets: &[NodeId]) -> Vec<NodeId> {
+        let (rule, mut spare_nodes) = (self.get_layout(map).placements.get_rule(shard).clone(), Vec::new());
         for target in targets.iter().filter_map(|target| map.get_node(*target)) {
-            let successors = self.zone_successors.entry(target.id).or_insert_with(|| {
-                let active = map.nodes.values().filter(|record| record.state == NodeState::Active);
-                let mut nodes: Vec<_> = active.map(|record| &record.info).collect();
-                nodes.sort_by_key(|info| (info.zone != target.zone, info.id.wrapping_sub(target.id)));
+            let successors = self.zone_successors.entry((rule.name.clone(), target.id)).or_insert_with(|| {
+                let mut nodes = map.list_active_nodes(&rule);
+                nodes.sort_by_key(|info| {
+                    let is_remote = info.get_widest_domain() != target.get_widest_domain();
+                    (is_remote, info.zone != target.zone, info.id.wrapping_sub(target.id))
+                });
                 let max_count = usize::from(map.replication_factor) + SPARE_NODE_COUNT;
                 nodes.into_iter().take(max_count).map(|info| info.id).collect()
             });
@@ -181,9 +169,7 @@ impl Placement {
     /// Returns up to `count` nodes that may hold `shard`: the neighbors of its targets on their line, from which it
     /// usually moves, and then all others.
     pub fn list_candidates(&mut self, map: &ClusterMap, shard: ShardId, count: usize) -> BTreeSet<NodeId> {
-        let layout = self.get_layout(map);
-        let layer = if shard == METADATA_SHARD { 0 } else { shard % LAYER_COUNT };
-        let neighbors = layout.lines[layer as usize].list_neighbors(layout.get_targets(shard));
+        let neighbors = self.get_layout(map).list_neighbors(shard);
         let inactive = map.nodes.iter().filter(|(_, record)| record.state != NodeState::Active);
         let mut candidates = BTreeSet::new();
         for node in neighbors.into_iter().chain(inactive.chain(&map.nodes).map(|(node, _)| *node)) {

@@ -5,14 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::Layout;
+use super::{Layout, PlacementRule};
 use crate::{ClusterMap, Error, NodeId, NodeState, Result, ShardId};
 
 pub(crate) const MOVED_SHARDS_RECORD: &str = "moved_shards";
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct MovedShard {
-    /// Active nodes, as many as the lines give the shard and in as many zones.
+    /// Active nodes, as many as the lines give the shard and in as many regions and zones.
     targets: Vec<NodeId>,
     /// An operator has chosen `targets`, and the balancer leaves them alone.
     is_pinned: bool,
@@ -45,20 +45,24 @@ impl ClusterMap {
         layout
     }
 
-    fn count_zone_nodes(&self, nodes: &[NodeId], node: NodeId) -> usize {
-        let get_zone = |node| self.get_node(node).map(|info| &info.zone);
-        nodes.iter().filter(|other| get_zone(**other) == get_zone(node)).count()
-    }
-
-    /// Fails with the reason unless `targets` are as tolerant of failures as `line_targets`.
-    fn check_targets(&self, targets: &[NodeId], line_targets: &[NodeId]) -> Result<(), String> {
-        let count_largest_zone = |nodes: &[NodeId]| nodes.iter().map(|node| self.count_zone_nodes(nodes, *node)).max();
+    /// Fails with the reason unless `rule` allows `targets`, and they are as tolerant of failures as `line_targets`.
+    fn check_targets(&self, targets: &[NodeId], line_targets: &[NodeId], rule: &PlacementRule) -> Result<(), String> {
+        let count_largest_domains = |nodes: &[NodeId]| {
+            let counts = nodes.iter().map(|node| self.count_domain_nodes(nodes, *node));
+            counts.fold((0, 0), |largest, counts| (counts.0.max(largest.0), counts.1.max(largest.1)))
+        };
+        let [(region_count, zone_count), (max_region_count, max_zone_count)] =
+            [targets, line_targets].map(count_largest_domains);
         if let Some(node) = targets.iter().find(|node| self.get_node_state(**node) != Some(NodeState::Active)) {
             Err(format!("node {node} is not an active member"))
+        } else if let Some(node) = targets.iter().find(|node| !rule.allows_node(&self.nodes[node].info)) {
+            Err(format!("node {node} is outside the regions {:?} of its placement {:?}", rule.regions, rule.name))
         } else if targets.len() != line_targets.len() || BTreeSet::from_iter(targets).len() != targets.len() {
             Err(format!("a shard needs {} different nodes; got {targets:?}", line_targets.len()))
-        } else if count_largest_zone(targets) > count_largest_zone(line_targets) {
+        } else if zone_count > max_zone_count {
             Err(format!("too many of the nodes {targets:?} are in one zone"))
+        } else if region_count > max_region_count {
+            Err(format!("too many of the nodes {targets:?} are in one region"))
         } else {
             Ok(())
         }
@@ -74,7 +78,9 @@ impl ClusterMap {
         if targets.is_empty() {
             moved_shards.remove(&shard);
         } else {
-            self.check_targets(targets, self.get_line_layout().get_targets(shard)).map_err(reject)?;
+            let layout = self.get_line_layout();
+            self.check_targets(targets, layout.get_targets(shard), layout.placements.get_rule(shard))
+                .map_err(reject)?;
             moved_shards.insert(shard, MovedShard { targets: targets.to_vec(), is_pinned: true });
         }
         self.write_record(MOVED_SHARDS_RECORD, &moved_shards);
@@ -90,7 +96,9 @@ impl ClusterMap {
                 Some(moved) => !moved.is_pinned && moved.targets == *previous_targets,
                 None => *shard < self.shard_count && line_targets == previous_targets,
             };
-            if !is_current || self.check_targets(targets, line_targets).is_err() {
+            if !is_current
+                || self.check_targets(targets, line_targets, line_layout.placements.get_rule(*shard)).is_err()
+            {
                 return;
             }
             if targets != line_targets {
@@ -106,22 +114,30 @@ impl ClusterMap {
         let mut moved_shards = self.list_moved_shards();
         moved_shards.retain(|&shard, moved| {
             let (old_targets, line_targets) = (previous.get_targets(shard), layout.get_targets(shard));
+            let rule = layout.placements.get_rule(shard);
             if moved.is_pinned {
-                moved.targets = self.replace_inactive_targets(&moved.targets, line_targets);
+                moved.targets = self.replace_inactive_targets(&moved.targets, line_targets, rule);
             }
             let is_unmoved = old_targets.first() == line_targets.first()
                 && BTreeSet::from_iter(old_targets) == BTreeSet::from_iter(line_targets);
-            (moved.is_pinned || is_unmoved) && self.check_targets(&moved.targets, line_targets).is_ok()
+            (moved.is_pinned || is_unmoved) && self.check_targets(&moved.targets, line_targets, rule).is_ok()
         });
         self.write_record(MOVED_SHARDS_RECORD, &moved_shards);
     }
 
-    fn replace_inactive_targets(&self, targets: &[NodeId], line_targets: &[NodeId]) -> Vec<NodeId> {
+    fn replace_inactive_targets(
+        &self,
+        targets: &[NodeId],
+        line_targets: &[NodeId],
+        rule: &PlacementRule,
+    ) -> Vec<NodeId> {
         let mut targets = targets.to_vec();
-        targets.retain(|node| self.get_node_state(*node) == Some(NodeState::Active));
+        targets.retain(|node| {
+            self.get_node_state(*node) == Some(NodeState::Active) && rule.allows_node(&self.nodes[node].info)
+        });
         while targets.len() < line_targets.len() {
             let unused = line_targets.iter().copied().filter(|node| !targets.contains(node));
-            let node = unused.min_by_key(|node| self.count_zone_nodes(&targets, *node));
+            let node = unused.min_by_key(|node| self.count_domain_nodes(&targets, *node));
             targets.push(node.expect("line_targets has more nodes than targets"));
         }
         targets

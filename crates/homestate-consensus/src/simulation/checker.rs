@@ -30,6 +30,19 @@ pub struct Checker {
     pub abstention_count: u64,
 }
 
+/// No entry, snapshot or witness of a shard may be sent to a node that its placement excludes.
+pub(super) fn check_residency(map: &ClusterMap, recipient: NodeId, packet: &Packet) {
+    for message in &packet.messages {
+        let shard = match message {
+            Message::Raft(message) => message.shard,
+            Message::SnapshotChunk { header, .. } | Message::StartWitness(header) => header.shard,
+            _ => continue,
+        };
+        let is_allowed = |node| map.get_placements().get_rule(shard).allows_node(node);
+        assert!(map.get_node(recipient).is_none_or(is_allowed), "shard {shard} was sent to node {recipient}");
+    }
+}
+
 impl Checker {
     pub fn check_packet(&mut self, packet: &Packet) {
         for message in &packet.messages {

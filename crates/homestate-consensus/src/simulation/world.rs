@@ -9,7 +9,7 @@ use std::{
 use crate::{ClusterMap, Leader, NodeId, NodeInfo, Options, Result, ShardId, node::*};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-use super::{Checker, Disk, Setup, SimulatedStateMachine};
+use super::{Checker, Disk, Setup, SimulatedStateMachine, checker::check_residency};
 use crate::driver::wal::Wal;
 
 const WRITE_RETRY_INTERVAL_MS: u64 = 200;
@@ -75,6 +75,8 @@ pub struct Network {
     pub max_extra_delay_ms: u64,
     /// Added to each packet that the node sends.
     pub node_delays_ms: BTreeMap<NodeId, u64>,
+    /// Added to each packet from the first node to the second.
+    pub link_delays_ms: BTreeMap<(NodeId, NodeId), u64>,
     /// The bandwidth of each lane of each link, whose packets then arrive in order.
     pub lane_bytes_per_ms: Option<u64>,
     lanes_busy_until_ms: BTreeMap<(NodeId, NodeId, Lane), u64>,
@@ -325,6 +327,7 @@ impl World {
 
     fn send_packet(&mut self, from: NodeId, to: NodeId, lane: Lane, mut packet: Packet) {
         self.checker.check_packet(&packet);
+        check_residency(&self.map, to, &packet);
         let length = postcard::experimental::serialized_size(&packet).unwrap() as u64;
         (self.now_ms, from, to, length).hash(&mut self.trace);
         let machine = self.get_machine(from);
@@ -358,7 +361,9 @@ impl World {
             self.schedule(delay_ms, to, None, Event::Packet(from, packet.clone()));
         }
         let node_delay_ms = self.network.node_delays_ms.get(&from).unwrap_or(&0);
-        let delay_ms = 1 + node_delay_ms + self.random.random_range(0..=self.network.max_extra_delay_ms);
+        let link_delay_ms = self.network.link_delays_ms.get(&(from, to)).unwrap_or(&0);
+        let delay_ms =
+            1 + node_delay_ms + link_delay_ms + self.random.random_range(0..=self.network.max_extra_delay_ms);
         let busy_until_ms = self.network.lanes_busy_until_ms.entry((from, to, lane)).or_default();
         *busy_until_ms = self.now_ms.max(*busy_until_ms)
             + self.network.lane_bytes_per_ms.map_or(0, |bytes_per_ms| length / bytes_per_ms);

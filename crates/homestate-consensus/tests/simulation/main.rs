@@ -13,6 +13,7 @@ mod placement;
 mod randomized;
 mod recovery;
 mod recreation;
+mod regions;
 mod returning_nodes;
 mod rollbacks;
 mod scale;

@@ -26,7 +26,10 @@ fn submit_load(world: &mut World) {
 }
 
 fn run_seed(seed: u64) -> World {
-    let mut world = generate_world(seed);
+    run_faults(seed, generate_world(seed))
+}
+
+pub fn run_faults(seed: u64, mut world: World) -> World {
     world.machines.values_mut().for_each(|machine| machine.write_period_ms = seed % 3 * 2);
     let mut backups = BTreeMap::new();
     for _ in 0..4 {
@@ -118,7 +121,7 @@ fn random_faults_lose_nothing_and_heal() {
     check_seeds(run_seed, 0..100);
 }
 
-fn check_seeds(run_seed: fn(u64) -> World, default_seeds: Range<u64>) {
+pub fn check_seeds(run_seed: fn(u64) -> World, default_seeds: Range<u64>) {
     let (mut failed_seeds, mut totals) = (Vec::new(), [0; 5]);
     for seed in get_seeds(default_seeds) {
         match panic::catch_unwind(|| run_seed(seed)) {

@@ -22,9 +22,9 @@ use super::{
 use crate::{
     Node, NodeError, NodeResult,
     archive::{
-        ArchiveSetting, NodeShard, encode_cluster_state, end_outdated_session, get_cluster_archive, get_cluster_id,
-        get_first_lineage_id, is_same_location, open_repository, open_responsive_repository, read_archive_setting,
-        watch_location, write_archive_summary,
+        ArchiveSetting, NodeShard, check_backup_residency, encode_cluster_state, end_outdated_session,
+        get_cluster_archive, get_cluster_id, get_first_lineage_id, is_same_location, open_repository,
+        open_responsive_repository, read_archive_setting, watch_location, write_archive_summary,
     },
     http::JsonBody,
 };
@@ -179,6 +179,7 @@ pub async fn verify_shard(
             repository.read_restore_summary(ReplayOptions { backup: body.backup, allows_gaps: false }).await?;
             repository.read_owner().await?;
         }
+        check_backup_residency(&node, &repository, body.shard).await?;
         let cluster = get_cluster_archive(&node);
         let is_archive = match &cluster.setting {
             Some(setting) => {

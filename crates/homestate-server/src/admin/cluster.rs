@@ -42,6 +42,7 @@ pub async fn get_cluster_status(State(node): State<Arc<Node>>) -> NodeResult<Jso
         leaders_settled: status.leaders_settled,
         shard_count: status.shard_count,
         leader_zones: map.get_leader_zones(),
+        placements: map.get_placements().iter_rules().map(Placement::from).collect(),
         escrow_revoked: node.settings.get_directive().is_some_and(|directive| directive.is_escrow_revoked),
         outbox_paused: node.settings.is_outbox_paused_by_operator(),
         stalled_shards: status.stalled_shards,

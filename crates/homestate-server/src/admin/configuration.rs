@@ -13,7 +13,7 @@ use homestate_net::{DeviceIssuer, TrustRoot};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::types::{Done, LeaderZones, ShardCount};
+use super::types::{Done, LeaderZones, Placement, ShardCount};
 use crate::{
     Node, NodeError, NodeId, NodeResult,
     archive::ArchivePhase,
@@ -200,9 +200,16 @@ pub async fn revoke_node(
 pub async fn set_shard_count(
     State(node): State<Arc<Node>>,
     Extension(command): Extension<CommandId>,
-    JsonBody(ShardCount { shard_count }): JsonBody<ShardCount>,
+    JsonBody(ShardCount { shard_count, placement }): JsonBody<ShardCount>,
 ) -> NodeResult<Json<Done>> {
-    if shard_count > node.settings.read_cluster_map().await?.shard_count
+    let map = node.settings.read_cluster_map().await?;
+    let has_node = |region: &str| map.nodes.values().any(|record| record.info.get_region() == Some(region));
+    let is_new = |placement: &&Placement| map.get_placements().iter_rules().all(|rule| rule.name != placement.name);
+    let mut regions = placement.iter().filter(is_new).flat_map(|placement| &placement.regions);
+    if let Some(region) = regions.find(|region| !has_node(region)) {
+        return Err(NodeError::Conflict(format!("no node is in region {region:?}; a node's zone is then REGION/ZONE")));
+    }
+    if shard_count > map.shard_count
         && let Some(down) = node.consensus.get_cluster_status().await?.find_node_blocking_new_shards()
     {
         return Err(NodeError::Conflict(format!(
@@ -213,7 +220,12 @@ pub async fn set_shard_count(
     if let Some(setting) = node.get_archive_setting().filter(|setting| setting.phase == ArchivePhase::Starting) {
         node.set_archive_phase(setting, ArchivePhase::Running).await?;
     }
-    change_nodes(&node, command, ClusterChange::SetShardCount(shard_count)).await
+    let Some(placement) = placement else {
+        return change_nodes(&node, command, ClusterChange::SetShardCount(shard_count)).await;
+    };
+    // A restore from an archive that lacks the placement would put these shards on any node.
+    let change = change_nodes(&node, command, ClusterChange::AddPlacedShards(shard_count, placement.into()));
+    node.archive_setting_change(async { change.await.map(drop) }).await.map(|()| Json(Done {}))
 }
 
 pub async fn set_leader_zones(

@@ -4,7 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json,
-    extract::{Path, State},
+    extract::{Path, Query, State},
+    http::Uri,
 };
 use homestate_core::{
     DeviceId, HouseholdId, Principal, Role,
@@ -16,6 +17,7 @@ use homestate_core::{
     restore,
 };
 use homestate_net::{Invite, InviteSecret};
+use rand::seq::IndexedRandom;
 use tokio::time::timeout;
 
 use super::types::*;
@@ -36,7 +38,7 @@ pub async fn create_household(
     State(node): State<Arc<Node>>,
     JsonBody(body): JsonBody<CreateHousehold>,
 ) -> NodeResult<Json<HouseholdCreated>> {
-    let household = choose_household_id(State(node.clone())).await.household;
+    let household = draw_household_id(&node, body.placement.as_deref()).await?;
     let (external_id, created) = (body.external_id.clone(), submit_creation(&node, household, body).await?);
     tokio::try_join!(
         crate::forward::wait_for_archive(&node, created.household),
@@ -53,20 +55,36 @@ pub async fn create_household_with_id(
     if body.external_id.is_some() {
         return Err(NodeError::from_invalid_input("a household with an `external_id` is created by POST"));
     }
+    if node.get_placement_name(household) != body.placement {
+        return Err(NodeError::from_invalid_input(format!("the id {household} was not chosen for this `placement`")));
+    }
     submit_creation(&node, household, body).await
+}
+
+pub async fn choose_household_id(State(node): State<Arc<Node>>, uri: Uri) -> NodeResult<Json<HouseholdCreated>> {
+    let Query(ChooseHouseholdId { placement }) = Query::try_from_uri(&uri).map_err(NodeError::from_invalid_input)?;
+    Ok(Json(HouseholdCreated { household: draw_household_id(&node, placement.as_deref()).await? }))
 }
 
 /// Draws shards until one answers a request. A known leader is not enough: it may be dead, or restoring its shard. If
 /// none answers in time, the creation waits for the last one.
-pub async fn choose_household_id(State(node): State<Arc<Node>>) -> Json<HouseholdCreated> {
+async fn draw_household_id(node: &Arc<Node>, placement: Option<&str>) -> NodeResult<HouseholdId> {
+    let mut map = node.consensus.get_cluster_map();
+    if map.get_placements().count_shards(placement, map.shard_count) == 0 {
+        map = node.settings.read_cluster_map().await?;
+    }
+    let shards = map.get_placements().list_shards(placement, map.shard_count);
     let (suffix, mut probe_timeout) = (rand::random_range(1..=u64::MAX), FIRST_PROBE_TIMEOUT);
     loop {
-        let shard = rand::random_range(0..node.consensus.get_cluster_map().shard_count);
+        let &shard = shards.choose(&mut rand::rng()).ok_or_else(|| {
+            let name = placement.unwrap_or_default();
+            NodeError::from_invalid_input(format!("there is no placement {name:?}; `cluster add-shards` creates one"))
+        })?;
         let household = HouseholdId { shard, suffix };
         if probe_timeout > MAX_PROBE_TIMEOUT
             || matches!(timeout(probe_timeout, node.probe_household(household)).await, Ok(Ok(_)))
         {
-            return Json(HouseholdCreated { household });
+            return Ok(household);
         }
         probe_timeout += PROBE_TIMEOUT_INCREMENT;
     }
@@ -78,7 +96,7 @@ async fn submit_creation(
     household: HouseholdId,
     body: CreateHousehold,
 ) -> NodeResult<Json<HouseholdCreated>> {
-    let CreateHousehold { name, external_id, time_zone, policy, budgets } = body;
+    let CreateHousehold { name, external_id, time_zone, policy, budgets, placement: _ } = body;
     let time_zone = time_zone.unwrap_or_else(|| "UTC".to_owned());
     Period::find_containing(0, PeriodLength::Day, &time_zone)?;
     let mut setup = Vec::new();
@@ -184,6 +202,7 @@ pub async fn inspect_household(
             external_id: record.external_id,
             time_zone: record.time_zone,
             created_at_ms: record.created_at_ms,
+            placement: node.get_placement_name(household),
             leader: node.get_id(),
             head: log.get_head()?.position,
             stored_bytes,

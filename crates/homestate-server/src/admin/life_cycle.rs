@@ -17,6 +17,25 @@ use crate::{Node, NodeError, NodeResult, state_machine::Entry};
 const DELETION_ARCHIVE_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Node {
+    pub(super) fn get_placement_name(&self, household: HouseholdId) -> Option<String> {
+        self.consensus.get_cluster_map().get_placements().get_rule(household.shard).get_name().map(str::to_owned)
+    }
+
+    /// Fails if `household`, which an external id names, is neither deleted nor in the placement of `candidate`.
+    async fn check_same_placement(self: &Arc<Self>, household: HouseholdId, candidate: HouseholdId) -> NodeResult<()> {
+        if !self.consensus.get_cluster_map().contains_shard(household.shard) {
+            self.settings.read_cluster_map().await?;
+        }
+        let placement = self.get_placement_name(household);
+        if placement == self.get_placement_name(candidate)
+            || self.find_absence_error(household).await? == Some(membership::build_deletion_error(household))
+        {
+            return Ok(());
+        }
+        let placement = placement.map_or("no placement".to_owned(), |name| format!("the placement {name:?}"));
+        Err(NodeError::Conflict(format!("the `external_id` belongs to household {household}, which has {placement}")))
+    }
+
     /// Reports whether `household` exists. Fails if its shard is unavailable.
     pub(super) async fn probe_household(self: &Arc<Self>, household: HouseholdId) -> NodeResult<bool> {
         Ok(self.find_absence_error(household).await?.is_none())
@@ -53,6 +72,7 @@ impl Node {
         };
         loop {
             let household = self.reserve_external_id(&external_id, candidate).await?;
+            self.check_same_placement(household, candidate).await?;
             match self.submit_membership_request(household, request.clone()).await {
                 // It was deleted, and the release failed or a restore lost it.
                 Err(NodeError::Core(Error::NotFound(_)))

@@ -89,7 +89,7 @@ fn build_routes() -> Routes {
         .add::<RevokeNode, Done, _>(Method::POST, "/cluster/nodes/{node}/revoke", revoke_node,
             "Make every node refuse this one now, before its replicas have moved.")
         .add::<ShardCount, Done, _>(Method::PUT, "/cluster/shards", set_shard_count,
-            "Raise the shard count. Refused while an active node is down.")
+            "Raise the shard count, optionally with a placement for the new shards. Refused while an active node is down.")
         .add::<(), ShardList, _>(Method::GET, "/cluster/shards", placement::list_shards,
             "Report each shard's nodes and size.")
         .add::<ShardTargets, Done, _>(Method::PUT, "/cluster/shards/{number}/targets", placement::move_shard,
@@ -117,7 +117,7 @@ fn build_routes() -> Routes {
         .add::<ListHouseholds, HouseholdPage, _>(Method::GET, "/households", household_list::list_households,
             "List the households in the order of their ids, one page at a time.")
         .add::<(), HouseholdCreated, _>(Method::POST, "/household-ids", choose_household_id,
-            "Choose an id for a new household, on a shard that is serving. It creates nothing.")
+            "Choose an id for a new household, on a serving shard of the query's `placement`. It creates nothing.")
         .add::<CreateHousehold, HouseholdCreated, _>(Method::PUT, "/households/{household}", create_household_with_id,
             "Create a household that has no `external_id`, with a chosen id. Idempotent.")
         .add::<(), HouseholdReport, _>(Method::GET, "/households/{household}", inspect_household,

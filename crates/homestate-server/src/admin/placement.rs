@@ -6,11 +6,11 @@ use axum::{
     Extension, Json,
     extract::{Path, State},
 };
-use homestate_consensus::{ClusterChange, CommandId, ShardId};
+use homestate_consensus::{ClusterChange, CommandId, ShardId, placement::PlacementRule};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{Done, configuration::change_nodes};
+use super::{Done, Placement, configuration::change_nodes};
 use crate::{Node, NodeError, NodeId, NodeResult, http::JsonBody};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -29,6 +29,8 @@ pub struct ShardSummary {
     pub targets: Vec<NodeId>,
     /// An operator has chosen `targets`.
     pub pinned: bool,
+    /// The name of the placement that confines it to regions.
+    pub placement: Option<String>,
     /// The size of one replica.
     pub stored_bytes: Option<u64>,
 }
@@ -41,9 +43,22 @@ pub struct ShardTargets {
     pub nodes: Vec<NodeId>,
 }
 
+impl From<&PlacementRule> for Placement {
+    fn from(rule: &PlacementRule) -> Self {
+        let PlacementRule { name, regions, leader_region } = rule.clone();
+        Self { name, regions, leader_region }
+    }
+}
+
+impl From<Placement> for PlacementRule {
+    fn from(Placement { name, regions, leader_region }: Placement) -> Self {
+        Self { name, regions, leader_region }
+    }
+}
+
 pub async fn list_shards(State(node): State<Arc<Node>>) -> NodeResult<Json<ShardList>> {
     let (status, map) = (node.consensus.get_cluster_status().await?, node.settings.read_cluster_map().await?);
-    let (layout, pinned_shards) = (map.get_layout(), map.list_pinned_shards());
+    let (layout, pinned_shards, placements) = (map.get_layout(), map.list_pinned_shards(), map.get_placements());
     let summarize = |shard: ShardId| {
         let status = status.shards.get(shard as usize).and_then(Option::as_ref);
         ShardSummary {
@@ -52,6 +67,7 @@ pub async fn list_shards(State(node): State<Arc<Node>>) -> NodeResult<Json<Shard
             nodes: status.map(|status| status.nodes.clone()),
             targets: layout.get_targets(shard).to_vec(),
             pinned: pinned_shards.contains(&shard),
+            placement: placements.get_rule(shard).get_name().map(str::to_owned),
             stored_bytes: status.map(|status| status.stored_bytes),
         }
     };

@@ -14,7 +14,7 @@ use homestate_backup::{
     SourceKind, finish_restore,
     procedures::{self, is_archive_location},
 };
-use homestate_consensus::{ClusterChange, ShardId};
+use homestate_consensus::{ShardId, placement::Placements};
 use homestate_core::{
     HouseholdId,
     membership::{self, directory::is_directory},
@@ -61,12 +61,15 @@ pub async fn start_restore(
         )));
     }
     let (is_passive, shard_count) = (request.new_lineage.is_some(), summary.shard_count);
+    let placements = Placements::from_records(&records)?;
+    let plan_shards = || node.consensus.get_cluster_map().plan_shard_restore(&placements, shard_count);
+    plan_shards()?;
     let archive = match household {
         Some(_) => None,
         None => begin_whole_restore(&node, &headers, &repository, &request, &records).await?,
     };
-    if node.consensus.get_cluster_map().shard_count < shard_count {
-        node.consensus.change_cluster(ClusterChange::SetShardCount(shard_count)).await?;
+    for change in plan_shards()? {
+        node.consensus.change_cluster(change).await?;
     }
     if archive.is_some() || is_passive {
         inherit_records(&node, &records).await?;

@@ -40,6 +40,8 @@ pub async fn recreate_group(
     require_stalled_shard(&node, shard).await?;
     let replicas = node.consensus.get_node_report().await?.replicas;
     if shard != METADATA_SHARD && replicas.iter().all(|replica| replica.shard != shard || replica.is_witness) {
+        let map = node.consensus.get_cluster_map();
+        map.check_node_allowed(map.get_placements().get_rule(shard), shard, node.get_id())?;
         let result = set_backup_required(&node, shard, true).await;
         // `cluster restore` recreates the metadata group first, but the API does not require that order.
         if !require_stalled_shard(&node, shard).await?.contains(&METADATA_SHARD) {

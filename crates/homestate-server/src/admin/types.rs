@@ -1,5 +1,7 @@
 //! The request and response documents of the admin API.
 
+use std::collections::BTreeSet;
+
 pub use homestate_consensus::{METADATA_SHARD, ReplicaRole, ReplicaStatus};
 use homestate_core::{Cursor, DeviceId, HouseholdId, Role, Version, escrow::BudgetStatus};
 use schemars::JsonSchema;
@@ -24,6 +26,8 @@ pub struct ClusterStatus {
     pub shard_count: u32,
     /// The zones that are preferred for leaders. Empty if there is no preference.
     pub leader_zones: Vec<String>,
+    #[serde(default)]
+    pub placements: Vec<Placement>,
     pub escrow_revoked: bool,
     pub outbox_paused: bool,
     /// The shards that have no leader, so that their households cannot commit.
@@ -118,6 +122,26 @@ pub struct NodeStatus {
 #[serde(deny_unknown_fields)]
 pub struct ShardCount {
     pub shard_count: u32,
+    /// That of the added shards. Without it they may be on any node.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub placement: Option<Placement>,
+}
+
+/// Confines shards to regions. It never changes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Placement {
+    pub name: String,
+    pub regions: BTreeSet<String>,
+    /// One of `regions`. It holds the leaders while it is healthy.
+    pub leader_region: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ChooseHouseholdId {
+    /// As in the creation.
+    pub placement: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -167,6 +191,8 @@ pub struct CreateHousehold {
     pub policy: Option<homestate_core::contract::JsonText>,
     #[serde(default)]
     pub budgets: Vec<InitialBudget>,
+    /// The name of the placement whose shards store the household. Without it, any node may store it.
+    pub placement: Option<String>,
 }
 
 /// The arguments of `homestate budget set`. Amounts are in minor units.
@@ -210,6 +236,7 @@ pub struct HouseholdReport {
     pub external_id: Option<String>,
     pub time_zone: String,
     pub created_at_ms: i64,
+    pub placement: Option<String>,
     pub leader: NodeId,
     /// The position of the last write.
     pub head: u64,

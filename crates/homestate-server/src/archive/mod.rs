@@ -52,9 +52,9 @@ pub(crate) use self::{
     location::{is_same_location, open_repository, open_responsive_repository, watch_location},
     predecessor::succeed_cluster,
     setting::{
-        ClusterState, encode_cluster_state, get_cluster_archive, get_cluster_id, get_running_archive,
-        has_sealed_directory, inherit_records, may_lack_enrollments, read_archive_setting, record_lost_enrollments,
-        recover_cluster_id, recover_settings, set_sealed_directory, write_archive_summary,
+        ClusterState, check_backup_residency, encode_cluster_state, get_cluster_archive, get_cluster_id,
+        get_running_archive, has_sealed_directory, inherit_records, may_lack_enrollments, read_archive_setting,
+        record_lost_enrollments, recover_cluster_id, recover_settings, set_sealed_directory, write_archive_summary,
     },
     supervisor::{PING_TIMEOUT, end_outdated_session, supervise_archive},
 };

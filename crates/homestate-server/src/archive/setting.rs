@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use homestate_backup::{BackupError, ClusterArchive, ClusterId, LineageId, Repository};
-use homestate_consensus::{ClusterChange, ClusterMap, CommandId};
+use homestate_consensus::{
+    ClusterChange, ClusterMap, CommandId,
+    placement::{PLACEMENTS_RECORD, Placements},
+};
 use homestate_core::system::{self, SystemValue};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -129,7 +132,9 @@ pub(crate) fn encode_cluster_state(node: &Node) -> NodeResult<(u64, Bytes)> {
     let map = node.consensus.get_cluster_map();
     let mut state =
         ClusterState { initial_shard_count: node.config.cluster.initial_shard_count, records: map.records.clone() };
-    state.records.retain(|key, _| is_inherited(key) || IDENTITY_RECORDS.contains(&key.as_str()));
+    state
+        .records
+        .retain(|key, _| is_inherited(key) || IDENTITY_RECORDS.contains(&key.as_str()) || key == PLACEMENTS_RECORD);
     state.records.extend([encode_deployment_record(node, &map)?]);
     if let Some(setting) = decode_archive_setting(&map) {
         state.records.insert(ARCHIVE_RECORD.to_owned(), system::encode_value(&setting)?.into());
@@ -141,6 +146,15 @@ pub(crate) fn encode_cluster_state(node: &Node) -> NodeResult<(u64, Bytes)> {
 pub(crate) async fn write_archive_summary(node: &Node, repository: &Repository, archive_id: u64) -> NodeResult<()> {
     let (cluster, shard_count) = (get_cluster_id(node).await?, node.consensus.get_cluster_map().shard_count);
     Ok(repository.write_archive_summary(cluster, archive_id, shard_count, encode_cluster_state(node)?).await?)
+}
+
+/// Fails unless the placement that `shard` has in the backups at `repository` allows this node.
+pub(crate) async fn check_backup_residency(node: &Node, repository: &Repository, shard: u32) -> NodeResult<()> {
+    let Some((_, state)) = repository.read_cluster_state().await? else { return Ok(()) };
+    let placements = Placements::from_records(&system::decode_value::<ClusterState>(&state)?.records)?;
+    let result = node.consensus.get_cluster_map().check_node_allowed(placements.get_rule(shard), shard, node.get_id());
+    // The client then tries another node.
+    result.map_err(NodeError::from_unavailable)
 }
 
 /// Adds those of a backup's `records` that the cluster map lacks.

@@ -44,6 +44,7 @@ pub fn parse_node_addresses(id: NodeId, zone: &str, text: &str) -> Result<NodeAd
     let (_, port) = parse_address(&address)?;
     ensure!(port.checked_add(2).is_some(), "{text:?} leaves no room for three ports");
     ensure!(!zone.is_empty(), "the zone of {text:?} is empty");
+    ensure!(zone.splitn(2, '/').all(|name| !name.is_empty()), "{zone:?} is neither ZONE nor REGION/ZONE");
     Ok(NodeAddresses::from_base_port(id, zone, address.rsplit_once(':').expect("it has a port").0, port))
 }
 

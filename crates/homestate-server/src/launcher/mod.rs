@@ -30,7 +30,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 use self::addresses::{build_loopback_node, find_free_base_port, parse_address};
@@ -157,6 +157,9 @@ impl ClusterDirectory {
     ) -> Result<Self> {
         ensure!(!Self::exists(path), "{} already holds a cluster", path.display());
         ensure!(!options.nodes.is_empty(), "a cluster needs at least one node");
+        if let Some(factor) = options.replication_factor.filter(|factor| usize::from(*factor) > options.nodes.len()) {
+            bail!("the replication factor {factor} needs as many nodes; got {}", options.nodes.len());
+        }
         for address in &options.public_addresses {
             parse_address(&address.replace(crate::config::NODE_PLACEHOLDER, "1"))?;
         }

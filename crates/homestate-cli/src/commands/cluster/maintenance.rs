@@ -1,10 +1,10 @@
-//! The commands that add shards, confirm a disk or the clock, and replace secrets.
+//! The commands that bootstrap a cluster, confirm a disk or the clock, and replace secrets.
 
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use homestate_server::{
-    admin::{AdminClient, ClusterStatus, ConfirmClock, DiskConfirmed, Done, Method, ShardCount},
+    admin::{AdminClient, ClusterStatus, ConfirmClock, DiskConfirmed, Done, Method},
     credentials::Api,
 };
 use serde_json::json;
@@ -16,7 +16,6 @@ use super::{
 };
 use crate::output::Output;
 
-const SHARD_START_TIMEOUT_S: u32 = 60;
 const CLOCK_TIMEOUT_S: u32 = 5;
 
 #[derive(clap::Args)]
@@ -48,23 +47,6 @@ pub async fn bootstrap_cluster(cluster: ClusterArgs) -> Result<Output> {
     let is_new = cluster.open_directory()?.bootstrap_cluster().await?;
     let text = if is_new { "The nodes have formed a cluster." } else { "The nodes already belong to a cluster." };
     Ok(Output::new(&json!({ "created": is_new }), text))
-}
-
-pub async fn add_shards(cluster: ClusterArgs, total: Option<u32>) -> Result<Output> {
-    let client = cluster.build_client()?;
-    let ClusterStatus { shard_count: previous_count, nodes, .. } = wait_for_status(&client, 0, |_| Ok(None)).await?;
-    let node_count = nodes.iter().filter(|node| !node.draining && !node.revoked).count() as u32;
-    let total = total.unwrap_or(previous_count.max(homestate_server::launcher::SHARDS_PER_NODE * node_count));
-    let body = ShardCount { shard_count: total };
-    client.call::<Done>(Method::PUT, "/v1/admin/cluster/shards", &body).await?;
-    // A repeated command does not know which shards are new.
-    let new_shards = if previous_count < total { previous_count..total } else { 0..total };
-    wait_for_status(&client, SHARD_START_TIMEOUT_S, |status| {
-        let count = status.stalled_shards.iter().filter(|shard| new_shards.contains(shard)).count();
-        Ok((count > 0).then(|| format!("the shards are added, and {count} have no leader; see `cluster status`")))
-    })
-    .await?;
-    Ok(Output::new(&body, format!("The cluster has {total} shards.")))
 }
 
 /// Returns a client with the addresses that the cluster has for its nodes, which the directory may not know.

@@ -55,13 +55,7 @@ pub enum Command {
     /// Assert that this machine's clock is right, so that cluster time jumps ahead to it. It cannot be undone
     ConfirmClock(ClusterArgs),
     /// Raise the number of shards on which new households are placed
-    AddShards {
-        #[command(flatten)]
-        cluster: ClusterArgs,
-        /// The new total [default: 8 per node]
-        #[arg(long)]
-        total: Option<u32>,
-    },
+    AddShards(shards::AddArgs),
     /// Show each shard's nodes and size
     ListShards(ClusterArgs),
     /// Move a shard to other nodes, and pin it there
@@ -142,7 +136,7 @@ pub fn run_command(command: Command) -> Result<Output> {
             Command::RotateToken(args) => maintenance::rotate_token(args).await,
             Command::ReplaceDeviceIssuer(args) => maintenance::replace_device_issuer(args).await,
             Command::ConfirmClock(cluster) => maintenance::confirm_clock(&cluster.build_client()?).await,
-            Command::AddShards { cluster, total } => maintenance::add_shards(cluster, total).await,
+            Command::AddShards(args) => shards::add_shards(args).await,
             Command::ListShards(cluster) => shards::list_shards(cluster).await,
             Command::MoveShard(args) => shards::move_shard(args).await,
             Command::PreferLeaders { cluster, zones } => {

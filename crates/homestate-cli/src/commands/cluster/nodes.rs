@@ -24,11 +24,14 @@ pub struct InitArgs {
     #[arg(long)]
     dir: PathBuf,
     /// One node, which uses three ports from PORT [default: 7400]. An IPv6 HOST is in brackets. Repeat it for each node
-    #[arg(long = "node", required = true, value_name = "ZONE=HOST[:PORT]")]
+    #[arg(long = "node", required = true, value_name = "[REGION/]ZONE=HOST[:PORT]")]
     nodes: Vec<String>,
     /// [default: 8 per node]
     #[arg(long)]
     shards: Option<u32>,
+    /// The replicas of each shard. It cannot be changed later [default: 3, or the node count if that is lower]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=7), conflicts_with = "from")]
+    replication_factor: Option<u8>,
     /// The local address on which the nodes listen [default: every interface]
     #[arg(long)]
     listen_ip: Option<IpAddr>,
@@ -48,7 +51,7 @@ pub struct AddArgs {
     #[command(flatten)]
     cluster: ClusterArgs,
     /// The new node [default: free ports on loopback, for `cluster up`]
-    #[arg(long, value_name = "ZONE=HOST[:PORT]")]
+    #[arg(long, value_name = "[REGION/]ZONE=HOST[:PORT]")]
     node: Option<String>,
     /// The node's share of the replicas is proportional to this
     #[arg(long, default_value_t = 1)]
@@ -96,7 +99,11 @@ pub async fn init_cluster(args: InitArgs) -> Result<Output> {
     let predecessor = args.from.as_deref().map(ClusterDirectory::open).transpose()?;
     let mut options = match &predecessor {
         Some(predecessor) => ClusterOptions { nodes, ..predecessor.get_options().clone() },
-        None => ClusterOptions { shard_count: args.shards, ..ClusterOptions::for_hosts(nodes) },
+        None => ClusterOptions {
+            shard_count: args.shards,
+            replication_factor: args.replication_factor,
+            ..ClusterOptions::for_hosts(nodes)
+        },
     };
     options.listen_ip = args.listen_ip.unwrap_or(options.listen_ip);
     if !args.public_addresses.is_empty() {
@@ -108,7 +115,8 @@ pub async fn init_cluster(args: InitArgs) -> Result<Output> {
             |(node, stored): (&NodeAddresses, &NodeAddresses)| NodeAddresses { id: stored.id, ..node.clone() };
         let nodes = options.nodes.iter().zip(existing.get_nodes()).map(renumber).collect();
         let stored = existing.get_options();
-        let (shard_count, replication_factor) = (args.shards.or(stored.shard_count), stored.replication_factor);
+        let (shard_count, replication_factor) =
+            (args.shards.or(stored.shard_count), args.replication_factor.or(stored.replication_factor));
         options.nodes.len() == stored.nodes.len()
             && predecessor.as_ref().is_none_or(|predecessor| predecessor.is_succeeded_by(existing))
             && *stored == ClusterOptions { nodes, shard_count, replication_factor, ..options.clone() }
@@ -237,7 +245,7 @@ async fn start_drain(client: &AdminClient, node: NodeId) -> Result<Done> {
 }
 
 fn parse_node(id: NodeId, text: &str) -> Result<NodeAddresses> {
-    let (zone, address) = text.split_once('=').with_context(|| format!("{text:?} is not ZONE=HOST[:PORT]"))?;
+    let (zone, address) = text.split_once('=').with_context(|| format!("{text:?} is not [REGION/]ZONE=HOST[:PORT]"))?;
     parse_node_addresses(id, zone, address)
 }
 

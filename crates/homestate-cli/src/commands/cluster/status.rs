@@ -60,6 +60,11 @@ pub async fn show_status(cluster: ClusterArgs) -> Result<Output> {
     lines.extend(describe_clock_wait(&status));
     let leader_zones = Some(&status.leader_zones).filter(|zones| !zones.is_empty());
     lines.extend(leader_zones.map(|zones| format!("preferred for leaders: {}", zones.join(", "))));
+    lines.extend(status.placements.iter().map(|placement| {
+        let regions = Vec::from_iter(placement.regions.iter().cloned()).join(", ");
+        let leaders = placement.leader_region.as_ref().map(|region| format!("; led from {region}")).unwrap_or_default();
+        format!("placement {}: {regions}{leaders}", placement.name)
+    }));
     lines.extend(status.escrow_revoked.then(|| "escrow is revoked fleet-wide".to_owned()));
     lines.extend(status.outbox_paused.then(|| "the outbox is paused".to_owned()));
     for (node, connections) in status.nodes.iter().zip(&connections) {

@@ -34,6 +34,9 @@ pub struct Args {
     /// The shard count of a new cluster [default: 8 per node]
     #[arg(long)]
     shards: Option<u32>,
+    /// The replicas of each shard of a new cluster [default: 3, or the node count if that is lower]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=7))]
+    replication_factor: Option<u8>,
     /// Allow fault injection through the admin API of a new cluster
     #[arg(long)]
     test_controls: bool,
@@ -105,6 +108,11 @@ fn lock_directory(args: &Args) -> Result<File> {
 fn open_or_create_directory(args: &Args) -> Result<ClusterDirectory> {
     if ClusterDirectory::exists(&args.dir) {
         let directory = ClusterDirectory::open(&args.dir)?;
+        let factor = directory.get_replication_factor();
+        ensure!(
+            args.replication_factor.is_none_or(|expected| expected == factor),
+            "the existing cluster has the replication factor {factor}, which cannot be changed"
+        );
         if args.nodes.is_some_and(|count| usize::from(count) != directory.get_nodes().len()) {
             print_line(format_args!(
                 "resuming the existing {} nodes; `cluster add-node` adds one",
@@ -114,6 +122,11 @@ fn open_or_create_directory(args: &Args) -> Result<ClusterDirectory> {
         return Ok(directory);
     }
     let options = ClusterOptions::for_loopback(args.nodes.unwrap_or(DEFAULT_NODE_COUNT).into(), args.base_port)?;
-    let options = ClusterOptions { shard_count: args.shards, enable_test_controls: args.test_controls, ..options };
+    let options = ClusterOptions {
+        shard_count: args.shards,
+        replication_factor: args.replication_factor,
+        enable_test_controls: args.test_controls,
+        ..options
+    };
     ClusterDirectory::create(&args.dir, options)
 }

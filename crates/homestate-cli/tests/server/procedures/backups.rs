@@ -9,6 +9,7 @@ mod lineages;
 mod location_faults;
 mod passive_locations;
 mod paused_steps;
+mod placements;
 mod repeated_restores;
 mod replaced_clusters;
 mod survivors;

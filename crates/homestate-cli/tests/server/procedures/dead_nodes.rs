@@ -60,7 +60,10 @@ async fn new_shards_start_although_an_initial_voter_died() {
     // Node 1 sees every node, and node 3 gets no answer from node 2.
     cluster.admin.set_test_controls(3, &TestControls { blocked_peers: vec![2], ..Default::default() }).await.unwrap();
     let client = cluster.admin.with_nodes(vec![(1, cluster.get_node(1).http_address.clone())]);
-    client.call::<Done>(Method::PUT, "/v1/admin/cluster/shards", &ShardCount { shard_count: 9 }).await.unwrap();
+    client
+        .call::<Done>(Method::PUT, "/v1/admin/cluster/shards", &ShardCount { shard_count: 9, placement: None })
+        .await
+        .unwrap();
     cluster.processes.kill_node(3).unwrap();
     wait_until("the new shards have leaders", async || {
         let status = client.get_cluster_status().await.unwrap();

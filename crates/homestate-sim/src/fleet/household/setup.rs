@@ -50,6 +50,7 @@ pub fn build_request(workload: &Workload, index: usize) -> CreateHousehold {
         })
     };
     CreateHousehold {
+        placement: None,
         name: format_household_name(index),
         external_id: Some(format!("{}-{index}", workload.seed)),
         time_zone: None,

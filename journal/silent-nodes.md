@@ -71,3 +71,27 @@ answers only by the ordinary move to its leader, so the first two rows miss the 
 
 A second run, with witnesses and the hold-down, at load 130 to 150 and with a lagging load generator, had the same first two rows. The slow
 node and the lossy one each still led again for about a second. Two writes took 5.1 and 7.7 s to reach a watch during the inbound cut; the cause is unknown.
+
+## The gate before the fault
+
+`region-loss.toml` allows a p99 of 70 ms before the fault, and quiet runs give 79. The criterion is missed, and the round trips alone do not force that.
+
+A decision costs one replication round trip of 44 ms, and about 3 ms of syncs and scheduling. A household has one round in flight, so an action that arrives
+during another round first waits for the rest of it: evenly 0 to 47 ms. If that happens to a share *p* of the actions, p99 is 47 + 47 (1 - 0.01 / *p*) ms.
+
+| Rounds of a household | Per minute | *p* | p99 |
+|---|---|---|---|
+| Needed for the limit | 17 | 2% | 70 ms |
+| Its 9 actions and 5 writes | 14 | 1.6% | 64 ms |
+| The same with one more round for each action, such as its outcome or a duplicate | 23 | 2.6% | 76 ms |
+| What 79 ms implies | 28 | 3.1% | 79 ms |
+
+*p* is the rate times 47 ms times 1.43, because `rate_sigma = 0.6` puts more actions into the busier households. The rounds were not counted. As a check, the
+workload ran without its storm and its fault on 0aa1bec9, alternately as it is and with the same total load on three times the households, at a load average of 50 to 100:
+
+| Households | p50 | p99 |
+|---|---|---|
+| 290 | 53, 56 ms | 97, 99 ms |
+| 870 | 52, 53 ms | 67, 79 ms |
+
+So the tail follows a household's own rate. Meeting the limit takes a second round in flight per household, evaluated on uncommitted state. The window of 17 s has about 700 samples, so its p99 is the seventh slowest.

@@ -103,6 +103,8 @@ def test_code_blocks(page: str, tmp_path: Path) -> None:
         elif language == "rust":
             crate_roots = REPOSITORY.glob("crates/*/src/lib.rs")
             assert any(f'include_str!("../../../{page}")' in path.read_text() for path in crate_roots), "not a doctest"
+        elif language == "ts":
+            assert page == "docs/typescript.md", "`.ci/typescript` runs only that page"
         else:
             assert language in ["text", "mermaid"], f"no runner for language {language!r}; mark the block not-run"
     output = run_script("\n".join([PRELUDE, SETUP_SCRIPTS.get(page, ""), *commands]), tmp_path)

@@ -4,6 +4,7 @@
 //! device's store, and a cloud node's on a household's log. Commands, the daemon, the MCP server, the bindings and the
 //! cloud service all go through these types.
 
+pub mod binding;
 mod error;
 #[cfg(feature = "http")]
 pub mod http;

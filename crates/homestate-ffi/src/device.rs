@@ -1,13 +1,17 @@
 //! The device object.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
-use homestate::{ApplicationState, Options, PageRequest, action::FileGuard};
-use homestate_api::{Availability, Backend, LocalBackend, find_operation, input::expand_path, parse_json};
+use homestate::{ApplicationState, Options, PageRequest};
+use homestate_api::{
+    Availability, Backend, LocalBackend,
+    binding::{self, CallHandle, SharedHandle},
+    find_operation, parse_json,
+};
 use homestate_core::{
     contract::{ActionGroup, ActionId, Outcome, Report, Verdict},
     escrow::BudgetChange,
@@ -19,7 +23,6 @@ use tokio::runtime::Handle;
 use crate::{
     action::{ForeignHandler, parse_json_text},
     error::Result,
-    handle::{CallHandle, SharedHandle},
     process::Process,
     *,
 };
@@ -40,19 +43,6 @@ impl Drop for Device {
             std::mem::forget((self.handle.clone(), self.closing.get_mut().take()));
         }
     }
-}
-
-fn expand_directory(directory: &str) -> Result<PathBuf> {
-    expand_path(directory.as_ref(), ".".as_ref()).map_err(|error| HomestateError::InvalidInput(error.to_string()))
-}
-
-fn build_options(guard_directory: Option<String>) -> Result<Options> {
-    Ok(match guard_directory {
-        Some(directory) => {
-            Options { guard: Arc::new(FileGuard::new(expand_directory(&directory)?)), ..Options::default() }
-        }
-        None => Options::default(),
-    })
 }
 
 impl Device {
@@ -98,13 +88,9 @@ impl Device {
         prefixes: Option<Vec<String>>,
     ) -> Result<Self> {
         let leaf = homestate::LeafSubscription::from_join_options(scopes, prefixes);
-        let (process, options) = (Process::get_current()?, Options { leaf, ..build_options(guard_directory)? });
-        let device = process.runtime.block_on(homestate::Device::join(
-            expand_directory(&directory)?,
-            &name,
-            &invite,
-            options,
-        ))?;
+        let (directory, options) = binding::resolve_directories(&directory, guard_directory)?;
+        let (process, options) = (Process::get_current()?, Options { leaf, ..options });
+        let device = process.runtime.block_on(homestate::Device::join(directory, &name, &invite, options))?;
         Ok(Self::from_device(process, device))
     }
 
@@ -114,8 +100,8 @@ impl Device {
     pub fn new(directory: String, guard_directory: Option<String>, accept_loss: bool) -> Result<Self> {
         let process = Process::get_current()?;
         let _context = process.runtime.enter();
-        let options = Options { accept_loss, ..build_options(guard_directory)? };
-        let device = homestate::Device::open(expand_directory(&directory)?, options)?;
+        let (directory, options) = binding::resolve_directories(&directory, guard_directory)?;
+        let device = homestate::Device::open(directory, Options { accept_loss, ..options })?;
         Ok(Self::from_device(process, device))
     }
 
@@ -156,14 +142,7 @@ impl Device {
 
     /// Saves every line of a JSON Lines file in UTF-8 or UTF-16, or none if one is invalid, and returns their number.
     pub fn import_file(&self, path: String) -> Result<u64> {
-        let map_error = |error| HomestateError::InvalidInput(format!("cannot read {path}: {error}"));
-        let mut input = std::io::BufReader::new(std::fs::File::open(expand_directory(&path)?).map_err(map_error)?);
-        // Only a file with a byte-order mark of UTF-16 is decoded in memory.
-        if let [0xff, 0xfe, ..] | [0xfe, 0xff, ..] = std::io::BufRead::fill_buf(&mut input).map_err(map_error)? {
-            let text = homestate_api::input::decode_text(input).map_err(map_error)?;
-            return Ok(self.get_handle()?.import(text.as_bytes())?);
-        }
-        Ok(self.get_handle()?.import(input)?)
+        Ok(binding::import_file(&*self.get_handle()?, &path)?)
     }
 
     /// Executes an operation of the HTTP API, such as `budget/transfer`, and returns its result as JSON.

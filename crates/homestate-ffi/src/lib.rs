@@ -7,7 +7,6 @@ mod action;
 mod approval;
 mod device;
 mod error;
-mod handle;
 mod item;
 mod packed;
 mod permit;

@@ -1,0 +1,31 @@
+//! The Node.js addon. It passes the JSON of the [operations](homestate_api), so a new operation needs no change here.
+//!
+//! `sdk/typescript/src/addon.ts` declares its types. The message of each error is the JSON of an error of the HTTP API.
+
+mod device;
+mod error;
+
+use homestate::{Clock, SystemClock};
+use homestate_api::{Availability, http};
+use napi_derive::{module_init, napi};
+
+pub use self::device::{Device, EffectStream};
+
+#[module_init]
+fn start_runtime() {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime = builder.worker_threads(2).thread_name("homestate").enable_all().build();
+    napi::bindgen_prelude::create_custom_tokio_runtime(runtime.expect("cannot start the runtime"));
+}
+
+/// Reads the clock of an effect's `deadline_uptime_ms`.
+#[napi]
+pub fn get_uptime_ms() -> f64 {
+    SystemClock.get_boot_time().uptime_ms as f64
+}
+
+/// The package's build generates its types from these documents.
+#[napi]
+pub fn build_openapi_document(is_cloud: bool) -> String {
+    http::build_openapi_document(if is_cloud { Availability::DeviceAndCloud } else { Availability::Device }).to_string()
+}

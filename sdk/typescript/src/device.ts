@@ -1,0 +1,121 @@
+import { type AddonDevice, convertError, loadAddon } from "./addon.js";
+import { DeviceClient } from "./device-client.js";
+import { type EffectSource, isInHandler, type PendingEffect } from "./effects.js";
+import { HomestateError } from "./errors.js";
+import type { ArgumentsOf, ChangePage, DeviceOperations, OptionsOf, ResultOf } from "./types.js";
+import { encodeJson } from "./values.js";
+
+export interface OpenOptions {
+  /** Holds the rollback guard, and must be excluded from backups. By default it is under `XDG_STATE_HOME`. */
+  guardDirectory?: string;
+  /** Lets the repair of a damaged store discard unsent writes that may be intact. */
+  acceptLoss?: boolean;
+}
+
+export interface JoinOptions extends Pick<OpenOptions, "guardDirectory"> {
+  /** With `scopes` or `prefixes` the device is a leaf, which stores only those scopes and the default one, or those prefixes of it. */
+  scopes?: string[];
+  prefixes?: string[];
+}
+
+/** A store that this process has open. An effect handler or a `watch` keeps the process running until `close`. */
+export class Device extends DeviceClient {
+  readonly #device: AddonDevice;
+  #closing: Promise<void> | undefined;
+
+  private constructor(device: AddonDevice) {
+    super();
+    this.#device = device;
+  }
+
+  /** Redeems `invite`, and creates a store in `directory`. It does not sync. */
+  static async join(directory: string, name: string, invite: string, options: JoinOptions = {}): Promise<Device> {
+    const { guardDirectory, scopes, prefixes } = options;
+    return new Device(
+      await loadAddon().Device.join(directory, name, invite, guardDirectory, scopes, prefixes).catch(convertError),
+    );
+  }
+
+  /** Opens a store without connecting. */
+  static async open(directory: string, { guardDirectory, acceptLoss = false }: OpenOptions = {}): Promise<Device> {
+    return new Device(await loadAddon().Device.open(directory, guardDirectory, acceptLoss).catch(convertError));
+  }
+
+  protected async execute(name: string, parameters: object, isApprover = false): Promise<unknown> {
+    return JSON.parse(await this.#device.call(name, encodeJson(parameters), isApprover).catch(convertError));
+  }
+
+  /** As `call`, with the rights of `approval-token`, as `action/approve` needs. Call it only on a person's word. */
+  async callAsApprover<Name extends keyof DeviceOperations>(
+    name: Name,
+    ...[parameters]: ArgumentsOf<DeviceOperations, Name>
+  ): Promise<ResultOf<DeviceOperations, Name>> {
+    return (await this.execute(name, parameters ?? {}, true)) as ResultOf<DeviceOperations, Name>;
+  }
+
+  protected async *readChangePages(parameters: OptionsOf<"changes">, signal?: AbortSignal): AsyncGenerator<ChangePage> {
+    let commitCount = await this.#device.waitForCommit();
+    for (let after = parameters.after; commitCount !== null;) {
+      const page = await this.executeTyped("changes", { ...parameters, after }).catch((error: unknown) => {
+        // A suspended device notifies the waiter below when it resumes.
+        if (!this.#closing && (error as HomestateError).code !== "unavailable") throw error;
+      });
+      if (page) yield page;
+      after = page?.cursor ?? after;
+      if (!page?.has_more) commitCount = await abortWith(signal, this.#device.waitForCommit(commitCount));
+    }
+  }
+
+  protected async openEffectStream(filter: object): Promise<Omit<EffectSource, "closeStream">> {
+    const stream = await this.#device.subscribeEffects(encodeJson(filter)).catch(convertError);
+    async function* receiveEffects(): AsyncGenerator<PendingEffect> {
+      for (let text; (text = await stream.receiveEffect()) !== null;) yield JSON.parse(text);
+    }
+    const finishEffect = (report: object) => this.execute("effect/finish", report);
+    return { effects: receiveEffects(), getUptimeMs: loadAddon().getUptimeMs, finishEffect };
+  }
+
+  /** Saves every line of a JSON Lines file, or none if one is invalid, and returns their number. */
+  async importFile(path: string): Promise<number> {
+    return this.#device.importFile(path).catch(convertError);
+  }
+
+  /** While enabled, the device stays connected and reconnects by itself. */
+  async setBackgroundSync(isEnabled: boolean): Promise<void> {
+    await this.#device.setBackgroundSync(isEnabled).catch(convertError);
+  }
+
+  /** Call it when a network link comes up, so that the device does not wait for its backoff. */
+  async notifyNetworkAvailable(): Promise<void> {
+    await this.#device.notifyNetworkAvailable().catch(convertError);
+  }
+
+  /** Waits for running effects, ends the connections, and releases the store's lock until `resume`. */
+  async suspend(): Promise<void> {
+    if (isInHandler()) throw new HomestateError("invalid_input", "an effect handler cannot suspend the device");
+    await this.#device.suspend().catch(convertError);
+  }
+
+  async resume(): Promise<void> {
+    await this.#device.resume().catch(convertError);
+  }
+
+  /** Waits for running effects, ends the connections and releases the store. In an effect handler it returns at once. */
+  async close(): Promise<void> {
+    this.#closing ??= this.#device.close();
+    if (!isInHandler()) await this.#closing;
+  }
+
+  async [Symbol.asyncDispose](): Promise<void> {
+    await this.close();
+  }
+}
+
+function abortWith<T>(signal: AbortSignal | undefined, promise: Promise<T>): Promise<T> {
+  signal?.throwIfAborted();
+  return new Promise((resolve, reject) => {
+    const abort = () => reject(signal?.reason);
+    signal?.addEventListener("abort", abort);
+    promise.then(resolve, reject).finally(() => signal?.removeEventListener("abort", abort));
+  });
+}

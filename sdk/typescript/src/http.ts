@@ -1,0 +1,237 @@
+/** Requests and event streams, with retries on the other addresses. It needs only `fetch`. */
+
+import type { EventSourceMessage } from "eventsource-parser";
+import { EventSourceParserStream } from "eventsource-parser/stream";
+
+import { HomestateError, parseError } from "./errors.js";
+import { readPaths } from "./generated/device.js";
+import type { ChangePage, Item } from "./types.js";
+import { encodeJson } from "./values.js";
+
+/** A retry of these has no second effect, because of an id in their parameters. */
+const IDEMPOTENT_OPERATIONS = new Set([
+  "action/cancel",
+  "action/explain",
+  "action/refund",
+  "action/submit",
+  "action/submit-group",
+  "budget/transfer",
+  "scope/create",
+]);
+/** They become idempotent with a `request_id`. */
+const ITEM_WRITES = new Set(["put", "delete", "write"]);
+const MIN_BACKOFF_MS = 50;
+const MAX_BACKOFF_MS = 2000;
+/** A stream sends a comment every 15 s. */
+const STREAM_IDLE_TIMEOUT_MS = 45_000;
+
+export interface HttpOptions {
+  /** The bearer token, or a function that returns the current one for each attempt. */
+  token: string | (() => string | Promise<string>);
+  /** How long to retry a call that is safe to repeat. By default 60,000; 0 disables retries. A feed retries without end. */
+  retryTimeoutMs?: number;
+  /** How long one attempt may take, beyond the `timeout_s` or `wait_s` that it asks for. By default 30,000. */
+  attemptTimeoutMs?: number;
+}
+
+export interface EventStream {
+  headers: Headers;
+  events: AsyncIterable<EventSourceMessage>;
+}
+
+function buildUnavailableError(url: string, cause: unknown): HomestateError {
+  const reason = cause instanceof Error && cause.cause instanceof Error ? cause.cause : cause;
+  return new HomestateError("unavailable", `the request to ${url} failed: ${reason}`, { cause });
+}
+
+function sleep(durationMs: number, signal?: AbortSignal): Promise<void> {
+  return new Promise((resolve) => {
+    const finish = () => {
+      clearTimeout(timer);
+      signal?.removeEventListener("abort", finish);
+      resolve();
+    };
+    const timer = setTimeout(finish, durationMs);
+    signal?.addEventListener("abort", finish);
+  });
+}
+
+function isUnavailable(error: unknown): boolean {
+  return error instanceof HomestateError && error.code === "unavailable";
+}
+
+export class HttpTransport {
+  readonly #urls: string[];
+  readonly #options: HttpOptions;
+  /** Of the address that last worked. */
+  #urlIndex: number;
+
+  constructor(urls: string[], options: HttpOptions) {
+    const invalidUrl = urls.find((url) => !/^https?:\/\//.test(url) || !URL.canParse(url));
+    if (urls.length === 0 || invalidUrl !== undefined) {
+      throw new HomestateError(
+        "invalid_input",
+        `expected URLs that start with http:// or https://, got ${JSON.stringify(urls)}`,
+      );
+    }
+    this.#urls = urls.map((url) => url.replace(/\/+$/, ""));
+    this.#options = options;
+    this.#urlIndex = Math.floor(Math.random() * urls.length);
+  }
+
+  /** Executes the operation `name` under the path `base`. */
+  async execute(base: string, name: string, parameters: object): Promise<unknown> {
+    const retryTimeoutMs = this.#options.retryTimeoutMs ?? 60_000;
+    const needsId = ITEM_WRITES.has(name) && retryTimeoutMs > 0 && !(parameters as { request_id?: string }).request_id;
+    const isSafe = ITEM_WRITES.has(name) || IDEMPOTENT_OPERATIONS.has(name) || readPaths.includes(`/v1/${name}`);
+    const body = needsId ? { ...parameters, request_id: crypto.randomUUID() } : parameters;
+    return this.post(`${base}/${name}`, body, isSafe ? undefined : 0);
+  }
+
+  /** `parameters` must be safe to repeat, unless `retryTimeoutMs` is 0. */
+  post(
+    path: string,
+    parameters: object,
+    retryTimeoutMs = this.#options.retryTimeoutMs ?? 60_000,
+    signal?: AbortSignal,
+  ): Promise<unknown> {
+    const { timeout_s, wait_s } = parameters as { timeout_s?: number; wait_s?: number };
+    const defaultWaitS = path.endsWith("/sync") ? 60 : 0;
+    const timeoutMs =
+      (this.#options.attemptTimeoutMs ?? 30_000) + 1000 * Math.max(0, timeout_s ?? wait_s ?? defaultWaitS);
+    const body = encodeJson(parameters);
+    return this.#retry(retryTimeoutMs, signal, async (baseUrl) => {
+      const attempt = new Attempt(timeoutMs, signal);
+      try {
+        const response = await this.#send(baseUrl + path, { method: "POST", body, signal: attempt.signal });
+        return await response
+          .json()
+          .catch((cause: unknown) => Promise.reject(buildUnavailableError(baseUrl + path, cause)));
+      } finally {
+        attempt.finish();
+      }
+    });
+  }
+
+  /** The stream's `events` throw `unavailable` if the connection fails or stays silent. */
+  openStream(path: string, parameters: object, retryTimeoutMs: number, signal?: AbortSignal): Promise<EventStream> {
+    const entries = Object.entries(parameters).filter(([, value]) => value !== undefined && value !== null);
+    const query = new URLSearchParams(entries.map(([name, value]): [string, string] => [name, String(value)]));
+    return this.#retry(retryTimeoutMs, signal, async (baseUrl) => {
+      const attempt = new Attempt(this.#options.attemptTimeoutMs ?? 30_000, signal);
+      try {
+        const response = await this.#send(`${baseUrl}${path}?${query}`, { signal: attempt.signal });
+        return { headers: response.headers, events: parseEvents(response, attempt, baseUrl + path) };
+      } catch (error) {
+        attempt.finish();
+        throw error;
+      }
+    });
+  }
+
+  /** Follows `changes/stream` under `base`, and resumes it after each failure. */
+  async *readChangePages(
+    base: string,
+    parameters: { after?: string | null },
+    signal?: AbortSignal,
+  ): AsyncGenerator<ChangePage> {
+    for (let after = parameters.after; ; await sleep(MIN_BACKOFF_MS + Math.random() * 500, signal)) {
+      const { events } = await this.openStream(`${base}/changes/stream`, { ...parameters, after }, Infinity, signal);
+      let items: Item[] = [];
+      try {
+        for await (const { event, data, id } of events) {
+          if (event === "item") items.push(JSON.parse(data));
+          if (event === "error") throw parseError(data);
+          if ((event === "checkpoint" || event === "reset") && id) {
+            after = id;
+            yield { items, cursor: id, has_more: JSON.parse(data).has_more, reset: event === "reset" };
+            items = [];
+          }
+        }
+      } catch (error) {
+        if (!isUnavailable(error)) throw error;
+        this.#urlIndex = (this.#urlIndex + 1) % this.#urls.length;
+      }
+    }
+  }
+
+  async #send(url: string, request: RequestInit): Promise<Response> {
+    const { token } = this.#options;
+    const authorization = `Bearer ${(typeof token === "string" ? token : await token()).trim()}`;
+    const headers = new Headers({ authorization, "content-type": "application/json" });
+    const rejectAsUnavailable = (cause: unknown) => Promise.reject(buildUnavailableError(url, cause));
+    const response = await fetch(url, { ...request, headers }).catch(rejectAsUnavailable);
+    if (response.ok) return response;
+    const text = await response.text().catch(rejectAsUnavailable);
+    // A proxy answers with a body of its own.
+    const code = [408, 429, 502, 503, 504].includes(response.status) ? "unavailable" : "internal";
+    throw parseError(text) ?? new HomestateError(code, `${url} answered ${response.status}: ${text.slice(0, 200)}`);
+  }
+
+  async #retry<T>(
+    timeoutMs: number,
+    signal: AbortSignal | undefined,
+    run: (baseUrl: string) => Promise<T>,
+  ): Promise<T> {
+    const deadlineMs = performance.now() + timeoutMs;
+    for (let failureCount = 0; ; failureCount++) {
+      signal?.throwIfAborted();
+      const urlIndex = this.#urlIndex;
+      try {
+        return await run(this.#urls[urlIndex]!);
+      } catch (error) {
+        if (!isUnavailable(error)) throw error;
+        if (this.#urlIndex === urlIndex) this.#urlIndex = (urlIndex + 1) % this.#urls.length;
+        const backoffMs = Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS * 2 ** failureCount) * (0.5 + Math.random() / 2);
+        if (performance.now() + backoffMs >= deadlineMs) throw error;
+        await sleep(backoffMs, signal);
+      }
+    }
+  }
+}
+
+/** Aborts one request at a timeout, or with the caller's signal. */
+class Attempt {
+  readonly #controller = new AbortController();
+  readonly #callerSignal: AbortSignal | undefined;
+  readonly #abort = () => this.#controller.abort();
+  #timer: ReturnType<typeof setTimeout> | undefined;
+  readonly signal = this.#controller.signal;
+
+  constructor(timeoutMs: number, callerSignal?: AbortSignal) {
+    this.#callerSignal = callerSignal;
+    callerSignal?.addEventListener("abort", this.#abort);
+    this.setTimeout(timeoutMs);
+  }
+
+  setTimeout(timeoutMs: number): void {
+    clearTimeout(this.#timer);
+    this.#timer = setTimeout(() => this.#controller.abort(new Error(`no answer within ${timeoutMs} ms`)), timeoutMs);
+  }
+
+  finish(): void {
+    clearTimeout(this.#timer);
+    this.#callerSignal?.removeEventListener("abort", this.#abort);
+  }
+
+  cancel(): void {
+    this.finish();
+    this.#abort();
+  }
+}
+
+async function* parseEvents(response: Response, attempt: Attempt, url: string): AsyncGenerator<EventSourceMessage> {
+  const extendTimeout = () => attempt.setTimeout(STREAM_IDLE_TIMEOUT_MS);
+  const parser = new EventSourceParserStream({ onComment: extendTimeout });
+  extendTimeout();
+  try {
+    for await (const event of response.body!.pipeThrough(new TextDecoderStream()).pipeThrough(parser)) {
+      extendTimeout();
+      yield event;
+    }
+  } catch (cause) {
+    throw buildUnavailableError(url, cause);
+  } finally {
+    attempt.cancel();
+  }
+}

@@ -1,0 +1,203 @@
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { existsSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, before, describe, test, type TestContext } from "node:test";
+
+import {
+  type Action,
+  DaemonClient,
+  Device,
+  type DeviceClient,
+  EffectFailed,
+  EffectResult,
+  getBytes,
+  getText,
+} from "homestate";
+
+import { Cluster, stopProcess, waitUntil } from "./cluster.js";
+
+const cluster = new Cluster();
+before(() => cluster.start());
+after(() => cluster.stop());
+
+function buildBooking(request_id: string): Action {
+  return {
+    request_id,
+    kind: "book",
+    spend: { budget: "weekly", amount: 100 },
+    executor: "device",
+    payload: { flight: request_id },
+  };
+}
+
+async function joinHousehold(): Promise<{ laptop: Device; phone: Device; directory: string }> {
+  const household = cluster.createHousehold();
+  const [laptop, phone] = [
+    await cluster.joinDevice(household, "laptop"),
+    await cluster.joinDevice(household, "phone", "member"),
+  ];
+  await laptop.call("budget/set", { name: "weekly", limit: 1000, currency: "EUR", period: "week" });
+  return { laptop, phone, directory: cluster.getDevicePath(household, "laptop") };
+}
+
+async function joinWithDaemon(context: TestContext): Promise<{ laptop: DeviceClient; phone: Device }> {
+  const { laptop, phone, directory } = await joinHousehold();
+  await laptop.close();
+  const daemon = spawn("homestate", ["serve", "--dir", directory], { stdio: "ignore" });
+  context.after(() => stopProcess(daemon));
+  await waitUntil(() => existsSync(join(directory, "daemon.json")));
+  return { laptop: await DaemonClient.connect(directory), phone };
+}
+
+const setups: [string, (context: TestContext) => Promise<{ laptop: DeviceClient; phone: Device }>][] = [
+  ["an embedded device", joinHousehold],
+  ["a daemon", joinWithDaemon],
+];
+
+for (const [name, setUp] of setups) {
+  describe(name, () => {
+    test("values are stored unchanged or refused", async (context) => {
+      const { laptop } = await setUp(context);
+      for (const [value, expected] of [
+        ["007", "007"],
+        ["", ""],
+        ["\ufeff寿司 😀", "\ufeff寿司 😀"],
+        [{ cups: 3 }, '{"cups":3}'],
+        [false, "false"],
+      ] as const) {
+        await laptop.put("key", value);
+        assert.equal(getText(await laptop.get("key")), expected);
+      }
+      const bytes = Uint8Array.from({ length: 1 << 20 }, (_, index) => index);
+      await laptop.put("key", bytes);
+      assert.deepEqual(getBytes(await laptop.get("key")), bytes);
+      for (const value of [null, undefined, NaN, new Map(), { nested: bytes }, "\ud800"]) {
+        await assert.rejects(laptop.put("key", value as never), { code: "invalid_input" });
+      }
+      await laptop.delete("key");
+      assert.equal(getText(await laptop.get("key")), undefined);
+      // @ts-expect-error The parameter is misspelled.
+      await assert.rejects(laptop.call("budget/show", { nam: "weekly" }), { code: "invalid_input" });
+    });
+
+    test("a write keeps a version that it has not read", async (context) => {
+      const { laptop, phone } = await setUp(context);
+      const read = await laptop.get("seat");
+      await phone.put("seat", "aisle");
+      await phone.sync();
+      await laptop.sync();
+      const item = await laptop.get("seat");
+      await assert.rejects(laptop.put("seat", "window"), { code: "conflict", item });
+      await laptop.put("seat", "window", { replaces: read });
+      const conflict = await laptop.get("seat");
+      assert.throws(() => getText(conflict), { code: "conflict" });
+      await laptop.put("seat", "both", { replaces: conflict });
+      assert.equal(getText(await laptop.get("seat")), "both");
+    });
+
+    test("a plan declares every page and each hit", async (context) => {
+      const { laptop, phone } = await setUp(context);
+      await laptop.write(Array.from({ length: 2500 }, (_, index) => ({ key: `rule/${index}`, value: "any" })));
+      await laptop.put("memory/1", "allergic to peanuts");
+      const plan = laptop.beginPlan();
+      assert.equal((await plan.list("rule/")).items.length, 2500);
+      assert.equal((await plan.addRead(laptop.search("peanut"))).items.length, 1);
+      assert.equal((await plan.submitAction({ request_id: "first", kind: "note" })).state, "committed");
+      await phone.write([
+        { key: "rule/z", value: "new" },
+        { key: "memory/1", value: "none" },
+      ]);
+      await phone.sync();
+      await laptop.sync();
+      const group = await plan.submitGroup({ group_id: "trip", actions: [{ request_id: "second", kind: "note" }] });
+      assert.deepEqual([group.state, group.actions[0]!.changed_keys.toSorted()], ["refused", ["memory/1", "rule/z"]]);
+      const requestIds = [];
+      for await (const status of laptop.iterateActions({ limit: 1 })) requestIds.push(status.request_id);
+      assert.deepEqual(requestIds.toSorted(), ["first", "second"]);
+    });
+
+    test("each effect runs once, and its outcome settles the budget", async (context) => {
+      const { laptop } = await setUp(context);
+      const calls: string[] = [];
+      const worker = await laptop.startEffectHandler(async ({ request_id, payload }) => {
+        calls.push(request_id);
+        await laptop.put(`log/${request_id}`, "started");
+        if (request_id === "declined") throw new EffectFailed("the card was declined");
+        if (request_id === "crashed") throw new Error("no answer");
+        return request_id === "invalid" ? new EffectResult(1n, 1) : new EffectResult(payload, 70);
+      });
+      const statuses = [];
+      for (const id of ["booked", "booked", "declined", "crashed", "invalid"])
+        statuses.push(await laptop.submitAction(buildBooking(id)));
+      assert.deepEqual(
+        statuses.map((status) => status.outcome),
+        ["succeeded", "succeeded", "failed", "unknown", "succeeded"],
+      );
+      assert.deepEqual(statuses[0]!.result, { flight: "booked" });
+      await worker.stop();
+      assert.equal((await laptop.submitAction(buildBooking("later"), { timeout_s: 1 })).state, "held");
+      assert.deepEqual(calls, ["booked", "declined", "crashed", "invalid"]);
+      await laptop.sync();
+      assert.equal((await laptop.call("budget/show", { name: "weekly" })).spent, 171);
+    });
+
+    test("a watch resumes after a list, and ends with its signal", async (context) => {
+      const { laptop } = await setUp(context);
+      const [{ token }, controller, keys] = [await laptop.list("rule/"), new AbortController(), [] as string[]];
+      await laptop.write(["rule/a", "rule/b", "other"].map((key) => ({ key, value: "1" })));
+      for await (const page of laptop.watch("rule/", { after: token, limit: 1, signal: controller.signal })) {
+        keys.push(...page.items.map((item) => item.key));
+        if (keys.length === 2) await laptop.put("rule/c", "1");
+        if (keys.length === 3) setImmediate(() => controller.abort());
+      }
+      assert.deepEqual(keys, ["rule/a", "rule/b", "rule/c"]);
+    });
+  });
+}
+
+test("close waits for an effect, ends a watch and releases the store", async () => {
+  const { laptop, directory } = await joinHousehold();
+  await assert.rejects(Device.open(directory), { code: "locked" });
+  await assert.rejects(Device.open(`${directory}-missing`), { code: "not_found" });
+  const pages = laptop.watch("rule/");
+  await pages.next();
+  const lastPage = pages.next();
+  const worker = await laptop.startEffectHandler(async () => {
+    await laptop.close();
+    await laptop.put("log", "written while closing");
+  });
+  await laptop.submitAction(buildBooking("last")).catch(() => undefined);
+  await Promise.all([laptop.close(), worker.finished]);
+  assert.equal((await lastPage).done, true);
+  await assert.rejects(laptop.get("log"), { code: "invalid_input" });
+  await using reopened = await Device.open(directory);
+  assert.equal((await reopened.getActionStatus("last")).outcome, "succeeded");
+  assert.equal(getText(await reopened.get("log")), "written while closing");
+});
+
+test("only an approver's call approves", async () => {
+  const { laptop, phone } = await joinHousehold();
+  await laptop.call("policy/set", { policy: { kinds: { game: { approval: { roles: ["owner"] } } } } });
+  await phone.sync();
+  assert.equal((await phone.submitAction({ request_id: "game", kind: "game" })).reason, "needs_approval");
+  const { request_id, content_hash } = (await laptop.call("action/approvals")).approvals[0]!;
+  await assert.rejects(laptop.call("action/approve", { request_id, content_hash }), { code: "permission_denied" });
+  assert.equal((await laptop.callAsApprover("action/approve", { request_id, content_hash })).state, "committed");
+});
+
+test("a leaf imports, suspends and syncs in the background", async () => {
+  const household = cluster.createHousehold();
+  const watch = await cluster.joinDevice(household, "watch", "owner", { prefixes: ["rule/"] });
+  await watch.sync();
+  await assert.rejects(watch.get("memory/1"), { code: "invalid_input" });
+  const path = join(cluster.directory, "items.jsonl");
+  writeFileSync(path, '\ufeff{"key": "rule/seat", "value": "aisle"}\r\n', "utf16le");
+  assert.equal(await watch.importFile(path), 1);
+  await watch.suspend();
+  await assert.rejects(watch.get("rule/seat"), { code: "unavailable" });
+  await watch.resume();
+  await watch.setBackgroundSync(true);
+  const cloud = cluster.buildClient().openHousehold(household);
+  await waitUntil(async () => getText(await cloud.get("rule/seat")) === "aisle");
+});

@@ -37,7 +37,14 @@ pub async fn export_household(
 ) -> Result<Output> {
     let (client, path) = (target.cluster.build_client()?, format!("/v1/admin/households/{}/export", target.household));
     let lineage_id = target.cluster.open_directory()?.read_lineage_id();
-    let request = ExportHousehold { run_id: rand::random(), time_ms: at, location, scope, with_deletions, lineage_id };
+    let request = ExportHousehold {
+        run_id: rand::random(),
+        time_ms: at,
+        location,
+        scope: scope.clone(),
+        with_deletions,
+        lineage_id,
+    };
     let mut export = HouseholdExport::default();
     while !export.done {
         export = client.call(Method::POST, &path, &request).await?;
@@ -46,10 +53,12 @@ pub async fn export_household(
     let mut output = BufWriter::with_capacity(1 << 16, io::stdout());
     for ExportedItem { key, versions } in export.items {
         let versions = versions.into_iter().map(decode_version).collect::<Result<_>>()?;
-        homestate::Store::write_undo_lines(&Item::new(key, versions), &mut output)?;
+        homestate::Store::write_undo_lines(&Item::new(key, versions), scope.as_deref(), &mut output)?;
     }
     for key in export.later_keys {
-        writeln!(output, "{}", serde_json::json!({ "key": key, "deleted": true, "replaces_conflict": true }))?;
+        let mut line = serde_json::json!({ "key": key, "deleted": true, "replaces_conflict": true });
+        scope.iter().for_each(|name| line["scope"] = name.as_str().into());
+        writeln!(output, "{line}")?;
     }
     output.flush()?;
     Ok(Output::default())

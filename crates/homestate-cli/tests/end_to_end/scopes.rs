@@ -72,7 +72,11 @@ fn private_items_have_ordered_pages_conflicts_transfers_and_limits() {
     let keys = Vec::from_iter((0..25).map(|index| format!("idea/{index:02}")));
     let lines: String = keys.iter().map(|key| format!("{}\n", json!({ "key": key, "value": key }))).collect();
     laptop.run_with_input(&["import", "-", GIFTS], &lines).expect_json(0);
-    assert_eq!(laptop.run(&["export", GIFTS]).stdout, lines);
+    let export = laptop.run(&["export", GIFTS]).stdout;
+    assert_eq!(export, lines.replace('{', "{\"scope\":\"gifts\","));
+    let refusal = laptop.run_with_input(&["import", "-"], &export);
+    assert!(refusal.stderr.contains("line 1: the item is of scope \"gifts\""), "{}", refusal.stderr);
+    assert_eq!(laptop.run(&["export"]).stdout, "");
     phone.call(&["put", "idea/07", "concurrent", GIFTS]);
     sync_devices(&[&laptop, &phone, &laptop]);
 

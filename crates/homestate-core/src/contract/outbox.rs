@@ -19,7 +19,7 @@ use crate::{
     Cursor, DeviceId, EpochId, Result,
     request::Context,
     restore,
-    scope::{Scope, ScopeId, Scopes},
+    scope::{self, Scope, ScopeId, Scopes},
     system::{self, SystemKey},
     token::ReadSet,
     view::ItemView,
@@ -33,6 +33,7 @@ const RETRY_TIME_PREFIX: &str = SystemKey::EffectRetry.get_prefix();
 const SEVERAL_ATTEMPTS: u64 = 0;
 /// An effect that has waited this long for the archive says so in its status, which costs a write.
 const VISIBLE_ARCHIVE_WAIT_MS: u64 = 5_000;
+const MAX_KEY_POLL_INTERVAL_MS: u64 = 5_000;
 const MAX_PENDING_EFFECTS: usize = 256;
 
 #[derive(Serialize, Deserialize)]
@@ -166,6 +167,10 @@ pub(super) fn advance_effect(
         // The check after `remaining_ms` ends the effect.
         return Ok(EffectState::Deferred { delay_ms: delay_ms.min(remaining_ms + 1) });
     }
+    if is_scope_key_missing(context, id)? {
+        let delay_ms = (wait_ms / 4).clamp(100, MAX_KEY_POLL_INTERVAL_MS);
+        return Ok(EffectState::Deferred { delay_ms: delay_ms.min(remaining_ms + 1) });
+    }
     let Some(attempt) = attempt else { return Ok(EffectState::Pending { remaining_ms }) };
     let StoredEffect { effect, committed_at_ms, .. } = stored;
     let Some(effect) = find_scope(context, id)?.and_then(|scope| scope.decode_effect(effect)) else {
@@ -185,6 +190,13 @@ pub(super) fn advance_effect(
 /// Returns the scope of the action `id`, if the cloud is in its audience.
 fn find_scope(context: &mut Context<'_>, id: &ActionId) -> Result<Option<Scope>> {
     Ok(Scopes::load(context.transaction)?.find_scope(ScopeId::from_name(&id.request_id)))
+}
+
+/// Reports whether the cloud is in the audience of the action `id`, and a restore has lost the key. A device returns it.
+fn is_scope_key_missing(context: &mut Context<'_>, id: &ActionId) -> Result<bool> {
+    let Some(scope_id) = ScopeId::from_name(&id.request_id) else { return Ok(false) };
+    Ok(scope::get_scope(context.transaction, scope_id)?.is_some_and(|record| record.includes(None))
+        && Scope::load(context.transaction, scope_id)?.is_none())
 }
 
 fn get_retry_delay_ms(context: &mut Context<'_>, id: &ActionId) -> Result<u64> {

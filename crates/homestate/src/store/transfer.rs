@@ -3,7 +3,8 @@
 //! A line is `{"key", "value"}`. A value that is not UTF-8 is `"value_base64"`. An item in conflict
 //! has one line per version, each with `"conflict": true`, its `"version"` and `"device"`, and
 //! `"deleted": true` for a delete. Importing those lines recreates the conflict. A line with
-//! `"replaces_conflict": true` also supersedes the versions of a conflict that the importer has.
+//! `"replaces_conflict": true` also supersedes the versions of a conflict that the importer has. The lines of a
+//! named scope have `"scope"`, and an import into the default scope refuses them.
 
 mod import;
 mod records;
@@ -17,7 +18,7 @@ use homestate_core::{
     contract::JsonText,
     item::{Item, LiveVersion},
     limits,
-    scope::{DecodedItem, Scope},
+    scope::{DecodedItem, Scope, ScopeId},
     token::ReadToken,
     view::ItemView,
 };
@@ -33,6 +34,8 @@ const EXPORT_PAGE_ITEMS: usize = 1000;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Line {
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    scope: Option<String>,
     key: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     value: Option<JsonText>,
@@ -77,9 +80,15 @@ impl Line {
     }
 }
 
-fn write_lines(item: &Item, replaces_conflict: bool, output: &mut impl io::Write) -> io::Result<()> {
+fn write_lines(
+    item: &Item,
+    scope: Option<&str>,
+    replaces_conflict: bool,
+    output: &mut impl io::Write,
+) -> io::Result<()> {
     item.versions.iter().try_for_each(|live| {
-        serde_json::to_writer(&mut *output, &Line { replaces_conflict, ..Line::from_version(item, live) })?;
+        let line = Line { scope: scope.map(str::to_owned), replaces_conflict, ..Line::from_version(item, live) };
+        serde_json::to_writer(&mut *output, &line)?;
         output.write_all(b"\n")
     })
 }
@@ -99,12 +108,12 @@ fn check_salvage(salvaged: &SalvagedItems) -> Result<()> {
 impl Store {
     /// Writes the lines that an export has for `item`.
     pub fn write_export_lines(item: &Item, output: &mut impl io::Write) -> io::Result<()> {
-        write_lines(item, false, output)
+        write_lines(item, None, false, output)
     }
 
-    /// As [`Self::write_export_lines`]. Importing these lines also replaces a conflict.
-    pub fn write_undo_lines(item: &Item, output: &mut impl io::Write) -> io::Result<()> {
-        write_lines(item, true, output)
+    /// As [`Self::write_export_lines`], for an item of `scope`. Importing these lines also replaces a conflict.
+    pub fn write_undo_lines(item: &Item, scope: Option<&str>, output: &mut impl io::Write) -> io::Result<()> {
+        write_lines(item, scope, true, output)
     }
 
     /// Writes one snapshot of all items of the default scope to `output`, and returns the number of lines. A slow `output` delays no
@@ -137,13 +146,14 @@ impl ScopedStore<'_> {
     /// As [`Store::export_with_token`].
     pub fn export_with_token(&self, mut output: impl io::Write) -> Result<(u64, ReadToken)> {
         let (scope, prefix) = (self.scope, &self.scope.encode_prefix("")?);
+        let scope_name = scope.get_id().map(|id| self.find_scope_name(id)).transpose()?;
         let (mut line_count, mut unreadable_count) = (0, 0);
         let mut write_item = |item| {
             let Some(DecodedItem { mut item, unreadable_versions }) = scope.decode_item(item) else { return Ok(()) };
             item.versions.retain(|live| !unreadable_versions.contains(&live.version));
             line_count += item.versions.len() as u64;
             unreadable_count += unreadable_versions.len();
-            Store::write_export_lines(&item, &mut output)
+            write_lines(&item, scope_name.as_deref(), false, &mut output)
         };
         let (token, salvaged) = self.store.read_snapshot(|transaction| {
             if let Some(mut salvaged) = read_salvaged_items(transaction)? {
@@ -167,6 +177,12 @@ impl ScopedStore<'_> {
             return Err(homestate_core::Error::Malformed(message).into());
         }
         Ok((line_count, token))
+    }
+
+    /// Returns the id if a restore has lost the scope's record since it was opened.
+    fn find_scope_name(&self, id: ScopeId) -> Result<String> {
+        let record = self.store.list_scopes()?.into_iter().find(|record| record.id == id);
+        Ok(record.map_or_else(|| id.to_string(), |record| record.name))
     }
 }
 

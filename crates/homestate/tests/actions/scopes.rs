@@ -322,6 +322,38 @@ fn audience_returns_the_key_that_a_restore_without_the_archive_has_lost() {
 }
 
 #[test]
+fn private_webhook_waits_for_the_key_that_a_restore_has_lost() {
+    let mut world = World::create();
+    let backup = world.log.clone();
+    create_scope(&mut world, &build_record(2, &["gisela", "cloud"])).unwrap();
+    [LAPTOP, WATCH].into_iter().for_each(|index| world.sync(index));
+    world.restore_snapshot(backup);
+    // The watch has the scope's record, and never had its key.
+    world.sync(WATCH);
+    world.send_as_operator(Request::Restore(core::restore::Request::OverrideHold)).unwrap();
+    let action = Action { scope: Some("gifts".into()), executor: Executor::Cloud, ..Action::new("scarf", "book") };
+    world.submit(LAPTOP, action);
+    // A held action precedes the keys that its session returns.
+    world.open_link(LAPTOP);
+    let mut incoming = Vec::new();
+    let id = (0..10).find_map(|_| {
+        world.step_device(LAPTOP, std::mem::take(&mut incoming));
+        incoming = world.take_cloud_messages(LAPTOP);
+        contract::get_outbox(&mut world.log).unwrap().into_keys().next()
+    });
+    world.disconnect(LAPTOP);
+    let start = contract::Request::StartAttempt { id: id.unwrap(), dispatcher: 1, retry_window_ms: None };
+    let start_webhook = |world: &mut World| match world.send_request(start.clone()).unwrap() {
+        Response::Contract(contract::Response::Effect(state)) => state,
+        other => panic!("the authority answered a start with {other:?}"),
+    };
+    assert!(matches!(start_webhook(&mut world), contract::EffectState::Deferred { .. }));
+    world.sync(LAPTOP);
+    let state = start_webhook(&mut world);
+    assert!(matches!(&state, contract::EffectState::Started(sent) if sent.effect.request_id == "scarf"), "{state:?}");
+}
+
+#[test]
 fn returned_key_replaces_none_and_needs_the_logged_audience() {
     let mut world = create_world();
     let record = build_record(2, &["gisela", "cloud"]);
@@ -357,5 +389,5 @@ fn damaged_store_of_a_removed_device_names_its_lost_private_write_and_exports_th
     let mut lines = Vec::new();
     let error = store.open_scope("gifts").unwrap().export(&mut lines).unwrap_err();
     assert!(error.to_string().contains("lacks 1 damaged writes"), "{error}");
-    assert_eq!(String::from_utf8(lines).unwrap(), "{\"key\":\"intact\",\"value\":\"unsent\"}\n");
+    assert_eq!(String::from_utf8(lines).unwrap(), "{\"scope\":\"gifts\",\"key\":\"intact\",\"value\":\"unsent\"}\n");
 }

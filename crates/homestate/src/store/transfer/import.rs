@@ -71,6 +71,12 @@ impl ScopedStore<'_> {
             let (mut records, mut summary) = (RecordReader::new(input, MAX_LINE_BYTES), ImportSummary::default());
             let mut current: Option<ItemImport> = None;
             while let Some((line_number, line)) = records.read_record::<Line>()? {
+                if let Some(name) = line.scope.as_ref().filter(|_| self.scope.get_id().is_none()) {
+                    return Err(Error::from_invalid_input(format!(
+                        "line {line_number}: the item is of scope {name:?}, and every member reads the default scope; \
+                         name a scope for the import, or remove the field `scope` to publish the item"
+                    )));
+                }
                 let (is_conflict, replaces_conflict) = (line.conflict, line.replaces_conflict);
                 let write = line
                     .into_write()

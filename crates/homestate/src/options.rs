@@ -27,6 +27,8 @@ pub struct Options {
     pub max_remembered_reads: usize,
     /// Bounds `join`, `sync` and each online request, retries included.
     pub request_timeout: Duration,
+    /// How long [`Device::suspend`](crate::Device::suspend) waits for the permits that the gate was already asked for.
+    pub suspend_timeout: Duration,
     /// How long an idle connection may be silent before it is probed.
     pub keepalive_interval: Duration,
     /// The longest delay between connection attempts.
@@ -52,6 +54,7 @@ impl Default for Options {
             cache_kib: 512,
             max_remembered_reads: 32_768,
             request_timeout: Duration::from_secs(30),
+            suspend_timeout: Duration::from_secs(2),
             keepalive_interval: Duration::from_secs(60),
             max_backoff: Duration::from_secs(15),
             resume_tls_sessions: true,

@@ -31,7 +31,7 @@ use super::{
     effect_queue::AcceptedEffect,
     entry::{Entry, LocalTime},
     holder::{Debit, Holder},
-    phase::{EffectPhase, Event},
+    phase::{EffectPhase, Event, Phase},
     progress::advance_entries,
     send_deadlines::SendDeadlines,
     unguarded_debits::delete_obsolete_debit,
@@ -88,6 +88,8 @@ pub(super) struct Coordinator {
     /// How often it had been rebuilt when the guard last received the salvaged debits.
     pub guarded_rebuild_count: Option<u64>,
     pub handler: Option<Arc<dyn EffectHandler>>,
+    /// Present from the start of a suspension to its end: the only actions for which `handler` is available.
+    pub startable_ids: Option<BTreeSet<String>>,
     /// The effects that have start records, and wait for [`Store::take_next_effect`].
     pub started_effects: VecDeque<StartedEffect>,
     /// Those that have only their permits.
@@ -123,6 +125,7 @@ pub(super) struct Step<'a, 'b> {
     pub revision: u64,
     pub results: &'a [(String, EffectResult)],
     handler: Option<&'a dyn EffectHandler>,
+    startable_ids: Option<&'a BTreeSet<String>>,
     running: &'a BTreeMap<String, u64>,
     queued_effect_count: usize,
     pub output: Output,
@@ -150,6 +153,7 @@ impl ActionRuntime {
             rebuild_count: 0,
             guarded_rebuild_count: None,
             handler: None,
+            startable_ids: None,
             started_effects: VecDeque::new(),
             permitted_effects: VecDeque::new(),
             running: BTreeMap::new(),
@@ -231,7 +235,8 @@ impl Coordinator {
     fn get_entry_wait(&self, entry: &Entry) -> Option<bool> {
         let Submission { request_id, kind, .. } = &entry.submission;
         entry.awaits_capacity.filter(|&is_waiting| {
-            !is_waiting || self.handler.as_ref().is_some_and(|handler| handler.can_handle_gated(request_id, kind))
+            let handler = self.handler.as_ref().filter(|_| self.startable_ids.is_none());
+            !is_waiting || handler.is_some_and(|handler| handler.can_handle_gated(request_id, kind))
         })
     }
 
@@ -276,6 +281,18 @@ impl Coordinator {
     pub fn list_permit_requests(&self) -> BTreeSet<String> {
         let entries = self.iterate_entries().filter(|entry| entry.permit_request.strong_count() > 0);
         entries.map(|entry| entry.submission.request_id.clone()).collect()
+    }
+
+    /// Reports whether one of `startable_ids` still waits for its permit, which a later session may deliver.
+    pub fn has_startable_effect(&self) -> bool {
+        self.iterate_entries().any(|Entry { submission, progress, .. }| {
+            let (request_id, phase) = (&submission.request_id, &progress.phase);
+            let is_waiting = match phase {
+                Phase::Sent(_) => !phase.is_held_by_gate(),
+                _ => phase.get_effect() == Some(EffectPhase::Pending) && !self.running.contains_key(request_id),
+            };
+            is_waiting && self.startable_ids.as_ref().is_some_and(|ids| ids.contains(request_id))
+        })
     }
 
     /// Compares the store with its guard and refuses overdue actions, unless that was done since the last failure.
@@ -429,6 +446,7 @@ impl Coordinator {
             revision: self.revision,
             results: &self.results,
             handler: self.handler.as_deref().filter(|_| !store.actions.are_effects_stopped.load(Ordering::SeqCst)),
+            startable_ids: self.startable_ids.as_ref(),
             running: &self.running,
             queued_effect_count: self.started_effects.len() + self.permitted_effects.len(),
             output: Output::default(),
@@ -493,8 +511,10 @@ impl<'a> Step<'a, '_> {
 
     /// Reports whether the action needs no handler or this process has one for it.
     pub fn can_execute(&self, submission: &Submission) -> bool {
+        let Submission { request_id, kind, .. } = submission;
         submission.executor != Executor::Device
-            || self.handler.is_some_and(|handler| handler.can_handle(&submission.request_id, &submission.kind))
+            || (self.startable_ids.is_none_or(|ids| ids.contains(request_id))
+                && self.handler.is_some_and(|handler| handler.can_handle(request_id, kind)))
     }
 
     /// As [`Self::can_execute`]. An action that needs an approval is sent without a handler, since it commits with no permit.

@@ -60,7 +60,7 @@ mod version_1;
 mod version_2;
 mod watch_index;
 
-use std::sync::Arc;
+use std::time::Duration;
 
 pub use homestate_core::{
     contract::{
@@ -83,15 +83,26 @@ pub use self::{
 };
 use crate::Store;
 
-impl Store {
-    /// Removes the effect handler, so that later actions which need it are held.
-    pub(crate) fn take_effect_handler(&self) -> Option<Arc<dyn EffectHandler>> {
-        self.actions.lock().handler.take()
+impl crate::Device {
+    /// Returns when no effect is running, and none can start. Later actions that need the handler are held.
+    ///
+    /// The gate commits an action for the process that asked, so another process that opens the store would end it as
+    /// `not_run`. So the effects whose permits are on their way still run, if those arrive within `timeout`.
+    pub(crate) async fn suspend_effects(&self, timeout: Duration) {
+        let restrict_to_permits = |store: &Store| {
+            let mut coordinator = store.actions.lock();
+            coordinator.startable_ids = Some(coordinator.list_permit_requests());
+        };
+        online::query_actions(&self.context, restrict_to_permits).await;
+        let permits = self.wait_while(coordinator::Coordinator::has_startable_effect);
+        let _ = tokio::time::timeout(timeout, permits).await;
+        online::query_actions(&self.context, |store| store.actions.lock().startable_ids = Some(Default::default()))
+            .await;
+        self.run_effects().await;
     }
 
-    /// Undoes [`Self::take_effect_handler`], unless another handler was set meanwhile.
-    pub(crate) fn restore_effect_handler(&self, handler: Arc<dyn EffectHandler>) {
-        self.actions.lock().handler.get_or_insert(handler);
+    pub(crate) async fn resume_effects(&self) {
+        online::query_actions(&self.context, |store| store.actions.lock().startable_ids = None).await;
         self.actions.changes.send_replace(());
     }
 }

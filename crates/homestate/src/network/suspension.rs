@@ -1,19 +1,17 @@
 //! Suspends a device: iOS ends a process that holds a lock in a shared container while it is suspended, and reclaims its sockets.
 
-use std::sync::Arc;
-
 use tokio::sync::{Mutex, RwLock, watch};
 
 use super::{Context, Enrollment, routing::Routing};
-use crate::{Device, Error, Result, action::EffectHandler};
+use crate::{Device, Error, Result};
 
 #[derive(Default)]
 pub(super) struct Suspension {
     is_suspended: watch::Sender<bool>,
     /// Shared by everything that has a connection.
     connection_lock: RwLock<()>,
-    /// The effect handler of a suspended device. It is locked during a suspension and a resumption.
-    handler: Mutex<Option<Arc<dyn EffectHandler>>>,
+    /// Held by the calls that suspend and resume.
+    transition_lock: Mutex<()>,
 }
 
 impl Context {
@@ -45,14 +43,13 @@ impl Context {
 }
 
 impl Device {
-    /// Waits for the running effects, ends every connection, and releases the store's files and lock. Until
-    /// [`Self::resume`], calls fail with [`Error::Suspended`], and a [`crate::PeerListener`] refuses its peers.
-    /// An effect handler must not call it.
+    /// Waits for the running effects and for those whose permits are on their way, ends every connection, and releases the
+    /// store's files and lock. Until [`Self::resume`], calls fail with [`Error::Suspended`], and a
+    /// [`crate::PeerListener`] refuses its peers. An effect handler must not call it.
     pub async fn suspend(&self) -> Result<()> {
         let (context, suspension) = (&self.context, &self.context.suspension);
-        let mut handler = suspension.handler.lock().await;
-        *handler = context.spawn_blocking(|context| context.store.take_effect_handler()).await.or(handler.take());
-        self.run_effects().await;
+        let _transition = suspension.transition_lock.lock().await;
+        self.suspend_effects(context.options.suspend_timeout).await;
         suspension.is_suspended.send_replace(true);
         drop(suspension.connection_lock.write().await);
         // A step of an ended connection may still be running.
@@ -69,13 +66,11 @@ impl Device {
     /// such as [`Error::Locked`] while another process has the store open, call it again.
     pub async fn resume(&self) -> Result<()> {
         let (context, suspension) = (&self.context, &self.context.suspension);
-        let mut handler = suspension.handler.lock().await;
+        let _transition = suspension.transition_lock.lock().await;
         if *suspension.is_suspended.borrow() {
             context.spawn_blocking(Context::resume_store).await?;
         }
-        if let Some(handler) = handler.take() {
-            context.spawn_blocking(|context| context.store.restore_effect_handler(handler)).await;
-        }
+        self.resume_effects().await;
         suspension.is_suspended.send_replace(false);
         Ok(())
     }

@@ -212,3 +212,37 @@ async fn simultaneous_actions_that_must_not_be_held_each_wait_for_capacity() {
     let statuses = tokio::task::spawn_blocking(move || runtime.block_on(run_actions)).await.unwrap();
     assert!(statuses.iter().all(|status| status.outcome == Some(Outcome::Succeeded)), "{statuses:#?}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn effect_whose_permit_is_on_its_way_runs_before_a_suspension() {
+    let (household, faults) = (Household::create().await, Arc::<Faults>::default());
+    let invite = household.cluster.admin.create_invite(household.id, "gisela", Role::Owner).await.unwrap();
+    let options = Options { suspend_timeout: Duration::from_secs(180), ..build_options(&faults) };
+    let directory = household.root.path().join("phone");
+    let phone = Device::join(&directory, "phone", &invite, options.clone()).await.unwrap();
+    phone.set_effect_handler(Arc::new(|_| async { Outcome::Succeeded.into() }));
+    let _connection = phone.hold_connection();
+    phone.sync().await.unwrap();
+    let (sender, mut approvals) = mpsc::unbounded_channel();
+    *faults.download_approvals.lock().unwrap() = Some(sender);
+    let build_action = |request_id| Action { executor: Executor::Device, ..Action::new(request_id, "book") };
+    phone.submit_action(build_action("trip")).unwrap();
+    while phone.update_effect_handler_with_permits(|request_ids| request_ids.is_empty()) {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    let deliver_permit = async {
+        while phone.explain_action(&build_action("later")).is_ok_and(|status| status.reason != Some(Reason::NoHandler))
+        {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        *faults.download_approvals.lock().unwrap() = None;
+        while let Some(approval) = approvals.recv().await {
+            let _ = approval.send(());
+        }
+    };
+    tokio::join!(phone.suspend(), deliver_permit).0.unwrap();
+    // As an extension of the application would.
+    let other_process = Device::open(&directory, options).unwrap();
+    other_process.sync().await.unwrap();
+    assert_eq!(other_process.get_action_status("trip").unwrap().outcome, Some(Outcome::Succeeded));
+}

@@ -1,7 +1,7 @@
 # Leaves
 
 A watch downloaded the whole household to read three rules. A leaf holds only its subscription, receives only what is
-archived, and never reports, so a restore gains no case.
+archived, and never uploads its log, so a restore from the archive gains no case.
 
 ## Decisions
 
@@ -13,7 +13,10 @@ archived, and never reports, so a restore gains no case.
 | Scope names at join | The first download has only system items, then a reload follows | Resolving at the sender: a scope created in between would be incomplete |
 | Own writes that a restore lost | They keep their versions, and retirements fill the gaps | New versions: a late report would add a conflict |
 | Idempotency keys that a restore lost | A leaf lacks the gate's version, so it writes its own with each commit. It now receives that version back, and saves it again as any own write | The key's hash in the record: a stored format would change for every household |
-| Summaries | A leaf's records are never summarized | See below |
+| Summaries | The authority copies a leaf's summaries to a trie of that leaf, which reads it in place of the household's | Whole records for ever, the first design. The household's trie: about 30 bytes for every other device's action |
+| A restore without the archive's end | The hold awaits a leaf, which reloads once only leaves are awaited, and then sends the ordinary report request | No wait, the first design: another device could take the leaf's idempotency key. A hold only for actions with keys: the budget and the reads have the same gap |
+| A damaged store that needs a leaf's write | The leaf goes first once every awaited full replica has asked a leaf to synchronize | Also waiting for a store whose report is incomplete: 10 of 200 seeds stalled. Not waiting for leaves: the repair would report a loss, and the hold would need the operator |
+| The quota | Each confirmation and pong to a leaf states the usage, and the leaf stores the difference from its own. Up to a sixteenth of the quota it is 0, which needs no exact count | A system item: a write for each change of the usage |
 
 ## What failed
 
@@ -62,22 +65,24 @@ without leaves was not measured.
 |---|---|---|
 | 81 | A leaf saved again a record that stated a credit, which the restored ledger lacked. An upload that changes a record's credit now rebuilds the ledger | Product |
 | None; the real programs | A leaf saved a record again only if the new log had none, so a later refund was lost. It now merges them | Product |
-| 112 | A damaged store waits for a leaf, which waits for the hold, which waits for that store. Open: `damaged-store-awaits-leaf.py` | Product |
+| 112 | A damaged store waits for a leaf, which waits for the hold, which waits for that store. | Product |
 | 37 and seven more | No hold can await a device whose enrollment the gap has lost | Simulator |
 | 8, 56, 64 | The gap lost a write of the service that no full replica held | Checker |
 | 3 | The gap lost a leaf's write after the leaf had unsubscribed from it | Checker |
 | 50, 223 | The checker took the service's lost writes, and their pasts, for recovered by the hold | Checker |
 | 243 | The gap lost the commit of a webhook that was sent | Simulator |
 
+Seed 2310000397 with `--add-kinds leaves` reported a divergent leaf on 0aa1bec9. All replicas were equal: the simulator replaced
+the version of a repair's copy by its original's in the full replicas' final states, and not in the leaf's.
+
 ## Open
 
 - System items reach a leaf unless they are excluded. None is secret from a device, so a wrong default costs bytes, whereas
   a missing horizon gives wrong answers. Other devices' reported writes and lost reports held values, and are now excluded.
-- A leaf's records stay whole, with their results, on every replica and in the quota, until the leaf is removed. That is
-  correct, but unbounded. A bound needs summaries that are partitioned by device, so that a leaf can receive its own.
-- No hold awaits a leaf, so the idempotency key of its lost commit is free until the leaf has synchronized.
+- A leaf does not save its lost summaries again. That needs a backup older than 90 days, and no full replica with the record.
+- A hold cannot await a leaf whose enrollment is lost, unless a full replica knows of it or it connects during the hold.
+- A damaged store's request to a leaf counts only if it follows the restore. With an earlier one, the hold needs the operator.
 - A leaf writes no version of the idempotency key of a commit that has already failed when the leaf first sees it. If a later
   report overturns the failure and a restore then loses the commit, the key is free.
-- A leaf saves a put that a full replica refuses for the quota: `leaf-put-exceeds-quota.py`.
 - The server's CPU is still not profiled. The code agrees with the suspicion: in a household with a leaf, each full replica's
   download waits for the archive, and any wait makes the flush urgent. Without that, a `sync` would take up to 1 s longer.

@@ -78,7 +78,7 @@ impl Evaluator<'_> {
             session.unconfirmed_replies.push(Message::Diverged { generation, head, epochs });
             return Ok(());
         }
-        self.check_leaf_reload(&hello)?;
+        self.check_leaf_reload(device, &hello)?;
         // A repeated reupload would change the log, so the end of the catch-up could never be resumed.
         let manifest_hash = manifest.map(|manifest| manifest.hash).filter(|_| hello.reupload.is_some());
         if manifest_hash.map_or(Ok(false), |hash| is_upload_finished(&mut self.overlay, device, hash))? {

@@ -3,15 +3,19 @@
 use homestate_core::{
     DeviceId, Error, Result,
     leaf::{LEAVES_KEY, LeafMode},
+    quota,
     restore::{self, Input},
     system,
-    wire::Hello,
+    wire::{Hello, Message},
 };
 
-use super::round::Evaluator;
+use super::{round::Evaluator, session::Session};
+
+/// A usage of at most the quota divided by this is reported as 0, because only an upper bound of it is cheap to get.
+const MIN_USAGE_DIVISOR: u64 = 16;
 
 impl Evaluator<'_> {
-    /// Records whether `device` is a leaf. No restore awaits one.
+    /// Records whether `device` is a leaf.
     pub(super) fn set_leaf(&mut self, device: DeviceId, is_leaf: bool) -> Result<()> {
         let leaves = &mut self.household.leaves;
         let has_changed = if is_leaf { leaves.0.insert(device) } else { leaves.0.remove(&device) };
@@ -19,13 +23,13 @@ impl Evaluator<'_> {
             return Ok(());
         }
         self.overlay.replace_authority_only_item(LEAVES_KEY, Some(system::encode_value(leaves)?))?;
-        if is_leaf { self.apply_restore_input(Input::Enrollment(device)) } else { Ok(()) }
+        if is_leaf { self.apply_restore_input(Input::Leaf(device)) } else { Ok(()) }
     }
 
-    /// Fails if a leaf's store would report, which would retire every item that it lacks.
+    /// Fails if a leaf's store would upload its log, which would retire every item that it lacks.
     pub(super) fn check_replica_kind(&mut self, device: DeviceId, hello: &Hello) -> Result<()> {
         match (&hello.leaf, &hello.reupload) {
-            (Some(_), Some(_)) => Err(Error::Protocol("a leaf never reports".to_owned())),
+            (Some(_), Some(_)) => Err(Error::Protocol("a leaf never uploads its log".to_owned())),
             // A restore may have lost the declaration.
             (Some(_), None) => self.set_leaf(device, true),
             (None, _) if self.household.leaves.0.contains(&device) => Err(Error::PermissionDenied(format!(
@@ -35,17 +39,29 @@ impl Evaluator<'_> {
         }
     }
 
-    /// Fails if a leaf would replace its log while a report may still bring back what it shows.
-    pub(super) fn check_leaf_reload(&mut self, hello: &Hello) -> Result<()> {
-        if hello.leaf.as_ref().is_some_and(|leaf| leaf.mode == LeafMode::Diverged)
-            && let Some(cause) = restore::get_hold_cause(&mut self.overlay)?
-        {
-            let restriction = "a leaf whose log it has lost cannot sync";
-            return Err(Error::PermissionDenied(format!(
-                "until the hold after a cloud restore ends, {restriction}; {}",
-                cause.detail
-            )));
+    /// Tells a leaf how full the household is, which its own items do not show.
+    pub(super) fn report_quota_usage(&mut self, session: &mut Session) -> Result<()> {
+        if session.archive_wait.is_leaf {
+            let min_bytes = quota::get_quota_bytes(&mut self.overlay)? / MIN_USAGE_DIVISOR;
+            let used_bytes = self.overlay.log.count_live_bytes(min_bytes)?;
+            let used_bytes = if used_bytes > min_bytes { used_bytes + self.overlay.count_raw_bytes() } else { 0 };
+            session.push_reply(Message::QuotaUsage { used_bytes });
         }
         Ok(())
+    }
+
+    /// Fails if a leaf would replace its log while a report may still bring back what it shows.
+    pub(super) fn check_leaf_reload(&mut self, device: DeviceId, hello: &Hello) -> Result<()> {
+        if hello.leaf.as_ref().is_none_or(|leaf| leaf.mode != LeafMode::Diverged) {
+            return Ok(());
+        }
+        let blockers = restore::list_leaf_blockers(&mut self.overlay, device)?;
+        if blockers.is_empty() {
+            return Ok(());
+        }
+        Err(Error::PermissionDenied(format!(
+            "after a cloud restore, a leaf whose log it has lost cannot sync until these devices have: {}",
+            Vec::from_iter(blockers.iter().map(DeviceId::to_string)).join(", ")
+        )))
     }
 }

@@ -150,6 +150,7 @@ impl<'a> Evaluator<'a> {
                 session.download.iter_mut().for_each(|download| download.acknowledge_fragments(fragment_count, now_ms));
             }
             (_, Message::Ping { id }) => {
+                self.report_quota_usage(session)?;
                 session.unconfirmed_replies.push(Message::Pong { id, head: self.overlay.get_head_position() });
             }
             (phase, _) => return Err(Error::Protocol(format!("unexpected message in phase {phase:?}"))),
@@ -235,6 +236,7 @@ impl<'a> Evaluator<'a> {
         if device != DeviceId::CLOUD && !self.connected_devices.contains(&device) {
             self.connected_devices.push(device);
         }
+        self.report_quota_usage(session)?;
         session.unconfirmed_replies.push(Message::BacklogConfirmed { head: self.overlay.get_head_position() });
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! Leaves: replicas that hold only the keys of their subscription.
 //!
-//! A leaf receives only what is archived, so no restore from the archive rewinds it. It is therefore never active or
-//! awaited, never reports and never serves its log. Writes without a position reach it unfiltered, and it relays all.
+//! A leaf receives only what is archived, so no restore from the archive rewinds it. It is therefore never active, and
+//! never uploads or serves its log. Writes without a position reach it unfiltered, and it relays all.
 
 use std::collections::BTreeSet;
 
@@ -78,6 +78,7 @@ impl LeafFilter {
             // The gate's version is the cloud's, so the leaf writes its own with each commit, in `restore_decision`. It
             // must hold that version to upload it again after a restore that has lost it.
             IdempotencyKey => author == self.device,
+            LeafSummaries => key.starts_with(&build_summary_root(self.device)),
             Invite | ExternalId | Outbox | Effect | EffectRetry | Watch | WatchQueue | Summaries | Delegation
             | ReplacedValue | SeenCommits => false,
             _ => true,
@@ -113,6 +114,11 @@ pub struct LeafRequest {
 pub struct Leaves(pub BTreeSet<DeviceId>);
 
 impl SystemValue for Leaves {}
+
+/// Returns the key of the root of the summaries that the leaf `device` receives.
+pub fn build_summary_root(device: DeviceId) -> String {
+    format!("{}{device}", SystemKey::LeafSummaries.get_prefix())
+}
 
 pub fn read_leaves(view: &mut (impl ItemView + ?Sized)) -> Result<Leaves> {
     Ok(system::read_first_value(view, LEAVES_KEY)?.unwrap_or_default())

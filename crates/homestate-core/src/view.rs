@@ -90,6 +90,11 @@ pub trait ItemView {
         false
     }
 
+    /// Returns the device that has this view, if it is a leaf.
+    fn get_leaf_device(&self) -> Option<crate::DeviceId> {
+        None
+    }
+
     /// Fails if this view is a leaf's, and lacks the key `name` or a key that starts with it.
     fn check_subscribed(&mut self, _name: &str) -> Result<()> {
         Ok(())

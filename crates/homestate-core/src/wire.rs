@@ -129,6 +129,10 @@ pub enum Message {
     Heartbeat,
     /// In a household with a leaf: every restore from the archive brings back the log through this cursor.
     Archived(Cursor),
+    /// To a leaf, before `BacklogConfirmed` and `Pong`: what the household uses of its quota, or 0 if that is little.
+    QuotaUsage {
+        used_bytes: u64,
+    },
 }
 
 /// Writes without a position that become visible with the end of a staged catch-up.

@@ -157,6 +157,8 @@ pub struct Exchange {
     download_count: Option<u64>,
     /// The uptime until which a sync that is otherwise complete waits for the archive.
     archive_deadline_ms: Option<u64>,
+    /// From the last [`Message::QuotaUsage`], until the download has reached the reply that follows it.
+    household_bytes: Option<u64>,
 }
 
 impl Exchange {
@@ -194,6 +196,7 @@ impl Exchange {
             caller_request_ids: BTreeSet::new(),
             download_count: None,
             archive_deadline_ms: None,
+            household_bytes: None,
         }
     }
 
@@ -446,6 +449,11 @@ impl Exchange {
             self.check_peer(transaction, step)?;
         }
         while let Some(event) = self.session.poll_event(transaction)? {
+            if matches!(event, sync::Event::Synchronized | sync::Event::Pong { .. })
+                && let Some(used_bytes) = self.household_bytes.take()
+            {
+                crate::store::quota::record_household_usage(transaction, used_bytes)?;
+            }
             events.push(event);
         }
         Ok(())
@@ -496,6 +504,10 @@ impl Exchange {
             // A restored cloud may have lost what an earlier session reported.
             (_, Message::Welcome(welcome)) => transaction.start_cloud_session(&welcome.seen),
             (_, Message::Seen(seen)) => transaction.record_acknowledgement(seen),
+            (_, Message::QuotaUsage { used_bytes }) => {
+                self.household_bytes = Some(*used_bytes);
+                return Ok(());
+            }
             _ => {}
         }
         Ok(self.session.receive(transaction, message)?)

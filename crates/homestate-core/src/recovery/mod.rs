@@ -83,7 +83,7 @@ pub fn apply_input(context: &mut Context<'_>, input: Input) -> Result<()> {
     let is_upload = input == Input::Upload;
     let is_report = matches!(input, Input::Report { .. });
     let next = previous.clone().apply(input, &membership::list_devices(context.transaction)?);
-    let next = next.exempt_leaves(&crate::leaf::read_leaves(context.transaction)?.0);
+    let next = next.mark_leaves(&crate::leaf::read_leaves(context.transaction)?.0);
     if next != previous {
         system::write_value(context.transaction, RESTORE_KEY, &next)?;
     }

@@ -47,6 +47,8 @@ enum MissingReport {
     Awaited,
     /// The operator ended the hold without it. The store still reports when it returns.
     Overridden,
+    /// As `Awaited`. A leaf reports after the full replicas, whose writes its own may depend on.
+    AwaitedLeaf,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,6 +86,8 @@ pub enum Input {
     Upload,
     /// This authority enrolled the device, so it has nothing to report.
     Enrollment(DeviceId),
+    /// The device has turned out to be a leaf. The log may lack its enrollment.
+    Leaf(DeviceId),
     Removal,
     Override,
 }
@@ -114,6 +118,11 @@ impl RestoreState {
                 self.missing_reports.retain(|store, _| !store.is_reported_by(device, holder));
             }
             Input::Enrollment(device) => self.known_devices.iter_mut().for_each(|known| _ = known.insert(device)),
+            Input::Leaf(device) => {
+                if self.known_devices.as_mut().is_some_and(|known| known.insert(device)) && self.is_held() {
+                    self.missing_reports.insert(StoreId { device, holder: None }, MissingReport::AwaitedLeaf);
+                }
+            }
             Input::Override => self.missing_reports.values_mut().for_each(|report| *report = MissingReport::Overridden),
             Input::Report { .. } | Input::Upload | Input::Removal => {}
         }
@@ -130,10 +139,18 @@ impl RestoreState {
         self
     }
 
-    /// Stops awaiting `leaves`, which never report.
-    pub fn exempt_leaves(mut self, leaves: &BTreeSet<DeviceId>) -> Self {
-        self.missing_reports.retain(|store, _| !leaves.contains(&store.device));
+    /// Notes which of the awaited devices are `leaves`, a list that only the authority has.
+    pub fn mark_leaves(mut self, leaves: &BTreeSet<DeviceId>) -> Self {
+        for (store, report) in &mut self.missing_reports {
+            if *report == MissingReport::Awaited && leaves.contains(&store.device) {
+                *report = MissingReport::AwaitedLeaf;
+            }
+        }
         self
+    }
+
+    pub fn awaits_leaf(&self, device: DeviceId) -> bool {
+        self.missing_reports.get(&StoreId { device, holder: None }) == Some(&MissingReport::AwaitedLeaf)
     }
 
     /// Converts the restore hold of format version 1, which awaited devices and had no generation.
@@ -160,7 +177,7 @@ impl RestoreState {
     }
 
     pub fn is_held(&self) -> bool {
-        self.missing_reports.values().any(|report| *report == MissingReport::Awaited)
+        self.missing_reports.values().any(|report| *report != MissingReport::Overridden)
     }
 
     pub fn may_lack_enrollments(&self) -> bool {
@@ -173,7 +190,7 @@ impl RestoreState {
     }
 
     pub fn iter_awaited_stores(&self) -> impl Iterator<Item = StoreId> {
-        self.missing_reports.iter().filter(|(_, report)| **report == MissingReport::Awaited).map(|(store, _)| *store)
+        self.missing_reports.iter().filter(|(_, report)| **report != MissingReport::Overridden).map(|(store, _)| *store)
     }
 
     pub fn list_awaited_devices(&self) -> Vec<DeviceId> {

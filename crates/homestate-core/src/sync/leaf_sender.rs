@@ -10,6 +10,7 @@ use roaring::RoaringTreemap;
 use super::chunk_builder::{LiveFilter, Selection, build_content};
 use crate::{
     ActorId, DeviceId, Position, Result,
+    batch::Operation,
     knowledge::VersionVector,
     leaf::{LeafRequest, MAX_ACTOR_CHANGES, find_actor_horizon},
     log::{ActorEntry, LogSource},
@@ -61,6 +62,7 @@ impl LeafSender {
     ) -> Result<Scan> {
         let actors = self.skipped_actors.iter().map(|entry| (entry.actor, *entry)).collect();
         let (mut scan, mut raw_bytes, mut scanned_bytes) = (Scan { through: after, actors, ..Scan::default() }, 0, 0);
+        let mut own_actors = None;
         while scan.through < limit
             && !(may_stop && (raw_bytes >= TARGET_RAW_BYTES || scanned_bytes >= MAX_SCANNED_BYTES))
         {
@@ -77,7 +79,18 @@ impl LeafSender {
                     let actor = ActorEntry { actor: version.actor, device, sequence: version.sequence, position };
                     let known = scan.actors.entry(version.actor).or_insert(actor);
                     (known.sequence, known.position) = (known.sequence.max(version.sequence), position);
-                    if self.request.filter.matches(key, device)
+                    // The authority retires a leaf's own receipt or idempotency key when that has a summary.
+                    let mut author = device;
+                    if entry.header.operation == Operation::Retire && system::is_system_key(key) {
+                        let own_actors = match &mut own_actors {
+                            Some(actors) => actors,
+                            unknown => unknown.insert(self.list_own_actors(log)?),
+                        };
+                        if entry.header.supersedes.iter().any(|retired| own_actors.contains(&retired.actor)) {
+                            author = self.request.filter.device;
+                        }
+                    }
+                    if self.request.filter.matches(key, author)
                         && live_filter.is_none_or(|live| live.contains(position))
                     {
                         scan.positions.insert(position);
@@ -142,8 +155,7 @@ impl LeafSender {
         held: &VersionVector,
     ) -> Result<()> {
         let filter = &self.request.filter;
-        let own_entries = log.get_actor_changes(0)?.into_iter().filter(|entry| entry.device == filter.device);
-        let own_actors = BTreeSet::from_iter(own_entries.map(|entry| entry.actor));
+        let own_actors = self.list_own_actors(log)?;
         let system_prefix = system::PREFIX.to_string();
         let selectors = SelectorSet::for_prefixes(filter.prefixes.iter().chain([&*system_prefix]));
         let (mut positions, mut live_actors) = (RoaringTreemap::new(), BTreeSet::new());
@@ -159,6 +171,11 @@ impl LeafSender {
         *live_positions = positions;
         self.retain_actors(actors, held, &live_actors);
         Ok(())
+    }
+
+    fn list_own_actors(&self, log: &mut (impl LogSource + ?Sized)) -> Result<BTreeSet<ActorId>> {
+        let entries = log.get_actor_changes(0)?.into_iter();
+        Ok(entries.filter(|entry| entry.device == self.request.filter.device).map(|entry| entry.actor).collect())
     }
 
     /// Keeps the last changes, the leaf's own actors, those of its pending writes and `live_actors`.

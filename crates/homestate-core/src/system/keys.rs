@@ -131,6 +131,8 @@ declare_system_keys! {
     WatchQueue = "watch-overflow", Authority, Household, ByValue;
     /// What remains of old records, idempotency keys and receipts.
     Summaries = "summaries", Authority, Household, ByValue;
+    /// A copy of those that one leaf needs.
+    LeafSummaries = "leaf-summaries", Authority, Household, ByValue;
     /// Names the versions of an action that a write replaces before its device has them.
     Overwrites = "overwrites", Both, Household, First;
     /// The spends of lost commits whose amounts a guard lacks.

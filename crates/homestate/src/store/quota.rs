@@ -10,6 +10,26 @@ use homestate_core::{
 use super::StoreTransaction;
 use crate::Result;
 
+/// Only a leaf has this document: the bytes of the household's items that it lacked at its last sync with the cloud.
+const OMITTED_BYTES_DOCUMENT: &str = "leaf/omitted-bytes";
+
+/// Call it when a leaf has the log in which the household uses `used_bytes`.
+pub(crate) fn record_household_usage(transaction: &mut StoreTransaction<'_>, used_bytes: u64) -> Result<()> {
+    transaction.flush_index()?;
+    let omitted_bytes = used_bytes.saturating_sub(transaction.state.get_used_bytes());
+    if omitted_bytes == read_omitted_bytes(transaction)? {
+        return Ok(());
+    }
+    transaction.write_document(OMITTED_BYTES_DOCUMENT, &omitted_bytes)
+}
+
+fn read_omitted_bytes(transaction: &StoreTransaction<'_>) -> Result<u64> {
+    if !transaction.store.is_leaf {
+        return Ok(0);
+    }
+    Ok(transaction.read_document(OMITTED_BYTES_DOCUMENT)?.unwrap_or(0))
+}
+
 /// Fails if `writes` add more than they supersede, and the quota has no room for the difference.
 pub(crate) fn check_quota(transaction: &mut StoreTransaction<'_>, writes: &[PreparedWrite]) -> Result<()> {
     let count_put_bytes = |write: &PreparedWrite| Some((write.key.len() + write.value.as_ref()?.len()) as u64);
@@ -19,7 +39,9 @@ pub(crate) fn check_quota(transaction: &mut StoreTransaction<'_>, writes: &[Prep
     }
     let quota_bytes = quota::get_quota_bytes(transaction)?;
     let limit_bytes = get_limit_bytes(transaction, Limit::NewPut, quota_bytes);
-    if transaction.state.get_used_bytes() + transaction.get_buffered_bytes() + put_bytes <= limit_bytes {
+    let omitted_bytes = read_omitted_bytes(transaction)?;
+    if omitted_bytes + transaction.state.get_used_bytes() + transaction.get_buffered_bytes() + put_bytes <= limit_bytes
+    {
         return Ok(());
     }
     transaction.flush_index()?;
@@ -30,7 +52,7 @@ pub(crate) fn check_quota(transaction: &mut StoreTransaction<'_>, writes: &[Prep
         let superseded = entries.filter(|entry| write.basis.supersedes.contains(&entry.version));
         freed_bytes += superseded.map(|entry| entry.get_raw_bytes(&write.key)).sum::<u64>();
     }
-    let used_bytes = transaction.state.get_used_bytes();
+    let used_bytes = omitted_bytes + transaction.state.get_used_bytes();
     if put_bytes > freed_bytes && used_bytes + put_bytes - freed_bytes > limit_bytes {
         return Err(quota::build_quota_error(used_bytes, quota_bytes).into());
     }
@@ -40,7 +62,8 @@ pub(crate) fn check_quota(transaction: &mut StoreTransaction<'_>, writes: &[Prep
 /// Fails if there is no room for the record of an action that this device decides. Its upload would have to wait,
 /// and every later delete with it.
 pub(crate) fn check_record_quota(transaction: &mut StoreTransaction<'_>) -> Result<()> {
-    let (used_bytes, quota_bytes) = (transaction.state.get_used_bytes(), quota::get_quota_bytes(transaction)?);
+    let used_bytes = read_omitted_bytes(transaction)? + transaction.state.get_used_bytes();
+    let quota_bytes = quota::get_quota_bytes(transaction)?;
     if used_bytes > get_limit_bytes(transaction, Limit::SavedPut, quota_bytes) {
         return Err(quota::build_quota_error(used_bytes, quota_bytes).into());
     }

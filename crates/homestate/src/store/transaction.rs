@@ -352,6 +352,10 @@ impl ItemView for StoreTransaction<'_> {
         true
     }
 
+    fn get_leaf_device(&self) -> Option<core::DeviceId> {
+        self.store.is_leaf.then(|| self.store.get_principal().device)
+    }
+
     fn check_subscribed(&mut self, name: &str) -> core::Result<()> {
         LeafState::load(self)?.map_or(Ok(()), |state| state.check_name(self, name))
     }

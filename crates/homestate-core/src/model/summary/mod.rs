@@ -165,6 +165,9 @@ pub(crate) fn update_summary(transaction: &mut dyn Transaction, id: &ActionId, r
 
 pub(crate) fn store_summary(transaction: &mut dyn Transaction, action: ActionHash, record: ActionRecord) -> Result<()> {
     let entry = (u64::from_be_bytes(action.request_hash), Summary::for_action(action.device, record));
+    if crate::leaf::read_leaves(transaction)?.0.contains(&action.device) {
+        trie::insert_leaf_entries(transaction, action.device, vec![entry.clone()])?;
+    }
     trie::insert_entries(transaction, vec![entry])
 }
 

@@ -1,5 +1,7 @@
 //! Replaces the duplicate records up to a position by their summaries, in steps of bounded size.
 
+use std::collections::BTreeMap;
+
 use super::{
     ActionHash, Summary, get_summarized_record, is_settled, merge_summary, parse_key_hash,
     receipts::ReceiptKind,
@@ -58,17 +60,16 @@ impl SummaryPass {
         if !leaves.is_empty() {
             list_removed_devices(transaction)?.iter().for_each(|device| _ = leaves.remove(device));
         }
+        let mut leaf_entries = BTreeMap::<DeviceId, Vec<Entry>>::new();
         for item in items {
-            // A leaf receives no summaries, so its own records and receipts stay.
-            let is_leaf_item = match ActionId::parse_key(&item.key) {
-                Some(id) => leaves.contains(&id.device),
-                None => prefix == RECEIPT_PREFIX && item.versions.iter().any(|live| leaves.contains(&live.device)),
-            };
-            if is_leaf_item || item.versions.iter().any(|live| live.position > Some(self.position)) {
+            if item.versions.iter().any(|live| live.position > Some(self.position)) {
                 continue;
             }
             match summarize(transaction, &item) {
                 Ok(Some(item_entries)) => {
+                    for &leaf in leaves.iter().filter(|leaf| is_read_by_leaf(&item, **leaf)) {
+                        leaf_entries.entry(leaf).or_default().extend(item_entries.iter().cloned());
+                    }
                     entries.extend(item_entries);
                     replaced_items.push(item);
                 }
@@ -77,7 +78,18 @@ impl SummaryPass {
                 Ok(None) | Err(_) => {}
             }
         }
+        for (leaf, entries) in leaf_entries {
+            trie::insert_leaf_entries(transaction, leaf, entries)?;
+        }
         trie::insert_entries(transaction, entries).map(|()| replaced_items)
+    }
+}
+
+/// Reports whether `item` is a record or a receipt of `leaf`. Only the gate reads an idempotency key.
+fn is_read_by_leaf(item: &Item, leaf: DeviceId) -> bool {
+    match ActionId::parse_key(&item.key) {
+        Some(id) => id.device == leaf,
+        None => item.key.starts_with(RECEIPT_PREFIX) && item.versions.iter().any(|live| live.device == leaf),
     }
 }
 

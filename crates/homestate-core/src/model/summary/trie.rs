@@ -3,8 +3,13 @@
 //! The items form a trie on the hash's hexadecimal digits. New entries go to the root, and a full node moves all of its
 //! entries to its children. No node is ever deleted, and a lookup reads every node on its hash's path. So concurrent
 //! versions of a node, which a restore can leave, merge by union however differently the two logs had split it.
+//!
+//! Each leaf has a trie of its own, with a copy of its entries, and reads that one in place of the household's.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -14,16 +19,16 @@ use super::{
     columns::{decode_summaries, encode_summaries},
 };
 use crate::{
-    Error, Position, Result,
+    DeviceId, Error, Position, Result,
     batch::ValueColumn,
     item::Item,
+    leaf::build_summary_root,
     system::{self, SystemKey},
     token::SelectorSet,
     view::{ItemView, Transaction},
 };
 
 const ROOT_KEY: &str = SystemKey::Summaries.get_key();
-const CHILD_PREFIX: &str = SystemKey::Summaries.get_prefix();
 const DIGIT_BITS: u32 = 4;
 const MAX_DEPTH: u32 = u64::BITS / DIGIT_BITS;
 /// A node is full beyond this size before compression, which is about 300 actions.
@@ -67,11 +72,15 @@ impl Node {
     }
 }
 
+fn get_root_key(view: &(impl ItemView + ?Sized)) -> Cow<'static, str> {
+    view.get_leaf_device().map_or(ROOT_KEY.into(), |device| build_summary_root(device).into())
+}
+
 /// Returns the key of the node at `depth` on the path of `hash`.
-fn build_key(hash: u64, depth: u32) -> String {
+fn build_key(root_key: &str, hash: u64, depth: u32) -> String {
     match depth {
-        0 => ROOT_KEY.to_owned(),
-        _ => format!("{CHILD_PREFIX}{:01$x}", hash >> (u64::BITS - depth * DIGIT_BITS), depth as usize),
+        0 => root_key.to_owned(),
+        _ => format!("{root_key}/{:01$x}", hash >> (u64::BITS - depth * DIGIT_BITS), depth as usize),
     }
 }
 
@@ -84,7 +93,7 @@ fn decode_entries(item: &Item) -> Result<Vec<Entry>> {
 }
 
 pub(super) fn is_empty(view: &mut (impl ItemView + ?Sized)) -> Result<bool> {
-    Ok(view.get_item(ROOT_KEY)?.is_absent())
+    Ok(view.get_item(&get_root_key(view))?.is_absent())
 }
 
 /// Returns the summaries of the hash that `compute_hash` returns, newest first. An empty trie does not call it.
@@ -100,7 +109,8 @@ pub(super) fn locate_summaries(
     view: &mut (impl ItemView + ?Sized),
     compute_hash: impl FnOnce() -> u64,
 ) -> Result<Vec<(Summary, Option<Position>)>> {
-    let (mut item, mut summaries) = (view.get_item(ROOT_KEY)?, Vec::new());
+    let root_key = get_root_key(view);
+    let (mut item, mut summaries) = (view.get_item(&root_key)?, Vec::new());
     if item.is_absent() {
         return Ok(summaries);
     }
@@ -117,7 +127,7 @@ pub(super) fn locate_summaries(
         if item.is_absent() || depth > MAX_DEPTH {
             break;
         }
-        item = view.get_item(&build_key(hash, depth))?;
+        item = view.get_item(&build_key(&root_key, hash, depth))?;
     }
     Ok(summaries)
 }
@@ -126,7 +136,7 @@ pub(super) fn locate_summaries(
 pub(super) fn visit_entries(view: &mut dyn ItemView, mut visit: impl FnMut(Entry)) -> Result<()> {
     let mut after_key = None;
     loop {
-        let mut items = view.list_items(ROOT_KEY, after_key.as_deref(), PAGE_NODE_COUNT)?;
+        let mut items = view.list_items(&get_root_key(view), after_key.as_deref(), PAGE_NODE_COUNT)?;
         for item in &items {
             decode_entries(item)?.into_iter().for_each(&mut visit);
         }
@@ -149,12 +159,25 @@ pub(super) fn visit_changed_entries(
     Ok(())
 }
 
-/// Adds `entries`. It empties at most one node of each depth, the largest, which bounds the size of the transaction.
-pub(super) fn insert_entries(transaction: &mut dyn Transaction, mut entries: Vec<Entry>) -> Result<()> {
+pub(super) fn insert_entries(transaction: &mut dyn Transaction, entries: Vec<Entry>) -> Result<()> {
+    insert_under_root(transaction, ROOT_KEY, entries)
+}
+
+/// Adds `entries` to the trie of the leaf `device`.
+pub(super) fn insert_leaf_entries(
+    transaction: &mut dyn Transaction,
+    device: DeviceId,
+    entries: Vec<Entry>,
+) -> Result<()> {
+    insert_under_root(transaction, &build_summary_root(device), entries)
+}
+
+/// It empties at most one node of each depth, the largest, which bounds the size of the transaction.
+fn insert_under_root(transaction: &mut dyn Transaction, root_key: &str, mut entries: Vec<Entry>) -> Result<()> {
     for depth in 0..=MAX_DEPTH {
         let mut nodes = BTreeMap::<String, Vec<Entry>>::new();
         for entry in std::mem::take(&mut entries) {
-            nodes.entry(build_key(entry.0, depth)).or_default().push(entry);
+            nodes.entry(build_key(root_key, entry.0, depth)).or_default().push(entry);
         }
         let mut largest = (MAX_NODE_BYTES, None);
         for (key, node_entries) in &mut nodes {
@@ -192,7 +215,7 @@ mod tests {
 
     #[test]
     fn key_has_one_digit_of_the_hash_for_each_level() {
-        let keys = [0, 1, 3, MAX_DEPTH].map(|depth| build_key(0x0a1b_2c3d_4e5f_6789, depth));
+        let keys = [0, 1, 3, MAX_DEPTH].map(|depth| build_key(ROOT_KEY, 0x0a1b_2c3d_4e5f_6789, depth));
         assert_eq!(keys, ["\0summaries", "\0summaries/0", "\0summaries/0a1", "\0summaries/0a1b2c3d4e5f6789"]);
     }
 }

@@ -6,7 +6,7 @@ use homestate_core::{
     DeviceId, Position,
     damage::Losses,
     membership::sync_time,
-    restore::{get_confirmation_limit, get_copy_version, get_restore_id},
+    restore::{get_copy_version, get_restore_id, list_leaf_blockers},
     view::ItemView,
 };
 use rusqlite::Connection;
@@ -110,11 +110,11 @@ pub(super) fn advance_repair(transaction: &mut StoreTransaction<'_>, is_cloud_se
     }
     arrivals.shared_position = fork.or(salvage.head).unwrap_or(0);
     if let Some(fork) = fork.filter(|_| transaction.store.is_leaf) {
-        // A leaf never reports. A report may still bring back what its writes depend on.
-        if get_confirmation_limit(transaction)?.is_some() {
+        let (device, mut writes) = (transaction.store.get_principal().device, Vec::new());
+        // A leaf never uploads its log. A report may still bring back what its writes depend on.
+        if !list_leaf_blockers(transaction, device)?.is_empty() {
             return Ok(RepairProgress::Waiting);
         }
-        let (device, mut writes) = (transaction.store.get_principal().device, Vec::new());
         visit_positioned_writes(transaction.connection, &log, |_, header, value| {
             writes.extend((header.device == device).then(|| FormerWrite::new(header, value)));
             Ok(())

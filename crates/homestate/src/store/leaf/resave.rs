@@ -1,6 +1,6 @@
 //! Saves again a leaf's writes that a cloud has lost, after a restore that lacks a part of the archived log.
 //!
-//! A leaf cannot report, so they become ordinary pending writes. They keep their versions, so a full replica's late report
+//! A leaf cannot upload its log, so they become ordinary pending writes. They keep their versions, so a full replica's late report
 //! of them is a duplicate. A retirement of nothing stands for each write of the same actor that the leaf has dropped.
 
 use std::ops::ControlFlow;
@@ -47,8 +47,8 @@ pub struct FormerWrites {
     rewind: Rewind,
     /// The leaf's own live writes after the fork, and then all that were pending.
     writes: Vec<FormerWrite>,
-    /// The leaf's commits whose records followed the fork.
-    commits: Vec<(ActionId, ActionRecord)>,
+    /// The leaf's decided actions whose records followed the fork.
+    decisions: Vec<(ActionId, ActionRecord)>,
     seen: VersionVector,
     live_versions: FxHashSet<Version>,
     state: LeafState,
@@ -78,10 +78,10 @@ impl FormerWrites {
                 Ok(ControlFlow::Continue(()))
             },
         )?;
-        let mut commits = Vec::new();
+        let mut decisions = Vec::new();
         for id in action_ids {
-            let record = contract::get_record(transaction, &id)?.filter(|record| record.get_commit().is_some());
-            commits.extend(record.map(|record| (id, record)));
+            let record = contract::get_record(transaction, &id)?.filter(|record| !record.is_held());
+            decisions.extend(record.map(|record| (id, record)));
         }
         let mut live_versions = FxHashSet::default();
         index::scan_rows(transaction.connection, &KeyRange::for_all_keys(), RowFilter::All, |_, row, _| {
@@ -102,7 +102,7 @@ impl FormerWrites {
         store_state.out_of_band_ledgers.clear();
         // The actor's next sequence may follow one that the cloud lacks.
         transaction.last_local_version = None;
-        Ok(Self { rewind, writes, commits, seen, live_versions, state: state.clone() })
+        Ok(Self { rewind, writes, decisions, seen, live_versions, state: state.clone() })
     }
 
     /// Makes those pending that the new log lacks.
@@ -121,7 +121,7 @@ impl FormerWrites {
         }
         save_missing_writes(transaction, self.writes, self.rewind.fork)?;
         // The new log may have a commit without its outcome or its refunds.
-        for (id, former) in self.commits {
+        for (id, former) in self.decisions {
             let current = contract::get_record(transaction, &id)?;
             let merged = current.iter().fold(former, |former, current| current.clone().merge(former));
             if current.as_ref() != Some(&merged) {

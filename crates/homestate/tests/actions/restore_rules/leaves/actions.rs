@@ -1,6 +1,6 @@
 //! A leaf's actions and its share.
 
-use homestate_core::contract::ActionWrite;
+use homestate_core::{contract::ActionWrite, system::SystemKey};
 
 use super::*;
 
@@ -87,18 +87,56 @@ fn unsubscribing_sends_an_earlier_read_to_the_gate_and_makes_a_watched_commit_un
 }
 
 #[test]
-fn a_leafs_record_never_becomes_a_summary_which_it_would_not_receive() {
-    let mut world = create_world();
-    let action = Action { executor: Executor::Device, ..Action::new("tea", "timer") };
-    [PHONE, WATCH].into_iter().for_each(|index| assert_committed(&world.submit_and_sync(index, action.clone())));
-    for _ in 0..4 {
-        world.advance_time(50 * DAY_MS);
-        world.put_from_cloud("note/time", "later");
+fn a_leafs_old_records_become_summaries_and_it_receives_only_its_own() {
+    for is_connected in [true, false] {
+        let mut world = create_world();
+        let build_action = |request_id: &str| Action {
+            executor: Executor::Device,
+            idempotency_key: Some(request_id.into()),
+            ..Action::new(request_id, "book")
+        };
+        assert_committed(&world.submit_and_sync(PHONE, build_action("hotel")));
+        assert_committed(&world.submit_and_sync(WATCH, build_action("train")));
+        let write_once = |world: &World| {
+            let id = contract::WriteId::new("seat-1".into(), &()).unwrap();
+            let save = |view: &mut homestate::StoreTransaction<'_>| {
+                view.save_transaction(&[homestate::Write::put("rule/seat", "aisle")])
+            };
+            world.get_store(WATCH).write(|transaction| id.save_once(transaction, get_device_id(WATCH), save)).unwrap()
+        };
+        let versions = write_once(&world);
+        world.sync(WATCH);
+        for _ in 0..4 {
+            world.advance_time(50 * DAY_MS);
+            world.put_from_cloud("note/time", "later");
+            world.sync(if is_connected { WATCH } else { PHONE });
+        }
         world.sync_all();
+        for kind in [SystemKey::Action, SystemKey::IdempotencyKey, SystemKey::Receipt] {
+            let list_items = |view: &mut dyn ItemView| view.list_items(kind.get_prefix(), None, usize::MAX).unwrap();
+            assert_eq!(list_items(&mut world.log), [], "{kind:?} in the cloud");
+            assert_eq!(world.get_store(WATCH).read(|view| Ok(list_items(view))).unwrap(), [], "{kind:?} on the watch");
+        }
+        assert!(world.get_store(WATCH).get_action_status("hotel").is_err());
+        assert_eq!(write_once(&world), versions);
+        assert_eq!(world.submit(WATCH, build_action("train")).outcome, Some(Outcome::Succeeded));
+        assert!(world.get_store(WATCH).submit_action(Action::new("train", "buy")).is_err());
+        assert_refused(&world.submit_and_sync(PHONE, build_action("train")), Reason::Duplicate);
+        assert_eq!((world.effects.len(), world.get_store(WATCH).get_status().unwrap().held_actions), (2, 0));
     }
-    let build_key = |index| ActionId::new("tea", get_device_id(index)).build_key(contract::ACTION_PREFIX);
-    assert_eq!([PHONE, WATCH].map(|index| world.log.get_item(&build_key(index)).unwrap().is_absent()), [true, false]);
-    assert_eq!(world.submit_and_sync(WATCH, action).outcome, Some(Outcome::Succeeded));
-    assert!(world.get_store(WATCH).submit_action(Action::new("tea", "buy")).is_err());
-    assert_eq!((world.effects.len(), world.get_store(WATCH).get_status().unwrap().held_actions), (2, 0));
+}
+
+#[test]
+fn a_leafs_put_counts_the_items_outside_its_subscription_against_the_quota() {
+    let mut world = create_world();
+    world.send_as_operator(Request::SetQuota { quota_bytes: 1 << 20 }).unwrap();
+    let put_bytes = |world: &World, index, key, byte_count| world.get_store(index).put(key, vec![0; byte_count]);
+    put_bytes(&world, PHONE, "photo", 500_000).unwrap();
+    put_bytes(&world, PHONE, "rule/map", 300_000).unwrap();
+    [PHONE, WATCH].into_iter().for_each(|index| world.sync(index));
+    assert!(put_bytes(&world, WATCH, "rule/seat", 300_000).unwrap_err().to_string().contains("storage quota"));
+    put_bytes(&world, WATCH, "rule/seat", 200_000).unwrap();
+    world.get_store(PHONE).delete("photo").unwrap();
+    [PHONE, WATCH].into_iter().for_each(|index| world.sync(index));
+    put_bytes(&world, WATCH, "rule/meal", 500_000).unwrap();
 }

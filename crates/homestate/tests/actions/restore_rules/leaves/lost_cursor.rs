@@ -2,7 +2,10 @@
 
 use homestate_core::memory_log::MemoryLog;
 
-use super::*;
+use super::{
+    super::damaged_stores::{build_value, damage_values, try_sync},
+    *,
+};
 
 #[test]
 fn a_leaf_waits_out_the_hold_and_then_saves_again_the_writes_that_only_it_had() {
@@ -19,7 +22,7 @@ fn a_leaf_waits_out_the_hold_and_then_saves_again_the_writes_that_only_it_had() 
     put(&world, WATCH, "rule/b", "unsent");
     world.restore_snapshot(backup);
 
-    assert!(sync_until_error(&mut world, WATCH).contains("until the hold after a cloud restore ends"));
+    assert!(sync_until_error(&mut world, WATCH).contains("cannot sync until these devices have"));
     assert_eq!(read_values(&world, WATCH, "rule/lost"), ["service"]);
     assert_peer_failure(&world, PHONE, "the cloud was restored");
     [LAPTOP, PHONE, WATCH, LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
@@ -30,7 +33,7 @@ fn a_leaf_waits_out_the_hold_and_then_saves_again_the_writes_that_only_it_had() 
 }
 
 #[test]
-fn a_restore_that_lacks_a_leafs_enrollment_stops_awaiting_it_when_it_connects() {
+fn a_restore_that_lacks_a_leafs_enrollment_takes_its_report() {
     let mut world = World::create_with_devices(2);
     let backup = world.log.clone();
     world.enroll_store(Some(LeafSubscription::for_prefixes(["rule/"])));
@@ -181,4 +184,64 @@ fn a_leaf_saves_again_the_idempotency_key_of_a_lost_private_commit() {
     restore_and_sync(&mut world, backup);
     assert_refused(&world.submit_and_sync(PHONE, build_keyed_booking("second", "trip")), Reason::Duplicate);
     assert_eq!(world.effects.len(), 1);
+}
+
+#[test]
+fn the_idempotency_key_of_a_leafs_lost_commit_is_not_free_before_the_leaf_has_reported() {
+    for loses_enrollment in [false, true] {
+        let mut world = World::create_with_devices(2);
+        let earlier_backup = world.log.clone();
+        world.enroll_store(Some(LeafSubscription::for_prefixes(["rule/"])));
+        world.sync_all();
+        let backup = if loses_enrollment { earlier_backup } else { world.log.clone() };
+        assert_committed(&world.submit_and_sync(WATCH, build_keyed_booking("first", "trip")));
+        world.restore_snapshot(backup);
+        if loses_enrollment {
+            assert!(sync_until_error(&mut world, WATCH).contains("cannot sync until these devices have"));
+        }
+        [LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
+        assert_held(&world.submit_and_sync(PHONE, build_keyed_booking("second", "trip")), Reason::CloudRestored);
+        assert_eq!(restore::get_awaited_devices(&mut world.log).unwrap(), Some(vec![get_device_id(WATCH)]));
+        [WATCH, PHONE].into_iter().for_each(|index| world.sync(index));
+        assert_refused(&world.get_status(PHONE, "second"), Reason::Duplicate);
+        assert_eq!(world.effects.len(), 1);
+    }
+}
+
+#[test]
+fn a_leaf_saves_again_its_lost_refusal() {
+    let mut world = create_world();
+    let backup = world.log.clone();
+    let action =
+        Action { reads: vec![world.get_store(WATCH).list("rule/").unwrap().token], ..Action::new("trip", "book") };
+    world.put_from_cloud("rule/a", "service");
+    assert_refused(&world.submit_and_sync(WATCH, action.clone()), Reason::StaleRead);
+    restore_and_sync(&mut world, backup);
+    assert_refused(&world.submit_and_sync(WATCH, action), Reason::StaleRead);
+}
+
+#[test]
+fn a_leaf_reports_ahead_of_a_damaged_store_that_needs_its_write() {
+    let mut world = create_archived_world();
+    let backup = world.log.clone();
+    world.get_store(WATCH).put("rule/photo", build_value("rule/photo")).unwrap();
+    [WATCH, PHONE].into_iter().for_each(|index| sync_with_archive(&mut world, index));
+    world.get_store(PHONE).put("rule/seat", build_value("rule/seat")).unwrap();
+    sync_with_archive(&mut world, PHONE);
+    damage_values(&mut world, PHONE, &["rule/photo"]);
+    world.restore_snapshot(backup);
+    world.authority.set_archive_progress(restore::ArchiveProgress::Through(u64::MAX));
+    assert!(matches!(try_sync(&mut world, PHONE), Ok(()) | Err(Error::Damaged(_))));
+    // The laptop is intact, and may have what the watch's writes depend on.
+    let error = sync_until_error(&mut world, WATCH);
+    assert!(error.ends_with(&format!("have: {}", get_device_id(LAPTOP))), "{error}");
+    for index in [LAPTOP, WATCH, PHONE, PHONE, PHONE, WATCH, LAPTOP] {
+        let result = try_sync(&mut world, index);
+        assert!(matches!(result, Ok(()) | Err(Error::Damaged(_))), "device {index}: {result:?}");
+    }
+    assert_eq!(restore::get_awaited_devices(&mut world.log).unwrap(), None);
+    for (index, key) in (0..3).flat_map(|index| [(index, "rule/photo"), (index, "rule/seat")]) {
+        let item = world.get_store(index).get(key).unwrap().item;
+        assert!(item.iter_values().eq([&build_value(key)]), "{key} on device {index}");
+    }
 }

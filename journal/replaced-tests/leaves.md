@@ -20,3 +20,23 @@ Model-labelled, by reading only.
 | Lost webhook commits | Needs the kind `archive-gap`, a commit that the restored log lacks, and a waived decision. It too tests the kind and not the restore, so only that exception could apply it without a gap |
 | `check_feed` | Stricter: it compares with the listed status, which includes the `unknown` of a removed device's effect, in place of the stored record. No case is newly skipped. As before, it compares statuses only before the first restore |
 | The end-to-end `disk_syncs` counts | Right: each commit has one more sync, so 2 becomes 3 and 3 + 2 becomes 4 + 3. They are exact, and agree with `docs/integrity.md`. The test is newer than 0.3.0 |
+
+## Narrowed since
+
+These narrow the looser rows above and in [backups](backup.md). A model that had written none of them made the changes.
+
+| Check | Now | Planted violation | What it could still hide |
+|---|---|---|---|
+| A waived commit runs once on each copy | The simulator names the store of each run, and no store may have two | `waived_commit_runs_at_most_once_on_one_store` | Nothing in the simulator. The fleet runner names no store |
+| A copy's link counts for a restored store's action | Only a copy that had a link to the cloud before the decision | `copy_without_a_link_excuses_no_…` | A missed dependency if both had links and the original sent it: a history does not name the sender |
+| `may_follow_end_of_watch` | Another store of the device had a link after the commit and before the upload | `copy_without_a_link_ends_no_watch` | A link over which that store never synchronized. A history lacks incomplete syncs, which can answer too |
+| `WriteLost` | A write without a version matches only if no write has that version, and if the gate's, only after the backup | `lost_write_excuses_no_equal_write_…` | An equal write of a local action without a version |
+| The service's lost writes | Only those saved in an interval that `ArchiveGap` marks. The cloud's clock counts again | `only_a_gap_hides_a_saved_write_…` | Nothing |
+| Devices whose enrollment was lost | That restore had a gap, and the device is not in its log. A leaf is no longer exempt | A product that awaits no leaf | Nothing |
+| Lost webhook commits | That restore had a gap. A leaf's partial report waives no decision that its submitter had | The same product | Nothing |
+
+| Replaced test | Change |
+|---|---|
+| `a_leafs_record_never_becomes_a_summary…` | Follows the design. `a_leafs_old_records_become_summaries…` keeps its assertions on retries, and adds receipts and keys |
+| `check_surviving_writes` | **Looser**, and not checked by a second model: a damaged leaf need not bring back another device's write from its log, as documented. Seed 139 of the kinds in [leaves](../leaves.md) reached it |
+| `a_leaf_waits_out_the_hold…`, and two exports of a scope | The expected message, and the field `scope` |

@@ -1,9 +1,9 @@
 //! P3, P5 and P6 for each action: its decisions, its declared reads and its effects. Amounts are
 //! checked in `budgets`.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::history::{ActionState, Consistency, RefusalReason, Replica, Selector};
+use crate::history::{ActionState, Consistency, Operation, RefusalReason, Replica, Selector};
 use crate::household::{ActionRecord, Author, GATE, GatePeriod, Household, Status};
 use crate::registers::Registers;
 use crate::report::{Category, Report};
@@ -52,13 +52,22 @@ fn may_repeat(household: &Household, record: &ActionRecord) -> bool {
     record.is_waived && household.may_have_forgotten(record)
 }
 
+fn has_repeating_store(household: &Household, record: &ActionRecord) -> bool {
+    let mut stores = FxHashSet::default();
+    household.events.iter().any(|event| {
+        matches!(event.operation, Operation::EffectRunner { action, device }
+            if action == record.action.id && !stores.insert(device))
+    })
+}
+
 fn check_effects(household: &Household, record: &ActionRecord, report: &mut Report) {
     let (id, effect_count) = (record.action.id, record.effect_times_ns.len());
     let transaction = &household.transactions[record.transaction];
     report.coverage.effect_count += effect_count as u64;
     // A gate that has lost the commit can give each copy of the store a permit of its own.
     let max_effect_count = 1 + if record.is_waived { household.count_copies_with(record) } else { 0 };
-    if effect_count > max_effect_count && !may_repeat(household, record) {
+    let is_repeated = effect_count > max_effect_count || effect_count > 1 && has_repeating_store(household, record);
+    if is_repeated && !may_repeat(household, record) {
         report.add_finding(Category::P3, format!("action {id} took effect {effect_count} times"));
     }
     if effect_count > 0 && transaction.status == Status::Rejected {

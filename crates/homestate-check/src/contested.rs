@@ -86,8 +86,9 @@ fn find_concurrent_write(
     })
 }
 
-/// A watch ends after a week, once any store of each device has synchronized. Returns true if the device of `write` has
-/// another store, and its own had not uploaded it by the start of a later period, for which the simulator skips a week.
+/// A watch ends after a week, once any store of each device has synchronized. Returns true if the store of `write` had not
+/// uploaded it by the start of a later period, for which the simulator skips a week, nor when another store of its device
+/// could first synchronize after the commit.
 fn may_follow_end_of_watch(registers: &Registers, write: usize, commit_ns: u64) -> bool {
     let (household, transaction) = (registers.household, registers.household.get_transaction(write));
     let is_uploaded_before = |time_ns: u64| {
@@ -98,7 +99,12 @@ fn may_follow_end_of_watch(registers: &Registers, write: usize, commit_ns: u64) 
                 && event.end_ns < time_ns
         })
     };
+    let can_answer_first = |store| {
+        let link_ns = household.connectivity.find_any_link(store, commit_ns);
+        link_ns != NEVER && !is_uploaded_before(link_ns)
+    };
     household.has_copy(transaction.client)
+        && household.iter_other_stores(transaction.client).any(can_answer_first)
         && household.events.iter().any(|event| {
             matches!(event.operation, Operation::PeriodBoundary)
                 && commit_ns < event.start_ns

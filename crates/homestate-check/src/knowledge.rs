@@ -253,6 +253,8 @@ impl Derivation<'_> {
         let backup = self.device_backups.get(&transaction.client);
         let backup = backup.filter(|(backup_ns, _)| record.is_some_and(|record| record.submitted_ns <= *backup_ns));
         let copies = record.into_iter().flat_map(|record| household.iter_sending_copies(record));
+        let copies = copies
+            .filter(|&(copy, copy_ns)| household.connectivity.find_cloud_link(copy, copy_ns) <= transaction.end_ns);
         let forks = copies.filter_map(|(copy, copy_ns)| Some((copy_ns, self.copy_clocks.get(&copy)?)));
         let first_fork =
             forks.chain(backup.map(|(backup_ns, clock)| (*backup_ns, clock))).min_by_key(|(time_ns, _)| *time_ns);
@@ -313,15 +315,6 @@ impl Derivation<'_> {
                 has_waiver |= matches!(event.operation, Operation::ReportWaived { .. });
             }
         }
-        // Only a gap in the archive loses what the cloud service has saved, and then only a store can bring it back.
-        let is_lost_by_gap = |transaction: &Transaction| {
-            (transaction.client, transaction.status) == (Replica::Cloud, Status::Saved)
-                && household.lost_intervals_ns.iter().any(|&[start_ns, end_ns]| {
-                    end_ns <= restore_ns && start_ns < transaction.end_ns && transaction.end_ns < end_ns
-                })
-        };
-        missing_stores
-            .extend((has_waiver && household.transactions.iter().any(is_lost_by_gap)).then_some(Replica::Cloud));
         // A backup has its clock before it replaces its store.
         for index in 0.. {
             let Some(&store) = missing_stores.get(index) else { break };
@@ -341,15 +334,25 @@ impl Derivation<'_> {
     }
 
     /// Returns what any replica that is neither `excluded` nor ever retired holds now, and what its clients saved before
-    /// `time_ns`.
+    /// `time_ns`. What the cloud service saved during a gap counts only if a replica holds it, or in the final state.
     fn find_surviving(&self, time_ns: u64, excluded: &[Replica]) -> Clock {
         let (household, mut surviving) = (self.household, Clock::default());
         let is_included = |replica| !household.is_retired(replica) && !excluded.contains(&replica);
         for (_, clock) in self.replicas.iter().filter(|(replica, _)| is_included(**replica)) {
             surviving.merge(clock);
         }
+        let gaps_ns =
+            Vec::from_iter(household.iter_gaps().filter(|[_, end_ns]| *end_ns <= time_ns && time_ns != NEVER));
+        let is_lost_by_gap = |transaction: &Transaction| {
+            transaction.client == Replica::Cloud
+                && gaps_ns.iter().any(|[start_ns, end_ns]| (start_ns..end_ns).contains(&&transaction.end_ns))
+        };
         for (index, transaction) in household.transactions.iter().enumerate() {
-            if transaction.status == Status::Saved && transaction.end_ns < time_ns && is_included(transaction.client) {
+            if transaction.status == Status::Saved
+                && transaction.end_ns < time_ns
+                && is_included(transaction.client)
+                && !is_lost_by_gap(transaction)
+            {
                 self.knowledge.add_transaction(&mut surviving, index);
             }
         }

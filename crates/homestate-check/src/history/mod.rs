@@ -163,6 +163,10 @@ pub enum Operation {
     /// A restore without the archive's end has lost this write now, and no full replica holds it. It may be absent if it is
     /// the cloud service's, or if its leaf has dropped it.
     WriteLost { key: String, value: Option<ValueHash>, version: Version },
+    /// The last [`Operation::CloudRestored`] lacked the archive's end, so it may have lost what the cloud service had saved.
+    ArchiveGap,
+    /// The store `device` ran one [`Operation::Effect`] of `action`.
+    EffectRunner { action: ActionId, device: DeviceIndex },
 }
 
 /// Why a commit is contested.

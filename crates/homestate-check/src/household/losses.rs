@@ -216,11 +216,16 @@ fn list_lost_writes(household: &Household) -> Vec<(usize, u64)> {
     let mut lost_writes = Vec::new();
     for event in household.events {
         let Operation::WriteLost { key, value, version } = &event.operation else { continue };
+        let is_version_known = household.writes.iter().any(|write| write.version == Some(*version));
+        let backup_ns = household.find_last_restore(event.start_ns).map_or(0, |[backup_ns, _]| backup_ns);
         for (index, write) in household.writes.iter().enumerate() {
-            // The version of an action's write is known only if a read has shown it.
+            let transaction = household.get_transaction(index);
+            // The version of an action's write is known only if a read has shown it. The backup has the gate's earlier writes.
+            let may_have_version =
+                !is_version_known && (transaction.author != super::GATE || backup_ns <= transaction.end_ns);
             if (household.keys[write.key], write.value) == (key, *value)
-                && write.version.is_none_or(|known| known == *version)
-                && household.get_transaction(index).start_ns < event.start_ns
+                && write.version.map_or(may_have_version, |known| known == *version)
+                && transaction.start_ns < event.start_ns
             {
                 lost_writes.push((index, event.start_ns));
             }

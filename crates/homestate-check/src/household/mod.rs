@@ -276,6 +276,18 @@ impl Household<'_> {
         })
     }
 
+    /// Lists the stores of the device of `store` other than itself.
+    pub fn iter_other_stores(&self, store: Replica) -> impl Iterator<Item = DeviceIndex> {
+        let stores = self.events.iter().filter_map(|event| match event.operation {
+            Operation::DeviceBackup { device, restored_as: child }
+            | Operation::DeviceCopied { device, copy: child } => Some([device, child]),
+            _ => None,
+        });
+        stores
+            .flatten()
+            .filter(move |&other| Replica::Device(other) != store && self.is_same_device(Replica::Device(other), store))
+    }
+
     /// Returns true if any store of the device of `store` was removed.
     pub fn is_removed_device(&self, store: Replica) -> bool {
         self.removals.keys().any(|&device| self.is_same_device(Replica::Device(device), store))
@@ -292,6 +304,21 @@ impl Household<'_> {
             transaction.start_ns <= self.find_cluster_end(restore_ns) && backup_ns <= transaction.end_ns
         };
         self.lost_intervals_ns.iter().position(overlaps).filter(|_| transaction.author == GATE)
+    }
+
+    /// Lists the lost intervals that have an [`Operation::ArchiveGap`].
+    pub fn iter_gaps(&self) -> impl Iterator<Item = [u64; 2]> {
+        let gaps = self.events.iter().filter(|event| event.operation == Operation::ArchiveGap);
+        gaps.filter_map(|event| self.find_last_restore(event.start_ns))
+    }
+
+    /// Returns the lost interval of the last restore before `time_ns`.
+    fn find_last_restore(&self, time_ns: u64) -> Option<[u64; 2]> {
+        self.lost_intervals_ns
+            .iter()
+            .copied()
+            .filter(|[_, end_ns]| *end_ns <= time_ns)
+            .max_by_key(|[_, end_ns]| *end_ns)
     }
 
     /// Returns the time until which the cluster that was replaced at `restore_ns` may have run.

@@ -34,3 +34,49 @@ fn write_that_a_gap_lost_may_be_absent_only_if_its_leaf_has_dropped_it() {
     assert_eq!(run("note/"), []);
     assert_eq!(run("rule/"), [P1]);
 }
+
+fn put_from_service(scenario: &mut Scenario, key: &str, is_version_known: bool) -> Stored {
+    let stored = Stored { value: Some(1), ..scenario.create_version(key, true) };
+    let version = is_version_known.then_some(stored.version);
+    let writes = vec![Write { key: key.to_owned(), value: stored.value, version, replaces: None }];
+    scenario.record(Operation::Transaction { replica: Replica::Cloud, writes, outcome: WriteOutcome::Saved });
+    stored
+}
+
+#[test]
+fn lost_write_excuses_no_equal_write_that_the_backup_has() {
+    let run = |has_earlier_write: bool| {
+        let mut scenario = Scenario::new();
+        if has_earlier_write {
+            put_from_service(&mut scenario, "rule", false);
+        }
+        let backup_ns = scenario.advance_time();
+        let Stored { key, value, version } = put_from_service(&mut scenario, "rule", false);
+        scenario.restore_cloud(backup_ns);
+        scenario.record(Operation::ArchiveGap);
+        scenario.record(Operation::WriteLost { key, value, version });
+        scenario.record_final_states(&[LAPTOP], &[]);
+        scenario.check()
+    };
+    assert_eq!(run(false), []);
+    assert_eq!(run(true), [P1]);
+}
+
+#[test]
+fn only_a_gap_hides_a_saved_write_of_the_service_from_the_gate() {
+    let run = |has_gap: bool| {
+        let mut scenario = Scenario::new();
+        let read = scenario.list(LAPTOP, "rule/", &[]);
+        let backup_ns = scenario.advance_time();
+        put_from_service(&mut scenario, "rule/a", true);
+        let restore_ns = scenario.restore_cloud(backup_ns);
+        scenario.writer.record(restore_ns, restore_ns + 1, Operation::ReportWaived { device: WATCH });
+        if has_gap {
+            scenario.record(Operation::ArchiveGap);
+        }
+        scenario.run_action(Action { reads: vec![read], ..Action::default() }, ActionState::Committed);
+        scenario.check()
+    };
+    assert_eq!(run(true), []);
+    assert_eq!(run(false), [P3]);
+}

@@ -224,3 +224,64 @@ fn waived_commit_runs_at_most_once_on_each_copy_that_has_its_action() {
     assert_eq!(run(true, true, 2), [P3]);
     assert_eq!(run(false, false, 2), [P3]);
 }
+
+#[test]
+fn waived_commit_runs_at_most_once_on_one_store() {
+    let run = |stores: [DeviceIndex; 2]| {
+        let mut scenario = Scenario::new();
+        let action = scenario.run_action(Action { has_executor: true, ..Action::default() }, ActionState::Held);
+        scenario.record(Operation::DeviceCopied { device: LAPTOP, copy: WATCH });
+        scenario.record(Operation::DecisionWaived { action });
+        scenario.reply(action, Committed);
+        for device in stores {
+            scenario.record(Operation::Effect { action });
+            scenario.record(Operation::EffectRunner { action, device });
+        }
+        scenario.check()
+    };
+    assert_eq!(run([LAPTOP, WATCH]), []);
+    assert_eq!(run([LAPTOP, LAPTOP]), [P3]);
+}
+
+#[test]
+fn copy_without_a_link_excuses_no_dependency_of_an_action() {
+    let run = |has_copy_link: bool| {
+        let mut scenario = Scenario::new();
+        scenario.record(Operation::DeviceBackup { device: LAPTOP, restored_as: PHONE });
+        scenario.record(Operation::DeviceRetired { device: LAPTOP });
+        [PHONE, WATCH].into_iter().for_each(|device| scenario.set_online(device, false));
+        let read = scenario.get(PHONE, "rule", &[]);
+        let action =
+            scenario.run_action(Action { device: PHONE, reads: vec![read], ..Action::default() }, ActionState::Held);
+        scenario.record(Operation::DeviceCopied { device: PHONE, copy: WATCH });
+        scenario.put(PHONE, "rule", None);
+        scenario.set_online(WATCH, has_copy_link);
+        scenario.set_online(PHONE, true);
+        scenario.reply(action, Committed);
+        scenario.check()
+    };
+    assert_eq!(run(true), []);
+    assert_eq!(run(false), [P3]);
+}
+
+#[test]
+fn copy_without_a_link_ends_no_watch() {
+    let run = |has_copy_link: bool| {
+        let mut scenario = Scenario::new();
+        scenario.record(Operation::DeviceCopied { device: PHONE, copy: WATCH });
+        scenario.set_online(WATCH, has_copy_link);
+        scenario.set_online(PHONE, false);
+        let write = scenario.put(PHONE, "rule/no-red-eye", None);
+        let read = scenario.list(LAPTOP, "rule/", &[]);
+        let action = scenario.run_action(Action { reads: vec![read], ..Action::default() }, Committed);
+        scenario.record(Operation::PeriodBoundary);
+        scenario.set_online(PHONE, true);
+        scenario.sync(&[PHONE]);
+        scenario.set_online(WATCH, true);
+        scenario.record(Operation::FinalContest { action, cause: None });
+        scenario.record_final_states(&[LAPTOP, PHONE], &[&write]);
+        scenario.check()
+    };
+    assert_eq!(run(true), []);
+    assert_eq!(run(false), [P3]);
+}

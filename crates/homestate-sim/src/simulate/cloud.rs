@@ -182,7 +182,8 @@ impl Cloud {
         let mut cluster =
             Cluster::new(worlds.find(has_shards).expect("the iterator is endless"), generation, &households);
         self.archive.as_mut().context("the seed has no archive")?.begin_generation();
-        let lost_logs = LostLogs { kept: logs.clone(), replaced: logs.clone() };
+        let lost_logs =
+            LostLogs { kept: logs.clone(), replaced: logs.clone(), has_gap: scope == RestoreScope::ClusterWithGap };
         self.lost_logs.insert(self.cluster.generation, lost_logs);
         self.restore_time_ms = wall_ms;
         self.pending_deletions.clear();

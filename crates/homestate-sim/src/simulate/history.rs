@@ -42,7 +42,10 @@ fn find_original(version: Version, originals: &BTreeMap<Version, Version>) -> Ve
 fn resolve_copies(events: &mut [Event], originals: &BTreeMap<Version, Version>) -> BTreeSet<Version> {
     let mut shown_versions = BTreeSet::new();
     for event in events {
-        if let Operation::Read { items, .. } | Operation::FinalState { items: Some(items), .. } = &mut event.operation {
+        if let Operation::Read { items, .. }
+        | Operation::FinalState { items: Some(items), .. }
+        | Operation::LeafFinalState { items, .. } = &mut event.operation
+        {
             for (version, _) in items.iter_mut().flat_map(|item| &mut item.versions) {
                 *version = find_original(*version, originals);
                 shown_versions.insert(*version);
@@ -221,6 +224,26 @@ mod tests {
         let items = Some(Vec::from_iter(is_in_final_state.then_some(item)));
         recorded.record(Operation::FinalState { replica, digest: 0, items });
         recorded.check().err().map(|error| error.to_string())
+    }
+
+    #[test]
+    fn copy_of_a_write_stands_for_its_original_in_the_final_state_of_a_leaf() {
+        let check_leaf = |leaf_version| {
+            let (mut recorded, [original, copy]) = (History::new(None), [FIRST, LAST].map(convert_version));
+            recorded.original_versions.insert(copy, original);
+            let writes = vec![Write { key: "note".into(), value: Some(1), version: Some(original), replaces: None }];
+            let replica = Replica::Device(0);
+            recorded.record(Operation::Transaction { replica, writes, outcome: history::WriteOutcome::Saved });
+            let build_items = |version| {
+                vec![history::Item { key: "note".into(), conflict: false, versions: vec![(version, Some(1))] }]
+            };
+            recorded.record(Operation::FinalState { replica, digest: 0, items: Some(build_items(copy)) });
+            let items = build_items(convert_version(leaf_version));
+            recorded.record(Operation::LeafFinalState { device: 1, prefixes: vec![String::new()], items });
+            recorded.check().err().map(|error| error.to_string())
+        };
+        assert_eq!(check_leaf(LAST), None);
+        assert!(check_leaf(homestate::Version { sequence: 9, ..LAST }).unwrap().starts_with("DivergentReplica"));
     }
 
     #[test]

@@ -23,6 +23,8 @@ pub struct Waiver {
     pub known_decisions: BTreeSet<DecisionId>,
     /// The actions whose idempotency keys it had then. A peer may have relayed a submitter's record without its key.
     pub known_key_holders: BTreeSet<ActionId>,
+    /// Otherwise the hold lacks only what leaves have seen of others' writes, and no decision that its submitter had.
+    pub lacks_whole_report: bool,
     is_held: bool,
 }
 
@@ -40,6 +42,8 @@ pub struct Holds {
     start_ns: Option<u64>,
     /// By generation.
     pub waivers: BTreeMap<u64, Waiver>,
+    /// The decisions that their submitters had at a gap, each with the generation that the gap ended.
+    pub received_decisions: BTreeSet<(u64, DecisionId)>,
     /// The actions whose commit a gate has denied. Each must turn out to be waived.
     pub denied_commits: BTreeSet<ActionId>,
     /// The stores that have a lost position, each with the generation that lost it, until the hold ends.
@@ -57,8 +61,9 @@ pub struct Holds {
 }
 
 impl Waiver {
-    fn read_log(outcomes: &OutcomeChecker, log: &mut MemoryLog) -> Result<Self> {
+    fn read_log(outcomes: &OutcomeChecker, log: &mut MemoryLog, lacks_whole_report: bool) -> Result<Self> {
         Ok(Self {
+            lacks_whole_report,
             known_decisions: list_decisions(outcomes, log)?.into_keys().collect(),
             known_key_holders: list_idempotency_key_holders(log)?,
             is_held: restore::get_awaited_devices(log)?.is_some(),
@@ -132,12 +137,22 @@ impl Household {
 
     /// Records that the hold, if there is one, may end without the reports of `device`, or of every device.
     pub(super) fn waive_reports(&mut self, cloud: &mut Cloud, device: Option<DeviceId>) -> Result<()> {
+        self.record_waiver(cloud, device, true)
+    }
+
+    /// See [`Waiver::lacks_whole_report`].
+    pub(super) fn record_waiver(
+        &mut self,
+        cloud: &mut Cloud,
+        device: Option<DeviceId>,
+        lacks_whole_report: bool,
+    ) -> Result<()> {
         let Some(start_ns) = self.holds.start_ns else { return Ok(()) };
         for store in self.devices.iter().filter(|store| device.is_none_or(|device| store.get_id() == device)) {
             self.history.record_since(start_ns, Operation::ReportWaived { device: store.history_index });
         }
-        let waiver = Waiver::read_log(&self.history.outcomes, cloud.cluster.reference.get_log(self.id))?;
-        self.holds.waivers.entry(cloud.cluster.generation).or_insert(waiver);
+        let waiver = Waiver::read_log(&self.history.outcomes, cloud.cluster.reference.get_log(self.id), false)?;
+        self.holds.waivers.entry(cloud.cluster.generation).or_insert(waiver).lacks_whole_report |= lacks_whole_report;
         Ok(())
     }
 
@@ -158,7 +173,8 @@ impl Household {
         if let Some(waiver) = self.holds.waivers.get_mut(&generation) {
             waiver.is_held &= is_held;
             if waiver.is_held {
-                *waiver = Waiver::read_log(&self.history.outcomes, cloud.cluster.reference.get_log(self.id))?;
+                let log = cloud.cluster.reference.get_log(self.id);
+                *waiver = Waiver::read_log(&self.history.outcomes, log, waiver.lacks_whole_report)?;
             }
         }
         self.holds.has_unchecked_effects |= self.holds.is_first_hold && !is_held;
@@ -231,7 +247,7 @@ impl Household {
             ensure!(
                 device.session_generation > generation
                     || self.history.outcomes.removed_devices.contains(&device.get_id())
-                    || self.holds.waivers.range(generation + 1..).next().is_some(),
+                    || self.holds.waivers.range(generation + 1..).any(|(_, waiver)| waiver.lacks_whole_report),
                 "the hold ended without store {index}, which has a position that generation {generation} lost"
             );
         }

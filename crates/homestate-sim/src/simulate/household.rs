@@ -172,7 +172,12 @@ impl Household {
             if outcome == Some(Outcome::Succeeded) || outcome.is_none() && self.random.random() {
                 match homestate_core::scope::ScopeId::from_name(&started.effect.request_id) {
                     Some(_) => self.history.scopes.record_effect(&started.effect),
-                    None => self.history.record_effect(parse_action_id(&started.effect.request_id)),
+                    None => {
+                        let (action, device) =
+                            (parse_action_id(&started.effect.request_id), self.devices[index].history_index);
+                        self.history.record_effect(action);
+                        self.history.record(Operation::EffectRunner { action, device });
+                    }
                 }
             }
             self.devices[index].revision += 1;

@@ -8,7 +8,7 @@ use rand::{Rng as _, rngs::SmallRng};
 
 use super::{
     archive::Archive, choose, cloud::Cloud, device::SimulatedDevice, household::Household, kinds::Kind,
-    policies::PROTECTED_PREFIX, workload::PREFIXES,
+    lost_logs::index_decisions, policies::PROTECTED_PREFIX, workload::PREFIXES,
 };
 use crate::fleet::household::{convert_item, convert_version, hash_value};
 
@@ -88,21 +88,26 @@ impl Household {
         Ok(device.store.unsubscribe_prefix(OPTIONAL_PREFIX)?)
     }
 
-    /// Reports whether no hold can await `device` after the gap that the last restore had: it is a leaf, or the gap has
-    /// lost its enrollment.
+    /// Reports whether the last restore had a gap that lost the enrollment of `device`, so that its hold may not await it.
     pub(super) fn is_hidden_by_gap(&self, cloud: &mut Cloud, device: &SimulatedDevice) -> Result<bool> {
         let logs = cloud.lost_logs.get_mut(&(cloud.cluster.generation - 1)).context("no restore")?;
-        Ok(self.kinds.contains(Kind::ArchiveGap)
-            && (device.store.is_leaf()
-                || membership::get_device(logs.kept.get_log(self.id), device.get_id())?.is_none()))
+        Ok(logs.has_gap && membership::get_device(logs.kept.get_log(self.id), device.get_id())?.is_none())
     }
 
     /// Records the reports that the hold after a gap may lack, and the lost writes that no full replica holds.
     pub(super) fn record_gap(&mut self, cloud: &mut Cloud) -> Result<()> {
+        self.history.record(Operation::ArchiveGap);
         for index in 0..self.devices.len() {
-            if self.is_hidden_by_gap(cloud, &self.devices[index])? {
-                self.waive_reports(cloud, Some(self.devices[index].get_id()))?;
+            let is_hidden = self.is_hidden_by_gap(cloud, &self.devices[index])?;
+            if is_hidden || self.devices[index].store.is_leaf() {
+                self.record_waiver(cloud, Some(self.devices[index].get_id()), is_hidden)?;
             }
+        }
+        for device in self.devices.iter().filter(|device| !device.store.is_repairing()) {
+            let mut statuses = device.store.list_actions()?;
+            statuses.retain(|status| status.device == device.get_id() && status.scope.is_none());
+            let ids = index_decisions(statuses).into_keys();
+            self.holds.received_decisions.extend(ids.map(|id| (cloud.cluster.generation - 1, id)));
         }
         let is_held_by = |device: &SimulatedDevice, version: Version| {
             let get_sequence = || device.store.read(|view| Ok(view.get_highest_sequence(version.actor)?));

@@ -7,9 +7,7 @@ use homestate::action::{ActionState, ActionStatus, Outcome};
 use homestate_check::history::{ActionId, Operation};
 use homestate_core::{Position, contract, memory_log::MemoryLog, system, view::ItemView as _};
 
-use super::{
-    cloud::Cloud, holds::Waiver, household::Household, kinds::Kind, outcomes::OutcomeChecker, reference::Reference,
-};
+use super::{cloud::Cloud, holds::Waiver, household::Household, outcomes::OutcomeChecker, reference::Reference};
 use crate::fleet::household::parse_action_id;
 
 /// The logs of one replaced cluster.
@@ -18,6 +16,8 @@ pub struct LostLogs {
     pub kept: Reference,
     /// What the cluster had when it stopped.
     pub replaced: Reference,
+    /// The restore lacked the archive's end.
+    pub has_gap: bool,
 }
 
 /// An action with the time and position of a decision. A second decision on the action differs in them.
@@ -27,10 +27,15 @@ pub fn list_decisions(outcomes: &OutcomeChecker, log: &mut MemoryLog) -> Result<
     let mut statuses = contract::list_actions(log, None, usize::MAX)?;
     statuses.retain(|status| homestate_core::scope::ScopeId::from_name(&status.request_id).is_none());
     outcomes.add_summarized(log, &mut statuses)?;
+    Ok(index_decisions(statuses))
+}
+
+/// Omits the held actions. `statuses` are of the default scope.
+pub fn index_decisions(statuses: Vec<ActionStatus>) -> BTreeMap<DecisionId, ActionStatus> {
     let decided = statuses.into_iter().filter(|status| status.state != ActionState::Held);
     let get_id =
         |status: &ActionStatus| (parse_action_id(&status.request_id), status.decided_at_ms, status.decided_at_position);
-    Ok(decided.map(|status| (get_id(&status), status)).collect())
+    decided.map(|status| (get_id(&status), status)).collect()
 }
 
 /// Lists the actions that the log's idempotency keys name.
@@ -87,11 +92,13 @@ impl Household {
                 let waivers = || self.holds.waivers.range(generation + 1..).map(|(_, waiver)| waiver);
                 let lacks_key =
                     |waiver: &Waiver| key_holders.contains(&action) && !waiver.known_key_holders.contains(&action);
-                if waivers().any(|waiver| lacks_key(waiver) || !waiver.known_decisions.contains(&id)) {
+                let has_no_reporter = !self.holds.received_decisions.contains(&(*generation, id));
+                let mut applicable = waivers().filter(|waiver| waiver.lacks_whole_report || has_no_reporter);
+                if applicable.any(|waiver| lacks_key(waiver) || !waiver.known_decisions.contains(&id)) {
                     self.history.count_event("cloud.waived_decision");
                     self.history.record(Operation::DecisionWaived { action });
                     self.holds.denied_commits.remove(&action);
-                    if self.kinds.contains(Kind::ArchiveGap) && status.state == ActionState::Committed {
+                    if logs.has_gap && status.state == ActionState::Committed {
                         self.history.outcomes.record_gap_loss(action);
                     }
                     if self.may_have_forgotten(status.device) {

@@ -21,11 +21,13 @@ pub enum RestoreScope {
     Shard(ShardId),
     /// A household whose deletion is archived.
     Household(HouseholdId),
+    /// As `Cluster`, from an archive that has lost its end.
+    ClusterWithGap,
 }
 
 impl RestoreScope {
     pub fn contains(self, household: HouseholdId) -> bool {
-        [Self::Cluster, Self::Shard(household.shard), Self::Household(household)].contains(&self)
+        [Self::Cluster, Self::ClusterWithGap, Self::Shard(household.shard), Self::Household(household)].contains(&self)
     }
 }
 
@@ -43,7 +45,7 @@ impl Cloud {
         let (archive, world) = (self.archive.as_ref().context("the seed has no archive")?, &mut self.cluster.world);
         let mut logs = self.cluster.reference.clone();
         match scope {
-            RestoreScope::Cluster => logs = archive.logs.clone(),
+            RestoreScope::Cluster | RestoreScope::ClusterWithGap => logs = archive.logs.clone(),
             RestoreScope::Household(household) => logs.households.entry(household).or_default().is_deleted = false,
             RestoreScope::Shard(shard) => {
                 let nodes = world.list_nodes();
@@ -154,13 +156,13 @@ impl Scenario {
         Ok(())
     }
 
-    /// No hold awaits a leaf, so what only a leaf has seen may be lost.
+    /// A leaf reports only its own writes and decisions, so what else only leaves have seen is lost.
     fn restore_with_gap(&mut self) -> Result<()> {
         if !self.cloud.archive.as_mut().is_some_and(Archive::lose_uploads) {
             return Ok(());
         }
         self.count_event("archive.gap");
-        self.restore_scope(RestoreScope::Cluster)?;
+        self.restore_scope(RestoreScope::ClusterWithGap)?;
         self.households.iter_mut().try_for_each(|household| household.record_gap(&mut self.cloud))
     }
 
@@ -184,8 +186,10 @@ impl Scenario {
         let source =
             if self.random.random_bool(0.8) && !self.kinds.contains(Kind::ArchiveGap) { ArchiveEnd } else { Snapshot };
         let (event_name, source, kept_ms) = match scope {
-            RestoreScope::Cluster if self.cloud.was_restored() => ("cloud.repeated_restore", source, archive_ms),
-            RestoreScope::Cluster => ("cloud.restore", source, archive_ms),
+            RestoreScope::Cluster | RestoreScope::ClusterWithGap if self.cloud.was_restored() => {
+                ("cloud.repeated_restore", source, archive_ms)
+            }
+            RestoreScope::Cluster | RestoreScope::ClusterWithGap => ("cloud.restore", source, archive_ms),
             RestoreScope::Shard(_) => ("cloud.shard_restore", source, archive_ms),
             RestoreScope::Household(_) => ("cloud.household_restore", Snapshot, self.cloud.now_ms),
         };
@@ -195,8 +199,9 @@ impl Scenario {
         if self.cloud.settings.has_faults {
             self.start_cluster_faults();
         }
-        let keeps_running =
-            scope == RestoreScope::Cluster && self.kinds.contains(Kind::OldCluster) && self.random.random_bool(0.7);
+        let keeps_running = matches!(scope, RestoreScope::Cluster | RestoreScope::ClusterWithGap)
+            && self.kinds.contains(Kind::OldCluster)
+            && self.random.random_bool(0.7);
         for household in self.households.iter_mut().filter(|household| scope.contains(household.id)) {
             household.handle_restore(&mut self.cloud, kept_ms, keeps_running)?;
         }

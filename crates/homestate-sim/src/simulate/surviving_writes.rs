@@ -10,6 +10,7 @@ use homestate_core::{
     ActorId,
     batch::{Entry, Operation, WriteHeader},
     encoding::decode_positions,
+    item::LiveVersion,
     log::Replica as _,
     restore::{get_copy_version, get_relinked_copy_version, may_be_copy_version},
     system::{decode_value, is_system_key},
@@ -66,9 +67,16 @@ fn list_shared_versions(store: &Store) -> Result<BTreeSet<Version>> {
 impl StoreContents {
     pub fn read(store: &Store) -> Result<Self> {
         let items = (!store.is_repairing()).then(|| list_held_items(store)).transpose()?;
+        // A leaf uploads nothing of its log that another device has written.
+        let is_uploadable = |live: &&LiveVersion| {
+            !store.is_leaf() || live.position.is_none() || live.device == store.get_principal().device
+        };
+        let list_uploadable = |items: Vec<homestate::Item>| {
+            items.iter().flat_map(|item| &item.versions).filter(is_uploadable).map(|live| live.version).collect()
+        };
         Ok(Self {
             shared_versions: list_shared_versions(store)?,
-            live_versions: items.map(|items| items.iter().flat_map(|item| item.get_version_ids()).collect()),
+            live_versions: items.map(list_uploadable),
             actions: ActionParts::read(store)?,
         })
     }

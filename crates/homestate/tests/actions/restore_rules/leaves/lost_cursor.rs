@@ -245,3 +245,16 @@ fn a_leaf_reports_ahead_of_a_damaged_store_that_needs_its_write() {
         assert!(item.iter_values().eq([&build_value(key)]), "{key} on device {index}");
     }
 }
+
+#[test]
+fn a_leaf_does_not_wait_for_a_store_whose_report_is_incomplete() {
+    let mut world = create_world();
+    let (backup, phone_backup) = (world.log.clone(), world.take_backup(PHONE));
+    assert_committed(&world.submit_and_sync(PHONE, build_keyed_booking("phone", "hotel")));
+    assert_committed(&world.submit_and_sync(WATCH, build_keyed_booking("first", "trip")));
+    world.reopen_device(PHONE, Some(&phone_backup));
+    restore_and_sync(&mut world, backup);
+    assert_eq!(restore::get_awaited_devices(&mut world.log).unwrap(), Some(vec![get_device_id(PHONE)]));
+    world.send_as_operator(Request::Restore(restore::Request::OverrideHold)).unwrap();
+    assert_refused(&world.submit_and_sync(LAPTOP, build_keyed_booking("second", "trip")), Reason::Duplicate);
+}

@@ -79,6 +79,9 @@ the version of a repair's copy by its original's in the full replicas' final sta
 
 - System items reach a leaf unless they are excluded. None is secret from a device, so a wrong default costs bytes, whereas
   a missing horizon gives wrong answers. Other devices' reported writes and lost reports held values, and are now excluded.
+- A leaf drops a lost write that the new log supersedes directly. Through a further lost write, it returns as a conflict:
+  `leaves-return-overwritten-value.py`.
+- A leaf that goes ahead of a damaged store may show, and upload, writes without that store's lost ones, until its report.
 - A leaf does not save its lost summaries again. That needs a backup older than 90 days, and no full replica with the record.
 - A hold cannot await a leaf whose enrollment is lost, unless a full replica knows of it or it connects during the hold.
 - A damaged store's request to a leaf counts only if it follows the restore. With an earlier one, the hold needs the operator.

@@ -497,13 +497,16 @@ pub(super) fn list_possible_holders(
         return Ok(BTreeSet::new());
     }
     let is_restore_known = log.was_reuploading || restore::get_restore_id(transaction)? > log.restore_id;
-    let unreported = match restore::get_awaited_devices(transaction)? {
+    let unreported: Vec<_> = match restore::get_awaited_devices(transaction)? {
         // The hold after a rollback of the replicas' disks begins only when an intact store connects.
         None if !is_restore_known => {
             membership::list_devices(transaction)?.iter().map(|record| record.device).collect()
         }
         awaited => awaited.unwrap_or_default(),
     };
+    // A leaf uploads only its own lost writes, and should follow this store's report unless it is an author.
+    let state = restore::get_state(transaction)?;
+    let unreported = unreported.into_iter().filter(|device| !state.awaits_leaf(*device));
     let authors = lost.damaged_writes.keys().filter_map(|version| log.devices.get(&version.actor).copied());
     Ok(authors.chain(unreported).collect())
 }

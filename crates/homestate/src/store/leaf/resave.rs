@@ -107,6 +107,13 @@ impl FormerWrites {
 
     /// Makes those pending that the new log lacks.
     pub(super) fn save_missing(mut self, transaction: &mut StoreTransaction<'_>) -> Result<()> {
+        // Another leaf may have saved its overwrite first, and the log takes no write as superseded that arrives later.
+        let (mut superseded, mut after) = (FxHashSet::default(), self.rewind.fork);
+        while let Some(stored) = records::read_next_record(transaction.connection, after)? {
+            after = stored.record.positions.get_last();
+            superseded.extend(stored.record.iter_entries().flat_map(|(_, entry)| entry.header.supersedes));
+        }
+        self.writes.retain(|write| !superseded.contains(&write.header.version));
         // The write that linked one of these to a version of the new log may be lost.
         for write in &mut self.writes {
             if self.live_versions.contains(&write.header.version) && self.state.holds(&write.key) {

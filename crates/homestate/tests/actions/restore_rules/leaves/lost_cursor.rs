@@ -258,3 +258,20 @@ fn a_leaf_does_not_wait_for_a_store_whose_report_is_incomplete() {
     world.send_as_operator(Request::Restore(restore::Request::OverrideHold)).unwrap();
     assert_refused(&world.submit_and_sync(LAPTOP, build_keyed_booking("second", "trip")), Reason::Duplicate);
 }
+
+#[test]
+fn a_leaf_does_not_save_again_a_value_that_another_leaf_has_overwritten() {
+    let mut world = create_world();
+    let ring = world.enroll_store(Some(LeafSubscription::for_prefixes(["rule/"])));
+    world.sync_all();
+    let backup = world.log.clone();
+    put(&world, WATCH, "rule/seat", "window");
+    put(&world, WATCH, "rule/meal", "vegan");
+    [WATCH, ring].into_iter().for_each(|index| world.sync(index));
+    put(&world, ring, "rule/seat", "aisle");
+    world.sync(ring);
+    world.restore_snapshot(backup);
+    [LAPTOP, PHONE, ring, WATCH, LAPTOP, PHONE].into_iter().for_each(|index| world.sync(index));
+    assert_everywhere(&world, "rule/seat", &["aisle"]);
+    assert_everywhere(&world, "rule/meal", &["vegan"]);
+}

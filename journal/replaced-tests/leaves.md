@@ -33,10 +33,14 @@ These narrow the looser rows above and in [backups](backup.md). A model that had
 | `WriteLost` | A write without a version matches only if no write has that version, and if the gate's, only after the backup | `lost_write_excuses_no_equal_write_…` | An equal write of a local action without a version |
 | The service's lost writes | Only those saved in an interval that `ArchiveGap` marks. The cloud's clock counts again | `only_a_gap_hides_a_saved_write_…` | Nothing |
 | Devices whose enrollment was lost | That restore had a gap, and the device is not in its log. A leaf is no longer exempt | A product that awaits no leaf | Nothing |
-| Lost webhook commits | That restore had a gap. A leaf's partial report waives no decision that its submitter had | The same product | Nothing |
+| Lost webhook commits | That restore had a gap. A leaf's partial report waives no decision that its submitter had | None | Nothing |
 
 | Replaced test | Change |
 |---|---|
 | `a_leafs_record_never_becomes_a_summary…` | Follows the design. `a_leafs_old_records_become_summaries…` keeps its assertions on retries, and adds receipts and keys |
 | `check_surviving_writes` | **Looser**, and not checked by a second model: a damaged leaf need not bring back another device's write from its log, as documented. Seed 139 of the kinds in [leaves](../leaves.md) reached it |
 | `a_leaf_waits_out_the_hold…`, and two exports of a scope | The expected message, and the field `scope` |
+
+With the narrowed checks, 3,000 seeds from 2410000000 with `--add-kinds leaves` pass, and 4,999 of 5,000 default seeds from
+2420000000. Seed 2420004440 also fails on 0aa1bec9: a damaged store shows a tombstone that a lost log had purged, beside its later put.
+A product that awaits no leaf fails 3 of seeds 0 to 9 of `--kinds leaves,restore-cycle,archive-gap`.

@@ -82,6 +82,7 @@ the version of a repair's copy by its original's in the full replicas' final sta
 - A leaf drops a lost write that the new log supersedes directly. Through a further lost write, it returns as a conflict:
   `leaves-return-overwritten-value.py`.
 - A leaf that goes ahead of a damaged store may show, and upload, writes without that store's lost ones, until its report.
+  The kinds above fail seeds 65 and 171 of 200, with the symptoms of these two.
 - A leaf does not save its lost summaries again. That needs a backup older than 90 days, and no full replica with the record.
 - A hold cannot await a leaf whose enrollment is lost, unless a full replica knows of it or it connects during the hold.
 - A damaged store's request to a leaf counts only if it follows the restore. With an earlier one, the hold needs the operator.

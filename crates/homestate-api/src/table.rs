@@ -179,7 +179,8 @@ define_operations! {
     Write "action/deny" DenyAction -> ActionStatus, Device, "Refuse an action that needs an approval. Online, with the approval token.";
     Write "action/explain" ExplainAction -> ActionStatus, DeviceAndCloud, "Report whether an action can run now, with no side effect.";
     Read "action/status" GetActionStatus -> ActionStatus, DeviceAndCloud, "Read the state of an action that this principal submitted.";
-    ReadPage "action/list" ListActions -> ActionList, DeviceAndCloud, "List the household's actions.";
+    ReadPage "action/list" ListActions -> ActionList, DeviceAndCloud, "List the household's actions that match the filters, newest first.";
+    ReadPage "action/audit" AuditAction -> ActionAudit, DeviceAndCloud, "Show what an action read, its payload, the policy, its member, its approver and its times.";
     ReadPage "action/changes" ListActionChanges -> ActionChanges, Device, "Read the actions that changed after a cursor.";
     Write "action/cancel" CancelAction -> ActionStatus, DeviceAndCloud, "Cancel a held action.";
     Write "action/report" ReportOutcome -> ActionStatus, DeviceAndCloud, "Settle a committed action with its outcome.";

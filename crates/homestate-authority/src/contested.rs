@@ -84,7 +84,9 @@ impl Evaluator<'_> {
         for (cause, encoded) in stored.0 {
             positions.insert(cause, decode_positions(&encoded)?);
         }
-        for (position, (request_id, cause)) in watches {
+        let mut contesting_writes = BTreeMap::new();
+        for (position, (request_id, cause, writes)) in watches {
+            contesting_writes.insert(position, writes);
             positions.entry(cause).or_default().insert(position);
             request_ids.insert(position, request_id);
         }
@@ -99,7 +101,8 @@ impl Evaluator<'_> {
                     }
                     positions.remove(position);
                     if let Some(request_id) = request_ids.remove(&position) {
-                        contract::contest_action(overlay, &request_id, cause)?;
+                        let writes = contesting_writes.remove(&position).unwrap_or_default();
+                        contract::contest_action(overlay, &request_id, cause, writes)?;
                     }
                     marked_count += 1;
                 }

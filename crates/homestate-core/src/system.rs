@@ -45,6 +45,15 @@ pub trait SystemValue: Serialize + DeserializeOwned {
     fn decode_older(version: u8, _document: &[u8]) -> Result<Self> {
         Err(build_version_error::<Self>(Some(version)))
     }
+
+    /// Appends what only the item has, after the document. Its decoder is [`Self::decode_current`].
+    fn append_trailer(&self, _bytes: &mut Vec<u8>) -> Result<()> {
+        Ok(())
+    }
+
+    fn decode_current(document: &[u8]) -> Result<Self> {
+        Ok(postcard::from_bytes(document)?)
+    }
 }
 
 impl SystemValue for bool {}
@@ -63,12 +72,13 @@ pub fn encode_value<T: SystemValue>(value: &T) -> Result<Bytes> {
     let mut bytes = Vec::with_capacity(TYPICAL_VALUE_BYTES);
     bytes.push(T::FORMAT_VERSION);
     append_document(&mut bytes, value)?;
+    value.append_trailer(&mut bytes)?;
     Ok(bytes.into())
 }
 
 pub fn decode_value<T: SystemValue>(bytes: &[u8]) -> Result<T> {
     match bytes.split_first() {
-        Some((&version, document)) if version == T::FORMAT_VERSION => Ok(postcard::from_bytes(document)?),
+        Some((&version, document)) if version == T::FORMAT_VERSION => T::decode_current(document),
         Some((&version, document)) if (1..T::FORMAT_VERSION).contains(&version) => T::decode_older(version, document),
         _ => Err(build_version_error::<T>(bytes.first().copied())),
     }

@@ -63,6 +63,12 @@ pub struct ActionWrite {
     pub value: Option<Vec<u8>>,
 }
 
+impl From<contract::ActionWrite> for ActionWrite {
+    fn from(contract::ActionWrite { key, value }: contract::ActionWrite) -> Self {
+        Self { key, value: value.map(Into::into) }
+    }
+}
+
 #[derive(uniffi::Record)]
 pub struct Action {
     pub request_id: String,
@@ -164,6 +170,14 @@ pub struct ActionStatus {
     /// The scope of each of `changed_keys`. It is empty if all are in the default scope.
     #[uniffi(default = [])]
     pub changed_key_scopes: Vec<Option<String>>,
+    /// The authors and times of `changed_keys`, and of the writes that have set `contested`.
+    #[uniffi(default = [])]
+    pub changes: Vec<crate::KeyChange>,
+    /// The submitter's. Only a listing and an audit have it, and the next field.
+    #[uniffi(default = None)]
+    pub member: Option<String>,
+    #[uniffi(default = None)]
+    pub submitted_at_ms: Option<i64>,
 }
 
 impl From<contract::ActionStatus> for ActionStatus {
@@ -178,6 +192,9 @@ impl From<contract::ActionStatus> for ActionStatus {
             detail: status.detail,
             changed_keys: status.changed_keys,
             changed_key_scopes: status.changed_key_scopes,
+            changes: status.changes.into_iter().map(Into::into).collect(),
+            member: status.member,
+            submitted_at_ms: status.submitted_at_ms,
             outcome: status.outcome,
             contested: status.contested,
             contested_cause: status.contested_cause,

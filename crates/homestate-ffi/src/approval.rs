@@ -27,7 +27,6 @@ pub struct PendingApproval {
 
 impl From<contract::PendingApproval> for PendingApproval {
     fn from(approval: contract::PendingApproval) -> Self {
-        let convert_write = |contract::ActionWrite { key, value }| ActionWrite { key, value: value.map(Into::into) };
         Self {
             request_id: approval.request_id,
             device: approval.device.to_string(),
@@ -38,8 +37,8 @@ impl From<contract::PendingApproval> for PendingApproval {
             spend: approval.spend,
             currency: approval.currency,
             payload_json: approval.payload.map(|payload| payload.as_str().to_owned()),
-            writes: approval.writes.into_iter().map(convert_write).collect(),
-            writes_on_success: approval.writes_on_success.into_iter().map(convert_write).collect(),
+            writes: approval.writes.into_iter().map(Into::into).collect(),
+            writes_on_success: approval.writes_on_success.into_iter().map(Into::into).collect(),
             group_id: approval.group_id,
             expires_at_ms: approval.expires_at_ms,
             is_approver: approval.is_approver,

@@ -5,6 +5,7 @@
 
 mod action;
 mod approval;
+mod audit;
 mod device;
 mod error;
 mod item;
@@ -16,8 +17,8 @@ mod search;
 mod verification;
 
 pub use self::{
-    action::*, approval::PendingApproval, device::Device, error::HomestateError, item::*, permit::PermitDeadline,
-    verification::Verification,
+    action::*, approval::PendingApproval, audit::*, device::Device, error::HomestateError, item::*,
+    permit::PermitDeadline, verification::Verification,
 };
 
 uniffi::setup_scaffolding!();

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use homestate::Caller;
+pub use homestate_core::contract::{ActionAudit, ActionList, ActionQuery as ListActions};
 use homestate_core::{DeviceId, contract::ActionId, token::ReadToken};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -118,42 +119,23 @@ impl ExecuteOnDevice for GetActionStatus {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
-pub struct ActionList {
-    /// By scope, and in the default scope by request id. It omits unreadable scopes.
-    pub actions: Vec<ActionStatus>,
-    /// On every page but the last.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub next_page: Option<String>,
+impl ExecuteOnDevice for ListActions {
+    async fn execute(self, backend: &LocalBackend) -> Result<ActionList> {
+        let query = Self { limit: Some(resolve_limit(self.limit)?), ..self };
+        Ok(block_in_place(|| backend.get_device().query_actions(&query))?)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
-pub struct ListActions {
-    /// The most actions in the page: 1 to 10,000, by default 1,000.
-    pub limit: Option<usize>,
-    /// `next_page` of the previous page.
-    pub page: Option<String>,
+pub struct AuditAction {
+    /// `DEVICE:REQUEST_ID` names the submitter too.
+    pub request_id: String,
 }
 
-impl ListActions {
-    /// `list` returns up to a number of the actions that follow an id.
-    pub fn read_page(
-        &self,
-        list: impl FnOnce(Option<&ActionId>, usize) -> Result<Vec<ActionStatus>>,
-    ) -> Result<ActionList> {
-        let limit = resolve_limit(self.limit)?;
-        let mut actions = list(self.page.as_deref().map(parse_action_page).transpose()?.as_ref(), limit + 1)?;
-        let last = (actions.len() > limit).then(|| &actions[limit - 1]);
-        let next_page = last.map(|status| format_action_page(status.device, &status.request_id));
-        actions.truncate(limit);
-        Ok(ActionList { actions, next_page })
-    }
-}
-
-impl ExecuteOnDevice for ListActions {
-    async fn execute(self, backend: &LocalBackend) -> Result<ActionList> {
-        block_in_place(|| self.read_page(|after, limit| Ok(backend.get_device().list_actions_page(after, limit)?)))
+impl ExecuteOnDevice for AuditAction {
+    async fn execute(self, backend: &LocalBackend) -> Result<ActionAudit> {
+        Ok(block_in_place(|| backend.get_device().audit_action(&self.request_id))?)
     }
 }
 

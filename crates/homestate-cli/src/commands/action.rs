@@ -5,15 +5,16 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use homestate_api::{
-    Action, ActionList, ActionState, ActionStatus, CancelAction, ExplainAction, GetActionStatus, ListActions,
-    ListApprovals, Outcome, RefundAction, Report, ReportOutcome, SubmitAction, SubmitGroup, parse_json,
+    Action, ActionState, ActionStatus, CancelAction, ExplainAction, GetActionStatus, ListApprovals, Outcome,
+    RefundAction, Report, ReportOutcome, SubmitAction, SubmitGroup, parse_json,
 };
 
-use homestate_core::contract::Verdict;
+use homestate_core::{DeviceId, contract::Verdict};
 
 use super::{
     approval::answer_approval,
-    pages::{Page, print_pages},
+    audit::{ListArgs, audit_action, list_actions},
+    pages::print_pages,
 };
 use crate::{
     exec::ExecArgs,
@@ -64,11 +65,15 @@ impl ActionName {
     /// Returns the `request_id` of an operation.
     pub(super) async fn resolve(&self, target: &Target) -> Result<String> {
         Ok(match self.device.as_deref() {
-            Some("cloud") => format!("{}:{}", homestate::DeviceId::CLOUD, self.request_id),
-            Some(device) => format!("{}:{}", target.resolve_device(device).await?, self.request_id),
+            Some(device) => format!("{}:{}", resolve_submitter(target, device).await?, self.request_id),
             None => self.request_id.clone(),
         })
     }
+}
+
+/// `name` is `cloud`, or the id or name of a device.
+pub(super) async fn resolve_submitter(target: &Target, name: &str) -> Result<DeviceId> {
+    if name == "cloud" { Ok(DeviceId::CLOUD) } else { target.resolve_device(name).await }
 }
 
 #[derive(Subcommand)]
@@ -91,8 +96,10 @@ pub enum ActionCommand {
     Status(ActionName),
     /// Cancel a held action, or an effect that has not started
     Cancel(ActionName),
-    /// List the household's actions
-    List,
+    /// List the household's actions of about 90 days, newest first
+    List(ListArgs),
+    /// Show what an action read, its payload, the policy, its member, its approver and its times
+    Audit(ActionName),
     /// Settle a committed action with its outcome. While its effect is pending, only succeeded is accepted
     Report {
         #[command(flatten)]
@@ -172,9 +179,8 @@ pub async fn run_command(command: ActionCommand, directory: &DirectoryArgs, is_j
             let target = open_target()?;
             target.call(RefundAction { request_id: name.resolve(&target).await?, refund_id, amount }).await?
         }
-        ActionCommand::List => {
-            return print_pages(directory, |page| ListActions { limit: None, page }, is_json, "No actions.").await;
-        }
+        ActionCommand::List(arguments) => return list_actions(directory, arguments, is_json).await,
+        ActionCommand::Audit(name) => return audit_action(directory, name).await,
     };
     Ok(set_exit_code(Output::new(&status, format_status(&status)), status.state))
 }
@@ -188,21 +194,9 @@ pub(super) fn set_exit_code(mut output: Output, state: ActionState) -> Output {
     output
 }
 
-impl Page for ActionList {
-    type Entry = ActionStatus;
-    const ENTRIES_FIELD: &str = "actions";
-
-    fn take_entries(&mut self) -> Vec<ActionStatus> {
-        std::mem::take(&mut self.actions)
-    }
-
-    fn take_next_page(&mut self) -> Option<String> {
-        self.next_page.take()
-    }
-
-    fn format_entry(entry: &ActionStatus) -> String {
-        format_status(entry)
-    }
+/// Returns the time in UTC, to the second.
+pub(super) fn format_time(time_ms: i64) -> String {
+    jiff::Timestamp::from_millisecond(time_ms).map_or_else(|_| format!("{time_ms} ms"), |time| format!("{time:.0}"))
 }
 
 pub(super) fn format_status(status: &ActionStatus) -> String {
@@ -221,5 +215,10 @@ pub(super) fn format_status(status: &ActionStatus) -> String {
         status.detail.as_deref().map(|detail| format!("\n  {}", escape_controls(detail))),
         (!keys.is_empty()).then(|| format!("\n  keys: {}", keys.join(", "))),
     ];
-    parts.into_iter().flatten().collect::<String>() + "\n"
+    let changes = status.changes.iter().map(|change| {
+        let (key, time) = (format_key((change.scope.as_deref(), &change.key)), format_time(change.time_ms));
+        let member = change.member.as_deref().unwrap_or("an unknown member");
+        format!("\n  {key} was changed by {member} on device {} at {time}", change.device)
+    });
+    parts.into_iter().flatten().chain(changes).collect::<String>() + "\n"
 }

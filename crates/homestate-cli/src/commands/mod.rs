@@ -2,6 +2,7 @@
 
 mod action;
 mod approval;
+mod audit;
 mod budget;
 #[cfg(feature = "server")]
 mod cluster;

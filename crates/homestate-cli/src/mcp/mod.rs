@@ -347,6 +347,19 @@ impl Server {
         .await
     }
 
+    /// Answer "why did it do that?": what an action read, its payload, the policy, who submitted and who approved it, and
+    /// when. It records no read.
+    #[tool(annotations(read_only_hint = true))]
+    async fn audit_action(&self, call: Parameters<homestate_api::AuditAction>) -> CallToolResult {
+        self.run_tool(call, async |session, target, input| session.scopes.check_audit(target.call(input).await?)).await
+    }
+
+    /// List the household's actions that match the filters, newest first. By default 20, and at most 100.
+    #[tool(annotations(read_only_hint = true))]
+    async fn list_actions(&self, call: Parameters<homestate_api::ListActions>) -> CallToolResult {
+        self.run_tool(call, async |session, target, input| session.scopes.list_actions(target, input).await).await
+    }
+
     /// Cancel a held action. One that has already committed stays committed.
     #[tool(annotations(idempotent_hint = true))]
     async fn cancel_action(&self, call: Parameters<CancelAction>) -> CallToolResult {

@@ -3,10 +3,17 @@
 use std::collections::HashMap;
 
 use anyhow::{Result, ensure};
-use homestate_api::{ActionStatus, Get, Item, ListScopes, Losses, ScopeList, SubscriptionInfo};
+use homestate_api::{
+    ActionAudit, ActionList, ActionStatus, Get, Item, ListActions, ListScopes, Losses, ScopeList, SubscriptionInfo,
+};
 use serde_json::{Value, json};
 
 use crate::target::Target;
+
+const DEFAULT_LISTED_ACTIONS: usize = 20;
+const MAX_LISTED_ACTIONS: usize = 100;
+/// Half of a page of items.
+const MAX_AUDITED_VALUE_BYTES: usize = 24_000;
 
 /// The named scopes of `--scopes`. `None` allows every scope that the device can read.
 #[derive(Clone, Default)]
@@ -24,11 +31,43 @@ impl ScopeLimit {
     }
 
     /// Removes the `changed_keys` of other scopes, which an action of another caller may have read.
-    pub fn check_status(&self, status: ActionStatus) -> Result<ActionStatus> {
+    pub fn check_status(&self, mut status: ActionStatus) -> Result<ActionStatus> {
         ensure!(self.allows(status.scope.as_deref()), "the action is outside the --scopes of this server");
+        status.changes.retain(|change| self.allows(change.scope.as_deref()));
         let allowed_keys = status.iter_changed_keys().filter(|(scope, _)| self.allows(*scope));
         let allowed_keys = allowed_keys.map(|(scope, key)| (scope.map(str::to_owned), key.to_owned())).collect();
         Ok(status.with_changed_keys(allowed_keys))
+    }
+
+    /// As [`Self::check_status`], also for the reads. It drops the values beyond [`MAX_AUDITED_VALUE_BYTES`].
+    pub fn check_audit(&self, mut audit: ActionAudit) -> Result<ActionAudit> {
+        audit.omitted_read_count += audit.reads.extract_if(.., |read| !self.allows(read.scope.as_deref())).count();
+        let mut byte_count = 0;
+        for read in &mut audit.reads {
+            read.items.retain(|item| {
+                byte_count += item.key.len() + item.value.as_ref().map_or(0, |value| value.len());
+                read.has_all_items &= byte_count <= MAX_AUDITED_VALUE_BYTES;
+                byte_count <= MAX_AUDITED_VALUE_BYTES
+            });
+        }
+        Ok(ActionAudit { status: self.check_status(audit.status)?, ..audit })
+    }
+
+    /// A cursor has a request id, so no page ends with an action of another scope.
+    pub async fn list_actions(&self, target: &Target, query: ListActions) -> Result<ActionList> {
+        self.check_scope(&query.scope.clone().filter(|name| !name.is_empty()))?;
+        let limit = query.limit.unwrap_or(DEFAULT_LISTED_ACTIONS).clamp(1, MAX_LISTED_ACTIONS);
+        let (mut actions, mut page) = (Vec::new(), query.page.clone());
+        loop {
+            let list = target.call(ListActions { limit: None, page, ..query.clone() }).await?;
+            actions.extend(list.actions.into_iter().filter_map(|status| self.check_status(status).ok()));
+            page = list.next_page;
+            if page.is_none() || actions.len() > limit {
+                let next_page = (actions.len() > limit).then(|| actions[limit - 1].format_next_page());
+                actions.truncate(limit);
+                return Ok(ActionList { actions, next_page });
+            }
+        }
     }
 
     /// Removes the keys of other scopes, and the quoted names in `records`, which show no scope.

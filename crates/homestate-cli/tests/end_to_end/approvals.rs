@@ -105,3 +105,41 @@ fn allowance_is_spent_offline_by_its_member_and_counts_against_its_parent() {
     sync_devices(&[&teenager, &parent]);
     assert_eq!(["weekly", "pocket"].map(|name| parent.call(&["budget", "show", name])["spent"].clone()), [500, 500]);
 }
+
+#[test]
+fn every_interface_audits_and_lists_an_approved_action_and_names_the_author_of_a_refusal() {
+    let fixture = Fixture::start();
+    let [parent, teenager] = join_family(&fixture);
+    let version = parent.call(&["put", "rule/toys", "under 100"])["version"].clone();
+    sync_devices(&[&parent, &teenager]);
+    let reads = json!([teenager.call(&["get", "rule/toys"])["token"]]);
+    let mut order = build_order("order");
+    order["reads"] = reads.clone();
+    teenager.submit_action(&order, &[]).expect_json(3);
+    parent.run(&["action", "approve", "order"]).expect_json(0);
+    parent.call(&["put", "rule/toys", "none"]);
+    parent.call(&["sync"]);
+    let refused = teenager.submit_action(&json!({ "request_id": "late", "kind": "book", "reads": reads }), &[]);
+    let (change, device) = (&refused.expect_json(4)["changes"][0], &parent.call(&["status"])["device"]);
+    assert_eq!((&change["key"], &change["device"], change["time_ms"].is_i64()), (&json!("rule/toys"), device, true));
+    parent.call(&["sync"]);
+
+    let audit = parent.call(&["action", "audit", "order"]);
+    assert_eq!((&audit["reads"][0]["versions"], &audit["approved_by"]["device"]), (&json!([version]), device));
+    assert_eq!((&audit["payload"], &audit["policy"]["approval"]["above"]), (&order["payload"], &json!(5000)));
+    let list_ids = |list: Value| {
+        Vec::from_iter(list["actions"].as_array().unwrap().iter().map(|status| status["request_id"].clone()))
+    };
+    assert_eq!(list_ids(parent.call(&["action", "list", "--device=teenager"])), ["late", "order"]);
+    assert_eq!(list_ids(parent.call(&["action", "list", "--limit=1", "--since=2020-01-01T00:00:00Z"])), ["late"]);
+    let daemon = parent.start_daemon(&[]);
+    assert_eq!(parent.call(&["action", "audit", "order"]), audit);
+    let (name, filter) = (json!({ "request_id": "order" }), json!({ "state": "committed" }));
+    for client in [HttpClient::for_daemon(&daemon), build_client(&fixture, 1, &fixture.household)] {
+        assert_eq!(client.post("action/audit", name.clone()), audit);
+        assert_eq!(list_ids(client.post("action/list", filter.clone())), ["order"]);
+    }
+    let agent = Agent::connect(&parent);
+    assert_eq!(agent.call_tool("audit_action", name), audit);
+    assert_eq!(list_ids(agent.call_tool("list_actions", filter)), ["order"]);
+}

@@ -114,7 +114,7 @@ pub fn check_paged_list(client: &HttpClient) {
     let last_actions = client.post("action/list", json!({ "limit": 1, "page": first_actions["next_page"] }));
     assert_eq!(
         (&last_actions["actions"][0]["request_id"], &last_actions["next_page"]),
-        (&json!("second"), &Value::Null)
+        (&json!("paged"), &Value::Null)
     );
 
     client.post("delete", json!({ "key": "p/b" }));

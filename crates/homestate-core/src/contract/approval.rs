@@ -28,10 +28,10 @@ const VERDICT_PREFIX: &str = SystemKey::Verdict.get_prefix();
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct StoredVerdict {
-    verdict: Verdict,
+    pub verdict: Verdict,
     content_hash: ContentHash,
-    approver: Principal,
-    time_ms: i64,
+    pub approver: Principal,
+    pub time_ms: i64,
     /// [`ApprovalAnswer::nonce`].
     nonce: u64,
 }

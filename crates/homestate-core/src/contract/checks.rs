@@ -219,13 +219,14 @@ fn check_reads_and_grant(
     reads: &ReadSet,
     related: &RelatedWrites,
 ) -> Result<Option<Cause>> {
-    let stale_keys = reads.find_stale_keys_except(view, &related.list_versions())?;
+    let ignored = related.list_versions();
+    let stale_keys = reads.find_stale_keys_except(view, &ignored)?;
     if !stale_keys.is_empty() {
-        return Ok(Some(Cause::for_keys(Reason::StaleRead, stale_keys)));
+        return Cause::for_changes(view, Reason::StaleRead, stale_keys, &ignored).map(Some);
     }
     let Some(grant) = &policy.grant else { return Ok(None) };
     let item = view.get_versions(grant)?;
     let is_own = matches!(&item.versions[..], [live] if related.own.contains(&live.version));
     let is_granted = is_own || !(item.is_absent() || item.is_conflict());
-    Ok((!is_granted).then(|| Cause::for_keys(Reason::NoGrant, vec![grant.clone()])))
+    (!is_granted).then(|| Cause::for_changes(view, Reason::NoGrant, vec![grant.clone()], &related.own)).transpose()
 }

@@ -29,6 +29,7 @@ use crate::{
         idempotency::{build_idempotency_key, find_duplicate, take_idempotency_key},
         policy::{POLICY_KEY, get_kind_policy},
         record::{apply_submitted_writes, get_record_or_hold, insert_record},
+        trail::{Trail, TrailHeader},
     },
     request::Context,
     view::ItemView,
@@ -118,6 +119,7 @@ pub(super) struct Evaluation<'a> {
     pub record: ActionRecord,
     /// That of a stored hold, or else the one that this request implies.
     pub expires_at_ms: i64,
+    submitted_at_ms: i64,
     /// For its own spend, or for the sum of its group.
     pub needs_approval: bool,
     terms: PolicyEvaluation,
@@ -151,6 +153,7 @@ pub(super) fn evaluate_action(context: &mut Context<'_>, input: GateInput) -> Re
             return Ok(GateOutput::Deferred(GateInput { expires_at_ms: Some(expires_at_ms), ..input }.into()));
         }
         CheckResult::Hold(cause, condition) => {
+            evaluation.update_trail()?;
             let reply = hold_action(context, id, evaluation.record, cause, IndexEntry { condition, expires_at_ms })?;
             if matches!(reply, GateReply::Held { .. }) {
                 hold::store_content(context, id, &input.content, condition)?;
@@ -194,7 +197,19 @@ impl<'a> Evaluation<'a> {
         id.check_content(&record.content_hash, &submission.content_hash)?;
         let expires_at_ms =
             if let Decision::Held(hold) = &record.decision { hold.expires_at_ms } else { expires_at_ms };
-        Ok(Self { input, record, expires_at_ms, needs_approval: terms.needs_approval(submission), terms, is_stored })
+        let stored_header = record.details.trail.as_ref().and_then(Trail::decode_header);
+        // A device sends the greatest age to have an action refused.
+        let estimate_ms = if attempt.age_ms == i64::MAX { context.now_ms } else { submitted_at_ms };
+        let submitted_at_ms = stored_header.map_or(estimate_ms, |header| header.submitted_at_ms);
+        Ok(Self {
+            input,
+            record,
+            expires_at_ms,
+            submitted_at_ms,
+            needs_approval: terms.needs_approval(submission),
+            terms,
+            is_stored,
+        })
     }
 
     /// Runs the checks of an undecided action in order, and returns `None` if only its debit remains.
@@ -266,6 +281,17 @@ impl<'a> Evaluation<'a> {
         Ok(None)
     }
 
+    /// Call it before the record is stored.
+    pub fn update_trail(&mut self) -> Result<()> {
+        let Content { principal, submission } = &self.input.content;
+        let header =
+            TrailHeader { submitted_at_ms: self.submitted_at_ms, decided_at_ms: None, member: &principal.member };
+        let is_payload_shared =
+            self.needs_approval || submission.executor == Executor::Cloud || principal.device == DeviceId::CLOUD;
+        self.record.details.trail = Some(Trail::new(header, submission, Some(&self.terms.policy), is_payload_shared)?);
+        Ok(())
+    }
+
     /// Makes every write of a commit except its record.
     pub fn apply_commit(
         &self,
@@ -313,6 +339,7 @@ impl<'a> Evaluation<'a> {
     ) -> Result<()> {
         let GateInput { id, content: Content { submission, .. }, .. } = self.input;
         self.record.decide(transition, position, context.now_ms)?;
+        self.update_trail()?;
         if self.is_stored {
             write_record(context.transaction, id, &self.record)?;
             hold::delete_content(context, id)?;

@@ -279,6 +279,7 @@ fn hold_group(
     }
     let decision_delay_ms = conditions.filter_map(|condition| condition.get_decision_delay_ms(context.now_ms)).max();
     let mut entries = Vec::new();
+    evaluations.iter_mut().try_for_each(Evaluation::update_trail)?;
     for (Evaluation { input, record, expires_at_ms, .. }, (cause, condition)) in evaluations.iter_mut().zip(holds) {
         hold::store_cause(context, &input.id, record, cause)?;
         hold::store_content(context, &input.id, &input.content, condition)?;

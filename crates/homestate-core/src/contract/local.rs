@@ -2,8 +2,9 @@
 
 use super::{
     ActionId, ActionRecord, Cause, Charge, Commit, Consistency, ContestState, Decision, Executor, Process, Reason,
-    Submission,
+    RecordDetails, Submission,
     checks::{PolicyEvaluation, find_changed_state, find_flagged_reads, find_forbidden_spend},
+    get_kind_policy,
     relations::{Readiness, RelatedWrites, check_dependencies},
     success_writes::store_success_writes,
 };
@@ -11,7 +12,10 @@ use crate::{
     Error, Principal, Result,
     delegation::Delegation,
     escrow,
-    model::record::{apply_writes, insert_record},
+    model::{
+        record::{apply_writes, insert_record},
+        trail::{Trail, TrailHeader},
+    },
     token::Read,
     view::{ItemView, Transaction},
 };
@@ -163,6 +167,7 @@ pub fn commit_locally(
     context: &LocalContext<'_>,
     submission: &Submission,
     class: Consistency,
+    wall_ms: i64,
 ) -> Result<ActionRecord> {
     let contest = ContestState::for_reads(&submission.reads);
     let mut commit = Commit { class, executor: submission.executor, contest, ..Commit::default() };
@@ -181,7 +186,7 @@ pub fn commit_locally(
         .extend_bases(transaction, &mut writes)?;
     commit.writes = apply_writes(transaction, writes)?;
     store_success_writes(transaction, &id, submission)?;
-    record_locally(transaction, context.principal, submission, Decision::Committed(Box::new(commit)))
+    record_locally(transaction, context.principal, submission, Decision::Committed(Box::new(commit)), [wall_ms; 2])
 }
 
 /// Records the device's own decision on an action that has no record and was never sent.
@@ -190,10 +195,14 @@ pub fn record_locally(
     principal: &Principal,
     submission: &Submission,
     decision: Decision,
+    [submitted_at_ms, decided_at_ms]: [i64; 2],
 ) -> Result<ActionRecord> {
     let position = transaction.get_knowledge()?.cursor.position;
     let (content_hash, kind) = (submission.content_hash, submission.kind.clone());
-    let record = ActionRecord { content_hash, kind, position, decided_at_ms: None, decision };
+    let header = TrailHeader { submitted_at_ms, decided_at_ms: Some(decided_at_ms), member: &principal.member };
+    let trail = Trail::new(header, submission, Some(&get_kind_policy(transaction, &kind)?.unwrap_or_default()), false)?;
+    let details = RecordDetails { trail: Some(trail), ..RecordDetails::default() };
+    let record = ActionRecord { content_hash, kind, position, decided_at_ms: None, decision, details };
     let id = ActionId::new(&submission.request_id, principal.device);
     insert_record(transaction, &id, &record)?;
     if record.get_commit().is_none() && !submission.writes.is_empty() {

@@ -17,8 +17,8 @@ use crate::{
 /// Returns a record that has only the charge of the lost commit `id`, and what the reports on it have stated.
 fn read_reports(view: &mut dyn ItemView, id: &ActionId) -> Result<ActionRecord> {
     let decision = Decision::Committed(Commit { outcome: Some(Outcome::Unknown), ..Commit::default() }.into());
-    let (content_hash, kind) = Default::default();
-    let unreported = ActionRecord { content_hash, kind, position: 0, decided_at_ms: None, decision };
+    let (content_hash, kind, details) = Default::default();
+    let unreported = ActionRecord { content_hash, kind, position: 0, decided_at_ms: None, decision, details };
     let mut record = find_reports(view, id)?.unwrap_or(unreported);
     if let Some(commit) = record.get_commit_mut().filter(|commit| commit.charge.is_none()) {
         commit.charge = get_lost_charge(view, id)?;

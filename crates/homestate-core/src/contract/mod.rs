@@ -4,11 +4,13 @@
 //! [`commit_locally`] the device's. Every request is idempotent, and [`crate::request::Request::Change`] orders an owner's.
 
 mod approval;
+mod audit;
 mod checks;
 mod copies;
 mod gate;
 mod group;
 mod hold;
+mod listing;
 mod local;
 mod lookup;
 mod lost_report;
@@ -30,6 +32,7 @@ mod write_basis;
 
 pub use self::{
     approval::build_missing_payload_cause,
+    audit::audit_action,
     checks::find_refusal,
     copies::{
         announce_store, answer_sync_waits, clamp_store_sync_times, has_had_copies, has_pending_store_record,
@@ -41,6 +44,7 @@ pub use self::{
         HoldIndex, MAX_HELD_ACTIONS, MAX_HELD_APPROVALS, build_full_approvals_cause, build_missing_content_cause,
         count_free_approval_slots, count_free_hold_slots, get_held_submission,
     },
+    listing::query_actions,
     local::{
         LocalContext, LocalDecision, UNSENT_DETAIL, build_no_handler_cause, commit_locally, evaluate_locally, is_gated,
         record_locally,
@@ -60,8 +64,8 @@ pub use self::{
     sync_wait::{build_full_gate_cause, get_version_1_restore_hold, has_revertible_write_off, list_sync_wait_ids},
     untrusted::UntrustedResult,
     watch::{
-        ContestedWatches, MAX_WATCHED_ACTIONS, ReuploadWatches, ServiceWatches, WATCH_DURATION_MS, contest_action,
-        decode_watched_id,
+        ContestedWatches, ContestingWrites, MAX_WATCHED_ACTIONS, ReuploadWatches, ServiceWatches, WATCH_DURATION_MS,
+        contest_action, decode_watched_id, mark_contested,
     },
 };
 use self::{
@@ -70,13 +74,14 @@ use self::{
 };
 pub(crate) use crate::model::find_records;
 pub use crate::model::{
-    ACTION_PREFIX, Action, ActionGroup, ActionId, ActionRecord, ActionRecordV1, ActionState, ActionStatus, ActionWrite,
-    ApprovalAnswer, ApprovalRule, Attempt, Cause, Charge, Commit, Consistency, ContentHash, ContestState,
-    ContestedCause, Decision, Dispatch, Effect, EffectResult, EffectState, Event, Executor, Extension, Fingerprint,
-    GRANT_PREFIX, GateReply, GroupMembership, GroupStatus, Hold, JsonText, KindPolicy, MAX_GROUP_ACTIONS,
-    MAX_OVERWRITES, MAX_RESULT_BYTES, OVERWRITES_PREFIX, OnUnavailable, Outbox, OutboxEntry, Outcome, Overwrites,
-    POLICY_KEY, PendingApproval, Permit, Policy, Predecessors, Process, Reason, Relations, RepeatedTransaction, Report,
-    Request, Response, Spend, StoredPolicy, Submission, SummaryPass, Transition, Verdict, WriteId, Writers,
+    ACTION_PREFIX, Action, ActionAudit, ActionGroup, ActionId, ActionList, ActionQuery, ActionRecord, ActionRecordV1,
+    ActionState, ActionStatus, ActionWrite, ApprovalAnswer, ApprovalRule, Approver, Attempt, AuditedRead, Author,
+    Cause, Charge, Commit, Consistency, ContentHash, ContestState, ContestedCause, Decision, Dispatch, Effect,
+    EffectResult, EffectState, Event, Executor, Extension, Fingerprint, GRANT_PREFIX, GateReply, GroupMembership,
+    GroupStatus, Hold, JsonText, KeyChange, KindPolicy, MAX_GROUP_ACTIONS, MAX_NAMED_CHANGES, MAX_OVERWRITES,
+    MAX_RESULT_BYTES, OVERWRITES_PREFIX, OnUnavailable, Outbox, OutboxEntry, Outcome, Overwrites, POLICY_KEY,
+    PendingApproval, Permit, Policy, Predecessors, Process, Reason, RecordDetails, Relations, RepeatedTransaction,
+    Report, Request, Response, Spend, StoredPolicy, Submission, SummaryPass, Transition, Verdict, WriteId, Writers,
     apply_transition, check_write_permission, get_kind_policy, get_lost_commit, get_policy, get_record,
     get_record_or_hold, get_record_position, has_lost_fingerprint, is_same_content, list_actions, list_policies,
     list_unrefused_actions, record_lost_commits, resolve_action, validate_group_size, write_record,

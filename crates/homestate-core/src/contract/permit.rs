@@ -68,7 +68,7 @@ pub(super) fn request_permit(
         return Ok(GateReply::Decided { record, permit: Permit::None });
     }
     if let Some(cause) = find_suspension(context, id.device)? {
-        let permit = if is_unclaimed { Permit::Postponed } else { Permit::Denied(cause) };
+        let permit = if is_unclaimed { Permit::Postponed } else { Permit::Denied(cause.into()) };
         return Ok(GateReply::Decided { record, permit });
     }
     let Submission { reads, extension, .. } = &content.submission;
@@ -102,7 +102,7 @@ pub(super) fn request_permit(
                 record = skip_unclaimed_effect(context, id, record, cause)?;
                 Permit::None
             }
-            Some(cause) => Permit::Denied(cause),
+            Some(cause) => Permit::Denied(cause.into()),
         };
     Ok(GateReply::Decided { record, permit })
 }

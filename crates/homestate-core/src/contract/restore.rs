@@ -20,6 +20,7 @@ use crate::{
     model::{
         idempotency::{build_idempotency_key, take_idempotency_key},
         record::{apply_submitted_writes, find_records},
+        trail::{Trail, TrailHeader},
     },
     request::Context,
     restore::{self, RestoreId},
@@ -181,10 +182,17 @@ pub fn restore_decision(
     id: &ActionId,
     submission: &Submission,
     record: &ActionRecord,
+    (member, submitted_at_ms): (&str, i64),
 ) -> Result<bool> {
     let mut has_written = get_record(transaction, id)?.as_ref() != Some(record);
     if has_written {
-        write_record(transaction, id, record)?;
+        let mut record = record.clone();
+        // The reply had no trail, and the policy of that time is unknown.
+        if record.details.trail.is_none() {
+            let header = TrailHeader { submitted_at_ms, decided_at_ms: None, member };
+            record.details.trail = Some(Trail::new(header, submission, None, false)?);
+        }
+        write_record(transaction, id, &record)?;
     }
     let Some(commit) = record.get_commit() else { return Ok(has_written) };
     // Another device may report the success, and only the authority applies the writes then.

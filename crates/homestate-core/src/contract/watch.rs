@@ -16,7 +16,7 @@ pub use self::{
     service::ServiceWatches,
     storage::{MAX_WATCHED_ACTIONS, decode_watched_id},
 };
-use super::{ActionId, ContestedCause, Transition, apply_transition, get_record};
+use super::{ActionId, ActionRecord, Author, ContestedCause, MAX_NAMED_CHANGES, Transition, get_record, write_record};
 use crate::{
     DeviceId, Position, Result,
     batch::{Operation, WriteHeader},
@@ -27,8 +27,24 @@ use crate::{
 const DAY_MS: i64 = 24 * 3600 * 1000;
 pub const WATCH_DURATION_MS: i64 = 7 * DAY_MS;
 
-/// The request ids of contested actions with their causes, each by the position of its watch's write.
-pub type ContestedWatches = BTreeMap<Position, (String, ContestedCause)>;
+/// The request ids of contested actions with their causes and writes, each by the position of its watch's write.
+pub type ContestedWatches = BTreeMap<Position, (String, ContestedCause, ContestingWrites)>;
+
+/// The first writes that contest a commit, one for each key, with their devices and times.
+#[derive(Clone, Debug, Default)]
+pub struct ContestingWrites(Vec<(String, DeviceId, i64)>);
+
+impl ContestingWrites {
+    pub fn is_full(&self) -> bool {
+        self.0.len() >= MAX_NAMED_CHANGES
+    }
+
+    pub fn add_write(&mut self, key: &str, header: &WriteHeader<'_>) {
+        if !self.is_full() && self.0.iter().all(|(known, ..)| known != key) {
+            self.0.push((key.to_owned(), header.device, header.timestamp_ms));
+        }
+    }
+}
 
 impl Read {
     /// Reports whether a write that leaves `key` absent or present changes what this read saw.
@@ -55,10 +71,33 @@ impl WriteHeader<'_> {
 }
 
 /// Marks the cloud service's action `request_id` as contested, if it has committed.
-pub fn contest_action(transaction: &mut dyn Transaction, request_id: &str, cause: ContestedCause) -> Result<()> {
+pub fn contest_action(
+    transaction: &mut dyn Transaction,
+    request_id: &str,
+    cause: ContestedCause,
+    writes: ContestingWrites,
+) -> Result<()> {
     let id = ActionId::new(request_id, DeviceId::CLOUD);
     if let Some(record) = get_record(transaction, &id)?.filter(|record| record.get_commit().is_some()) {
-        apply_transition(transaction, &id, record, Transition::MarkContested(cause))?;
+        mark_contested(transaction, &id, record, cause, writes)?;
     }
     Ok(())
+}
+
+/// Flags the commit `record`, and writes it if that raised its cause.
+pub fn mark_contested(
+    transaction: &mut dyn Transaction,
+    id: &ActionId,
+    mut record: ActionRecord,
+    cause: ContestedCause,
+    writes: ContestingWrites,
+) -> Result<ActionRecord> {
+    let previous = record.decision.clone();
+    record.decision.apply(Transition::MarkContested(cause))?;
+    if record.decision != previous {
+        let load_author = |(key, device, time_ms)| Ok((key, Author::load(transaction, device, time_ms)?));
+        record.details.contesting_writes = writes.0.into_iter().map(load_author).collect::<Result<_>>()?;
+        write_record(transaction, id, &record)?;
+    }
+    Ok(record)
 }

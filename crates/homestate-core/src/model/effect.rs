@@ -83,7 +83,7 @@ pub enum Permit {
     None,
     Granted,
     /// The recheck failed. Only the process knows whether it has started, so it records `not_run`.
-    Denied(Cause),
+    Denied(Box<Cause>),
     /// The gate is suspended. Ask again when the log has grown.
     Postponed,
 }

@@ -122,6 +122,6 @@ impl<'de> de::Visitor<'de> for SubmissionVisitor {
     }
 }
 
-fn read_element<'de, A: de::SeqAccess<'de>, T: Deserialize<'de>>(elements: &mut A) -> Result<T, A::Error> {
-    elements.next_element()?.ok_or_else(|| de::Error::custom("the submission ends early"))
+pub(super) fn read_element<'de, A: de::SeqAccess<'de>, T: Deserialize<'de>>(elements: &mut A) -> Result<T, A::Error> {
+    elements.next_element()?.ok_or_else(|| de::Error::custom("the document ends early"))
 }

@@ -3,7 +3,9 @@
 
 pub(crate) mod action;
 pub(crate) mod approval;
+mod audit;
 pub(crate) mod budget;
+mod cause;
 pub(crate) mod charge;
 pub(crate) mod content_hash;
 pub(crate) mod contest;
@@ -23,6 +25,7 @@ pub(crate) mod predecessors;
 pub(crate) mod record;
 pub(crate) mod status;
 pub(crate) mod summary;
+pub(crate) mod trail;
 pub(crate) mod version_1;
 mod version_2;
 pub(crate) mod write;
@@ -30,6 +33,8 @@ pub(crate) mod write;
 pub use self::{
     action::{Action, Consistency, ContentHash, Executor, MAX_RESULT_BYTES, OnUnavailable, Spend, Submission},
     approval::{ApprovalAnswer, ApprovalRule, PendingApproval, Verdict},
+    audit::{ActionAudit, ActionList, ActionQuery, Approver, AuditedRead},
+    cause::{Author, Cause, MAX_NAMED_CHANGES},
     content_hash::is_same_content,
     contest::{ContestState, ContestedCause},
     effect::{Dispatch, Effect, EffectResult, EffectState, Outbox, OutboxEntry, Permit, Report},
@@ -49,8 +54,9 @@ pub use self::{
         ACTION_PREFIX, ActionId, ActionRecord, Process, apply_transition, get_record, get_record_or_hold,
         get_record_position, list_actions, resolve_action, write_record,
     },
-    status::{ActionState, ActionStatus, Cause, Outcome, Reason},
+    status::{ActionState, ActionStatus, KeyChange, Outcome, Reason},
     summary::SummaryPass,
+    trail::RecordDetails,
     version_1::ActionRecordV1,
     write::{RepeatedTransaction, WriteId},
 };

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{
-    ActionRecordV1, ActionState, ActionStatus, Cause, Charge, Commit, ContentHash, Decision, Hold, Outcome, Reason,
-    Spend, Transition, is_same_content,
+    ActionRecordV1, ActionState, ActionStatus, Cause, Charge, Commit, ContentHash, Decision, Hold, KeyChange, Outcome,
+    Reason, RecordDetails, Spend, Transition, is_same_content,
     lost_report::{add_lost_reports, has_lost_reports},
     summary::{find_summarized_records, has_summaries, hash_request_id, merge_summary},
 };
@@ -95,6 +95,9 @@ pub struct ActionRecord {
     /// `None` if the device decided, or the action is held.
     pub decided_at_ms: Option<i64>,
     pub decision: Decision,
+    /// Only the record's item has them.
+    #[serde(skip)]
+    pub details: RecordDetails,
 }
 
 impl system::SystemValue for ActionRecord {
@@ -102,6 +105,18 @@ impl system::SystemValue for ActionRecord {
 
     fn decode_older(_version: u8, document: &[u8]) -> Result<Self> {
         Ok(postcard::from_bytes::<ActionRecordV1>(document)?.into())
+    }
+
+    fn append_trailer(&self, bytes: &mut Vec<u8>) -> Result<()> {
+        if self.details != RecordDetails::default() {
+            crate::encoding::append_document(bytes, &self.details)?;
+        }
+        Ok(())
+    }
+
+    fn decode_current(document: &[u8]) -> Result<Self> {
+        let (record, trailer) = postcard::take_from_bytes(document)?;
+        Ok(if trailer.is_empty() { record } else { Self { details: postcard::from_bytes(trailer)?, ..record } })
     }
 }
 
@@ -118,6 +133,7 @@ impl ActionRecord {
             position: 0,
             decided_at_ms: None,
             decision: Decision::Held(hold.into()),
+            details: RecordDetails::default(),
         }
     }
 
@@ -153,12 +169,21 @@ impl ActionRecord {
     }
 
     /// A commit wins over a refusal, which only a restore can make concurrent with it, and both win over a hold.
-    pub fn merge(mut self, other: Self) -> Self {
+    pub fn merge(mut self, mut other: Self) -> Self {
+        let get_rank = |record: &Self| (record.get_commit().is_some(), !record.is_held());
+        let (own, others) = (std::mem::take(&mut self.details), std::mem::take(&mut other.details));
+        let details = if get_rank(&other) > get_rank(&self) { others.merge(own) } else { own.merge(others) };
+        Self { details, ..self.merge_decisions(other) }
+    }
+
+    fn merge_decisions(mut self, other: Self) -> Self {
         match (&mut self.decision, other.decision) {
             (Decision::Committed(commit), Decision::Held(hold)) => {
                 commit.is_cancel_requested |= hold.is_cancel_requested
             }
-            (Decision::Held(_), decision @ Decision::Committed(_)) => return Self { decision, ..other }.merge(self),
+            (Decision::Held(_), decision @ Decision::Committed(_)) => {
+                return Self { decision, ..other }.merge_decisions(self);
+            }
             (Decision::Committed(commit), Decision::Committed(other_commit)) => {
                 commit.is_repeated |= (self.position, self.decided_at_ms) != (other.position, other.decided_at_ms);
                 commit.merge(*other_commit)
@@ -203,6 +228,7 @@ impl ActionRecord {
             Decision::Refused(cause) => return build_status(ActionState::Refused).with_cause(cause.clone()),
             Decision::Committed(commit) => commit,
         };
+        let writes = &self.details.contesting_writes;
         let status = ActionStatus {
             outcome: commit.outcome,
             contested: commit.contest.is_contested(),
@@ -213,6 +239,7 @@ impl ActionRecord {
             overcharged: commit.is_overcharged(),
             result: commit.result.clone(),
             write_versions: commit.get_write_versions(),
+            changes: writes.iter().map(|(key, author)| KeyChange::new(key.clone(), author.clone())).collect(),
             ..build_status(ActionState::Committed)
         };
         commit.get_visible_cause().into_iter().fold(status, ActionStatus::with_cause)
@@ -427,12 +454,25 @@ pub(crate) fn select_records(
     view: &mut dyn ItemView,
     filter: impl Fn(&ActionId, &ActionRecord) -> bool,
 ) -> Result<Vec<(ActionId, ActionRecord)>> {
-    let (mut found, mut after) = (Vec::new(), None);
+    let mut found = Vec::new();
+    visit_records(view, |_, (id, record)| {
+        found.extend(filter(&id, &record).then_some((id, record)));
+        Ok(())
+    })?;
+    Ok(found)
+}
+
+/// Visits every record that has an item, with one page in memory at a time.
+pub(crate) fn visit_records(
+    view: &mut dyn ItemView,
+    mut visit: impl FnMut(&mut dyn ItemView, (ActionId, ActionRecord)) -> Result<()>,
+) -> Result<()> {
+    let mut after = None;
     loop {
         let page = list_records(view, after.as_ref(), PAGE_SIZE)?;
-        let Some((last_id, _)) = page.last() else { return Ok(found) };
+        let Some((last_id, _)) = page.last() else { return Ok(()) };
         after = Some(last_id.clone());
-        found.extend(page.into_iter().filter(|(id, record)| filter(id, record)));
+        page.into_iter().try_for_each(|entry| visit(view, entry))?;
     }
 }
 

@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{ActionId, Consistency, ContestedCause, JsonText, Spend, Submission};
+use super::{ActionId, Author, Cause, Consistency, ContestedCause, JsonText, Spend, Submission};
 use crate::{DeviceId, Error, Position, Result, Version};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
@@ -97,14 +97,20 @@ impl Outcome {
     }
 }
 
-impl FromStr for Outcome {
-    type Err = Error;
+macro_rules! parse_as_serialized {
+    ($($name:ty: $field:literal),*) => {$(
+        impl FromStr for $name {
+            type Err = Error;
 
-    fn from_str(text: &str) -> Result<Self> {
-        Self::deserialize(serde::de::value::StrDeserializer::<serde::de::value::Error>::new(text))
-            .map_err(|error| Error::InvalidInput(format!("invalid outcome: {error}")))
-    }
+            fn from_str(text: &str) -> Result<Self> {
+                Self::deserialize(serde::de::value::StrDeserializer::<serde::de::value::Error>::new(text))
+                    .map_err(|error| Error::InvalidInput(format!("invalid {}: {error}", $field)))
+            }
+        }
+    )*};
 }
+
+parse_as_serialized!(ActionState: "state", Reason: "reason", Outcome: "outcome");
 
 macro_rules! display_as_serialized {
     ($($name:ty),*) => {$(
@@ -118,23 +124,22 @@ macro_rules! display_as_serialized {
 
 display_as_serialized!(ActionState, Reason, Outcome, ContestedCause);
 
-/// A [`Reason`] with its particulars.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Cause {
-    pub reason: Reason,
-    /// One sentence for a person or a language model. Empty if `changed_keys` says it all.
-    pub detail: String,
-    /// The keys and prefixes to read again.
-    pub changed_keys: Vec<String>,
+/// A write that has refused an action, stopped its effect or contested its commit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct KeyChange {
+    pub key: String,
+    /// `None` for the default scope.
+    pub scope: Option<String>,
+    /// The author.
+    pub device: DeviceId,
+    pub member: Option<String>,
+    /// By the author's clock.
+    pub time_ms: i64,
 }
 
-impl Cause {
-    pub fn new(reason: Reason, detail: impl Into<String>) -> Self {
-        Self { reason, detail: detail.into(), changed_keys: Vec::new() }
-    }
-
-    pub fn for_keys(reason: Reason, changed_keys: Vec<String>) -> Self {
-        Self { reason, detail: String::new(), changed_keys }
+impl KeyChange {
+    pub(super) fn new(key: String, Author { device, member, time_ms }: Author) -> Self {
+        Self { key, scope: None, device, member, time_ms }
     }
 }
 
@@ -159,6 +164,9 @@ pub struct ActionStatus {
         deserialize_with = "crate::encoding::deserialize_json_field"
     )]
     pub changed_key_scopes: Vec<Option<String>>,
+    /// The authors and times of up to 16 `changed_keys`, and of up to 16 writes that have set `contested`.
+    #[serde(default)]
+    pub changes: Vec<KeyChange>,
     /// `None` until the effect ends, and for an action with no executor and no report.
     pub outcome: Option<Outcome>,
     /// A write that was concurrent with the action's reads has arrived after the commit, or may have.
@@ -181,6 +189,19 @@ pub struct ActionStatus {
     pub decided_at_position: Option<Position>,
     /// The versions of a committed action's writes, in order.
     pub write_versions: Vec<Version>,
+    /// The submitter's. Only a listing and an audit have it, and the next field.
+    #[serde(
+        default,
+        skip_serializing_if = "Option::is_none",
+        deserialize_with = "crate::encoding::deserialize_json_field"
+    )]
+    pub member: Option<String>,
+    #[serde(
+        default,
+        skip_serializing_if = "Option::is_none",
+        deserialize_with = "crate::encoding::deserialize_json_field"
+    )]
+    pub submitted_at_ms: Option<i64>,
 }
 
 impl ActionStatus {
@@ -195,6 +216,7 @@ impl ActionStatus {
             detail: None,
             changed_keys: Vec::new(),
             changed_key_scopes: Vec::new(),
+            changes: Vec::new(),
             outcome: None,
             contested: false,
             contested_cause: None,
@@ -206,6 +228,8 @@ impl ActionStatus {
             decided_at_ms: None,
             decided_at_position: None,
             write_versions: Vec::new(),
+            member: None,
+            submitted_at_ms: None,
         }
     }
 
@@ -237,7 +261,9 @@ impl ActionStatus {
         Self { outcome: Some(Outcome::Unknown), detail: Some(detail.to_owned()), ..status }
     }
 
-    pub fn with_cause(self, cause: Cause) -> Self {
+    pub fn with_cause(mut self, cause: Cause) -> Self {
+        let authors = cause.changed_keys.iter().zip(cause.authors);
+        self.changes.extend(authors.filter_map(|(key, author)| Some(KeyChange::new(key.clone(), author?))));
         let detail = Some(cause.detail).filter(|detail| !detail.is_empty());
         Self { reason: Some(cause.reason), detail, changed_keys: cause.changed_keys, ..self }
     }

@@ -148,7 +148,7 @@ impl From<ActionRecordV1> for ActionRecord {
                 contest: commit.contest,
             })),
         };
-        Self { content_hash, kind, position, decided_at_ms, decision }
+        Self { content_hash, kind, position, decided_at_ms, decision, details: Default::default() }
     }
 }
 

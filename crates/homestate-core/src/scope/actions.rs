@@ -66,6 +66,12 @@ impl Scope {
         Ok(())
     }
 
+    /// Returns `None` if `write` is of another scope or fails authentication.
+    pub(super) fn decode_action_write(&self, ActionWrite { key, value }: ActionWrite) -> Option<ActionWrite> {
+        let value = value.map_or(Some(None), |value| self.decode_value(&key, &value).map(Some))?;
+        Some(ActionWrite { key: self.decode_key(&key)?, value })
+    }
+
     /// Leaves `depends_on`, whose ids may be of any scope, to the caller.
     pub fn encode_action(&self, mut action: Action) -> Result<Action> {
         let stored_id = self.encode_name("request_id", &action.request_id)?;

@@ -4,8 +4,8 @@ use super::{Scope, ScopeId, ScopeRecord, list_scopes};
 use crate::{
     DeviceId, Error, Result,
     model::{
-        Action, ActionGroup, ActionId, ActionStatus, ActionWrite, PendingApproval, get_record_or_hold,
-        record::build_unknown_action_error, resolve_action,
+        Action, ActionAudit, ActionGroup, ActionId, ActionStatus, AuditedRead, KeyChange, PendingApproval,
+        get_record_or_hold, record::build_unknown_action_error, resolve_action,
     },
     scope_id::{KEY_MARKER, NAME_MARKER},
     view::ItemView,
@@ -25,6 +25,7 @@ impl ActionStatus {
     pub fn has_stored_form(&self) -> bool {
         self.request_id.starts_with(NAME_MARKER)
             || self.changed_keys.iter().any(|key| key.starts_with(KEY_MARKER))
+            || self.changes.iter().any(|change| change.key.starts_with(KEY_MARKER))
             || self.detail.as_deref().is_some_and(has_stored_form)
     }
 }
@@ -208,7 +209,12 @@ impl Scopes {
         let scope = self.find_scope(ScopeId::from_name(&status.request_id))?;
         let changed_keys = status.changed_keys.iter().filter_map(|key| self.decode_scoped_key(key)).collect();
         let own_scope = Self(self.0.iter().filter(|(_, other)| *other == scope).cloned().collect());
+        let decode_change = |change: KeyChange| {
+            let (scope, key) = self.decode_scoped_key(&change.key)?;
+            Some(KeyChange { scope, key, ..change })
+        };
         let status = ActionStatus {
+            changes: status.changes.into_iter().filter_map(decode_change).collect(),
             scope: self.find_name(scope.id),
             detail: status.detail.map(|detail| own_scope.decode_message(&detail)),
             result: status.result.map(|result| scope.decode_document("result", &status.request_id, result)),
@@ -223,37 +229,37 @@ impl Scopes {
         self.decode_status(status).ok_or_else(|| build_unknown_action_error(UNREADABLE_TEXT))
     }
 
-    /// Returns the first `limit` readable statuses after the stored id `after`. `list` pages through the stored ones.
-    pub fn list_statuses<E>(
-        &self,
-        mut after: Option<ActionId>,
-        limit: usize,
-        mut list: impl FnMut(Option<&ActionId>, usize) -> Result<Vec<ActionStatus>, E>,
-    ) -> Result<Vec<ActionStatus>, E> {
-        let mut statuses = Vec::new();
-        loop {
-            let page = list(after.as_ref(), limit)?;
-            let is_exhausted = page.len() < limit;
-            after = page.last().map(|last| ActionId::new(&last.request_id, last.device));
-            let decode = |status: ActionStatus| match status.has_stored_form() {
-                true => self.decode_status(status),
-                false => Some(status),
-            };
-            statuses.extend(page.into_iter().filter_map(decode));
-            if is_exhausted || statuses.len() >= limit {
-                statuses.truncate(limit);
-                return Ok(statuses);
-            }
-        }
+    /// As [`Self::require_status`]. It counts the reads of unreadable scopes as omitted.
+    pub fn decode_audit(&self, audit: ActionAudit) -> Result<ActionAudit> {
+        let decode_read = |read: AuditedRead| {
+            let scope = self.find_scope(ScopeId::from_key(&read.key))?;
+            let item_count = read.items.len();
+            let items = Vec::from_iter(read.items.into_iter().filter_map(|item| scope.decode_action_write(item)));
+            Some(AuditedRead {
+                scope: self.find_name(scope.id),
+                key: scope.decode_key(&read.key)?,
+                has_all_items: read.has_all_items && items.len() == item_count,
+                items,
+                ..read
+            })
+        };
+        let (status, (scope, stored_id)) =
+            (self.require_status(audit.status)?, self.find_action_scope(&audit.request_id)?);
+        let (read_count, reads) = (audit.reads.len(), Vec::from_iter(audit.reads.into_iter().filter_map(decode_read)));
+        Ok(ActionAudit {
+            payload: audit.payload.map(|payload| scope.decode_document("payload", stored_id, payload)),
+            omitted_read_count: audit.omitted_read_count + read_count - reads.len(),
+            request_id: status.request_id.clone(),
+            reads,
+            status,
+            ..audit
+        })
     }
 
     /// Returns `None` if a part of `approval` is unreadable, because nobody should approve what they cannot see.
     pub fn decode_approval(&self, approval: PendingApproval) -> Option<PendingApproval> {
         let scope = self.find_scope(ScopeId::from_name(&approval.request_id))?;
-        let decode_write = |ActionWrite { key, value }| {
-            let value = value.map_or(Some(None), |value| scope.decode_value(&key, &value).map(Some))?;
-            Some(ActionWrite { key: scope.decode_key(&key)?, value })
-        };
+        let decode_write = |write| scope.decode_action_write(write);
         Some(PendingApproval {
             scope: self.find_name(scope.id),
             payload: approval.payload.map(|payload| scope.decode_document("payload", &approval.request_id, payload)),

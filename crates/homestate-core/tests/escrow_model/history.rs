@@ -188,7 +188,7 @@ impl History {
         };
         let submission = Self::build_action(&request_id, "buy", amount).prepare(store, principal.device).unwrap();
         if let LocalDecision::Commit(class) = contract::evaluate_locally(store, &context, &submission).unwrap() {
-            contract::commit_locally(store, &context, &submission, class).unwrap();
+            contract::commit_locally(store, &context, &submission, class, 0).unwrap();
             let source = Source::Share(index, escrow::get_counters(store, get_holder(index)).unwrap().0[BUDGET].spent);
             self.purchases.insert(request_id, Purchase { source, amount, charged: None, refund_ids: BTreeSet::new() });
         }

@@ -225,7 +225,7 @@ impl World {
         let LocalDecision::Commit(class) = contract::evaluate_locally(replica, &context, &submission)? else {
             return Ok(());
         };
-        let record = contract::commit_locally(replica, &context, &submission, class)?;
+        let record = contract::commit_locally(replica, &context, &submission, class, 0)?;
         contract::record_outcome(
             replica,
             &ActionId::new(&action.request_id, principal.device),

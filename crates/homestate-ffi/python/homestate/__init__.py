@@ -19,6 +19,7 @@ from ._errors import (
     UnavailableError,
 )
 from ._ffi.homestate_ffi import (
+    ActionAudit,
     ActionState,
     ActionStatus,
     ApplicationState,
@@ -39,6 +40,7 @@ from ._json import JsonText
 from ._types import Action, Item, ItemList, ItemVersion, SearchHits, Spend
 
 __all__ = [
+    "ActionAudit",
     "Action", "ActionState", "ActionStatus", "ApplicationState", "Budget", "ConflictError", "Consistency",
     "ContestedCause", "Device", "Effect", "EffectFailed", "EffectResult", "Executor", "HomestateError", "InternalError",
     "InvalidInputError", "Item", "ItemList", "ItemVersion", "JsonText", "LockedError", "NotFoundError", "Outcome",

@@ -40,7 +40,7 @@ Path = str | os.PathLike[str]
 # Python handles a signal only between two foreign calls.
 _WATCH_POLL_MS = 200
 _PAGE_ITEMS = 10_000
-_PAGE_ACTIONS = 1_000
+_PAGE_ACTIONS = 10_000
 
 
 def _identify_approval(action: ffi.PendingApproval | str) -> tuple[str, str | None]:
@@ -426,12 +426,24 @@ class Device:
     def list_actions(self) -> builtins.list[ffi.ActionStatus]:
         return self._device.list_actions()
 
-    def iterate_actions(self) -> Iterator[ffi.ActionStatus]:
-        """As `list_actions`, with one page in memory at a time."""
-        after = None
-        while statuses := translate_errors(self._device.list_action_page)(after, _PAGE_ACTIONS):
-            after = statuses[-1]
-            yield from statuses
+    def iterate_actions(self, **filters: Any) -> Iterator[ffi.ActionStatus]:
+        """As `list_actions`, newest first, with one page in memory at a time.
+
+        The filters are `state`, `reason`, `outcome`, `kind`, `member`, `device`, `scope`, `budget`, `contested`,
+        `overcharged`, `since_ms` and `until_ms`.
+        """
+        query = ffi.ActionQuery(limit=_PAGE_ACTIONS, **filters)
+        while True:
+            page = translate_errors(self._device.query_actions)(query)
+            yield from page.actions
+            if page.next_page is None:
+                return
+            query.page = page.next_page
+
+    @translate_errors
+    def audit_action(self, request_id: str) -> ffi.ActionAudit:
+        """Returns what the action read, its payload, the policy's terms, its member, its approver and its times."""
+        return self._device.audit_action(request_id)
 
     @translate_errors
     def cancel_action(self, request_id: str) -> ffi.ActionStatus:

@@ -49,7 +49,7 @@ def test_iterators_return_every_page(
     laptop.sync()
     assert [item.key for item in laptop.iterate_items("note/")] == keys
     assert [item.key for item in laptop.iterate_conflicts()] == keys
-    assert [status.request_id for status in laptop.iterate_actions()] == keys
+    assert [status.request_id for status in laptop.iterate_actions()] == keys[::-1]
     with pytest.raises(homestate.InvalidInputError):
         next(laptop.iterate_items("\n"))
 

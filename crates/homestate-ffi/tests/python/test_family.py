@@ -16,6 +16,10 @@ def test_owner_approves_the_content_that_it_has_listed(laptop: homestate.Device,
     assert (first.member, first.payload_json, first.is_approver) == ("member", '{"item": 7}', True)
     assert laptop.approve_action(first).state == ActionState.COMMITTED
     assert laptop.deny_action("second").reason == "denied"
+    audit = laptop.audit_action("first")
+    assert audit.approved_by is not None
+    assert (audit.status.member, audit.payload_json) == ("member", '{"item": 7}')
+    assert [status.request_id for status in laptop.iterate_actions(reason="denied")] == ["second"]
 
 
 def test_failed_effect_ends_its_group_and_its_dependent(laptop: homestate.Device) -> None:

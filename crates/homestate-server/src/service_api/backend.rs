@@ -220,6 +220,7 @@ impl HouseholdBackend {
         | Request::ListBudgets(_)
         | Request::GetActionStatus(_)
         | Request::ListActions(_)
+        | Request::AuditAction(_)
         | Request::ExplainAction(_) = request
         {
             self.apply_deadlines().await?;
@@ -307,12 +308,14 @@ fn execute_read(view: &mut dyn ItemView, request: Request) -> Result<Response> {
         Request::ListBudgets(_) => {
             Response::ListBudgets(BudgetList { budgets: escrow::list_budget_statuses(view, None)? })
         }
-        Request::ListActions(request) => {
-            let scopes = Scopes::load(view)?;
-            Response::ListActions(request.read_page(|after, limit| {
-                let after = after.map(|id| scopes.find_stored_id(view, id, |_| false)).transpose()?;
-                Ok(scopes.list_statuses(after, limit, |after, limit| contract::list_actions(view, after, limit))?)
-            })?)
+        Request::ListActions(query) => {
+            let query = homestate_api::ListActions { limit: Some(homestate_api::resolve_limit(query.limit)?), ..query };
+            Response::ListActions(contract::query_actions(view, &query, Vec::new())?)
+        }
+        Request::AuditAction(request) => {
+            let stored_id = resolve_request_id(view, &request.request_id)?;
+            let status = contract::get_action_status(view, &stored_id, DeviceId::CLOUD)?;
+            Response::AuditAction(contract::audit_action(view, status, None, None)?)
         }
         Request::ExplainAction(ExplainAction { action }) => Response::ExplainAction(explain_action(view, &action)?),
         _ => return Err(Error::new(ErrorCode::NotFound, "a cloud node does not serve this operation")),

@@ -28,7 +28,7 @@ use super::{
     workload::{ACTION_EXPIRY_S, BUDGET, Client},
 };
 
-const APPROVAL_KIND: &str = "order";
+pub const APPROVAL_KIND: &str = "order";
 
 /// A child of [`BUDGET`] with the same limit. The history has only the parent, so the checker applies its bounds to the sum.
 pub const ALLOWANCE: &str = "youth";

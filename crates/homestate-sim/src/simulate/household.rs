@@ -302,6 +302,7 @@ impl Household {
         self.record_copies(cloud)?;
         self.check_protected_writes(cloud)?;
         self.check_success_writes()?;
+        self.check_audits(cloud)?;
         let outcomes = self.check_outcomes();
         let result = self.history.check()?;
         outcomes.map(|()| result)

@@ -5,6 +5,7 @@
 //! Raft violates a safety property, if any code panics, or if progress stops after the faults have ended.
 
 mod archive;
+mod audits;
 mod cloud;
 mod cluster;
 mod damage;

@@ -24,6 +24,8 @@ enum Refund {
 struct TrackedAction {
     device: DeviceId,
     fresh_from: Vec<DeviceId>,
+    /// The keys and prefixes of its reads, in order.
+    read_names: Vec<String>,
     amount: u64,
     refund: Option<Refund>,
     executor: Executor,
@@ -81,7 +83,10 @@ pub struct OutcomeChecker {
 
 impl OutcomeChecker {
     pub fn add_action(&mut self, action: &Action, device: DeviceId, has_link: bool) {
+        let mut read_names = Vec::from_iter(action.reads.iter().map(|token| token.read.get_name().to_owned()));
+        read_names.sort();
         let tracked = TrackedAction {
+            read_names,
             device,
             fresh_from: action.fresh_from.clone(),
             amount: action.spend.as_ref().map_or(0, |spend| spend.amount),
@@ -217,6 +222,10 @@ impl OutcomeChecker {
 
     pub fn record_effect(&mut self, id: ActionId) {
         self.actions.entry(id).and_modify(|action| action.has_effect = true);
+    }
+
+    pub fn get_read_names(&self, id: ActionId) -> &[String] {
+        &self.actions[&id].read_names
     }
 
     pub fn has_effect(&self, id: ActionId) -> bool {

@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 
 use homestate_core::{
     Knowledge, Position,
-    contract::{ActionId, ActionRecord, ContestedCause, Submission, have_stores_coexisted},
+    contract::{ActionId, ActionRecord, ContestedCause, ContestingWrites, Submission, have_stores_coexisted},
     knowledge::VersionVector,
     view::ItemView,
 };
@@ -40,6 +40,8 @@ const MAX_UNSAVED_WRITES: u64 = 16_384;
 
 /// The request ids of newly contested commits, each with its cause.
 pub(super) type Contested = Vec<(String, ContestedCause)>;
+/// By request id.
+pub(super) type WritesByAction = BTreeMap<String, ContestingWrites>;
 
 /// Call it when a leaf drops keys, whose later writes it will not see.
 pub(crate) fn record_unsubscription(transaction: &StoreTransaction<'_>) -> Result<()> {
@@ -136,8 +138,13 @@ impl Watches {
         self.save_position(transaction, is_first)
     }
 
-    /// Returns the newly contested actions, oldest first, and stops watching them.
-    pub fn take_contested(&mut self, transaction: &mut StoreTransaction<'_>, now: LocalTime) -> Result<Contested> {
+    /// Returns the newly contested actions, oldest first, and stops watching them. It adds the causes to `writes`.
+    pub fn take_contested(
+        &mut self,
+        transaction: &mut StoreTransaction<'_>,
+        now: LocalTime,
+        writes: &mut WritesByAction,
+    ) -> Result<Contested> {
         let Knowledge { cursor, unpositioned } = transaction.get_knowledge()?;
         let (mut contested, mut new_watches) = (Contested::new(), std::mem::take(&mut self.new_gated_watches));
         if is_reuploading(transaction) {
@@ -158,14 +165,19 @@ impl Watches {
             self.recheck_for_new_copy(transaction)?;
             let (changes, own_changes) = self.collect_changes(transaction, cursor.position, !new_watches.is_empty())?;
             has_changes |= changes.iter().any(|change| change.position.is_some());
-            contested = self.remove_contested(transaction, &changes)?;
+            contested = self.remove_contested(transaction, &changes, writes)?;
             if cursor.position != self.received_position {
                 contested.extend(self.remove_unverifiable(transaction)?);
             }
             if !own_changes.is_empty() {
                 let comparison = Comparison::load(transaction, &own_changes)?;
                 for watch in new_watches {
-                    let cause = comparison.find_own_cause(transaction, &watch, &own_changes)?;
+                    let cause = comparison.find_own_cause(
+                        transaction,
+                        &watch,
+                        &own_changes,
+                        writes.entry(watch.request_id.clone()).or_default(),
+                    )?;
                     contested.extend(cause.map(|cause| (watch.request_id, cause)));
                 }
             }
@@ -209,7 +221,12 @@ impl Watches {
     }
 
     /// Removes the watches that `changes` contest.
-    fn remove_contested(&mut self, transaction: &mut StoreTransaction<'_>, changes: &[Change]) -> Result<Contested> {
+    fn remove_contested(
+        &mut self,
+        transaction: &mut StoreTransaction<'_>,
+        changes: &[Change],
+        writes: &mut WritesByAction,
+    ) -> Result<Contested> {
         let filter = self.index.load_filter(transaction)?;
         let mut groups = BTreeMap::<SelectorId, Vec<&Change>>::new();
         for change in changes {
@@ -232,8 +249,9 @@ impl Watches {
         let mut comparison = Comparison::load(transaction, changes)?;
         for (id, groups) in candidates {
             if let Some(watch) = read_watch(transaction, id)?
+                && let writes = writes.entry(watch.request_id.clone()).or_default()
                 && let Some(cause) =
-                    comparison.find_cause(transaction, &watch, groups.into_iter().flatten().copied())?
+                    comparison.find_cause(transaction, &watch, groups.into_iter().flatten().copied(), writes)?
             {
                 self.end_watch(transaction, id, &watch)?;
                 contested.push((watch.request_id, cause));

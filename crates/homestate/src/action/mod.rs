@@ -30,6 +30,7 @@
 //! ```
 
 mod approvals;
+mod audit;
 mod clock_history;
 pub(crate) mod contested;
 mod coordinator;
@@ -41,6 +42,7 @@ mod groups;
 pub(crate) mod guard;
 mod handler;
 mod holder;
+mod kept_payloads;
 mod lost_cancellations;
 mod lost_submissions;
 mod online;
@@ -64,9 +66,10 @@ use std::time::Duration;
 
 pub use homestate_core::{
     contract::{
-        Action, ActionGroup, ActionId, ActionState, ActionStatus, ActionWrite, ApprovalRule, Consistency,
-        ContestedCause, Effect, EffectResult, Executor, GroupStatus, JsonText, KindPolicy, OnUnavailable, Outcome,
-        PendingApproval, Policy, Reason, Report, Spend, Verdict, Writers,
+        Action, ActionAudit, ActionGroup, ActionId, ActionList, ActionQuery, ActionState, ActionStatus, ActionWrite,
+        ApprovalRule, Approver, AuditedRead, Consistency, ContestedCause, Effect, EffectResult, Executor, GroupStatus,
+        JsonText, KeyChange, KindPolicy, OnUnavailable, Outcome, PendingApproval, Policy, Reason, Report, Spend,
+        Verdict, Writers,
     },
     escrow::{BudgetChange, BudgetDefinition, BudgetStatus, GuardState, HolderId, PeriodLength, ShareStatus},
 };
@@ -111,7 +114,11 @@ impl crate::Device {
 /// and writes work even if this fails; each operation on an action then tries again.
 pub(crate) fn handle_open(store: &Store) {
     let mut coordinator = store.actions.lock();
-    if let Err(error) = coordinator.run_step(store, progress::advance_entries) {
+    let result = coordinator.run_step(store, |step, entries| {
+        kept_payloads::delete_payloads_before(step, 0)?;
+        progress::advance_entries(step, entries)
+    });
+    if let Err(error) = result {
         tracing::warn!(%error, "actions are suspended");
     }
 }

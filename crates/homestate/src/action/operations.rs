@@ -56,32 +56,6 @@ impl Store {
         })
     }
 
-    /// Returns this device's held actions and those that the household's log records, by scope and stored request id.
-    /// It omits those of unreadable scopes.
-    pub fn list_actions(&self) -> Result<Vec<ActionStatus>> {
-        self.list_actions_page(None, usize::MAX)
-    }
-
-    /// Returns up to `limit` of the actions that follow `after` in the order of [`Self::list_actions`].
-    pub fn list_actions_page(&self, after: Option<&ActionId>, limit: usize) -> Result<Vec<ActionStatus>> {
-        self.actions.lock().run_query(self, |step, entries| {
-            let device = step.principal.device;
-            let (scopes, is_known) = (Scopes::load(step.transaction)?, |id: &str| find_entry(entries, id).is_some());
-            let after = after
-                .map(|id| scopes.find_stored_id(step.transaction, id, |form| id.device == device && is_known(form)));
-            scopes.list_statuses(after.transpose()?, limit, |after, limit| {
-                let unfinished = entries.iter().filter(|entry| Some(&entry.get_action_id(device)) > after);
-                let mut statuses =
-                    unfinished.map(|entry| entry.get_status(step.transaction)).collect::<Result<Vec<_>>>()?;
-                statuses.extend(contract::list_actions(step.transaction, after, limit)?);
-                statuses.sort_by(|left, right| (&left.request_id, left.device).cmp(&(&right.request_id, right.device)));
-                statuses.dedup_by(|left, right| (&left.request_id, left.device) == (&right.request_id, right.device));
-                statuses.truncate(limit);
-                Ok(statuses)
-            })
-        })
-    }
-
     /// Refuses a held action that was never sent. One that was sent stays held until the gate has
     /// cancelled it, unless the gate committed it first; its effect then does not start.
     /// A commit that stands has the reason `not_cancelled`. Only the submitter can cancel an action.
@@ -305,7 +279,7 @@ pub(super) fn find_entry(entries: &[Entry], request_id: &str) -> Option<usize> {
 }
 
 /// Returns the stored form of `name`, without the device if it names this device's action.
-fn resolve_name(step: &mut Step<'_, '_>, entries: &[Entry], name: &str) -> Result<String> {
+pub(super) fn resolve_name(step: &mut Step<'_, '_>, entries: &[Entry], name: &str) -> Result<String> {
     let (scopes, device) = (Scopes::load(step.transaction)?, step.principal.device);
     let stored = scopes.resolve_request_id(name, device, |form| {
         match strip_own_device(step, entries, form).and_then(|request_id| read_status(step, entries, request_id)) {

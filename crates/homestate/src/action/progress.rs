@@ -14,6 +14,7 @@ use homestate_core::{
 };
 
 use super::{
+    contested::WritesByAction,
     coordinator::Step,
     entry::Entry,
     lost_submissions::recover_watches,
@@ -76,14 +77,16 @@ pub(super) fn advance_actions(step: &mut Step<'_, '_>, entries: &mut Vec<Entry>)
 }
 
 pub(super) fn mark_contested_actions(step: &mut Step<'_, '_>, entries: &[Entry]) -> Result<()> {
-    for (request_id, cause) in step.watches.take_contested(step.transaction, step.now)? {
+    let mut writes = WritesByAction::new();
+    for (request_id, cause) in step.watches.take_contested(step.transaction, step.now, &mut writes)? {
         let id = ActionId::new(&request_id, step.principal.device);
         let record = match find_entry(entries, &request_id) {
             Some(index) => entries[index].get_record(step.transaction)?,
             None => contract::get_record(step.transaction, &id)?,
         };
         if let Some(record) = record.filter(|record| record.get_commit().is_some()) {
-            let record = contract::apply_transition(step.transaction, &id, record, Transition::MarkContested(cause))?;
+            let writes = writes.get(&request_id).cloned().unwrap_or_default();
+            let record = contract::mark_contested(step.transaction, &id, record, cause, writes)?;
             step.transaction.end_local_transaction()?;
             step.output.statuses.push(record.get_status(&id));
         }
@@ -274,7 +277,8 @@ fn refuse_unsent_entry(step: &mut Step<'_, '_>, entry: &Entry, cause: Cause) -> 
         Reason::GroupFailed => None,
         _ => Some(Fingerprint::for_cancellation(&entry.submission)),
     };
-    contract::record_locally(step.transaction, step.principal, &entry.submission, Decision::Refused(cause))?;
+    let times_ms = [entry.progress.submitted_at.wall_ms, step.now.wall_ms];
+    contract::record_locally(step.transaction, step.principal, &entry.submission, Decision::Refused(cause), times_ms)?;
     step.holder.drop_confirmed_commits(step.transaction)?;
     // A backup may still hold the entry, and would send it.
     fingerprint.into_iter().for_each(|fingerprint| step.holder.add_commit(fingerprint));
@@ -314,7 +318,9 @@ fn replicate_decision(step: &mut Step<'_, '_>, entry: &mut Entry, record: &Actio
         // A restore that does not await this store may have lost the decision too.
         || record.precedes_restore(step.transaction)?;
     if is_due {
-        step.output.needs_session |= contract::restore_decision(step.transaction, &id, &entry.submission, record)?;
+        let origin = (step.principal.member.as_str(), entry.progress.submitted_at.wall_ms);
+        step.output.needs_session |=
+            contract::restore_decision(step.transaction, &id, &entry.submission, record, origin)?;
         entry.apply(step.transaction, Event::Replicate)?;
     }
     Ok(is_due)
@@ -435,7 +441,7 @@ pub(super) fn use_permit(
             step.queue_effect(entry, Some(expiry))
         }
         Permit::Granted | Permit::Postponed => Ok(()),
-        Permit::Denied(cause) => finish_effect(step, entry, Outcome::NotRun.into(), Some(cause)),
+        Permit::Denied(cause) => finish_effect(step, entry, Outcome::NotRun.into(), Some(*cause)),
         // The authority already has an outcome, which this replica has not downloaded.
         Permit::None => finish_effect(step, entry, Outcome::NotRun.into(), None),
     }

@@ -2,7 +2,7 @@
 
 use homestate_core::contract::{ActionId, Predecessors};
 
-use super::{coordinator::Step, entry::Entry};
+use super::{coordinator::Step, entry::Entry, kept_payloads::keep_payload};
 use crate::Result;
 
 /// The document's name appends the request id, which is also its content.
@@ -14,6 +14,7 @@ pub(super) fn delete_entry(step: &mut Step<'_, '_>, entry: &Entry) -> Result<()>
     if !entry.submission.writes.is_empty() && Predecessors::are_retained(step.transaction, &id)? {
         step.transaction.write_document(&format!("{RETAINED_PREFIX}{}", id.request_id), &id.request_id)?;
     }
+    keep_payload(step, &entry.submission)?;
     entry.delete(step.transaction)
 }
 

@@ -16,6 +16,7 @@ use homestate_core::{
 use super::{
     coordinator::Step,
     entry::{Entry, Progress, build_key_mask},
+    kept_payloads::keep_payload,
     lost_cancellations::{has_requested_cancellation, read_lost_status},
     lost_submissions::log_submission,
     operations::find_entry,
@@ -186,7 +187,13 @@ impl Store {
             }
             Evaluation::LostRefusal(submission, cause) => {
                 let decision = Decision::Refused(cause);
-                let record = contract::record_locally(step.transaction, step.principal, &submission, decision)?;
+                let record = contract::record_locally(
+                    step.transaction,
+                    step.principal,
+                    &submission,
+                    decision,
+                    [step.now.wall_ms; 2],
+                )?;
                 return Ok(publish_record(step, action, &record));
             }
             Evaluation::New(submission, decision) => (*submission, decision),
@@ -251,13 +258,21 @@ impl Store {
                     step.holder.add_commit(Fingerprint::for_refusal(&submission, cause.reason));
                     step.holder.record_revertible_change(step.transaction)?;
                 }
-                contract::record_locally(step.transaction, step.principal, &submission, Decision::Refused(cause))?
+                keep_payload(step, &submission)?;
+                contract::record_locally(
+                    step.transaction,
+                    step.principal,
+                    &submission,
+                    Decision::Refused(cause),
+                    [step.now.wall_ms; 2],
+                )?
             }
             LocalDecision::Commit(class) => {
                 check_record_quota(step.transaction)?;
                 check_quota(step.transaction, &Vec::from_iter(submission.iter_writes().cloned()))?;
                 let context = step.get_local_context(&submission);
-                let record = contract::commit_locally(step.transaction, &context, &submission, class)?;
+                let record =
+                    contract::commit_locally(step.transaction, &context, &submission, class, step.now.wall_ms)?;
                 super::declare_overwrites(step.transaction, submission.writes.iter().map(|write| write.key.as_str()))?;
                 step.holder.add_commit(Fingerprint::new(&submission));
                 step.holder.spends.add_spend(Fingerprint::new(&submission), &record)?;
@@ -269,6 +284,7 @@ impl Store {
                     let entry = insert_entry(step, entries, submission, false, phase, 0, false)?;
                     step.queue_effect(entry, None)?;
                 } else {
+                    keep_payload(step, &submission)?;
                     step.holder.record_guarded_change(step.transaction)?;
                 }
                 record

@@ -372,8 +372,9 @@ fn only_a_concurrent_write_contests_a_commit_of_the_cloud_service() {
     world.restore_cloud(world.log.clone());
     world.sync_all();
     let statuses = world.get_store(WATCH).list_actions().unwrap();
-    let contested: Vec<_> =
+    let mut contested: Vec<_> =
         statuses.iter().filter(|status| status.contested).map(|status| &status.request_id).collect();
+    contested.sort();
     assert_eq!(contested, ["concurrent", "filler0", "large"]);
 }
 

@@ -1,6 +1,7 @@
 //! Contracts, effects and escrow, between real stores and a real authority.
 
 mod approvals;
+mod audits;
 mod cancellation;
 mod cloud_restore;
 mod contested;

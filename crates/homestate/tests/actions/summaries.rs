@@ -40,7 +40,7 @@ fn refund(world: &mut World, request_id: &str, refund_id: &str, amount: u64) -> 
 }
 
 fn drop_details(status: ActionStatus) -> ActionStatus {
-    ActionStatus { detail: None, changed_keys: Vec::new(), result: None, ..status }
+    ActionStatus { detail: None, changed_keys: Vec::new(), changes: Vec::new(), result: None, ..status }
 }
 
 #[test]

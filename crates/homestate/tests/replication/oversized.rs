@@ -119,7 +119,8 @@ fn pending_transaction_of_several_actions_above_the_message_limit_is_uploaded_ac
     let ids = [0, 1, 2, 3, 4, 5].map(|index| ActionId::new(&index.to_string(), DeviceId(2)));
     let decision = Decision::Refused(Cause::new(Reason::Cancelled, ""));
     let (content_hash, kind) = Default::default();
-    let record = ActionRecord { content_hash, kind, position: 0, decided_at_ms: None, decision };
+    let record =
+        ActionRecord { content_hash, kind, position: 0, decided_at_ms: None, decision, details: Default::default() };
     let saved = network.stores[1].write(|transaction| {
         for id in &ids {
             write_record(transaction, id, &record)?;

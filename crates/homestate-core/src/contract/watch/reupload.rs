@@ -1,7 +1,7 @@
 //! Compares the watches with the writes that a reupload brings, and the watches that it brings with earlier writes.
 
 use super::{
-    ContestedWatches,
+    ContestedWatches, ContestingWrites,
     storage::{StoredWatch, list_watches},
 };
 use crate::{
@@ -49,7 +49,9 @@ impl ReuploadWatches {
             };
             let is_contested = !is_compared && write.contests(DeviceId::CLOUD, &watch.reads, commit_position);
             if is_contested {
-                self.contested.insert(*write_position, (watch.request_id.clone(), cause));
+                let mut writes = ContestingWrites::default();
+                writes.add_write(write.key, write);
+                self.contested.insert(*write_position, (watch.request_id.clone(), cause, writes));
             }
             !is_contested
         });

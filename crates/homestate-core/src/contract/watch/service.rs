@@ -93,12 +93,15 @@ impl ServiceWatches {
             let mut contested = ContestedWatches::new();
             let selectors = SelectorSet::for_reads(watches.iter().flat_map(|&stored| &stored.watch.reads));
             visit_writes(transaction, &selectors, &mut |write| {
-                let is_contested = |StoredWatch { watch, .. }: &mut &StoredWatch| {
-                    write.contests(DeviceId::CLOUD, &watch.reads, watch.position + 1)
-                };
-                for StoredWatch { watch, write_position, .. } in watches.extract_if(.., is_contested) {
-                    contested.insert(*write_position, (watch.request_id.clone(), watch.cause));
-                }
+                watches.retain(|StoredWatch { watch, write_position, .. }| {
+                    if !write.contests(DeviceId::CLOUD, &watch.reads, watch.position + 1) {
+                        return true;
+                    }
+                    let build_entry = || (watch.request_id.clone(), watch.cause, Default::default());
+                    let (_, _, writes) = contested.entry(*write_position).or_insert_with(build_entry);
+                    writes.add_write(write.key, write);
+                    !writes.is_full()
+                });
             });
             contested
         };
@@ -174,7 +177,12 @@ impl ServiceWatches {
                 break;
             }
             for stored in watches {
-                contest_action(transaction, &stored.watch.request_id, ContestedCause::Unverifiable)?;
+                contest_action(
+                    transaction,
+                    &stored.watch.request_id,
+                    ContestedCause::Unverifiable,
+                    Default::default(),
+                )?;
             }
             queue.delete_first_entry(transaction)?;
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use homestate_core::{
     DeviceId, Position,
-    contract::{ContestedCause, get_record, have_stores_coexisted},
+    contract::{ContestedCause, ContestingWrites, get_record, have_stores_coexisted},
     knowledge::VersionVector,
     restore::Reuploads,
     view::ItemView,
@@ -52,12 +52,13 @@ impl<'a> Comparison<'a> {
         })
     }
 
-    /// `changes` are other stores' writes, and among those of [`Self::load`].
+    /// `changes` are other stores' writes, and among those of [`Self::load`]. It adds the contesting ones to `writes`.
     pub fn find_cause(
         &mut self,
         transaction: &mut StoreTransaction<'_>,
         watch: &Watch,
         changes: impl Iterator<Item = &'a Change>,
+        writes: &mut ContestingWrites,
     ) -> Result<Option<ContestedCause>> {
         let (id, mut position) = (watch.build_action_id(transaction), watch.find_commit_position(transaction)?);
         let (mut decision_position, mut acknowledgements) = (watch.position, None);
@@ -89,15 +90,21 @@ impl<'a> Comparison<'a> {
             let found = self
                 .compare_change(&commit, id.device, change)
                 .filter(|_| includes_copies || !change.may_be_from_copy());
+            if found.is_none() || (found <= cause && writes.is_full()) {
+                continue;
+            }
             let is_acknowledged = match &acknowledgements {
-                Some(known) if found > cause => {
+                Some(known) => {
                     (change.author_store == Some(AuthorStore::Unknown)
                         && known.is_committing_actor(&watch.request_id, change.header.version.actor))
                         || known.covers_write(transaction, &watch.request_id, &change.header, change.position)?
                 }
-                _ => false,
+                None => false,
             };
-            cause = if is_acknowledged { cause } else { cause.max(found) };
+            if !is_acknowledged {
+                cause = cause.max(found);
+                writes.add_write(&change.key, &change.header);
+            }
         }
         self.acknowledgements = acknowledgements.or(self.acknowledgements.take());
         Ok(cause)
@@ -109,15 +116,18 @@ impl<'a> Comparison<'a> {
         transaction: &mut StoreTransaction<'_>,
         watch: &Watch,
         own_changes: &[Change],
+        writes: &mut ContestingWrites,
     ) -> Result<Option<ContestedCause>> {
         let (commit, mut cause) = (self.locate_commit(watch, watch.find_commit_position(transaction)?), None);
         for change in own_changes.iter().filter(|change| change.get_sort_position() > watch.position) {
             // No change has the device `CLOUD`, so none is exempt as the submitter's.
             let found = self.compare_change(&commit, DeviceId::CLOUD, change);
-            if found > cause
+            if found.is_some()
+                && (found > cause || !writes.is_full())
                 && !transaction.is_requested_write(change.header.version, change.header.device, change.position)?
             {
-                cause = found;
+                cause = cause.max(found);
+                writes.add_write(&change.key, &change.header);
             }
         }
         Ok(cause)

@@ -1,0 +1,97 @@
+//! Lists actions newest first. Records are stored by request id, so each page reads all that have no summary.
+
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use super::{ACTION_PREFIX, ActionId, ActionList, ActionQuery, ActionRecord, ActionStatus};
+use crate::{
+    DeviceId, Error, Position, Result, membership,
+    model::record::{end_orphaned_effect, visit_records},
+    scope::Scopes,
+    view::ItemView,
+};
+
+/// The fields are in the order of their significance.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct SortKey {
+    submitted_at_ms: i64,
+    /// Of the decision.
+    position: Position,
+    device: DeviceId,
+    request_id: String,
+}
+
+impl SortKey {
+    fn new(status: &ActionStatus) -> Self {
+        Self {
+            submitted_at_ms: status.submitted_at_ms.unwrap_or(i64::MIN),
+            position: status.decided_at_position.unwrap_or(Position::MAX),
+            device: status.device,
+            request_id: status.request_id.clone(),
+        }
+    }
+
+    fn parse(page: &str) -> Option<Self> {
+        let mut parts = page.splitn(4, ':');
+        Some(Self {
+            submitted_at_ms: parts.next()?.parse().ok()?,
+            position: parts.next()?.parse().ok()?,
+            device: parts.next()?.parse().ok()?,
+            request_id: parts.next()?.to_owned(),
+        })
+    }
+}
+
+impl ActionStatus {
+    /// Returns the [`ActionQuery::page`] that follows this status of a listing or an audit.
+    pub fn format_next_page(&self) -> String {
+        let SortKey { submitted_at_ms, position, device, request_id } = SortKey::new(self);
+        format!("{submitted_at_ms}:{position}:{device}:{request_id}")
+    }
+}
+
+/// Adds the member and the time of the submission to the stored `status`, as far as its `record` has them.
+pub(super) fn add_origin(view: &mut dyn ItemView, status: &mut ActionStatus, record: &ActionRecord) -> Result<()> {
+    let header = record.details.trail.as_ref().and_then(|trail| trail.decode_header());
+    status.member = header.map(|header| header.member.to_owned()).or(status.member.take());
+    status.submitted_at_ms =
+        header.map(|header| header.submitted_at_ms).or(status.submitted_at_ms).or(record.decided_at_ms);
+    if status.submitted_at_ms.is_none() {
+        let key = ActionId::new(&status.request_id, status.device).build_key(ACTION_PREFIX);
+        status.submitted_at_ms = view.get_versions(&key)?.versions.iter().map(|live| live.timestamp_ms).min();
+    }
+    Ok(())
+}
+
+/// Returns a page of the recorded actions and of `unfinished`, which are the stored statuses of a device's entries.
+pub fn query_actions(
+    view: &mut dyn ItemView,
+    query: &ActionQuery,
+    unfinished: Vec<ActionStatus>,
+) -> Result<ActionList> {
+    let build_error = || Error::InvalidInput("the page cursor is malformed; pass it unchanged".to_owned());
+    let after = query.page.as_deref().map(|page| SortKey::parse(page).ok_or_else(build_error)).transpose()?;
+    let (scopes, limit) = (Scopes::load(view)?, query.limit.unwrap_or(usize::MAX));
+    let members = BTreeMap::from_iter(membership::list_devices(view)?.into_iter().map(|own| (own.device, own.member)));
+    let (mut page, mut has_more) = (BTreeMap::new(), false);
+    let mut add_status = |mut status: ActionStatus| {
+        status.member = members.get(&status.device).cloned().or(status.member);
+        let decoded = if status.has_stored_form() { scopes.decode_status(status) } else { Some(status) };
+        if let Some(status) = decoded.filter(|status| query.matches(status))
+            && let key = SortKey::new(&status)
+            && after.as_ref().is_none_or(|after| key < *after)
+        {
+            page.insert(Reverse(key), status);
+            has_more |= page.len() > limit && page.pop_last().is_some();
+        }
+    };
+    let identify = |status: ActionStatus| (ActionId::new(&status.request_id, status.device), status);
+    let mut unfinished = BTreeMap::from_iter(unfinished.into_iter().map(identify));
+    visit_records(view, |view, entry| {
+        let (id, record) = end_orphaned_effect(view, entry)?;
+        let mut status = unfinished.remove(&id).unwrap_or_else(|| record.get_status(&id));
+        add_origin(view, &mut status, &record).map(|()| add_status(status))
+    })?;
+    unfinished.into_values().for_each(add_status);
+    let actions = Vec::from_iter(page.into_values());
+    Ok(ActionList { next_page: actions.last().filter(|_| has_more).map(ActionStatus::format_next_page), actions })
+}

@@ -121,8 +121,9 @@ impl Evaluator<'_> {
         &mut self,
         session: &Session,
         id: u64,
-        request: contract::Request,
+        mut request: contract::Request,
     ) -> Result<Option<Response>> {
+        request.remove_overtaken_writes(&mut self.overlay)?;
         if let contract::Request::SetPolicy(_) = request {
             self.household.marker_rules.policy.take();
         }

@@ -108,7 +108,7 @@ impl Evaluator<'_> {
         if partial.is_some() {
             download.log_sender.record_slow_upload();
         }
-        let mut welcome = Welcome { generation, head, seen: seen.clone(), partial };
+        let mut welcome = Welcome { generation, head, seen: seen.clone(), partial, is_backlog_shared: false };
         if self.household.recovery.state.is_held() && !seen.is_empty() {
             queue_reply(Message::Staged(std::mem::take(&mut welcome.seen)));
         }

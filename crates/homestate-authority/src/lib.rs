@@ -37,6 +37,7 @@ mod reverted_reports;
 mod round;
 mod scopes;
 mod session;
+mod shared_backlogs;
 mod shared_scan;
 mod summary_scheduler;
 
@@ -311,6 +312,7 @@ impl Authority {
             &mut quota_enforcer,
             &household.marker_rules.removed_devices,
         )?;
+        shared_backlogs::announce_shared_backlogs(&mut sessions);
         download::queue_out_of_band_ledgers(&mut overlay, &mut sessions, upload_bytes)?;
         for session in sessions {
             session.acknowledge_writes(&mut overlay, household.recovery.state.is_held())?;

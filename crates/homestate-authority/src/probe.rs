@@ -40,6 +40,8 @@ enum Input {
 #[derive(Debug, Default)]
 pub(super) struct Probe {
     state: State,
+    /// As `Hello` has stated it.
+    pub round_trip_ms: u32,
     /// 0 if the device has not measured its round trip. It is then never pinged.
     timeout_ms: i64,
     download_end_ms: i64,
@@ -47,6 +49,7 @@ pub(super) struct Probe {
 
 impl Probe {
     pub fn set_round_trip_ms(&mut self, round_trip_ms: u32) {
+        self.round_trip_ms = round_trip_ms;
         if round_trip_ms > 0 {
             self.timeout_ms = (i64::from(round_trip_ms) * TIMEOUT_ROUND_TRIP_COUNT).max(MIN_TIMEOUT_MS);
         }

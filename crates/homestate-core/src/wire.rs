@@ -249,6 +249,8 @@ pub struct Welcome {
     pub seen: VersionVector,
     /// What the authority holds of a message from the device. A peer states that in its `Hello`.
     pub partial: Option<PartialMessage>,
+    /// Another device is uploading most of the backlog to the authority, so this one should pause. It affects only pacing.
+    pub is_backlog_shared: bool,
 }
 
 /// The `host:port` addresses at which devices reach the cloud.

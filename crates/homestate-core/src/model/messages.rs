@@ -220,6 +220,30 @@ pub struct Attempt {
     pub not_before_ms: Option<i64>,
     /// The process that asks for the permit of [`Executor::Device`].
     pub process: Option<Process>,
+    /// The submitter's cursor, if the request has overtaken pending writes. None of those touches its reads.
+    pub overtaking_cursor: Option<crate::Cursor>,
+}
+
+impl Request {
+    /// Removes from the reads of an overtaking submission the writes that `view` still lacks, which would make each of
+    /// its prefixes stale. A log that lacks the submitter's cursor may lack other writes too, so nothing is removed then.
+    pub fn remove_overtaken_writes(&mut self, view: &mut dyn crate::view::ItemView) -> crate::Result<()> {
+        if let Self::Submit { submission, attempt: Attempt { overtaking_cursor: Some(cursor), .. }, .. } = self
+            && view.contains_cursor(*cursor)?
+        {
+            for (knowledge, _) in &mut submission.reads.groups {
+                let limit_version = |version: crate::Version| {
+                    Ok(crate::Version {
+                        sequence: version.sequence.min(view.get_highest_sequence(version.actor)?),
+                        ..version
+                    })
+                };
+                knowledge.unpositioned =
+                    knowledge.unpositioned.iter().map(limit_version).collect::<crate::Result<_>>()?;
+            }
+        }
+        Ok(())
+    }
 }
 
 /// The gate's answer to a submission or a cancellation.

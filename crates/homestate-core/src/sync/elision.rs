@@ -47,6 +47,13 @@ pub(super) fn can_start_run(batch: &Batch) -> bool {
     get_only_actor(batch).is_some() && batch.values.get_raw_length() as usize >= MIN_RAW_BYTES
 }
 
+/// Reports whether a write of a user's key in `batch` supersedes one of its own actor.
+pub(super) fn has_own_overwrite(batch: &Batch) -> bool {
+    batch.iter_entries().map(|entry| entry.header).any(|header| {
+        !is_system_key(header.key) && header.supersedes.iter().any(|version| version.actor == header.version.actor)
+    })
+}
+
 impl Run {
     pub fn new(batch: Batch) -> Self {
         let mut run = Self {

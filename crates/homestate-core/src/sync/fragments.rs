@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use super::window::{Window, WindowOptions};
+use super::window::{LATENCY_ROUND_TRIP_PERCENT, Window, WindowOptions};
 use crate::{
     Result,
     limits::MAX_VALUE_BYTES,
@@ -27,16 +27,21 @@ pub const MIN_FRAGMENTED_BYTES: usize = 4 << 10;
 /// Bounds the memory of a sender: a chunk that ends with the largest value. A larger message is sent whole, under
 /// admission control.
 const MAX_FRAGMENTED_BYTES: usize = MAX_VALUE_BYTES + (384 << 10);
-const WINDOW_OPTIONS: WindowOptions = WindowOptions { initial_bytes: 32 << 10, min_bytes: 32 << 10, processing_ms: 20 };
+const WINDOW_OPTIONS: WindowOptions = WindowOptions {
+    initial_bytes: 32 << 10,
+    min_bytes: 32 << 10,
+    round_trip_percent: LATENCY_ROUND_TRIP_PERCENT,
+    allowance_ms: 20,
+};
 /// For a link that may have as little as 32 kbit/s, where a reply would wait 8 s behind the usual window.
 const LOW_BANDWIDTH_WINDOW_OPTIONS: WindowOptions =
-    WindowOptions { initial_bytes: 8 << 10, min_bytes: 4 << 10, ..WINDOW_OPTIONS };
+    WindowOptions { initial_bytes: 8 << 10, min_bytes: 4 << 10, round_trip_percent: 190, allowance_ms: 25 };
 /// Such a link has at least this round trip, or shows itself by an acknowledgement that is this late.
 const LOW_BANDWIDTH_ROUND_TRIP_MS: u64 = 200;
 const LOW_BANDWIDTH_LATENCY_MS: u64 = 4_000;
 /// The allowance lets the window fill a link whose round trip a proxy hides, and is about what a reply waits.
 const PACED_WINDOW_OPTIONS: WindowOptions =
-    WindowOptions { initial_bytes: 4 << 10, min_bytes: 4 << 10, processing_ms: 500 };
+    WindowOptions { initial_bytes: 4 << 10, allowance_ms: 625, ..LOW_BANDWIDTH_WINDOW_OPTIONS };
 const FRAGMENTS_PER_WINDOW: usize = 4;
 /// Its framing takes 2%.
 const MIN_FRAGMENT_BYTES: usize = 2 << 10;

@@ -14,6 +14,7 @@ mod queued;
 mod required_parts;
 mod send_deadline;
 mod session;
+mod shared_backlog;
 mod submission_age;
 mod uploader;
 mod window;

@@ -1,13 +1,13 @@
 //! A message that a session sends once the writes that precede it are delivered.
 
 use crate::{
-    Result, Version,
+    Knowledge, Result, Version,
     knowledge::VersionVector,
     log::Replica,
     model::{self, POLICY_KEY, StoredPolicy},
     request::Request,
     system,
-    token::SelectorSet,
+    token::{SelectorSet, has_seen},
     wire::Message,
 };
 
@@ -21,11 +21,56 @@ pub(super) struct Queued {
     preceding_writes: Option<VersionVector>,
     /// How often later writes were added to `preceding_writes`.
     extension_count: u32,
+    /// Present if the submission may overtake writes: the pending ones under its reads, as of the last scan.
+    overtaking_limit: Option<VersionVector>,
 }
 
 impl Queued {
     pub fn new(message: Message) -> Self {
-        Self { message, preceding_writes: None, extension_count: 0 }
+        Self { message, preceding_writes: None, extension_count: 0, overtaking_limit: None }
+    }
+
+    pub fn replace_message(&mut self, message: Message) {
+        (self.message, self.overtaking_limit) = (message, None);
+    }
+
+    pub fn allow_overtaking(&mut self) {
+        self.overtaking_limit = Some(VersionVector::default());
+    }
+
+    pub fn may_overtake(&self) -> bool {
+        self.overtaking_limit.is_some()
+    }
+
+    /// Returns whether the submission can leave after the `delivered` writes, and if so marks it as overtaking.
+    pub fn prepare_overtaking(
+        &mut self,
+        replica: &mut (impl Replica + ?Sized),
+        delivered: &VersionVector,
+    ) -> Result<bool> {
+        let Some(limit) = &mut self.overtaking_limit else { return Ok(false) };
+        let Knowledge { cursor, unpositioned } = replica.get_knowledge()?;
+        limit.retain(|version| unpositioned.contains(version));
+        // The scan reads every pending write, so it is repeated only when its last result no longer holds the action back.
+        if delivered.contains_all(limit) {
+            limit.extend(list_writes_under_reads(replica, &self.message)?);
+        }
+        let (
+            true,
+            Message::Request { request: Request::Contract(model::Request::Submit { submission, attempt, .. }), .. },
+        ) = (delivered.contains_all(limit), &mut self.message)
+        else {
+            return Ok(false);
+        };
+        // The scan says nothing about a write that the reader had seen and this replica lacks.
+        for (knowledge, _) in &submission.reads.groups {
+            if !has_seen(replica, knowledge)? {
+                self.overtaking_limit = None;
+                return Ok(false);
+            }
+        }
+        attempt.overtaking_cursor = Some(cursor);
+        Ok(true)
     }
 
     pub fn get_request_id(&self) -> Option<u64> {

@@ -1,17 +1,17 @@
 //! Sends a replica's writes that have no position, within a window of unacknowledged bytes.
 //!
-//! A backlog of several actors may be relayed history that other devices are uploading too. It goes
-//! out in small batches under an adaptive [`Window`], so that acknowledgements of their uploads let
-//! this one skip ahead. The window collapses when another device is ahead, because the bytes queued
-//! on this link are then wasted. A backlog of one actor goes out in few large batches, and the cloud
-//! is unlikely to have it, so the first batch does not wait for `Welcome`.
+//! A backlog of one actor goes out in few large batches, and the cloud is unlikely to have it, so the first batch does not
+//! wait for `Welcome`. One of several actors may be relayed history that other devices are uploading too. Unless it is
+//! small, it waits for `Welcome`, and goes out in small batches as a [`SharedBacklog`]. After the backlog, the window stays
+//! near the link's bandwidth-delay product, so that an action which overtakes an import waits behind few of its bytes.
 
 use std::collections::VecDeque;
 
 use super::{
     SessionKind,
-    elision::{Run, can_start_run},
-    window::{Window, WindowOptions},
+    elision::{Run, can_start_run, has_own_overwrite},
+    shared_backlog::SharedBacklog,
+    window::LiveWindow,
 };
 use crate::{
     Cursor, Result, Version,
@@ -24,8 +24,12 @@ use crate::{
     },
 };
 
-/// One such batch fills a collapsed window.
+/// One such batch fills the smallest window.
 const MIN_BATCH_RAW_BYTES: usize = 20 << 10;
+/// The encoded size of a write, until a batch has measured it.
+const ASSUMED_WRITE_BYTES: usize = 128;
+/// Sending the rest of a backlog of this size costs less than the round trips of a pause.
+const MAX_UNPAUSED_BYTES: usize = 4 << 10;
 pub(super) const MAX_BATCH_RAW_BYTES: usize = 384 << 10;
 /// The last transaction of every upload starts before this many raw bytes, even in the longest [`Run`].
 const MAX_REBUILT_RAW_BYTES: usize = 16 * MAX_BATCH_RAW_BYTES;
@@ -37,13 +41,17 @@ const THROUGHPUT_INTERVAL_MS: u64 = 3000;
 
 #[derive(Debug)]
 enum Pacing {
-    Fixed { window_bytes: usize },
-    Adaptive(Window),
+    Exclusive,
+    Shared(SharedBacklog),
+    /// A cloud session after its backlog.
+    Live(LiveWindow),
 }
 
 #[derive(Clone, Debug)]
 struct SentBatch {
     last_versions: VersionVector,
+    /// That of the batch's last write.
+    end_version: Option<Version>,
     byte_count: usize,
     sent_at_ms: u64,
 }
@@ -56,6 +64,7 @@ impl SentBatch {
 
 #[derive(Debug)]
 pub(super) struct Uploader {
+    kind: SessionKind,
     pacing: Pacing,
     round_trip_ms: u64,
     max_batch_raw_bytes: usize,
@@ -63,6 +72,12 @@ pub(super) struct Uploader {
     is_welcomed: bool,
     /// The raw size of the batch that may precede `Welcome`, until it is sent.
     early_batch_raw_bytes: Option<usize>,
+    /// The writes that the replica held at `Hello`.
+    backlog: VersionVector,
+    /// When the end of the backlog left.
+    backlog_end_ms: u64,
+    /// The mean encoded size of a write in the last batch.
+    write_bytes: usize,
     /// Writes that the receiver has or has been sent.
     delivered: VersionVector,
     acknowledged: VersionVector,
@@ -78,31 +93,35 @@ pub(super) enum Upload {
 
 /// A link with a short round trip is taken to have a high bandwidth: the window starts at 32 KiB for
 /// 125 ms, and at 160 KiB for 25 ms.
-fn estimate_window_bytes(round_trip_ms: u32) -> usize {
+fn estimate_window_bytes(round_trip_ms: u64) -> usize {
     ((4000 << 10) / round_trip_ms.max(1) as usize).clamp(32 << 10, 256 << 10)
 }
 
 impl Uploader {
     pub fn new(kind: SessionKind, hello: &Hello, max_batch_raw_bytes: usize) -> Self {
         let (backlog, is_reupload) = (&hello.knowledge.unpositioned, hello.reupload.is_some());
-        let (actor_count, initial_bytes) = (backlog.iter().count(), estimate_window_bytes(hello.round_trip_ms));
+        let round_trip_ms = hello.round_trip_ms.into();
+        let initial_bytes = estimate_window_bytes(round_trip_ms);
         // The upload of a rewound device takes effect as a whole, so no other can overtake it gradually.
-        let pacing = if !is_reupload && actor_count > 1 {
-            let options = WindowOptions { initial_bytes, min_bytes: 4 << 10, processing_ms: 40 };
-            Pacing::Adaptive(Window::new(hello.round_trip_ms.into(), options))
+        let (pacing, early_batch_raw_bytes) = if !is_reupload && backlog.iter().count() > 1 {
+            (Pacing::Shared(SharedBacklog::new(round_trip_ms, initial_bytes)), initial_bytes / 8)
         } else {
-            Pacing::Fixed { window_bytes: EXCLUSIVE_WINDOW_BYTES }
+            // About one window once compressed, which bounds what a resumed upload sends twice.
+            (Pacing::Exclusive, 2 * initial_bytes)
         };
         let is_ordinary_upload = kind == SessionKind::Cloud && !is_reupload;
         Self {
+            kind,
             pacing,
-            round_trip_ms: hello.round_trip_ms.into(),
+            round_trip_ms,
             // A peer relays what it gets, perhaps only a part of a run. A reupload has only live writes.
             elides_values: is_ordinary_upload,
             max_batch_raw_bytes,
             is_welcomed: false,
-            // About one window once compressed, which bounds what a resumed upload sends twice.
-            early_batch_raw_bytes: (is_ordinary_upload && actor_count <= 1).then_some(2 * initial_bytes),
+            early_batch_raw_bytes: is_ordinary_upload.then_some(early_batch_raw_bytes),
+            backlog: backlog.clone(),
+            backlog_end_ms: 0,
+            write_bytes: ASSUMED_WRITE_BYTES,
             delivered: VersionVector::default(),
             acknowledged: VersionVector::default(),
             in_flight: VecDeque::new(),
@@ -135,49 +154,86 @@ impl Uploader {
         self.is_welcomed
     }
 
-    pub fn record_welcome(&mut self) {
+    pub fn record_welcome(&mut self, is_backlog_shared: bool) {
         self.is_welcomed = true;
+        self.get_shared_backlog().filter(|_| is_backlog_shared).into_iter().for_each(SharedBacklog::pause_upload);
     }
 
-    pub fn acknowledge(&mut self, versions: impl IntoIterator<Item = Version>, now_ms: u64) {
-        let (mut is_overtaken, mut is_own_delivery) = (false, true);
-        for version in versions {
-            // Another device's batches end elsewhere, and their acknowledgements say nothing about this link.
-            let ends_at_version =
-                |batch: &SentBatch| batch.last_versions.get_sequence(version.actor) == version.sequence;
-            is_own_delivery &= self.in_flight.iter().any(ends_at_version);
-            is_overtaken |= !self.in_flight.is_empty() && !self.delivered.contains(version);
-            self.delivered.insert(version);
-            self.acknowledged.insert(version);
+    /// Call it when the end of the backlog leaves.
+    pub fn finish_backlog(&mut self, now_ms: u64) {
+        (self.backlog, self.backlog_end_ms) = (VersionVector::default(), now_ms);
+        if self.kind == SessionKind::Cloud {
+            // A quarter of the initial window, and a sixth of a full batch, are 17 ms at 30 Mbit/s.
+            let min_bytes = (estimate_window_bytes(self.round_trip_ms) / 4).min(self.max_batch_raw_bytes.div_ceil(6));
+            self.pacing = Pacing::Live(LiveWindow::new(self.round_trip_ms, min_bytes));
         }
-        self.in_flight.retain(|batch| {
-            let is_acknowledged = self.acknowledged.contains_all(&batch.last_versions);
-            if let (Pacing::Adaptive(window), true) = (&mut self.pacing, is_acknowledged) {
-                let latency_ms = now_ms.saturating_sub(batch.sent_at_ms);
-                if window.is_premature(latency_ms) {
-                    window.collapse();
-                } else if is_own_delivery {
-                    // A busy node is late too, and smaller batches would only add to its load.
-                    window.record_acknowledgement(batch.byte_count, if window.is_reduced() { 0 } else { latency_ms });
-                }
-            }
-            self.recently_acknowledged.extend(is_acknowledged.then(|| batch.clone()));
-            !is_acknowledged
+    }
+
+    pub fn record_backlog_confirmation(&mut self, now_ms: u64) {
+        if let Pacing::Live(window) = &mut self.pacing {
+            window.record_latency(now_ms.saturating_sub(self.backlog_end_ms));
+        }
+    }
+
+    /// Reports whether the window would grow if a request had to follow the unsent writes.
+    pub fn can_widen_window(&self) -> bool {
+        matches!(self.pacing, Pacing::Live(_)) && self.count_unacknowledged_bytes() < EXCLUSIVE_WINDOW_BYTES
+    }
+
+    /// Returns `None` unless other devices may be uploading the backlog too.
+    pub fn get_shared_backlog(&mut self) -> Option<&mut SharedBacklog> {
+        if let Pacing::Shared(shared) = &mut self.pacing { Some(shared) } else { None }
+    }
+
+    /// Estimates the size of the writes through `versions` that `known` lacks.
+    fn estimate_bytes_after(&self, known: &VersionVector, versions: impl Iterator<Item = Version>) -> usize {
+        let write_counts = versions.map(|version| version.sequence.saturating_sub(known.get_sequence(version.actor)));
+        (write_counts.fold(0, u64::saturating_add) as usize).saturating_mul(self.write_bytes)
+    }
+
+    pub fn acknowledge(&mut self, versions: impl Iterator<Item = Version> + Clone, now_ms: u64) {
+        let progress_bytes = self.estimate_bytes_after(&self.acknowledged, versions.clone());
+        self.delivered.extend(versions.clone());
+        self.acknowledged.extend(versions);
+        let (batches, in_flight): (VecDeque<_>, _) = std::mem::take(&mut self.in_flight)
+            .into_iter()
+            .partition(|batch| self.acknowledged.contains_all(&batch.last_versions));
+        self.in_flight = in_flight;
+        // Another device's batches end elsewhere, and their acknowledgements say nothing about this link.
+        let is_own_delivery = batches.back().map(|batch| {
+            batch.end_version.is_some_and(|end| self.acknowledged.get_sequence(end.actor) == end.sequence)
         });
+        let samples = batches.iter().map(|batch| (batch.byte_count, now_ms.saturating_sub(batch.sent_at_ms)));
+        match (&mut self.pacing, is_own_delivery) {
+            (Pacing::Live(window), Some(true)) => {
+                samples.for_each(|(byte_count, latency_ms)| window.record_acknowledgement(byte_count, latency_ms));
+            }
+            (Pacing::Shared(shared), Some(true)) => shared.record_own_delivery(samples),
+            // A peer answers a ping only after its own writes.
+            (Pacing::Shared(shared), Some(false)) if self.kind == SessionKind::Peer => shared.window.collapse(),
+            (Pacing::Shared(shared), Some(false)) => shared.pause_upload(),
+            _ => {}
+        }
+        if let (Pacing::Shared(shared), true) = (&mut self.pacing, self.is_welcomed) {
+            shared.record_progress(progress_bytes);
+        }
+        self.recently_acknowledged.extend(batches);
         while self.recently_acknowledged.front().is_some_and(|batch| !batch.is_recent(now_ms, self.round_trip_ms)) {
             self.recently_acknowledged.pop_front();
         }
-        if let (Pacing::Adaptive(window), true) = (&mut self.pacing, is_overtaken) {
-            window.collapse();
-        }
     }
 
-    /// Only a batch of the full size grows into a longer run, since a smaller one reflects the window.
+    /// Only a batch of the full size grows into a longer run, since a smaller one reflects the window. Live writes that
+    /// overwrite each other get the full size, because elision saves them more than a small window would.
     fn read_batch(&self, replica: &mut (impl Replica + ?Sized), max_raw_bytes: usize) -> Result<Option<Batch>> {
         let batch = match replica.read_unpositioned(&self.delivered, max_raw_bytes)? {
             Some(batch) if self.elides_values && can_start_run(&batch) => batch,
             other => return Ok(other),
         };
+        let is_live = matches!(self.pacing, Pacing::Live(_));
+        if is_live && max_raw_bytes < self.max_batch_raw_bytes && has_own_overwrite(&batch) {
+            return self.read_batch(replica, self.max_batch_raw_bytes);
+        }
         let mut excluded = self.delivered.clone();
         excluded.extend(batch.versions.iter_last_versions());
         let mut run = Run::new(batch);
@@ -220,33 +276,62 @@ impl Uploader {
     }
 
     /// Returns the raw size of the next batch, or `None` if the window is full.
-    fn reserve_batch(&mut self) -> Option<usize> {
+    fn reserve_batch(&mut self, is_request_waiting: bool) -> Option<usize> {
         if !self.is_welcomed {
             return self.early_batch_raw_bytes.take();
         }
-        let window_bytes = match &self.pacing {
-            Pacing::Fixed { window_bytes } => *window_bytes,
-            Pacing::Adaptive(window) => window.get_bytes(),
-        };
         let in_flight_bytes = self.count_unacknowledged_bytes();
+        let window_bytes = match &mut self.pacing {
+            Pacing::Live(window) if !is_request_waiting => {
+                window.is_limiting |= in_flight_bytes >= window.get_bytes();
+                window.get_bytes()
+            }
+            Pacing::Shared(shared) => shared.window.get_bytes(),
+            Pacing::Exclusive | Pacing::Live(_) => EXCLUSIVE_WINDOW_BYTES,
+        };
         // Values compress to about half, so a window holds about three batches.
         (in_flight_bytes < window_bytes).then_some((window_bytes / 3 * 2).max(MIN_BATCH_RAW_BYTES))
     }
 
+    /// `is_request_waiting` means that a request must follow the writes, so that a small window would only delay it.
     pub fn poll_upload(
         &mut self,
         replica: &mut (impl Replica + ?Sized),
         partial: Option<&PartialMessage>,
+        is_request_waiting: bool,
         now_ms: u64,
     ) -> Result<Upload> {
-        let Some(batch_raw_bytes) = self.reserve_batch() else { return Ok(Upload::WindowFull) };
+        if self.is_welcomed
+            && self.estimate_bytes_after(&self.delivered, self.backlog.iter()) > MAX_UNPAUSED_BYTES
+            && let Some(shared) = self.get_shared_backlog().filter(|shared| shared.is_paused())
+        {
+            return Ok(shared.poll_ping().map_or(Upload::WindowFull, |ping| Upload::Message(Box::new(ping))));
+        }
+        let Some(batch_raw_bytes) = self.reserve_batch(is_request_waiting) else { return Ok(Upload::WindowFull) };
         let batch = match partial.map(|partial| self.rebuild_batch(replica, partial)).transpose()?.flatten() {
             None => self.read_batch(replica, batch_raw_bytes.min(self.max_batch_raw_bytes))?,
             resumed => resumed,
         };
-        let Some(batch) = batch else { return Ok(Upload::Exhausted) };
+        let Some(batch) = batch else {
+            if let Pacing::Live(window) = &mut self.pacing {
+                window.is_limiting = false;
+            }
+            return Ok(Upload::Exhausted);
+        };
+        // Other devices have probably delivered the start of a longer backlog.
+        if !self.is_welcomed
+            && matches!(self.pacing, Pacing::Shared(_))
+            && !self.is_whole_backlog(&batch, batch_raw_bytes)
+        {
+            return Ok(Upload::WindowFull);
+        }
         self.record_sent(&batch, now_ms);
         Ok(Upload::Message(Box::new(Message::Writes(Writes { cursor: replica.get_head()?, batch }))))
+    }
+
+    fn is_whole_backlog(&self, batch: &Batch, max_bytes: usize) -> bool {
+        batch.get_encoded_bytes() <= max_bytes
+            && batch.versions.iter_last_versions().collect::<VersionVector>().contains_all(&self.backlog)
     }
 
     /// Records writes that the receiver gets with a catch-up, and that need no acknowledgement of their own.
@@ -257,8 +342,10 @@ impl Uploader {
     pub fn record_sent(&mut self, batch: &Batch, now_ms: u64) {
         let last_versions: VersionVector = batch.versions.iter_last_versions().collect();
         self.delivered.extend(last_versions.iter());
+        self.write_bytes = batch.get_encoded_bytes().div_ceil(batch.get_write_count().max(1));
         self.in_flight.push_back(SentBatch {
             last_versions,
+            end_version: batch.versions.iter().last().map(|(version, _)| version),
             byte_count: batch.get_encoded_bytes(),
             sent_at_ms: now_ms,
         });

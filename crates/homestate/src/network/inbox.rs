@@ -122,8 +122,7 @@ mod tests {
     #[test]
     fn a_step_waits_for_no_chunk_after_the_head() {
         let inbox = Inbox::default();
-        let (generation, seen, partial) = Default::default();
-        let welcome = Message::Welcome(homestate_core::wire::Welcome { generation, head: 9, seen, partial });
+        let welcome = Message::Welcome(homestate_core::wire::Welcome { head: 9, ..Default::default() });
         let build_chunk = |position| {
             let (after, epochs, records, assignments, required_head, required_writes) = Default::default();
             let through = homestate_core::Cursor { position, ..after };

@@ -325,3 +325,40 @@ fn held_action_is_decided_once_its_submitters_upload_has_ended_or_stalled() {
         assert_eq!(world.get_budget().spent, 100, "is_closed {is_closed}");
     }
 }
+
+/// Prints the time of submitting held actions offline, and of the sync that decides them and runs their effects.
+#[test]
+#[ignore = "a measurement"]
+fn measure_held_actions() {
+    let counts = std::env::var("HELD_COUNTS").unwrap_or("1000,10000,30000".into());
+    for count in counts.split(',').map(|count| count.parse::<usize>().unwrap()) {
+        let mut world = World::create_with_shares([0; 3]);
+        world.set_budget(1 << 40, 0);
+        (0..100).for_each(|index| _ = world.get_store(LAPTOP).put(&format!("rule/{index}"), "value").unwrap());
+        world.sync(LAPTOP);
+        let start = std::time::Instant::now();
+        for index in 0..count {
+            let store = world.get_store(LAPTOP);
+            let reads = vec![store.get(&format!("rule/{}", index % 100)).unwrap().token];
+            store
+                .submit_action(Action { reads, executor: Executor::Device, ..build_booking(&index.to_string(), 1) })
+                .unwrap();
+        }
+        let submission_time = start.elapsed();
+        world.open_link(LAPTOP);
+        let mut sync_time = std::time::Duration::ZERO;
+        while world.effects.len() < count {
+            assert!(sync_time.as_secs() < 30);
+            let messages = world.take_cloud_messages(LAPTOP);
+            let start = std::time::Instant::now();
+            world.step_device(LAPTOP, messages);
+            // Each effect ends alone, as with a handler that runs one at a time.
+            world.run_effects(LAPTOP);
+            sync_time += start.elapsed();
+        }
+        let [submission_us, sync_us] = [submission_time, sync_time].map(|time| time.as_micros() / count as u128);
+        println!(
+            "{count} actions: {submission_us} µs each to submit, {sync_us} µs each on the device to decide and run"
+        );
+    }
+}

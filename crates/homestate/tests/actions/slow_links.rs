@@ -1,6 +1,9 @@
 //! What decisions, recalls and reconnects wait for on a slow link.
 
+mod overtaking;
 mod queued_actions;
+mod shared_backlogs;
+mod timed;
 
 use std::time::Duration;
 
@@ -90,8 +93,8 @@ fn upload_that_arrives_during_a_reconnect_does_not_delay_its_catch_up() {
     let mut world = World::create_with_shares([0, 0, 0]);
     world.put_from_cloud("item/missed", "value");
     world.round_trip = Duration::from_millis(120);
-    // A backlog of two actors waits for `Welcome`.
-    world.get_store(WATCH).put("steps", "8000").unwrap();
+    // A large backlog of two actors waits for `Welcome`.
+    world.get_store(WATCH).put("steps", "8000".repeat(2000)).unwrap();
     world.restart_device(WATCH);
     world.get_store(WATCH).put("steps", "9000").unwrap();
     world.open_link(WATCH);
@@ -109,6 +112,20 @@ fn upload_that_arrives_during_a_reconnect_does_not_delay_its_catch_up() {
 #[test]
 fn action_behind_a_backlog_of_one_actor_is_decided_in_one_round_trip() {
     let mut world = World::create_with_shares([0, 0, 0]);
+    world.get_store(WATCH).put("steps", "9000").unwrap();
+    world.get_store(WATCH).submit_action(build_booking("taxi", 10)).unwrap();
+    world.open_link(WATCH);
+    world.step_device(WATCH, Vec::new());
+    run_round_trips(&mut world, WATCH, 1);
+    assert_committed(&world.get_status(WATCH, "taxi"));
+}
+
+#[test]
+fn action_behind_a_small_backlog_of_several_actors_is_decided_in_one_round_trip() {
+    let mut world = World::create_with_shares([0, 0, 0]);
+    world.round_trip = Duration::from_millis(120);
+    world.get_store(PHONE).put("rule/seat", "aisle").unwrap();
+    world.sync_peers(PHONE, WATCH);
     world.get_store(WATCH).put("steps", "9000").unwrap();
     world.get_store(WATCH).submit_action(build_booking("taxi", 10)).unwrap();
     world.open_link(WATCH);

@@ -14,6 +14,7 @@ use crate::{
         log_receiver::LogReceiver,
         manifest::ManifestSender,
         queued::Queued,
+        shared_backlog::{PAUSE_PING_ID, SharedBacklog},
         uploader::{Upload, Uploader},
     },
     wire::{
@@ -161,7 +162,7 @@ impl Channel {
         let Some(queued) = self.queued_requests.iter_mut().find(|queued| queued.get_request_id() == Some(id)) else {
             return false;
         };
-        queued.message = Message::Request { id, request };
+        queued.replace_message(Message::Request { id, request });
         self.unanswered.insert(id, queued.message.clone());
         true
     }
@@ -195,13 +196,16 @@ impl Channel {
             }
             (state.backlog, state.awaits_reload) = (replica.get_knowledge()?.unpositioned, false);
         }
+        let first_request = self.queued_requests.iter().find(|queued| queued.get_request_id().is_some());
+        let is_request_waiting = first_request.is_some_and(|queued| !queued.may_overtake());
         let preceding_writes = match self.queued_requests.front_mut() {
             _ if !state.is_backlog_end_sent => Some(&state.backlog),
             Some(queued) => Some(queued.update_preceding_writes(replica, state.uploader.get_delivered())?),
             None => None,
         };
         if !preceding_writes.is_some_and(|writes| state.uploader.get_delivered().contains_all(writes)) {
-            let upload = state.uploader.poll_upload(replica, self.remote_partial.get_resumable(), self.now_ms)?;
+            let partial = self.remote_partial.get_resumable();
+            let upload = state.uploader.poll_upload(replica, partial, is_request_waiting, self.now_ms)?;
             state.is_upload_exhausted = matches!(upload, Upload::Exhausted);
             match upload {
                 Upload::Message(message) => return Ok(Output::Message(*message)),
@@ -210,8 +214,26 @@ impl Channel {
                 Upload::Exhausted => {}
             }
         }
-        let was_sent = std::mem::replace(&mut state.is_backlog_end_sent, true);
-        Ok(if was_sent { Output::Exhausted } else { Output::Message(Message::BacklogEnd) })
+        if std::mem::replace(&mut state.is_backlog_end_sent, true) {
+            return Ok(Output::Exhausted);
+        }
+        state.uploader.finish_backlog(self.now_ms);
+        Ok(Output::Message(Message::BacklogEnd))
+    }
+
+    /// Moves the first request to the front of the queue if it can leave ahead of the unsent writes, and returns whether so.
+    pub fn promote_overtaking_request(&mut self, replica: &mut (impl Replica + ?Sized)) -> Result<bool> {
+        let Some(state) = self.upload_state.as_ref().filter(|state| state.is_backlog_end_sent) else {
+            return Ok(false);
+        };
+        // The pings before it wait for the writes.
+        let index = self.queued_requests.iter().position(|queued| queued.get_request_id().is_some());
+        let Some(index) = index else { return Ok(false) };
+        let can_overtake = self.queued_requests[index].prepare_overtaking(replica, state.uploader.get_delivered())?;
+        if can_overtake {
+            self.queued_requests.make_contiguous()[..=index].rotate_right(1);
+        }
+        Ok(can_overtake)
     }
 
     pub fn record_progress(&mut self, message: &Message) {
@@ -240,9 +262,9 @@ impl Channel {
     pub fn receive(&mut self, replica: &mut (impl Replica + ?Sized), message: Message) -> Result<VersionVector> {
         let mut remote_versions = VersionVector::default();
         match message {
-            Message::Welcome(Welcome { head, seen, .. }) => {
+            Message::Welcome(Welcome { head, seen, is_backlog_shared, .. }) => {
                 self.acknowledge(seen.iter());
-                self.get_upload_state().uploader.record_welcome();
+                self.get_upload_state().uploader.record_welcome(is_backlog_shared);
                 self.events.push_back(Event::Welcomed { head });
                 remote_versions = seen;
             }
@@ -275,7 +297,14 @@ impl Channel {
             Message::FrameProgress => self.is_transfer_slow = true,
             // The driver handles them, because they concern no replica.
             Message::Addresses(_) => {}
-            Message::BacklogConfirmed { head } => self.close_backlog(head),
+            Message::BacklogConfirmed { head } => {
+                let now_ms = self.now_ms;
+                self.get_upload_state().uploader.record_backlog_confirmation(now_ms);
+                self.close_backlog(head);
+            }
+            Message::Pong { id: PAUSE_PING_ID, .. } => {
+                self.get_upload_state().uploader.get_shared_backlog().into_iter().for_each(SharedBacklog::record_pong);
+            }
             Message::Pong { id, head } => {
                 self.unanswered.remove(&id);
                 self.deferred_events.push((head, Event::Pong { id }));

@@ -70,6 +70,9 @@ impl CloudSession {
         }
         match channel.poll_upload(replica)? {
             Output::Exhausted => self.poll_request(channel),
+            Output::Blocked if self.is_welcomed && channel.promote_overtaking_request(replica)? => {
+                self.poll_request(channel)
+            }
             output => Ok(output),
         }
     }

@@ -212,6 +212,13 @@ impl Session {
         self.get_cloud().send_deadlines.insert(id, deadline);
     }
 
+    /// Lets the queued submission `id` leave ahead of writes that wait for the link, once the backlog has left and none
+    /// of them touches its reads or its grant. Its decision must depend on no other pending write.
+    pub fn allow_overtaking(&mut self, id: u64) {
+        let queued = self.channel.queued_requests.iter_mut().rfind(|queued| queued.get_request_id() == Some(id));
+        queued.into_iter().for_each(Queued::allow_overtaking);
+    }
+
     /// Returns the deadlines of the submissions that were polled since the last call. Their releases must be durable
     /// before they are sent.
     pub fn take_released_deadlines(&mut self) -> Vec<SendDeadline> {
@@ -294,7 +301,9 @@ impl Session {
             return Ok(false);
         };
         Ok(uploader.is_congested(self.channel.now_ms)
-            || (!is_upload_exhausted && !uploader.get_delivered().contains_all(&replica.get_knowledge()?.unpositioned)))
+            || (!is_upload_exhausted
+                && !uploader.can_widen_window()
+                && !uploader.get_delivered().contains_all(&replica.get_knowledge()?.unpositioned)))
     }
 
     /// Completes a `Welcome` that is relative to the manifest, for a driver that inspects it before [`Self::receive`].

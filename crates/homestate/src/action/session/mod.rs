@@ -56,6 +56,8 @@ struct SentRequest {
     is_live: bool,
     /// The process could not run the effect, or the action's group was undecided, so the request asks for no permit.
     lacks_handler: bool,
+    /// See [`Session::allow_overtaking`].
+    may_overtake: bool,
     /// For a submission that expires soon: the holder whose [`contract::Request::Settle`] reads the authority's clock.
     clock_reader: Option<HolderId>,
     /// For a submission of an earlier boot: an upper bound of its time by that clock.
@@ -83,6 +85,7 @@ impl SentRequest {
             is_settlement: false,
             is_live: true,
             lacks_handler: false,
+            may_overtake: false,
             clock_reader: None,
             time_bound: None,
             revision: u64::MAX,
@@ -312,6 +315,9 @@ impl ActionSession {
             let id = if matches!(request, request::Request::Contract(contract::Request::Submit { .. })) {
                 let id = session.send_submission(request, sent.sent_at.uptime_ms, sent.clock_reader, sent.time_bound);
                 sent.send_deadline.iter().for_each(|deadline| session.set_send_deadline(id, deadline.clone()));
+                if sent.may_overtake {
+                    session.allow_overtaking(id);
+                }
                 id
             } else {
                 session.send_request(request)

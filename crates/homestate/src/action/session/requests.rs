@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use homestate_core::{
     Position,
-    contract::{self, Attempt, Executor, Request, Submission},
+    contract::{self, Attempt, Executor, Request, Spend, Submission},
     escrow, request, restore,
     sync::Session,
     view::ItemView,
@@ -205,6 +205,7 @@ impl ActionSession {
                     // A recall of this share would wait behind the download.
                     has_released |= step.request_release(spend)?;
                 }
+                let may_overtake = may_commit && !is_cancellation && !is_lookup && may_overtake_writes(step, entry)?;
                 if entry.is_held() {
                     step.holder.record_related_commit(step.transaction, &entry.submission.request_id)?;
                 }
@@ -223,6 +224,7 @@ impl ActionSession {
                     is_settlement: false,
                     is_live,
                     lacks_handler,
+                    may_overtake,
                     clock_reader: (may_commit && (has_rebooted || remaining_ms <= SHORT_EXPIRY_MS))
                         .then_some(step.process.holder),
                     time_bound: step
@@ -342,6 +344,26 @@ fn is_refusable_by_original(step: &mut Step<'_, '_>, entry: &Entry) -> Result<bo
         && contract::get_record_or_hold(step.transaction, &entry.get_action_id(step.principal.device))?.is_none())
 }
 
+/// Reports whether only the pending writes under its reads and its grant can affect the decision of `entry`.
+fn may_overtake_writes(step: &mut Step<'_, '_>, entry: &Entry) -> Result<bool> {
+    let submission = &entry.submission;
+    // A decided action may have a pending record. The outcome of another action may free a key or end a dependency.
+    let is_independent = entry.is_held()
+        && entry.send_deadline.is_none()
+        && submission.iter_writes().next().is_none()
+        && submission.idempotency_key.is_none()
+        && submission.extension.relations.is_empty();
+    if !is_independent || step.transaction.get_unpositioned_versions().is_empty() {
+        return Ok(false);
+    }
+    // A pending release or refund matters only to a spend that the free pool does not cover. The status includes those,
+    // and the ledger omits an allowance's ancestors.
+    let Some(Spend { budget, amount }) = &submission.spend else { return Ok(true) };
+    let ledgers = escrow::list_ledgers(step.transaction)?;
+    Ok(ledgers.iter().any(|ledger| ledger.name == *budget && ledger.get_available() >= *amount)
+        && escrow::get_budget_status(step.transaction, budget, None)?.available >= *amount)
+}
+
 fn lacks_content_at_gate(entry: &Entry) -> bool {
     matches!(&entry.progress.phase, Phase::Sent(cause)
         if cause.reason == contract::Reason::NeedsGate && *cause == contract::build_missing_content_cause())
@@ -393,6 +415,7 @@ fn build_request(step: &Step<'_, '_>, entry: &Entry, is_lookup: bool) -> Request
             age_ms: step.now.estimate_age_ms(progress.submitted_at),
             not_before_ms: progress.not_before_ms,
             process: claims_permit(step, entry).then_some(step.process),
+            overtaking_cursor: None,
         }
     } else {
         // It has expired by the policy of its submission. With this age the gate agrees, whatever its policy allows.

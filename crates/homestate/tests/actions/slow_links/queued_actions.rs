@@ -19,8 +19,9 @@ fn save_backlog(world: &World) {
     }
 }
 
-/// Leaves `action` in the queue of the phone's session, behind a backlog.
+/// Leaves `action` in the queue of the phone's session, behind a backlog. Its idempotency key keeps it from overtaking.
 fn queue_action(world: &mut World, action: Action, is_live: bool) {
+    let action = Action { idempotency_key: Some("trip".into()), ..action };
     if is_live {
         world.connect(PHONE);
     }

@@ -34,7 +34,7 @@ pub trait Servers {
 }
 
 /// Returns each client's actions per second.
-fn split_rate(total_rate: f64, client_count: usize) -> Vec<f64> {
+pub fn split_rate(total_rate: f64, client_count: usize) -> Vec<f64> {
     let weights: Vec<_> = (1..=client_count).map(|rank| (rank as f64).powf(RATE_EXPONENT)).collect();
     let total_weight: f64 = weights.iter().sum();
     weights.iter().map(|weight| total_rate * weight / total_weight).collect()

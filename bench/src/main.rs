@@ -36,6 +36,8 @@ enum Benchmark {
     Reconnect,
     /// Gate commits per server CPU second.
     Gate,
+    /// homestate's server CPU and disk writes for a household's week of live writes.
+    Steady,
 }
 
 /// Compares homestate with PostgreSQL, Loro and Automerge.
@@ -74,6 +76,14 @@ struct Arguments {
     /// Makes the gate benchmark an open loop that offers this many actions per second, unevenly spread over the clients.
     #[arg(long, value_name = "ACTIONS_PER_S")]
     gate_rate: Option<f64>,
+    /// The households of the steady benchmark. Each takes five descriptors.
+    #[arg(long, default_value_t = 3_000)]
+    steady_household_count: usize,
+    /// The writes per second of all those households. The default is a node's average in a fleet of 84.
+    #[arg(long, default_value_t = 1_240.0, value_name = "WRITES_PER_S")]
+    steady_rate: f64,
+    #[arg(long, default_value_t = 60.0)]
+    steady_duration_s: f64,
     /// The nodes of homestate's gate benchmark. A single node has no replication.
     #[arg(long, default_value_t = SERVER_COUNT)]
     node_count: usize,
@@ -147,6 +157,8 @@ async fn run_benchmarks(environment: &Environment) -> Result<Report> {
                     (Benchmark::Gate, System::Homestate) => homestate::run_gate(environment).await,
                     (Benchmark::Gate, System::Postgres) => postgres::run_gate(environment).await,
                     (Benchmark::Gate, System::Loro | System::Automerge) => continue,
+                    (Benchmark::Steady, System::Homestate) => homestate::run_steady_state(environment).await,
+                    (Benchmark::Steady, _) => continue,
                 };
                 let label = format!("run {repeat} of {benchmark:?} on {system:?}");
                 let measurements = measurements.with_context(|| format!("{label} failed"))?;
@@ -168,6 +180,9 @@ fn main() -> Result<()> {
         ("--gate-item-count", arguments.gate_item_count as f64),
         ("--gate-duration-s", arguments.gate_duration_s),
         ("--gate-rate", arguments.gate_rate.unwrap_or(1.0)),
+        ("--steady-household-count", arguments.steady_household_count as f64),
+        ("--steady-rate", arguments.steady_rate),
+        ("--steady-duration-s", arguments.steady_duration_s),
         ("--node-count", arguments.node_count as f64),
     ] {
         ensure!(value.is_finite() && value > 0.0, "{name} is {value}, expected a number above 0");

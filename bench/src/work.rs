@@ -34,7 +34,7 @@ pub struct Work {
     pub workload: Workload,
     pub household_count: usize,
     pub item_count: usize,
-    values: ValueGenerator,
+    pub values: ValueGenerator,
 }
 
 impl Work {

@@ -1,80 +1,22 @@
 //! The gate benchmark on homestate nodes, with one device of the real library per client.
 
 use std::path::Path;
-use std::process::Stdio;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use homestate::action::{Action, ActionState, ActionStatus, MemoryGuard, Reason, Spend};
 use homestate::{Device, Options, ReadToken, Role, Write};
 use homestate_server::admin::{AdminClient, CreateHousehold, InitialBudget};
-use homestate_server::launcher::{ClusterDirectory, ClusterOptions};
-use homestate_sim::fleet::os;
-use tokio::process::{Child, Command};
 
-use super::find_program;
+use super::cluster::{Cluster, SETUP_CONCURRENCY, STATE_TIMEOUT};
 use super::thin_client::ThinClient;
 use crate::Environment;
-use crate::gate::{self, AMOUNT, BUDGET_LIMIT, Servers};
+use crate::gate::{self, AMOUNT, BUDGET_LIMIT};
 use crate::report::Measurements;
 
 const BUDGET_NAME: &str = "monthly";
-const STATE_TIMEOUT: Duration = Duration::from_secs(60);
-/// The clients that are created or verified at once.
-const SETUP_CONCURRENCY: usize = 64;
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
-
-struct Cluster {
-    directory: ClusterDirectory,
-    admin: AdminClient,
-    processes: Vec<Child>,
-}
-
-impl Cluster {
-    async fn start(environment: &Environment, path: &Path) -> Result<Self> {
-        let options = ClusterOptions::for_loopback(environment.arguments.node_count, None)?;
-        let directory = ClusterDirectory::create(path, options)?;
-        let program = find_program(environment, "homestate")?;
-        let mut processes = Vec::new();
-        for (node, cores) in directory.get_nodes().iter().zip(&environment.cores.servers) {
-            let arguments = directory.build_command(&program, node.id);
-            let mut command = Command::new(&arguments[0]);
-            command.args(&arguments[1..]).stdin(Stdio::null()).stdout(Stdio::null());
-            if std::env::var_os("HOMESTATE_LOG").is_none() {
-                command.env("HOMESTATE_LOG", "error");
-            }
-            os::confine_child(&mut command, cores, None)?;
-            processes.push(command.spawn()?);
-        }
-        let admin = directory.build_admin_client()?;
-        admin.wait_until_healthy(STATE_TIMEOUT).await?;
-        Ok(Self { directory, admin, processes })
-    }
-
-    async fn stop(mut self) -> Result<()> {
-        try_join_all(self.processes.iter_mut().map(Child::kill)).await?;
-        Ok(())
-    }
-}
-
-impl Servers for Cluster {
-    async fn read_settled_cpu_s(&self) -> Result<f64> {
-        let start = Instant::now();
-        for node in self.directory.get_nodes() {
-            while !self.admin.get_node_status(node.id).await?.background_idle {
-                ensure!(start.elapsed() < STATE_TIMEOUT, "node {} is not idle after {STATE_TIMEOUT:?}", node.id);
-                tokio::time::sleep(POLL_INTERVAL).await;
-            }
-        }
-        self.processes
-            .iter()
-            .map(|process| process.id().and_then(os::read_cpu_time_s).context("a node has exited"))
-            .sum()
-    }
-}
 
 fn build_action(request_id: &str, reads: Vec<ReadToken>) -> Action {
     let spend = Some(Spend { budget: BUDGET_NAME.into(), amount: AMOUNT });

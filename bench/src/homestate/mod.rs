@@ -1,9 +1,12 @@
 //! homestate itself, through its release binaries and the device library.
 
+mod cluster;
 mod gate;
+mod steady;
 mod thin_client;
 
 pub use gate::run_gate;
+pub use steady::run_steady_state;
 
 use std::path::PathBuf;
 use std::process::Stdio;

@@ -19,8 +19,10 @@ use tokio::net::TcpStream;
 
 use crate::gate;
 
+pub type Connection = Framed<TlsStream<TcpStream>>;
+
 pub struct ThinClient {
-    connection: Framed<TlsStream<TcpStream>>,
+    connection: Connection,
     knowledge: Knowledge,
     reads: Vec<Read>,
     template: Submission,
@@ -42,25 +44,29 @@ impl ThinClient {
             Ok((transaction.read_document::<(Credentials, Vec<String>)>("enrollment")?, hello, template))
         })?;
         let (credentials, addresses) = enrollment.context("the store has no enrollment")?;
-        let connector = Connector::for_node(&credentials, Protocol::Sync)?;
         let reads = keys.iter().map(|key| Ok(device.get(key)?.token.read)).collect::<Result<_>>()?;
-        let mut address = addresses[0].clone();
-        let connection = loop {
-            let stream = connector.connect(connect_tcp(&address).await?).await?.stream;
-            let mut connection = Framed::new(stream, MAX_MESSAGE_BYTES);
-            connection.queue(&Message::Hello(hello.clone()))?;
-            connection.send(&Message::BacklogEnd).await?;
-            match wait_for_confirmation(&mut connection).await? {
-                Some(leader_address) => address = leader_address,
-                None => break connection,
-            }
-        };
+        let connection = open_session(&credentials, &addresses[0], &hello).await?;
         Ok(Self { connection, knowledge: hello.knowledge, reads, template, delay, commit_count: 0 })
     }
 }
 
+/// Connects to the household's leader, to which the node at `address` refers, and waits until it has confirmed `hello`.
+pub async fn open_session(credentials: &Credentials, address: &str, hello: &Hello) -> Result<Connection> {
+    let (connector, mut address) = (Connector::for_node(credentials, Protocol::Sync)?, address.to_owned());
+    loop {
+        let stream = connector.connect(connect_tcp(&address).await?).await?.stream;
+        let mut connection = Framed::new(stream, MAX_MESSAGE_BYTES);
+        connection.queue(&Message::Hello(hello.clone()))?;
+        connection.send(&Message::BacklogEnd).await?;
+        match wait_for_confirmation(&mut connection).await? {
+            Some(leader_address) => address = leader_address,
+            None => return Ok(connection),
+        }
+    }
+}
+
 /// Returns the leader's address if the node is not the leader.
-async fn wait_for_confirmation(connection: &mut Framed<TlsStream<TcpStream>>) -> Result<Option<String>> {
+async fn wait_for_confirmation(connection: &mut Connection) -> Result<Option<String>> {
     loop {
         match connection.receive().await? {
             Message::LeaderHint { address } => return Ok(Some(address)),
